@@ -22,7 +22,7 @@ Ranks are sure to meet in this way if a restart takes less than their timeout, l
 Eight real ranks with a timeout of 2 s, the last of them 9 s late, met 0.5 s after it came if restarts took up to 1.4 s. With restarts of 0 to 3 s, 2.2 to 2.6 s, or 1 to 6 s, they had not met after 70 s.
 A rank can leave early but never stay late. So if restarts may differ by more than the timeout, they can keep two ranks apart whatever those do. The remedy is a timeout longer than a restart.
 
-Restarts that are long and alike are mended too. A retry that finds in the log a whole timeout of another rank's since its predecessor left knows that a restart takes longer than that. If rank 0 is away at half its time, it gives up then,
+Restarts that are long and alike are mended too. A retry that finds in the log a whole timeout of another rank's since its predecessor left knows that a restart takes longer than that. If rank 0 is away [early in its time](X7103-leaving-early-locks-two-ranks-apart.md), it gives up then,
 and so comes earlier each time until it overlaps with rank 0, and they fall into step. In the model, four ranks met from every phase that was tried, with restarts of up to three timeouts. That needs a store that outlives the ranks, since nothing is read or written while it is away.
 A first version asked that rank 0 had given up before the retry came, and missed a rank 0 that was just leaving, each time round.
 

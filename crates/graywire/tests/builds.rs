@@ -80,8 +80,11 @@ fn a_process_that_was_refused_does_not_hide_its_rank_from_an_operator() {
     let _world = Communicator::init(settings.clone()).unwrap();
     let before = Job::at(&store, KEY).unwrap().ranks;
 
-    let refused = Communicator::connect(Settings { size: 2, ..settings });
+    let refused = Communicator::connect(Settings { size: 2, ..settings.clone() });
     assert!(matches!(refused, Err(Error::Settings(_))));
     client.claim("member/2/0", &foreign_entry(), PATIENCE).unwrap();
+    let beyond = Communicator::connect(Settings { rank: 1, size: 2, ..settings });
+    assert!(matches!(beyond, Err(Error::Settings(_))));
+    client.claim("member/0/2", &foreign_entry(), PATIENCE).unwrap();
     assert_eq!(Job::at(&store, KEY).unwrap().ranks, before);
 }

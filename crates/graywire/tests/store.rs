@@ -379,6 +379,38 @@ fn a_first_host_that_returns_with_nothing_joins_the_old_job() {
     });
 }
 
+/// The first claim after the backup was a refused process's, which nobody gives back.
+#[test]
+fn a_replacement_does_not_take_a_gap_below_the_latest_incarnation() {
+    let (key, patience) = (graywire::fresh_key().unwrap(), Duration::from_secs(60));
+    let host = IpAddr::from([127, 78, std::process::id() as u8, 1]);
+    let serve = |port| Server::start((host, port).into(), key, tempfile::tempfile().unwrap());
+    let server = serve(0).unwrap();
+    let address = server.address();
+    let connect = |size| {
+        let store = Some(address.to_string());
+        Communicator::connect(Settings { key: Some(key), store, ..Settings::new(0, size) })
+    };
+    drop(connect(1).unwrap());
+    assert!(connect(2).is_err());
+    let latest = connect(1).unwrap();
+    assert_eq!((latest.recover().is_ok(), latest.incarnation()), (true, 2));
+    let await_announcement = || {
+        let observer = Client::connect(&address.to_string(), key, Box::new(drop)).unwrap();
+        let began = Instant::now();
+        while observer.logged("arrival/0/2", patience).unwrap().is_empty() {
+            assert!(began.elapsed() < patience, "it was never announced");
+        }
+    };
+    await_announcement();
+    drop(server);
+    while TcpStream::connect(address).is_ok() {}
+    let _empty = serve(address.port()).unwrap();
+    await_announcement();
+    drop(latest);
+    assert_eq!(connect(1).unwrap().incarnation(), 3);
+}
+
 /// Has the kernel drop every datagram for this process.
 #[allow(unsafe_code)]
 fn go_deaf() {

@@ -83,6 +83,7 @@ fn a_stale_proposal_gives_no_second_cause() {
 #[test]
 fn those_that_gave_two_causes_pass() {
     assert_eq!(campaign::run_seed(Family::Unruly, 7_021_135).violations, []);
+    assert_eq!(campaign::run_seed(Family::Unruly, 274).violations, []);
     // In the last two, only a process that was then killed had been given the other cause.
     for seed in [3945, 7_002_491, 7_031_285] {
         assert_eq!(campaign::run_seed(Family::Rejoining, seed).violations, []);

@@ -35,6 +35,8 @@ pub(super) struct Termination {
     pub has_written: bool,
     store_silent_since: Option<Time>,
     has_closed: bool,
+    /// Whether it has asked for a resync, and leaves it to others to say so first.
+    awaits_turn: bool,
 }
 
 /// When each step is due.
@@ -111,8 +113,12 @@ impl Group {
     pub(super) fn freeze(&mut self, report: FaultReport, effects: &mut Effects) {
         if self.participant.freeze(u64::MAX).is_some() {
             let me = self.membership.rank_of(self.membership.me);
+            // All ask for a resync at once, and one entry is enough, so a crowd writes in turns.
+            self.epoch.termination.awaits_turn = report == FaultReport::Resync && self.is_crowd();
             self.epoch.diagnosis.note(me, report, &self.membership);
-            self.write_evidence(effects);
+            if !self.epoch.termination.awaits_turn {
+                self.write_evidence(effects);
+            }
         }
         self.observe(effects.now);
     }
@@ -296,6 +302,13 @@ impl Group {
         match is_news {
             false => Time::NEVER,
             true if self.is_decider() => at,
+            // With no call to fail, a turn can be long enough for a store that the whole crowd keeps waiting.
+            true if self.epoch.termination.awaits_turn
+                && self.epoch.executor.pressing().is_none()
+                && logged.is_settled() =>
+            {
+                at + store_patience(None) * (u32::BITS - self.turn().leading_zeros())
+            }
             true => at + self.slots().stagger(self.turn()),
         }
     }

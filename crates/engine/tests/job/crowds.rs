@@ -124,3 +124,14 @@ fn known_issue_an_all_to_all_is_slow_to_end_after_a_server_was_paused() {
     }
     assert!(tickets.iter().all(|&it| job.has_ended(it)), "the checks crowd it out");
 }
+
+#[test]
+fn a_resync_of_all_is_written_to_the_log_by_few() {
+    let mut job = Job::new(SERVERS, 8);
+    let before = job.appends;
+    let resync = |rank| job.submit(rank, GroupId::WORLD, Request::Resync);
+    for ticket in Vec::from_iter((0..8 * SERVERS).map(resync)) {
+        job.wait(ticket).result.unwrap();
+    }
+    assert!(job.appends - before < 32, "it took {} entries", job.appends - before);
+}

@@ -8,7 +8,8 @@
 //! That happens once in a timeout. If first tries were followed too, each would use up another of a rank's restarts.
 //!
 //! If a restart takes longer than the timeout, a rank may never be there with rank 0, and so neither follows the other. A retry
-//! that sees this in the log stays for only half its time, unless rank 0 comes. It is then earlier each time, until they overlap.
+//! that sees this in the log stays for only a quarter of its time, unless rank 0 comes. It is then earlier each time, until they overlap.
+//! A restart that is steadily slower could cancel that, so it does so only in every other run of tries, each twice as long as the last.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -39,8 +40,8 @@ pub struct Restarts {
     missed: Missed,
     /// Whether rank 0 has given up, and is not back.
     is_first_rank_away: bool,
-    /// When half of the first join's time will have gone.
-    halfway: Time,
+    /// When it is to leave, if rank 0 is still away.
+    leave_at: Time,
     stage: Stage,
 }
 
@@ -63,7 +64,7 @@ enum Stage {
 impl Restarts {
     pub fn new(own: Process, timeout: Duration) -> Self {
         let (is_retry, has_arrived, leader, missed, is_first_rank_away) = Default::default();
-        let (halfway, stage) = (Time::NEVER, Stage::Starting);
+        let (leave_at, stage) = (Time::NEVER, Stage::Starting);
         Self {
             own,
             timeout,
@@ -72,7 +73,7 @@ impl Restarts {
             leader,
             missed,
             is_first_rank_away,
-            halfway,
+            leave_at,
             stage,
         }
     }
@@ -104,9 +105,12 @@ impl Restarts {
     }
 
     /// Takes a request to join the job, or to shrink it.
-    pub fn handle_join(&mut self, ticket: Ticket, halfway: Time) {
+    pub fn handle_join(&mut self, ticket: Ticket, called_at: Time, timeout: Duration) {
         if let Stage::Starting = self.stage {
-            (self.stage, self.halfway) = (Stage::Joining(ticket), halfway);
+            self.stage = Stage::Joining(ticket);
+            if self.own.incarnation.leading_zeros().is_multiple_of(2) {
+                self.leave_at = called_at + timeout / 4;
+            }
         }
     }
 
@@ -122,7 +126,7 @@ impl Restarts {
     pub fn next_wake(&self) -> Time {
         let is_apart = self.missed.has_whole_try && self.is_first_rank_away;
         match self.stage {
-            Stage::Joining(_) if is_apart && self.has_arrived => self.halfway,
+            Stage::Joining(_) if is_apart && self.has_arrived => self.leave_at,
             _ => Time::NEVER,
         }
     }
@@ -178,7 +182,7 @@ mod tests {
                     .handle_gave_up(GaveUp { process: Process { rank, incarnation: 0 }, timeout }),
             }
         }
-        restarts.handle_join(Ticket(0), at(5));
+        restarts.handle_join(Ticket(0), at(0), TIMEOUT);
         restarts.poll_abandon(at(0))
     }
 
@@ -196,11 +200,14 @@ mod tests {
 
     /// Ranks come at these seconds, and `restart` seconds after each try. Says how many each had begun when they met.
     fn meet(comes_at: Vec<u64>, restart: u64) -> Option<Vec<u32>> {
-        meet_with(comes_at, |now, _| now + 1 + restart)
+        meet_with(comes_at, |_, now, _| now + 1 + restart)
     }
 
-    /// The same, where `back_at` is told when a try ends, and when each rank came or will.
-    fn meet_with(mut comes_at: Vec<u64>, back_at: impl Fn(u64, &[u64]) -> u64) -> Option<Vec<u32>> {
+    /// The same, where `back_at` is told whose try ends and when, and when each rank came or will.
+    fn meet_with(
+        mut comes_at: Vec<u64>,
+        back_at: impl Fn(usize, u64, &[u64]) -> u64,
+    ) -> Option<Vec<u32>> {
         let mut processes = Vec::from_iter(comes_at.iter().map(|_| None));
         let (mut tries, mut log) = (vec![0; comes_at.len()], Vec::new());
         let read = |process: &mut Restarts, entry| match entry {
@@ -214,7 +221,7 @@ mod tests {
                 log.push(Ok(own));
                 let process = processes[rank].insert(Restarts::new(own, TIMEOUT));
                 log.iter().for_each(|&entry| read(process, entry));
-                process.handle_join(Ticket(0), at(now) + TIMEOUT / 2);
+                process.handle_join(Ticket(0), at(now), TIMEOUT);
                 tries[rank] += 1;
             }
             if processes.iter().all(Option::is_some) {
@@ -231,7 +238,7 @@ mod tests {
                 };
                 process.handle_completion::<()>(Ticket(0), &mut Err(error));
                 let word = process.last_word().unwrap();
-                (processes[rank], comes_at[rank]) = (None, back_at(now, &comes_at));
+                (processes[rank], comes_at[rank]) = (None, back_at(rank, now, &comes_at));
                 log.push(Err(word));
                 processes.iter_mut().flatten().for_each(|it| it.handle_gave_up(word));
             }
@@ -265,11 +272,19 @@ mod tests {
         }
     }
 
+    #[test]
+    fn and_if_one_restart_is_steadily_slower() {
+        for (slower, phase) in (0..10).flat_map(|it| (0..35).map(move |phase| (it, phase))) {
+            let back_at = |rank, now, _: &[u64]| now + 26 + rank as u64 * slower;
+            assert!(meet_with(vec![0, phase], back_at).is_some(), "{slower} {phase}");
+        }
+    }
+
     /// Each comes back just as the other's time has run out, and no rank can stay longer than that.
     #[test]
     #[should_panic(expected = "they never met")]
     fn known_issue_restarts_that_differ_by_more_than_the_timeout_can_keep_ranks_apart() {
-        let back_at = |_, comes_at: &[u64]| comes_at[0].max(comes_at[1]) + TIMEOUT.as_secs();
+        let back_at = |_, _, comes_at: &[u64]| comes_at[0].max(comes_at[1]) + TIMEOUT.as_secs();
         meet_with(vec![0, 10], back_at).expect("they never met");
     }
 }

@@ -117,8 +117,11 @@ pub fn control_addresses(
     let claims = store.wait_all("member/", 1, timeout).map_err(unread)?;
     let announced = announced(store, timeout).map_err(unread)?;
     let claims = claims.iter().filter_map(|(name, claim)| Some((Process::of_entry(name)?, claim)));
-    let admitted: BTreeMap<_, _> =
+    let mut admitted: BTreeMap<_, _> =
         claims.filter(|(it, _)| it.incarnation == 0 || announced.contains(it)).collect();
+    // So has one whose rank is beyond the job's size.
+    let first = admitted.values().next().map(|it| build::decode_any::<RankInfo>(it)).transpose()?;
+    admitted.retain(|it, _| first.as_ref().is_some_and(|first| it.rank < first.size));
     let latest: BTreeMap<_, _> = admitted.into_iter().map(|(it, claim)| (it.rank, claim)).collect();
     let read = |(rank, claim): (Rank, &Vec<u8>)| {
         let RankInfo { control, contact, .. } = build::decode_any(claim)?;

@@ -123,7 +123,7 @@ fn enter(
         );
         let mut claims = BTreeMap::from_iter((0..).zip(holders));
         let taken = Vec::from_iter(known.iter().map(|it| it.0).chain([0]));
-        if taken.contains(&own.incarnation) {
+        if taken.iter().any(|&it| it >= own.incarnation) {
             let next = taken.into_iter().max().unwrap_or(0).saturating_add(1);
             let (later, holders, _) = claim(next, None)?;
             own = later;

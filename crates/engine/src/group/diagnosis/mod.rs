@@ -37,6 +37,8 @@ pub(super) struct Diagnosis {
     pub logged_at: Option<Time>,
     /// A cause that needs no more evidence.
     certain: Option<Cause>,
+    /// Whether the store has shown it any reason for ending the epoch.
+    has_read_reason: bool,
     mismatch: Option<Mismatch>,
     /// When this member read its own description of the mismatched call: `Time::NEVER` while that is on its way.
     described_at: Option<Time>,
@@ -74,7 +76,12 @@ impl Diagnosis {
                 self.earlier.iter_mut().chain([&mut self.reports]).for_each(Reports::note_freeze)
             }
             LogRecord::Known { report: Some((rank, ref report)), .. } => {
-                self.note(rank, report.clone(), membership)
+                // Of several ranks that give the same reason, all who can read the log name its first.
+                let is_first = is_logged && !std::mem::replace(&mut self.has_read_reason, true);
+                match is_first && self.first_report.as_ref().is_some_and(|it| it.1 == *report) {
+                    true => self.adopt(rank, report.clone(), membership),
+                    false => self.note(rank, report.clone(), membership),
+                }
             }
             LogRecord::ReportCall { signature, ref call } => {
                 self.mismatch
