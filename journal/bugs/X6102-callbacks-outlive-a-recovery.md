@@ -9,7 +9,7 @@
 **Cause.** `graywire.torch.recover` waited for the calls that had been made, but not for what was chained to them.
 
 **Fix.** It also waits until the callbacks of every call that has ended have returned (`torch/_callbacks.py`). The groups have been abandoned by then, so whatever they call fails at once. `train` does that before it rolls back, too.
-A receive that is still posted holds nothing up, and a callback that itself calls `recover` waits for none. Work that a callback hands to a thread of the caller's own is the caller's to wait for.
+[X7204](X7204-a-receives-callback-outlives-a-recovery.md) extends this to calls that are under way. A callback that itself calls `recover` waits for none. Work that a callback hands to a thread of the caller's own is the caller's to wait for.
 
 **Test.** `python/tests/test_torch_recovery.py`, `test_a_callback_of_a_failed_step_makes_no_call_in_the_retry` and `test_a_callback_that_never_returns_holds_a_recovery_up_only_for_its_timeout`.
 

@@ -149,3 +149,64 @@ def test_a_callback_that_never_returns_holds_a_recovery_up_only_for_its_timeout(
         return total(10)
 
     assert job.run(main) == [20] * 2
+
+
+@pytest.mark.parametrize("is_chained", [False, True])
+def test_no_callback_outlives_a_recovery_that_no_collectives_failure_began(job, is_chained):
+    """Rank 0's receive is still posted, or its first callback is still to start a sum."""
+    job.size = 2
+
+    def main():
+        graywire.torch.init_process_group()
+        second, is_over = dist.new_group(), threading.Event()
+
+        def late(_):
+            time.sleep(0.5)
+            with contextlib.suppress(graywire.GraywireError):
+                total(1, second)
+            is_over.set()
+
+        def first(_):
+            time.sleep(0.5)
+            start_sum().get_future().then(late)
+
+        if dist.get_rank() == 0:
+            start, callback = (start_sum, first) if is_chained else (post_receive, late)
+            start().get_future().then(callback)
+        elif is_chained:
+            time.sleep(0.2)
+            with contextlib.suppress(graywire.GraywireError):
+                start_sum().wait()
+            time.sleep(0.8)
+        graywire.torch.recover()
+        return is_over.is_set() or dist.get_rank() == 1, total(10, second)
+
+    assert job.run(main) == [(True, 20)] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7205: its callbacks never end")
+def test_known_issue_a_listener_that_posts_again_after_an_error_lets_a_recovery_begin(job):
+    job.size = 2
+
+    def main():
+        graywire.torch.init_process_group()
+        has_given_up = threading.Event()
+
+        def listen(_=None):
+            if not has_given_up.wait(0.1):
+                post_receive().get_future().then(listen)
+
+        if dist.get_rank() == 0:
+            listen()
+        end = time.monotonic() + 1
+        clock = SimpleNamespace(
+            monotonic=lambda: 0 if time.monotonic() < end else math.inf, sleep=time.sleep
+        )
+        with mock.patch.object(_callbacks, "time", clock), contextlib.suppress(graywire.TimedOut):
+            graywire.torch.recover()
+            return True
+        has_given_up.set()
+        graywire.torch.recover()
+        return False
+
+    assert job.run(main) == [True] * 2

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 from torch.futures import Future
 
-from graywire import TimedOut
+from graywire import Communicator, TimedOut
 from graywire.torch._operation import Operation
 from graywire.torch._stream import Stream
 
@@ -39,21 +39,29 @@ class Callbacks:
         """Comes once it is sure to be run."""
         _pending.add(weakref.ref(self, _pending.discard))
 
-    def _is_due(self) -> bool:
-        """A receive that is still posted holds nothing up."""
-        return self._stream.wait(self._operations, 0)
+    def _is_due(self, abandoned: Sequence[Communicator]) -> bool:
+        """Whether its calls have ended, or are about to."""
+        return self._stream._communicator in abandoned or self._stream.wait(self._operations, 0)
 
 
-def await_callbacks(until: float) -> None:
-    """Waits for those of all the calls that have ended, unless it is one of them that asks."""
+def has_callbacks() -> bool:
+    """Whether there are any to wait for. If it is one of them that asks, there are none."""
+    pending = _unfinished()
+    return bool(pending) and all(it._thread != threading.get_ident() for it in pending)
+
+
+def _unfinished() -> list[Callbacks]:
     while True:
         known = _pending.copy()
         pending = [it for held in known if (it := held()) and not it._is_over]
-        if any(it._thread == threading.get_ident() for it in pending):
-            return
         # One that has just returned may have left another.
-        if not any(it._is_due() for it in pending) and _pending <= known:
-            return
+        if _pending <= known:
+            return pending
+
+
+def await_callbacks(abandoned: Sequence[Communicator], until: float) -> None:
+    """Waits for those of these communicators' calls, and of any other call that has ended."""
+    while any(it._is_due(abandoned) for it in _unfinished()):
         if time.monotonic() > until:
             raise TimedOut("a callback of a future from before the recovery has not returned")
         time.sleep(_POLL_S)

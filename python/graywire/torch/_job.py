@@ -17,7 +17,7 @@ from graywire._communicator import start_world
 from graywire._plugin import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, shrink_to
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
-from graywire.torch._callbacks import await_callbacks
+from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import join_apart
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
@@ -81,7 +81,10 @@ def end_calls() -> timedelta:
     for group in groups:
         group.stream.drain()
     until = time.monotonic() + groups[0].communicator._native.join_timeout.total_seconds()
-    await_callbacks(until)
+    if has_callbacks():
+        # Only then does every posted receive end, and whatever a callback calls fail at once.
+        abandon()
+        await_callbacks([group.communicator for group in groups], until)
     # The callbacks may have made calls that were held back.
     for group in groups:
         group.stream.drain()

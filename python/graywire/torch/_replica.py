@@ -14,11 +14,15 @@ from torch.optim import Optimizer
 
 from graywire import Buffer, Communicator, GraywireError
 from graywire.torch import _state
+from graywire.torch._attributes import Attributes
 from graywire.torch._job import communicator
 from graywire.torch._progress import Progress, Standing, decide
-from graywire.torch._state import Snapshot, Stateful, digest
+from graywire.torch._snapshot import Snapshot
+from graywire.torch._state import Stateful, digest
 
 _log = logging.getLogger("graywire")
+
+_OUT_OF_REACH = "what `backward` does to the weights must depend only on state that `train` holds"
 
 
 class _History:
@@ -37,8 +41,10 @@ class _History:
         self._first_buffers = weakref.WeakKeyDictionary[Module, dict[str, int]]()
         #: The model's buffers that DDP gives every rank.
         self.shared_buffers: set[str] = set()
+        self.attributes = Attributes()
 
     def note(self, module: Module) -> None:
+        self.attributes.note(module)
         if module not in self._first_buffers:
             buffers = _state.buffers_of(module)
             self._first_buffers[module] = {name: digest(it) for name, it in buffers.items()}
@@ -81,6 +87,9 @@ class Replica:
         self._inexact = [False] * len(self._holders)
         #: For each rank, how many of its processes have begun to skip calls since the last step.
         self._skippers = Counter[int]()
+        self._is_stepping = self._has_handed_over = False
+        #: The parameters that a failed try at this step has moved, and so the next must too.
+        self._undone: set[torch.Tensor] = set()
         self._snapshot = Snapshot(self._holders)
 
     @property
@@ -95,26 +104,27 @@ class Replica:
         ranks = [Progress(*row) for row in _gather(self._progress(), "of train's progress")]
         (source, takers, late, early), rank = decide(ranks), self._world.rank
         job = ranks[source]
+        trained = [at for at, it in enumerate(ranks) if it.standing == Standing.WHOLE]
+        keepers = [at for at in trained if at not in takers]
         if all(it.standing == Standing.NEWCOMER for it in ranks):
             _log.warning("every rank was replaced, so training begins again at step %d", job.done)
         # A rank that skips a call takes all that the calls share, lest its script save a blank state.
         holders = self._holders[:1] if late and not job.has_one_optimizer else self._holders
-        saved = (
-            _broadcast(self._save(holders) if rank == source else b"", source) if takers else b""
-        )
-        if rank in takers:
-            _log.warning("taking the state after %d steps from rank %d", job.done, source)
-            self._load(saved, holders, is_compared=not late)
-            self._history.has_skipped |= bool(late)
+        if takers:
+            are_alike = self._alike(holders, keepers)
+            saved = _broadcast(self._save(holders, are_alike) if rank == source else b"", source)
+            if rank in takers:
+                _log.warning("taking the state after %d steps from rank %d", job.done, source)
+                self._load(saved, holders, is_compared=not late)
+                self._history.has_skipped |= bool(late)
         if late:
             self._count_skippers([it for it in takers if not ranks[it].call], most_retries)
             return "leave" if rank in late else "again"
         if rank in takers:
             self._follow(job)
-        has_taken = bool(takers) or any(it.has_taken for it in ranks)
+        self._has_handed_over = has_taken = bool(takers) or any(it.has_taken for it in ranks)
         if has_taken or any(it.has_failed for it in ranks):
-            trained = [at for at, it in enumerate(ranks) if it.standing == Standing.WHOLE]
-            self._compare(source, [at for at in trained if at not in takers], takers, has_taken)
+            self._compare(source, keepers, takers, has_taken)
         if early:
             return "again" if rank in early else "leave"
         return "train"
@@ -126,14 +136,34 @@ class Replica:
         }
         if self._has_wrapped:
             # DDP may begin by handing out rank 0's buffers, which a run with no fault has once only.
-            # The gradients stay as it left them: it rounds otherwise if they are not views of its buckets.
-            self._snapshot.restore_modules()
-        else:
-            self._renew_snapshot()
+            self._snapshot.restore_buffers()
+        elif not self._history.has_trained:
+            # What `wrap` notes in the model holds only for the process in which it has run.
+            self._history.attributes.note(self._model, afresh=True)
+        self._renew_snapshot()
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
         self._history.shared_buffers = names if wrapped.broadcast_buffers else written
         self._standing = Standing.WHOLE
-        self._has_wrapped = self._history.has_trained = True
+        self._has_wrapped = self._history.has_trained = self._is_stepping = True
+
+    def check_retry(self) -> None:
+        """After the two passes, raises if they have shown that a recovery has missed some state."""
+        if any(map(self._snapshot.is_untouched, self._undone)):
+            raise GraywireError(
+                f"a failed step changed a parameter, and its retry did not: {_OUT_OF_REACH}"
+            )
+        if self._has_handed_over:
+            ignored = getattr(self._model, "_ddp_params_and_buffers_to_ignore", ())
+            shared = [it for name, it in self._model.named_parameters() if name not in ignored]
+            own = torch.tensor([digest(shared)], device="cpu")
+            # It goes through the group, in which the caller may have calls that are held back.
+            dist.all_gather(digests := [own.clone() for _ in range(dist.get_world_size())], own)
+            if any(it != own for it in digests):
+                raise GraywireError(
+                    f"the ranks' weights have parted in the step after a hand-over: {_OUT_OF_REACH}"
+                )
+        self._has_handed_over = self._has_taken = False
+        self._undone.clear()
 
     def begin_update(self) -> None:
         """From here the step cannot be undone, and so must never be run again on this state."""
@@ -147,7 +177,10 @@ class Replica:
     def roll_back(self) -> None:
         """The forward pass that is to be run again has already moved running statistics, or weights."""
         self._has_failed = True
-        self._snapshot.restore()
+        changed = self._snapshot.restore()
+        if self._is_stepping:
+            self._undone.update(changed)
+        self._is_stepping = False
 
     def leave(self) -> None:
         history = self._history
@@ -208,7 +241,16 @@ class Replica:
                     f"the state of {type(holder).__name__} could not be handed to another rank"
                 ) from error
 
-    def _save(self, holders: Sequence[Stateful]) -> bytes:
+    def _alike(self, holders: Sequence[Stateful], keepers: list[int]) -> list[bool]:
+        """For each module, whether the ranks that keep their state bear each other's attributes out."""
+        own = self._history.attributes.digests(_modules(holders))
+        # A rank that skips a call may have another model.
+        most = max(row[0] for row in _gather([len(own)], "of train's counts of modules"))
+        rows = _gather(own + [0] * (most - len(own)), "of train's attributes")
+        kept = [[rows[rank][at] for rank in keepers] for at in range(len(own))]
+        return [len(it) > 1 and len(set(it)) == 1 for it in kept]
+
+    def _save(self, holders: Sequence[Stateful], are_alike: Sequence[bool]) -> bytes:
         history, states = self._history, [holder.state_dict() for holder in holders]
         buffers = []
         for module in _modules(holders):
@@ -216,15 +258,17 @@ class Replica:
             buffers.append((_state.buffers_of(module), list(history.constants(module) - shared)))
         loose = [it.detach() for it in _state.loose_parameters(holders)]
         gradients = [it.grad for it in _state.never_zeroed(holders)]
-        return _state.save((states, buffers, loose, gradients, self._has_wrapped))
+        attributes = history.attributes.give(_modules(holders), are_alike)
+        return _state.save((states, buffers, attributes, loose, gradients, self._has_wrapped))
 
     def _load(
         self, saved: bytes | bytearray, holders: Sequence[Stateful], *, is_compared: bool
     ) -> None:
         """If a comparison follows, an error is kept for that, in which every rank raises."""
         self._inexact = [True] * len(self._holders)
+        self._undone.clear()
         try:
-            states, buffers, loose, gradients, self._has_wrapped = _state.load(saved)
+            states, buffers, attributes, loose, gradients, self._has_wrapped = _state.load(saved)
             for module, (given, constants) in zip(_modules(holders), buffers, strict=True):
                 # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
                 own = self._history.constants(module).intersection(constants)
@@ -238,7 +282,9 @@ class Replica:
                 expected = digest(state)
                 _state.load_exactly(holder, state)
                 self._inexact[index] = digest(holder.state_dict()) != expected
+            self._history.attributes.take(_modules(holders), attributes)
         except Exception:
+            self._inexact[0] = True
             if not is_compared:
                 raise
             _log.exception("this rank could not load its peer's state")
@@ -267,7 +313,7 @@ class Replica:
                     f"after a recovery, the state of {type(holder).__name__} on rank {odd[0]} is not "
                     f"that on rank {source}: it must be alike on all ranks, and must load exactly"
                 )
-        self._has_failed = self._has_taken = False
+        self._has_failed = False
         self._inexact = [False] * len(self._holders)
 
 

@@ -1,4 +1,4 @@
-"""Training state: how it is rolled back, handed from one rank to another, and compared."""
+"""Training state: how it is handed from one rank to another, and compared."""
 
 import copy
 import hashlib
@@ -18,55 +18,14 @@ class Stateful(Protocol):
     def load_state_dict(self, state: Any, /) -> Any: ...
 
 
-class Snapshot:
-    """What the two passes may change: modules' tensors and extra state, and the gradients that are kept.
-
-    Every parameter is copied, since nothing tells of a change that is made through ``data``.
-    """
-
-    def __init__(self, holders: Sequence[Stateful]) -> None:
-        roots = [it for it in holders if isinstance(it, Module)]
-        modules = [module for root in roots for module in root.modules()]
-        parameters = {it for holder in holders for it in _parameters(holder) if not is_lazy(it)}
-        buffers = [it for root in roots for it in root.buffers()]
-        self._memory = [(it, it.data) for it in parameters]
-        self._values = [(it, it.detach().clone()) for it in [*parameters, *buffers]]
-        self._gradients = [(it, _copy_of(it.grad)) for it in never_zeroed(holders)]
-        self._modules = [
-            (it, dict(it._parameters), dict(it._buffers), dict(vars(it))) for it in modules
-        ]
-        self._extra = [
-            (it, copy.deepcopy(it.get_extra_state()))
-            for it in modules
-            if type(it).get_extra_state is not Module.get_extra_state
-        ]
-
-    def restore(self) -> None:
-        for parameter, gradient in self._gradients:
-            parameter.grad = _copy_of(gradient)
-        self.restore_modules()
-
-    def restore_modules(self) -> None:
-        # One that was given other memory may now share it, as after `key.data = query.data`.
-        for parameter, memory in self._memory:
-            parameter.data = memory
-        for tensor, value in self._values:
-            _overwrite(tensor, value)
-        for module, parameters, buffers, attributes in self._modules:
-            _put_back(module._parameters, parameters)
-            if _put_back(module._buffers, buffers):
-                # A table that has been replaced often has its length in a plain attribute.
-                vars(module).update(attributes)
-        for module, extra in self._extra:
-            module.set_extra_state(copy.deepcopy(extra))
-
-
 def never_zeroed(holders: Sequence[Stateful]) -> list[Tensor]:
     """The parameters whose gradients outlive a step: all but those of the optimizer, the second holder."""
     if len(holders) < 2:
         return []
-    zeroed = set(map(id, _parameters(holders[1])))
-    kept = {id(it): it for holder in holders for it in _parameters(holder) if id(it) not in zeroed}
+    zeroed = set(map(id, parameters_of(holders[1])))
+    kept = {
+        id(it): it for holder in holders for it in parameters_of(holder) if id(it) not in zeroed
+    }
     return list(kept.values())
 
 
@@ -75,40 +34,44 @@ def loose_parameters(holders: Sequence[Stateful]) -> list[Tensor]:
     held = {
         id(it) for holder in holders if isinstance(holder, Module) for it in holder.parameters()
     }
-    loose = {id(it): it for holder in holders for it in _parameters(holder) if id(it) not in held}
+    loose = {id(it): it for holder in holders for it in parameters_of(holder) if id(it) not in held}
     return list(loose.values())
 
 
 def load_tensors(tensors: Sequence[Tensor], values: Sequence[Tensor]) -> None:
     for tensor, value in zip(tensors, values, strict=True):
-        _overwrite(tensor, value)
+        overwrite(tensor, value)
 
 
-def _parameters(holder: Stateful) -> list[Tensor]:
+def parameters_of(holder: Stateful) -> list[Tensor]:
     if isinstance(holder, Module):
         return list(holder.parameters())
     groups = getattr(holder, "param_groups", ())
     return [parameter for group in groups for parameter in group["params"]]
 
 
-def _copy_of(gradient: Tensor | None) -> Tensor | None:
-    return None if gradient is None else gradient.detach().clone()
-
-
-def _put_back(tensors: dict[str, Any], earlier: Mapping[str, Tensor | None]) -> bool:
-    """Says whether any of a module's ``tensors`` had been replaced, added or removed."""
-    if _identities(tensors) == _identities(earlier):
+def is_plain_tensor(value: Any) -> bool:
+    """Whether it is a dense tensor that is only data: no parameter, and no part of a graph."""
+    if type(value) is not Tensor or value.requires_grad or value.is_meta or value.is_nested:
         return False
-    tensors.clear()
-    tensors.update(earlier)
-    return True
+    return value.layout == torch.strided
 
 
-def _identities(tensors: Mapping[str, Tensor | None]) -> dict[str, int]:
-    return {name: id(tensor) for name, tensor in tensors.items()}
+def refill(container: Any, contents: Any) -> None:
+    """The container stays the same object, since others may hold it."""
+    if isinstance(container, np.ndarray):
+        container[...] = contents
+    elif isinstance(container, dict):
+        if list(map(id, container)) != list(map(id, contents)):
+            container.clear()
+        for key, value in contents.items():
+            container[key] = value
+    else:
+        container.clear()
+        (container.update if isinstance(container, set) else container.extend)(contents)
 
 
-def _overwrite(tensor: Tensor, value: Tensor) -> None:
+def overwrite(tensor: Tensor, value: Tensor) -> None:
     """The tensor stays the same object, since others may hold it, and takes any shape and type."""
     if (tensor.shape, tensor.dtype) == (value.shape, value.dtype) and 0 not in _strides(tensor):
         with torch.inference_mode(tensor.is_inference()):
@@ -142,7 +105,7 @@ def load_buffers(model: Module, buffers: Mapping[str, tuple[Tensor | None, bool]
         path, _, name = key.rpartition(".")
         module = model.get_submodule(path)
         if value is not None and (buffer := module._buffers.get(name)) is not None:
-            _overwrite(buffer, value)
+            overwrite(buffer, value)
         else:
             vars(module).pop(name, None)
             module.register_buffer(name, value, is_persistent)
@@ -155,7 +118,7 @@ def load_exactly(holder: Stateful, state: Any) -> None:
     for path, held in _leaves(holder.state_dict()):
         value = given.get(path)
         if isinstance(held, Tensor) and isinstance(value, Tensor) and held.dtype != value.dtype:
-            _overwrite(held, value)
+            overwrite(held, value)
 
 
 def save(state: Any) -> bytes:

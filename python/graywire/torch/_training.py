@@ -77,6 +77,7 @@ def train(
                 # The next forward pass would do this, and by then rank 0's buffers may have died with it.
                 if wrapped.broadcast_buffers and wrapped.modules_buffers:
                     wrapped._sync_buffers()
+                replica.check_retry()
                 replica.begin_update()
                 optimizer.step()
                 after_step(step)
