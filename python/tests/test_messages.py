@@ -119,6 +119,41 @@ def test_a_transfer_whose_recovery_times_out_breaks_its_stream(job, kind):
     job.run(main)
 
 
+@pytest.mark.parametrize("resyncs", [False, True])
+@pytest.mark.parametrize("kind", ["send", "receive"])
+def test_it_breaks_the_stream_with_a_replacement_that_has_yet_to_come(job, kind, resyncs):
+    job.size, timed_out, meet = 2, fork.Event(), fork.Barrier(2, timeout=PATIENCE_S)
+
+    def main():
+        comm, data = graywire.init(), np.ones(1)
+        if not comm.is_replacement:
+            meet.wait()
+            if comm.rank == 1:
+                os.kill(os.getpid(), signal.SIGKILL)
+            with pytest.raises(graywire.StepFailed):
+                comm.barrier()
+            comm.recover = lambda: comm._native.join(timedelta(seconds=0.2)).result()
+            with pytest.raises(graywire.TimedOut):
+                getattr(comm, kind)(data, 1)
+            del comm.recover
+            timed_out.set()
+            (comm.resync if resyncs else comm.recover)()
+        sends = (comm.rank == 0) == (kind == "send")
+        try:
+            (comm.send if sends else comm.receive)(data, 1 - comm.rank)
+            is_broken = False
+        except graywire.StreamBroken:
+            is_broken = True
+        meet.wait()
+        return is_broken
+
+    job.start(main)
+    job.await_death(1)
+    assert timed_out.wait(PATIENCE_S)
+    job.start(main, 1)
+    assert job.results() == [not resyncs, not resyncs and kind == "send"]
+
+
 def test_a_wait_that_times_out_takes_its_receive_with_it(job):
     job.size, given_up = 2, fork.Barrier(2)
 

@@ -94,13 +94,15 @@ impl Group {
     }
 
     pub fn break_stream(&mut self, stream: StreamEnd, effects: &mut Effects) {
-        let PointToPoint { outbox, streams, mailbox, departures, .. } = &mut self.point_to_point;
-        match stream {
-            StreamEnd::To(peer, tag) if peer < self.membership.size() => {
-                outbox.break_streams([(peer, tag)].into(), streams, departures, effects)
-            }
-            StreamEnd::To(..) => {}
-            StreamEnd::From(peer, tag) => mailbox.break_stream(peer, tag, effects),
+        if matches!(stream, StreamEnd::To(peer, _) if peer >= self.membership.size()) {
+            return;
+        }
+        self.point_to_point.break_stream(stream, effects);
+        if !self.point_to_point.pending_breaks.contains(&stream) {
+            self.point_to_point.pending_breaks.push(stream);
+        }
+        if self.participant.member_state() == MemberState::Joined {
+            self.follow_state(effects);
         }
     }
 
@@ -199,6 +201,7 @@ impl Group {
         let me = self.membership.culprit(self.membership.rank_of(self.membership.me));
         let error = self.failure()(Cause::Abandoned(me));
         self.point_to_point.refuse(|_| Some(error.clone()), effects);
+        self.point_to_point.pending_breaks.clear();
         let context = &mut SendContext { membership: &self.membership, epoch, effects };
         let PointToPoint { outbox, streams, mailbox, .. } = &mut self.point_to_point;
         outbox.resync(&error, context.effects);
@@ -210,7 +213,12 @@ impl Group {
     pub(in crate::group) fn follow_state(&mut self, effects: &mut Effects) {
         if self.participant.member_state() == MemberState::Joined {
             let is_calm = !self.participant.ledger().is_troubled();
-            return self.point_to_point.join(self.epoch.number, is_calm, self.failure(), effects);
+            self.point_to_point.join(self.epoch.number, is_calm, self.failure(), effects);
+            // A resync that is about to mend the streams would not discard a gap of this epoch.
+            if self.participant.generation() <= self.point_to_point.mailbox.resynced_in {
+                self.point_to_point.apply_pending_breaks(effects);
+            }
+            return;
         }
         let refusals = self.refusals();
         if self.point_to_point.refuse(refusals, effects) && !self.point_to_point.goes_on() {

@@ -42,13 +42,16 @@ use crate::effects::Effects;
 use crate::garbage::Garbage;
 use crate::message::StreamMessage;
 use crate::probes::Probe;
-use crate::{Cause, Error, GroupId};
+use crate::{Cause, Error, GroupId, StreamEnd};
 
 pub(super) struct PointToPoint {
     outbox: Outbox,
     streams: Streams,
     mailbox: Mailbox,
     departures: BTreeMap<Member, Departure>,
+    /// The streams that the caller has broken between two joins. Its transfer was with whichever process joins next,
+    /// so they are broken again then.
+    pending_breaks: Vec<StreamEnd>,
     /// Whether more than orderly exits has befallen the communicator since it was whole.
     is_disturbed: bool,
     /// Whether the others have begun new streams, by a resync that this caller was told had not happened.
@@ -62,6 +65,7 @@ impl PointToPoint {
             streams: Streams::new(resources),
             mailbox: Mailbox::default(),
             departures: BTreeMap::new(),
+            pending_breaks: Vec::new(),
             is_disturbed: false,
             has_missed_resync: false,
         }
@@ -117,6 +121,7 @@ impl PointToPoint {
             && self.outbox.is_unused()
             && self.mailbox.is_unused()
             && self.departures.is_empty()
+            && self.pending_breaks.is_empty()
             && !self.is_disturbed
     }
 
@@ -190,6 +195,30 @@ impl PointToPoint {
         self.streams.epoch = epoch;
         self.mailbox.resume();
         self.is_disturbed &= !is_calm;
+    }
+
+    fn break_stream(&mut self, stream: StreamEnd, effects: &mut Effects) {
+        let Self { outbox, streams, mailbox, departures, .. } = self;
+        match stream {
+            StreamEnd::To(peer, tag) => {
+                outbox.break_streams([(peer, tag)].into(), streams, departures, effects)
+            }
+            StreamEnd::From(peer, tag) => mailbox.break_stream(peer, tag, effects),
+        }
+    }
+
+    /// Follows a join that was no resync. A break waits on if its peer has ended since.
+    fn apply_pending_breaks(&mut self, effects: &mut Effects) {
+        for stream in std::mem::take(&mut self.pending_breaks) {
+            match stream {
+                StreamEnd::To(peer, _) | StreamEnd::From(Some(peer), _)
+                    if self.departures.contains_key(&peer) =>
+                {
+                    self.pending_breaks.push(stream)
+                }
+                _ => self.break_stream(stream, effects),
+            }
+        }
     }
 
     /// Fails the transfers for which there is an `error`, and says whether there were any.
