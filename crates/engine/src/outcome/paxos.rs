@@ -158,13 +158,18 @@ impl<V: Clone> Proposer<V> {
         has_exited: impl Fn(Rank) -> bool,
         may_have_voted: impl Fn(Rank) -> bool,
     ) -> Support {
-        let counts = |rank| self.answers.get(&rank) == Some(&true);
+        let counts = |rank| self.counts(rank);
         let are_survivors = electorate
             .iter()
             .all(|&it| self.answers.contains_key(&it) || has_exited(it))
             && Support::of(electorate, |it| !counts(it) && may_have_voted(it)) == Support::Short;
         let least = if are_survivors { Support::Survivors } else { Support::Short };
         Support::of(electorate, counts).max(least)
+    }
+
+    /// Whether that rank has answered its present question, and may make a majority.
+    pub fn counts(&self, rank: Rank) -> bool {
+        self.answers.get(&rank) == Some(&true)
     }
 
     /// Whether it has that rank's answer to its present question.

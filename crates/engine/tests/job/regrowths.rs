@@ -109,6 +109,39 @@ fn nor_does_a_winners_replacement_vote_the_last_of_them_away() {
 }
 
 #[test]
+fn nor_does_it_survive_the_last_of_them_if_that_dies_untold() {
+    let mut job = Job::new(5, 1);
+    shrink(&mut job, WORLD, &WINNERS).unwrap();
+    job.kill_in_sight_of_all(3);
+    job.start(3);
+    job.run_for(MOMENT);
+    regrow_without_telling(&mut job, &[4], &[0, 1, 2, 3]);
+    job.kill_in_sight_of_all(4);
+    resume(&mut job, &[0, 1, 2, 3]);
+    assert_cannot_go_on(&mut job, WORLD, &[0, 1, 2, 3]);
+
+    job.start(4);
+    job.run_for(MOMENT);
+    resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4]);
+    shrink(&mut job, WORLD, &REST).unwrap();
+}
+
+#[test]
+fn a_regrowth_that_is_known_to_have_failed_leaves_no_vote() {
+    let mut job = Job::new(4, 1);
+    let first = shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
+    let second = shrink(&mut job, first, &[1, 2]).unwrap();
+    for ticket in [1, 2].map(|rank| job.submit(rank, first, Request::Resync)) {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
+    resync(&mut job, second, &[1, 2]);
+    assert_sums(&mut job, second, &[1, 2]);
+    job.kill_in_sight_of_all(1);
+    shrink(&mut job, second, &[2]).unwrap();
+}
+
+#[test]
 fn any_of_the_winners_may_take_the_rest_along() {
     for ranks in [&[3, 4][..], &[4], &[0, 1, 2, 4]] {
         let (mut job, group) = job_whose_winners_missed_the_regrowth();

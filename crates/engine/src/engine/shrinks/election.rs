@@ -94,7 +94,12 @@ impl Engine {
             let may_have_voted = |rank| self.processes.may_have_voted(rank, contest);
             let support = |it: &Vec<Rank>| proposer.support(it, has_exited, may_have_voted);
             let support = electorates.iter().map(support).min().unwrap_or(Support::Short);
-            if support == Support::Short {
+            // Those after the first are shrunk jobs. One process that stayed in one may have had the only copy of its state.
+            let has_lost_state = |ranks: &Vec<Rank>| {
+                !ranks.iter().any(|&it| proposer.counts(it))
+                    && ranks.iter().any(|&it| self.processes.has_voted(it, 0, contest))
+            };
+            if support == Support::Short || electorates.iter().skip(1).any(has_lost_state) {
                 return;
             }
             let Some(chosen) = proposer.advance(support) else {

@@ -37,6 +37,11 @@ impl Engine {
             let Some(winner) = lineages.get(origin).and_then(|it| it.latest.as_ref()) else {
                 continue;
             };
+            // The last winner's is cast afresh, since a join that it was for may now be known to have failed.
+            let is_at_hand = winner.ancestors.iter().all(|it| self.groups.get(it.id).is_some());
+            if stay.group == winner.child && is_at_hand {
+                stay.vote = None;
+            }
             for ancestor in winner.ancestors.iter().take_while(|it| it.id != stay.group) {
                 let joined = self.groups.get(ancestor.id).and_then(|it| it.last_possible_join());
                 let Some(joined) = joined.filter(|&it| it >= ancestor.since) else { continue };
