@@ -94,13 +94,17 @@ def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job, is
     assert job.results() == [None] * 4
 
 
+@pytest.mark.parametrize("is_alone", [False, True])
 @pytest.mark.parametrize("is_labelled", [False, True])
-def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(job, is_labelled):
+def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
+    job, is_labelled, is_alone
+):
     """The loop skips what fails. With labels, the replacement goes on from where its predecessor was."""
     told, recovered = fork.Event(), fork.Barrier(job.size)
 
     def main():
-        comm, step = graywire.init(), 1
+        variables = {"GRAYWIRE_SERVER": os.environ["RANK"]} if is_alone else {}
+        comm, step = graywire.init(variables=variables), 1
         if comm.is_replacement:
             comm.recover()
             step = 2 if is_labelled else comm.calls
@@ -134,6 +138,9 @@ def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
     first, second = results[0]
     if is_labelled:
         assert first is second is None
+    elif is_alone:
+        # The dead process's count is lost, but each sum is of one step.
+        assert (first, second) == (40, 400)
     else:
         assert str(first).startswith("step 1 failed") and second == 400
 

@@ -310,6 +310,15 @@ mod tests {
         assert!(deadlines.of(Ticket(0)).unwrap() + wait <= GIVEN, "it may return late");
     }
 
+    #[test]
+    fn so_is_one_that_has_come_only_once() {
+        let (deadlines, wait) = (&mut Deadlines::default(), GIVEN * 2 / 3);
+        add(deadlines, 0, vec![1]);
+        assert!(deadlines.starvation.handle_wait(Time::ZERO, wait));
+        deadlines.bring_forward(Time::ZERO, deadlines.starvation.longest(Time::ZERO));
+        assert!(deadlines.of(Ticket(0)).unwrap() + wait <= GIVEN, "it may return late");
+    }
+
     /// Until the wait has begun, the rank cannot tell this from a run in which it has a core and a peer is merely late.
     #[test]
     #[should_panic(expected = "it may return late")]
