@@ -13,6 +13,7 @@ import torch.distributed as dist
 from conftest import PATIENCE_S, fork
 
 import graywire.torch
+from graywire.torch._job import _HAS_BACKENDS
 
 TIMEOUT = timedelta(seconds=30)
 
@@ -90,6 +91,41 @@ def test_a_restart_by_torchrun_is_a_new_job_though_the_store_and_the_key_are_giv
         job.await_death(rank)
     job.start(lambda: main(size), *range(size))
     assert job.results(*range(size)) == [(False, size)] * size
+
+
+@pytest.mark.parametrize("way", ["shrink", "replace"])
+def test_a_job_of_torchruns_with_a_store_given_survives_its_head(job, way):
+    if way == "shrink" and not _HAS_BACKENDS:
+        pytest.skip("this PyTorch cannot shrink the backend's groups")
+    port, joined = free_port(), fork.Barrier(4, timeout=PATIENCE_S)
+
+    def first():
+        # Rank 0 serves the launcher's store, which so ends with it.
+        os.environ |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(port)}
+        os.environ["TORCHELASTIC_ERROR_FILE"] = "/none/attempt/0/error.json"
+        graywire.torch.init_process_group(timeout=TIMEOUT)
+        total()
+        joined.wait()
+        if dist.get_rank() == 0:
+            os.kill(os.getpid(), signal.SIGKILL)
+        with pytest.raises(graywire.StepFailed):
+            total()
+        if way == "shrink":
+            dist.shrink_group([0], shrink_flags=dist.distributed_c10d.SHRINK_ABORT)
+        else:
+            graywire.torch.recover()
+        return total()
+
+    def second():
+        graywire.torch.init_process_group(timeout=TIMEOUT)
+        graywire.torch.recover()
+        return total()
+
+    job.start(first)
+    job.await_death(0)
+    if way == "replace":
+        job.start(second, 0)
+    assert job.results(1, 2, 3) == [3 if way == "shrink" else 4] * 3
 
 
 @pytest.mark.parametrize("victim", [0, 3])

@@ -51,6 +51,7 @@ pub struct Settings {
     /// join each other, even if they share a name or a key.
     pub launch: Option<String>,
     /// Which of a launcher's restarts of all ranks this is. Each is a new job, though they share a key and a store.
+    /// `latest` stands for the last that the store lists, if it answers promptly.
     pub attempt: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
     pub key: Option<Key>,

@@ -29,19 +29,29 @@ _HAS_BACKENDS = torch_version() >= (2, 16)
 
 #: The groups that have not been destroyed, oldest first.
 _groups: list[Group] = []
+#: torchrun's store, while a default group is being made that has been given another.
+_meeting_place: dist.Store | None = None
 
 
 def init_process_group(**options: Any) -> None:
     """Like ``dist.init_process_group("graywire")``, but rank 0 can be replaced too.
 
     PyTorch's own store lives in rank 0, and a new rank 0 would wait there for ranks that never come
-    again. When ``GRAYWIRE_STORE`` names the job's store, this leaves PyTorch's out, unless torchrun
-    serves that.
+    again. When ``GRAYWIRE_STORE`` names the job's store, this leaves PyTorch's out. Under torchrun
+    the ranks meet there, and need it for nothing else.
     """
-    if os.environ.get("GRAYWIRE_STORE") and not _restarts_with_key():
+    global _meeting_place
+    has_own_way = _restarts_with_key() and (options.get("store") or options.get("init_method"))
+    if os.environ.get("GRAYWIRE_STORE") and not has_own_way:
         rank, size = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
         options = {"store": dist.HashStore(), "rank": rank, "world_size": size, **options}
-    dist.init_process_group(NAME, **options)
+        if _restarts_with_key():
+            timeout = options.get("timeout") or dist.constants.default_pg_timeout
+            _meeting_place, _, _ = next(dist.rendezvous("env://", timeout=timeout))
+    try:
+        dist.init_process_group(NAME, **options)
+    finally:
+        _meeting_place = None
 
 
 def _restarts_with_key() -> bool:
@@ -210,11 +220,15 @@ def start_job(
     rendezvous, began = None, time.monotonic()
     has_store = is_default and os.environ.get("GRAYWIRE_STORE")
     if not has_store or _restarts_with_key():
-        rendezvous = Rendezvous(dist.PrefixStore("graywire", store), rank, size, timeout, scope)
+        store = dist.PrefixStore("graywire", _meeting_place or store)
+        rendezvous = Rendezvous(store, rank, size, timeout, scope)
         if has_store:
             variables["GRAYWIRE_ATTEMPT"] = rendezvous.name
         else:
             variables |= {**rendezvous.variables(), "GRAYWIRE_FABRIC": ""}
+    elif not os.environ.get("GRAYWIRE_ATTEMPT"):
+        # It may replace a rank that torchrun had started.
+        variables["GRAYWIRE_ATTEMPT"] = "latest"
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         spent = timedelta(seconds=time.monotonic() - began)
         world = start_world({**os.environ, **variables}, share=(timeout, spent))

@@ -12,6 +12,8 @@ use super::Countdown;
 
 /// The names go on with a count, so that the latest comes last.
 const LIST: &str = "attempt/";
+/// Stands for the latest attempt that is listed, or for none if none is.
+pub const LATEST: &str = "latest";
 
 /// Lists the attempt, if there is one. The client gives that back to a store that loses it, until it is dropped.
 pub fn list(store: &str, access: &Access, countdown: Countdown) -> Result<Option<Client>, Error> {
@@ -33,12 +35,16 @@ pub fn list(store: &str, access: &Access, countdown: Countdown) -> Result<Option
 /// A client of the latest attempt that is listed, or else of the job that has no attempts.
 pub fn latest(store: &str, access: Access, patience: Duration) -> Result<Client, Error> {
     let client = connect(store, access.clone())?;
-    match client.wait_all(LIST, 0, patience)?.pop() {
-        Some((_, name)) => {
-            connect(store, Access { attempt: String::from_utf8(name).ok(), ..access })
-        }
+    match last_listed(&client, patience)? {
         None => Ok(client),
+        attempt => connect(store, Access { attempt, ..access }),
     }
+}
+
+/// The latest attempt's name.
+pub fn last_listed(client: &Client, patience: Duration) -> Result<Option<String>, Error> {
+    let last = client.wait_all(LIST, 0, patience)?.pop();
+    Ok(last.and_then(|(_, name)| String::from_utf8(name).ok()))
 }
 
 pub fn connect(store: &str, access: Access) -> Result<Client, Error> {

@@ -27,6 +27,7 @@ pub struct Bootstrap {
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
     lease: Option<Lease>,
+    attempt: Option<String>,
     /// Rank 0's client that keeps the job among the store's [`attempts`].
     listing: Option<Client>,
 }
@@ -34,6 +35,15 @@ pub struct Bootstrap {
 impl Bootstrap {
     pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
         let mut found = Self::locate(settings, countdown)?;
+        if settings.attempt.as_deref() == Some(attempts::LATEST) {
+            // Most jobs have no attempts, and must start even if the store is late, or only another NIC reaches it.
+            let patience = PATIENCE.min(countdown.rest() / 4);
+            let client = attempts::connect(&found.store, found.access(settings));
+            found.attempt =
+                client.and_then(|it| attempts::last_listed(&it, patience)).unwrap_or(None);
+            return Ok(found);
+        }
+        found.attempt.clone_from(&settings.attempt);
         if settings.rank == 0 {
             let listing = attempts::list(&found.store, &found.access(settings), countdown);
             found.listing = listing.during("listing the launcher's attempt")?;
@@ -43,7 +53,14 @@ impl Bootstrap {
 
     fn locate(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
-            return Ok(Self { key, store, is_spread: false, lease: None, listing: None });
+            return Ok(Self {
+                key,
+                store,
+                is_spread: false,
+                lease: None,
+                attempt: None,
+                listing: None,
+            });
         }
         let master = settings.master.clone();
         let mut address =
@@ -61,6 +78,7 @@ impl Bootstrap {
                     store: address.to_string(),
                     is_spread,
                     lease: None,
+                    attempt: None,
                     listing: None,
                 });
             }
@@ -89,12 +107,19 @@ impl Bootstrap {
     ) -> io::Result<Self> {
         let lease = Lease::take(settings, name, address, is_spread, countdown)?;
         let store = settings.store.clone().unwrap_or_else(|| lease.address.to_string());
-        Ok(Self { key: lease.key, store, is_spread, lease: Some(lease), listing: None })
+        Ok(Self {
+            key: lease.key,
+            store,
+            is_spread,
+            lease: Some(lease),
+            attempt: None,
+            listing: None,
+        })
     }
 
     pub fn access(&self, settings: &Settings) -> Access {
         let credentials = settings.etcd.clone().unwrap_or_else(Credentials::from_env);
-        Access { key: self.key, attempt: settings.attempt.clone(), credentials, is_visitor: false }
+        Access { key: self.key, attempt: self.attempt.clone(), credentials, is_visitor: false }
     }
 
     /// Adds to a failure to reach the store what it takes to reach this one.
