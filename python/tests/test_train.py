@@ -413,6 +413,39 @@ def test_all_raise_if_they_come_back_to_an_optimizer_whose_call_was_skipped(is_u
         changes_nothing(script)
 
 
+@pytest.mark.parametrize(("size", "victim"), [(3, 1), (2, 0)])
+def test_all_raise_if_they_come_back_to_a_scheduler_whose_call_was_skipped(size, victim):
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
+        decaying = {"also": [schedule], "after_step": lambda _: schedule.step()}
+        for start, options in [(0, decaying), (3, {}), (6, decaying)]:
+            train(model, optimizer, fitting(rank, stumble, 4), start + 3, start=start, **options)
+        return weights(model)
+
+    results = run(script, die, size=size, victim=victim)
+    assert all(f"ExponentialLR on rank {victim}" in it for it in results), results
+
+
+@pytest.mark.parametrize("victim", [0, 1])
+def test_new_weights_after_a_skipped_call_are_rank_0s_unless_it_has_skipped(victim):
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        for start in (0, 3, 6):
+            if start == 6:
+                torch.manual_seed(int(graywire.torch.communicator().is_replacement))
+                model.reset_parameters()
+            train(model, optimizer, fitting(rank, stumble, 4), start + 3, start=start)
+        return weights(model)
+
+    if victim == 0:
+        assert all("the state of Linear" in it for it in run(script, die))
+    else:
+        changes_nothing(script, victim=victim)
+
+
 def test_survivors_say_why_if_replacements_keep_failing_between_the_calls(job):
     job.size = 3
 

@@ -38,9 +38,10 @@ class Progress(NamedTuple):
     #: Whether it joined at the end of the last call, perhaps from a checkpoint that had put it in this one.
     may_be_ahead: int
     #: Whether it has seen a failure, or has taken a state, since the ranks last compared theirs.
-    #: One that has ever skipped a call begins each later one as if it had seen a failure.
     has_failed: int
     has_taken: int
+    #: Whether it has ever skipped a call, and the ranks have yet to compare their states in this one.
+    has_skipped: int
 
 
 class Decision(NamedTuple):

@@ -34,6 +34,8 @@ class _History:
         self.has_trained = self.may_be_ahead = False
         #: Whether it has skipped a call, to whose optimizer a later one may go back.
         self.has_skipped = False
+        #: The optimizers and `also` of those calls, by identity, until they have been compared.
+        self.missed: dict[int, Stateful] = {}
         self.calls, self.steps = 0, -1
         self.is_numbered = self.has_one_model = self.has_one_optimizer = True
         self.origin = digest(list(model.parameters()))
@@ -81,8 +83,8 @@ class Replica:
         first = Standing.NEWCOMER if self._world.is_replacement else Standing.INITIAL
         self._standing = Standing.WHOLE if history.has_trained else first
         self._first_also = [digest(holder.state_dict()) for holder in also]
-        self._has_failed = history.has_skipped
-        self._has_taken = self._has_wrapped = self._may_be_ahead = False
+        self._has_skipped = history.has_skipped
+        self._has_failed = self._has_taken = self._has_wrapped = self._may_be_ahead = False
         #: For each holder, whether its state differs from that which it was last given to load.
         self._inexact = [False] * len(self._holders)
         #: For each rank, how many of its processes have begun to skip calls since the last step.
@@ -116,15 +118,18 @@ class Replica:
             if rank in takers:
                 _log.warning("taking the state after %d steps from rank %d", job.done, source)
                 self._load(saved, holders, is_compared=not late)
-                self._history.has_skipped |= bool(late)
         if late:
+            if rank in takers:
+                self._history.has_skipped = True
+                self._history.missed |= {id(it): it for it in self._holders[1:]}
             self._count_skippers([it for it in takers if not ranks[it].call], most_retries)
             return "leave" if rank in late else "again"
         if rank in takers:
             self._follow(job)
-        self._has_handed_over = has_taken = bool(takers) or any(it.has_taken for it in ranks)
-        if has_taken or any(it.has_failed for it in ranks):
-            self._compare(source, keepers, takers, has_taken)
+        has_taken = bool(takers) or any(it.has_taken for it in ranks)
+        self._has_handed_over = has_taken or any(it.has_skipped for it in ranks)
+        if self._has_handed_over or any(it.has_failed for it in ranks):
+            self._compare(ranks, source, keepers, takers)
         if early:
             return "again" if rank in early else "leave"
         return "train"
@@ -216,6 +221,7 @@ class Replica:
             may_be_ahead=history.may_be_ahead,
             has_failed=self._has_failed,
             has_taken=self._has_taken,
+            has_skipped=self._has_skipped,
         )
 
     def _follow(self, job: Progress) -> None:
@@ -290,8 +296,13 @@ class Replica:
             _log.exception("this rank could not load its peer's state")
         self._renew_snapshot()
 
-    def _compare(self, source: int, keepers: list[int], takers: list[int], has_taken: bool) -> None:
+    def _compare(
+        self, ranks: Sequence[Progress], source: int, keepers: list[int], takers: list[int]
+    ) -> None:
         """Raises on every rank if they would now train different models."""
+        has_taken = bool(takers) or any(it.has_taken for it in ranks)
+        has_recovered = has_taken or any(it.has_failed for it in ranks)
+        skippers = [rank for rank in keepers if ranks[rank].has_skipped]
         model, optimizer, *also = self._holders
         # What DDP is told to ignore may be each rank's own, so long as no rank has had to take it.
         own = () if has_taken else getattr(model, "_ddp_params_and_buffers_to_ignore", ())
@@ -299,20 +310,36 @@ class Replica:
         loose = _state.loose_parameters(self._holders[:2]) if has_taken else []
         present = [parameters, None if own else (optimizer.state_dict(), loose)]
         present += [holder.state_dict() for holder in also]
-        told = zip(map(digest, present), [0, 0, *self._first_also], self._inexact, strict=True)
+        missed = [id(it) in self._history.missed for it in self._holders]
+        firsts = [0, 0, *self._first_also]
+        told = zip(map(digest, present), firsts, self._inexact, missed, strict=True)
         rows = _gather([number for it in told for number in it], "of train's digests")
         for index, holder in enumerate(self._holders):
-            now, first, inexact = ([row[3 * index + at] for row in rows] for at in range(3))
+            now, first, inexact, misses = ([row[4 * index + at] for row in rows] for at in range(4))
             odd = [rank for rank, it in enumerate(inexact) if it]
-            if index < 2:
+            if index == 0 and not has_recovered:
+                # The script may have made new weights, and DDP is about to give all ranks rank 0's.
+                if len(skippers) < len(keepers) and 0 in _strays(now, skippers, keepers):
+                    odd.append(0)
+            elif index < 2:
                 odd += [rank for rank in keepers + takers if now[rank] != now[source]]
             elif _is_own(now, first, keepers):
-                continue
+                odd = []
+            if suspects := [rank for rank in keepers if misses[rank]]:
+                odd += _strays(now, suspects, keepers)
+            elif index >= 2 and len(keepers) - len(skippers) > 1:
+                # It may be a new object around an earlier call's state.
+                odd += _strays(now, skippers, keepers)
             if odd:
+                peer = f"that on rank {source}" if odd[0] != source else "the job's"
                 raise GraywireError(
                     f"after a recovery, the state of {type(holder).__name__} on rank {odd[0]} is not "
-                    f"that on rank {source}: it must be alike on all ranks, and must load exactly"
+                    f"{peer}: it must be alike on all ranks, and must load exactly"
                 )
+        if self._world.rank in keepers + takers:
+            self._has_skipped = False
+            for holder in self._holders:
+                self._history.missed.pop(id(holder), None)
         self._has_failed = False
         self._inexact = [False] * len(self._holders)
 
@@ -324,6 +351,12 @@ def _modules(holders: Sequence[Stateful]) -> list[Module]:
 def _outline(optimizer: Optimizer, also: Sequence[Stateful]) -> tuple[list[int], list[int]]:
     """What must stay the same for one call's state to fit another's. It keeps nothing alive."""
     return [len(it["params"]) for it in optimizer.param_groups], list(map(id, also))
+
+
+def _strays(now: list[int], suspects: list[int], keepers: list[int]) -> list[int]:
+    """The suspects whose state the other keepers do not bear out, unless each of those has its own."""
+    others = {now[rank] for rank in keepers if rank not in suspects}
+    return [rank for rank in suspects if len(others) < 2 and now[rank] not in others]
 
 
 def _is_own(now: list[int], first: list[int], keepers: list[int]) -> bool:
