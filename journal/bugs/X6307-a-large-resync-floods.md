@@ -15,4 +15,4 @@ The tester also saw a `shrink` of that job take 8 s or more on the same cores, w
 
 **Test.** `crates/engine/tests/job/crowds.rs`, `a_resync_of_all_is_written_to_the_log_by_few`.
 
-**Cost.** In a job of over 256 ranks, the others hear of one member's resync up to 0.6 s later, if it is the only one to ask.
+**Cost.** In a job of over 256 ranks, the others hear of one member's resync later if it is the only one to ask: by up to 0.6 s of turns, and their calls failed after 1 s in a real job of 264.

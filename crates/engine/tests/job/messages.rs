@@ -200,6 +200,23 @@ fn whole_messages_outlive_their_sender_and_its_replacements_come_after_an_error(
     }
 }
 
+#[test]
+fn an_error_on_another_tag_before_the_last_messages_does_not_stand_for_their_end() {
+    let mut job = Job::new(3, 1);
+    job.send_all(0, 1, 0..2);
+    job.run_for(MOMENT);
+    job.kill(0);
+    assert!(has_failed_for(job.receive(1, 0, 1), 0));
+    (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+    job.start(0);
+    job.recover();
+    job.send_all(0, 1, [100]);
+    job.send(0, 1, 1, 60).unwrap();
+    assert_eq!(job.receive(1, 0, 1), Ok(60));
+    assert!(has_failed_for(job.receive(1, 0, 0), 0));
+    assert_eq!(job.receive(1, 0, 0), Ok(100));
+}
+
 /// The store has lost an epoch, so the replacement takes itself for a member of the one in which 7 was sent.
 #[test]
 fn a_replacement_on_a_store_that_is_behind_gets_none_of_its_predecessors_messages() {

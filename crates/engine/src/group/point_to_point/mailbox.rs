@@ -53,6 +53,8 @@ pub(super) struct Mailbox {
     refused: StreamSet,
     /// The warnings that have yet to be given of processes that have not been replaced.
     warnings: BTreeMap<Member, Warning>,
+    /// For each of those processes, the tags of its messages that have been received since the caller's last error.
+    read_since: BTreeMap<Member, BTreeSet<u32>>,
     /// Messages of earlier epochs are discarded.
     pub resynced_in: u32,
     pub copy_out: CopyOut,
@@ -83,7 +85,7 @@ impl Mailbox {
                 left.into_iter().for_each(|it| self.unread.insert(index, Unread::Whole(it)));
             }
             Unread::End { from, .. } => {
-                self.mark_ends(from, index);
+                self.mark_ends(from, index, BTreeSet::new());
                 receiver.fail(restarted(from), context.effects);
             }
             Unread::EndOfTag { from, .. } => receiver.fail(restarted(from), context.effects),
@@ -150,7 +152,9 @@ impl Mailbox {
         let any = !refused.is_empty();
         for receiver in refused {
             self.refused.0.insert((receiver.tag, receiver.peer));
-            self.note_warned(|member, _| receiver.peer.is_none_or(|it| it == member));
+            let is_told = |member| receiver.peer.is_none_or(|it| it == member);
+            self.note_warned(|member, _| is_told(member));
+            self.read_since.iter_mut().filter(|it| is_told(*it.0)).for_each(|it| it.1.clear());
             if let Some(error) = error(receiver.peer) {
                 receiver.fail(error, effects);
             }
@@ -166,14 +170,16 @@ impl Mailbox {
     /// Learns that a process which may have sent messages has ended, and whether any of that `has_come`.
     pub fn handle_exit(&mut self, member: Member, has_come: bool) {
         self.warnings.insert(member, if has_come { Warning::Receive } else { Warning::Any });
+        self.read_since.entry(member).or_default();
     }
 
     /// Marks the end of the last process's messages. The new one's streams are whole.
     pub fn handle_replacement(&mut self, member: Member, garbage: &mut Garbage) {
         self.requests.retain(|&(_, from), _| from != member);
+        let read = self.read_since.remove(&member).unwrap_or_default();
         match self.warnings.remove(&member) {
             Some(warning) => self.unread.push_back(Unread::End { from: member, warning }),
-            None => self.mark_ends(member, self.unread.len()),
+            None => self.mark_ends(member, self.unread.len(), read),
         }
         let is_broken = |it: &Reassembly| {
             it.content == Content::Gap || self.broken.0.contains(&(it.tag, Some(member)))
@@ -197,6 +203,7 @@ impl Mailbox {
     pub fn resync(&mut self, epoch: u32, streams: &mut Streams, context: &mut SendContext<'_>) {
         self.resynced_in = epoch;
         self.broken.0.clear();
+        self.read_since.values_mut().for_each(BTreeSet::clear);
         let is_old = |it: &Unread| match *it {
             Unread::Whole(ref it) => it.epoch < epoch,
             Unread::End { from, .. } | Unread::EndOfTag { from, .. } => {
@@ -252,6 +259,7 @@ impl Mailbox {
         let error = match reassembly.content {
             Content::Data(bytes) if bytes == room as u64 => {
                 streams.take(&reassembly, context);
+                self.read_since.get_mut(from).into_iter().for_each(|it| _ = it.insert(*tag));
                 let (Receiver { ticket, buffers, .. }, done) = (receiver, Done::Received(*from));
                 self.copy_out.push_message(ticket, buffers, reassembly.pieces, done);
                 return None;
@@ -287,13 +295,13 @@ impl Mailbox {
         while let Some(index) = self.unread.iter().position(is_picked)
             && let Some(end) = self.unread.remove(index)
         {
-            self.mark_ends(end.stream().0, index);
+            self.mark_ends(end.stream().0, index, BTreeSet::new());
         }
     }
 
-    /// Ends, at `index`, each of the sender's streams that has a message before that and no end yet.
-    fn mark_ends(&mut self, from: Member, index: usize) {
-        let mut tags = BTreeSet::new();
+    /// Ends, at `index`, each of the sender's streams that has a message before that and no end yet, and
+    /// those of these `tags`.
+    fn mark_ends(&mut self, from: Member, index: usize, mut tags: BTreeSet<u32>) {
         for unread in self.unread.range(..index).filter(|it| it.stream().0 == from) {
             match unread {
                 Unread::Whole(it) => _ = tags.insert(it.tag),
