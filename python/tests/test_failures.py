@@ -1,5 +1,6 @@
 """What each rank sees when a call cannot finish, and how the job goes on."""
 
+import contextlib
 import os
 import pickle
 import signal
@@ -94,6 +95,35 @@ def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job, is
     assert job.results() == [None] * 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7302: a shrink forgets the count")
+def test_nor_does_it_succeed_after_a_shrink(job):
+    told = fork.Event()
+
+    def first():
+        comm = graywire.init()
+        with pytest.raises(graywire.StepFailed):
+            comm.all_reduce(np.ones(11 if comm.rank == 2 else 10))
+        if comm.rank == 1:
+            with pytest.raises(graywire.StepFailed, match="step 1 failed"):
+                comm.start.barrier().wait()
+            told.set()
+            die()
+        assert told.wait(PATIENCE_S)
+        return call(comm.shrink([1])) if comm.rank == 0 else comm.rank
+
+    def call(comm):
+        try:
+            comm.barrier()
+        except (graywire.StepFailed, graywire.Fenced):
+            return None
+        return comm.calls - 1
+
+    job.start(first)
+    job.await_death(1)
+    job.start(lambda: call(graywire.init(without_servers=[1])), 1)
+    assert job.results(0, 1) == [None] * 2, "call 1 is OK"
+
+
 @pytest.mark.parametrize("is_alone", [False, True])
 @pytest.mark.parametrize("is_labelled", [False, True])
 def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
@@ -169,6 +199,43 @@ def test_a_rank_of_a_shrunk_job_can_be_replaced(job):
     job.await_death(3)
     job.start(lambda: total(graywire.init(without_servers=[0])), 3)
     assert job.results(2, 3) == [3, 3]
+
+
+def test_a_silent_server_that_was_left_out_keeps_no_replacement_from_starting(job):
+    job.size, has_shrunk = 6, fork.Barrier(5, timeout=PATIENCE_S)
+
+    def first():
+        comm = graywire.init()
+        comm.barrier()
+        if comm.rank >= 4:
+            return None
+        smaller = comm.shrink([2])
+        has_shrunk.wait()
+        if smaller.rank == 1:
+            die()
+        while True:
+            with contextlib.suppress(graywire.GraywireError):
+                smaller.barrier()
+            time.sleep(0.05)
+
+    def second():
+        with contextlib.suppress(graywire.GraywireError):
+            return graywire.init(without_servers=[2], variables={"GRAYWIRE_JOIN_TIMEOUT": "2"}).size
+
+    def starts():
+        job.await_death(1)
+        job.start(second, 1)
+        results = job.results(1)
+        job.signal(1, signal.SIGKILL)
+        return results == [4]
+
+    job.start(first)
+    job.results(4, 5)
+    has_shrunk.wait()
+    for rank in (4, 5):
+        job.signal(rank, signal.SIGSTOP)
+    # On a busy machine so short a timeout may pass anyway.
+    assert any(starts() for _ in range(10))
 
 
 def test_a_rank_that_calls_differently_is_named_everywhere(job):

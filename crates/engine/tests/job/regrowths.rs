@@ -195,6 +195,26 @@ fn nor_does_one_of_a_job_that_was_itself_shrunk() {
     shrink(&mut job, WORLD, &[0, 4]).unwrap();
 }
 
+#[test]
+#[should_panic(expected = "the survivors cannot shrink")]
+fn known_issue_a_replaced_winners_try_at_a_regrowth_counts_for_good() {
+    let mut job = Job::new(7, 1);
+    let first = shrink(&mut job, WORLD, &[0, 1, 2, 3, 4, 5]).unwrap();
+    shrink(&mut job, first, &[1, 2, 3, 4, 5]).unwrap();
+    job.set_paused(0, true);
+    for ticket in [1, 2, 3, 4, 5].map(|rank| job.submit(rank, first, Request::Resync)) {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
+    (1..5).for_each(|rank| job.kill_in_sight_of_all(rank));
+    job.set_paused(0, false);
+    (1..5).for_each(|rank| job.start(rank));
+    job.run_for(MOMENT);
+    resync(&mut job, WORLD, &[0, 1, 2, 3, 4, 5, 6]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4, 5, 6]);
+    (0..5).for_each(|rank| job.kill_in_sight_of_all(rank));
+    shrink(&mut job, WORLD, &[5, 6]).expect("the survivors cannot shrink");
+}
+
 /// Rank 0's replacement has read of no shrink, and so joins a communicator of the first winner's name for its own.
 #[test]
 fn a_replacement_that_reads_late_of_a_winner_does_not_reopen_it_after_a_regrowth() {

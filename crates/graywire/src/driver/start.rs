@@ -151,7 +151,8 @@ impl Driver {
         }
         // This has the arrivals so far read first.
         let _ = driver.command(|_, _| ());
-        driver.watch(&(0..layout.size()).collect(), PATIENCE.min(countdown.rest()));
+        // A server that has been left out may never answer, so this leaves time to join.
+        driver.watch(&(0..layout.size()).collect(), PATIENCE.min(countdown.rest() / 2));
         if let Some(error) = clash {
             driver.close();
             return Err(error);
