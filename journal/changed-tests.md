@@ -1304,3 +1304,11 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 | `time_to_a_verdict`, stored again | A record. Direct mode's four rows for dead links rose by 48 ms, to 127 at most (X6701). No other row moved |
 | `known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off` | Its three cases are kept, and no longer leak since X6703's fixes moved their timing: in the runs that were read, the other end leaves its own link too. A fourth, with a route between the rails, shows that R16 is still open |
 | `known_issue_a_job_that_never_pauses_is_late_on_slower_links` | Its six onsets are kept, and had all come to be in time. Which are late moves with any change of timing, so it has twelve more |
+
+A second reader ruled that the first two rows are stricter, and that the snapshot's 48 ms are a fair cost only with [X8001](bugs/X8001-outages-of-under-100-ms-are-kept.md) mended, as it now is.
+The last two were ruled looser: an expected failure passes if any of its cases fails, so those that had come to pass were unguarded. Each case was run alone, and they were divided, with the same seeds and limits.
+
+| Test | Change |
+|---|---|
+| `known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off` | Two of its three old cases do still leak, on `ec08bc64` too, so the row above is wrong about them. They stay, with the routed one. The third is the ordinary `a_cut_of_one_of_two_servers_leaks_nothing_of_a_loss_that_began_with_the_step`. A case with no verdict is no longer passed over |
+| `known_issue_a_job_that_never_pauses_is_late_on_slower_links` | It keeps the two onsets that are late, at 214 and 271 ms. The other sixteen, with the six old ones, are the ordinary `a_job_that_never_pauses_is_mostly_in_time_on_slower_links` |

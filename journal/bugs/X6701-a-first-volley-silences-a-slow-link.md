@@ -13,4 +13,4 @@ So would a first volley into a queue of over 100 ms.
 
 **Test.** `lab/sim/tests/hosts_alone.rs`: `a_tenants_first_volley_silences_no_slow_link`.
 
-**Cost.** In direct mode, on a machine that keeps up, a dead link is left up to 48 ms later: in 107 to 127 ms on the model, where it took 59 to 79.
+**Cost.** In direct mode, on a machine that keeps up, a dead link is left up to 48 ms later: in 107 to 127 ms on the model, where it took 59 to 79. At first it also hid shorter outages, which was [X8001](X8001-outages-of-under-100-ms-are-kept.md).

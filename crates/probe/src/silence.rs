@@ -29,7 +29,8 @@ const INTERVAL: Duration = Duration::from_millis(6);
 /// After this many rounds the peers are likely not there, and the rounds are five times as far apart.
 const HURRIED_ROUNDS: usize = 80;
 const GRACE: Duration = Duration::from_millis(40);
-/// A queue of unknown size may fill at once, before any probe has measured it. With this a silence lasts for 100 ms.
+/// A queue of unknown size may fill at once, before any probe has measured it. With this a silence lasts for 100 ms,
+/// or until an echo shows that there was no such queue.
 const UNSEEN_QUEUE: Duration = Duration::from_millis(60);
 /// The rounds that a grace must hold, or it may have been this process that was not running.
 const GRACE_ROUNDS: usize = 6;
@@ -43,8 +44,9 @@ struct Sighting {
     reflector: Rank,
     at: Time,
     round: usize,
-    /// Whether it has been silent for a grace longer than it would take to find its own link dead.
-    is_overdue: bool,
+    /// Whether it has been silent for a grace longer than it would take to find its own link dead, without the
+    /// allowance for an unseen queue and with it.
+    is_overdue: [bool; 2],
 }
 
 /// The time since the last echo.
@@ -72,6 +74,8 @@ pub(crate) struct EchoTimeout {
     trickle: Option<(Rank, u32)>,
     /// When the last of them met empty queues.
     drained_at: Time,
+    /// Whether only the allowance for an unseen queue is holding back the verdict.
+    awaits_queue: bool,
     queueing: Stalls,
     stalls: Stalls,
 }
@@ -99,8 +103,9 @@ impl EchoTimeout {
         }
     }
 
-    /// Ends the silence, with an echo that took `round_trip` on a path that takes at least `base`.
-    pub fn handle_echo(&mut self, now: Time, round_trip: Duration, base: Duration) {
+    /// Ends the silence, with an echo that took `round_trip` on a path that takes at least `base`. Says whether the
+    /// link was dead meanwhile: the first echo out of a queue is late, and the first after an outage is prompt.
+    pub fn handle_echo(&mut self, now: Time, round_trip: Duration, base: Duration) -> bool {
         if let Some(alarm_at) = self.alarm_at.take() {
             self.note_stall(now, round_trip.min(now - alarm_at));
         }
@@ -109,6 +114,7 @@ impl EchoTimeout {
         }
         (self.rounds, self.queue_probe_at, self.trickle) = (0, None, None);
         self.sightings.clear();
+        std::mem::take(&mut self.awaits_queue) && round_trip < GRACE / 2
     }
 
     /// Takes an echo that may have come in by another NIC.
@@ -208,7 +214,7 @@ impl EchoTimeout {
                 reflector,
                 at: now,
                 round: self.rounds,
-                is_overdue: false,
+                is_overdue: [false; 2],
             });
             return false;
         };
@@ -216,28 +222,35 @@ impl EchoTimeout {
         let stall = self.stalls.worst(now) * if self.drain_times.is_some() { 4 } else { 1 };
         // What gets into a full queue still has to get out of it.
         let is_drained = self.trickle.is_some() && now < self.drained_at + GRACE / 2;
-        let queueing = match (is_drained, self.drain_times) {
-            (true, _) => Duration::ZERO,
-            (false, Some(_)) => self.queueing.worst(now),
-            (false, None) => {
-                let unseen = if self.trickle.is_none() { UNSEEN_QUEUE } else { Duration::ZERO };
-                let waited = self.sightings[sighting].at - self.began_at;
-                self.queueing.worst(now).max(unseen).saturating_sub(waited)
-            }
-        };
-        let grace = stall.max(GRACE + self.longest_round_trip()) + queueing;
+        let graces = [Duration::ZERO, UNSEEN_QUEUE].map(|unseen| {
+            let queueing = match (is_drained, self.drain_times) {
+                (true, _) => Duration::ZERO,
+                (false, Some(_)) => self.queueing.worst(now),
+                (false, None) => {
+                    let unseen = if self.trickle.is_none() { unseen } else { Duration::ZERO };
+                    let waited = self.sightings[sighting].at - self.began_at;
+                    self.queueing.worst(now).max(unseen).saturating_sub(waited)
+                }
+            };
+            stall.max(GRACE + self.longest_round_trip()) + queueing
+        });
         let may_be_queued = self.trickle.is_none() && self.rounds < HURRIED_ROUNDS;
         if may_be_queued && check.sent < self.acknowledged_at + GRACE {
             return false;
         }
-        let sighting = &mut self.sightings[sighting];
-        let has_had_rounds = self.rounds >= sighting.round + GRACE_ROUNDS;
-        sighting.is_overdue = has_had_rounds && check.sent >= sighting.at + grace + GRACE;
-        let since = self.sent_out_at.values().copied().fold(sighting.at, Time::max);
-        let hears_us = self.sent_out_at.get(&server).is_some_and(|&at| at > sighting.at + grace);
-        let is_dead = has_had_rounds && check.sent >= since + grace
-            || sighting.is_overdue && hears_us && self.trickle.is_none()
-            || self.sightings.iter().filter(|it| it.is_overdue).count() >= 2;
+        let Sighting { at: seen_at, round, .. } = self.sightings[sighting];
+        let has_had_rounds = self.rounds >= round + GRACE_ROUNDS;
+        let is_overdue = graces.map(|it| has_had_rounds && check.sent >= seen_at + it + GRACE);
+        self.sightings[sighting].is_overdue = is_overdue;
+        let since = self.sent_out_at.values().copied().fold(seen_at, Time::max);
+        let [is_dead_or_queued, is_dead] = [0, 1].map(|case| {
+            let grace = graces[case];
+            let hears_us = self.sent_out_at.get(&server).is_some_and(|&at| at > seen_at + grace);
+            has_had_rounds && check.sent >= since + grace
+                || is_overdue[case] && hears_us && self.trickle.is_none()
+                || self.sightings.iter().filter(|it| it.is_overdue[case]).count() >= 2
+        });
+        self.awaits_queue = (self.awaits_queue || is_dead_or_queued) && !is_dead;
         self.queue_probe_at.take_if(|_| is_dead);
         is_dead
     }

@@ -264,27 +264,36 @@ fn known_issue_a_cut_of_under_100_ms_hides_a_verdict() {
     }
 }
 
-/// The cuts begin just before the verdict is given.
+#[test]
+fn a_cut_of_one_of_two_servers_leaks_nothing_of_a_loss_that_began_with_the_step() {
+    assert_no_leak_after_a_cut("rail", 0);
+}
+
 #[test]
 #[should_panic(expected = "leaked")]
 fn known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off() {
+    for (subnets, onset_us) in [("rail", 10_000), ("rail", 60_000), ("routed", 0)] {
+        assert_no_leak_after_a_cut(subnets, onset_us);
+    }
+}
+
+/// Cuts off one of two servers, just before the verdict on the other's link is given.
+fn assert_no_leak_after_a_cut(subnets: &str, onset_us: u32) {
     let job = r#"steps = 4, compute = "20ms", buckets = ["f32[1000000]"]"#;
-    for (subnets, onset_us) in [("rail", 0), ("rail", 10_000), ("rail", 60_000), ("routed", 0)] {
-        let fabric = &format!(
-            r#"switches = "plain", subnets = "{subnets}", servers = 2, nics = 2, spines = 1, link_delay = "100us""#
+    let fabric = &format!(
+        r#"switches = "plain", subnets = "{subnets}", servers = 2, nics = 2, spines = 1, link_delay = "100us""#
+    );
+    let loss = format!(
+        r#"at = "step 2 + {onset_us}us", target = "s1.n1", kind = "loss", rate = 0.05, direction = "up""#
+    );
+    let took_ms = report(fabric, job, &[&loss]).faults[0].detected_ms.expect("a verdict");
+    let verdict_us = onset_us + (took_ms * 1000.0) as u32;
+    for at_us in (verdict_us - 4000..verdict_us).step_by(500).rev() {
+        let away = format!(
+            r#"at = "step 2 + {at_us}us", for = "200ms", target = "s0", kind = "partition""#
         );
-        let loss = format!(
-            r#"at = "step 2 + {onset_us}us", target = "s1.n1", kind = "loss", rate = 0.05, direction = "up""#
-        );
-        let Some(took_ms) = report(fabric, job, &[&loss]).faults[0].detected_ms else { continue };
-        let verdict_us = onset_us + (took_ms * 1000.0) as u32;
-        for at_us in (verdict_us - 4000..verdict_us).step_by(500).rev() {
-            let away = format!(
-                r#"at = "step 2 + {at_us}us", for = "200ms", target = "s0", kind = "partition""#
-            );
-            let report = report(fabric, job, &[&loss, &away]);
-            assert!(report.faults[0].leaked_ms.is_none(), "leaked: {report}");
-        }
+        let report = report(fabric, job, &[&loss, &away]);
+        assert!(report.faults[0].leaked_ms.is_none(), "leaked: {report}");
     }
 }
 

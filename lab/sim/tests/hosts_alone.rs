@@ -80,14 +80,31 @@ fn a_peers_pause_does_not_hold_up_the_next_verdict_on_a_dead_link() {
     assert!(report.faults[2].rerouted_ms.is_some_and(|ms| (1.0..=200.0).contains(&ms)), "{report}");
 }
 
+/// The onsets, directions and seeds that are late. Which those are moves with any change of timing.
+const LATE_ON_SLOWER_LINKS: [(u32, &str, u64); 2] = [(1500, "up", 5), (900, "down", 2)];
+
 /// Its queues hold 100 ms of the job's own frames.
+fn assert_in_time_on_slower_links((at_ms, way, seed): (u32, &str, u64)) {
+    let job = r#"steps = 4, compute = "0ms", buckets = ["2 x f32[262144]"]"#;
+    let loss = GRAY.replace("1500", &at_ms.to_string()).replace("down", way);
+    let report = report(seed, &SMALL.replace("100Mbit", "40Mbit"), job, &[&loss]);
+    let took_ms = report.faults[0].rerouted_ms;
+    assert!(took_ms.is_some_and(|ms| ms <= 200.0), "late on seed {seed}, {way}: {report}");
+}
+
+#[test]
+fn a_job_that_never_pauses_is_mostly_in_time_on_slower_links() {
+    [(1500, "down"), (1500, "up"), (900, "down")]
+        .into_iter()
+        .flat_map(|(at_ms, way)| (1..=6).map(move |seed| (at_ms, way, seed)))
+        .filter(|it| !LATE_ON_SLOWER_LINKS.contains(it))
+        .for_each(assert_in_time_on_slower_links);
+}
+
 #[test]
 #[should_panic(expected = "late")]
 fn known_issue_a_job_that_never_pauses_is_late_on_slower_links() {
-    let job = r#"steps = 4, compute = "0ms", buckets = ["2 x f32[262144]"]"#;
-    for loss in [GRAY, &GRAY.replace("down", "up"), &GRAY.replace("1500ms", "900ms")] {
-        assert_left(&SMALL.replace("100Mbit", "40Mbit"), job, &[loss], 200.0);
-    }
+    LATE_ON_SLOWER_LINKS.into_iter().for_each(assert_in_time_on_slower_links);
 }
 
 const NONSTOP: &str = r#"steps = 7, compute = "0ms", buckets = ["2 x f32[524288]"]"#;
@@ -149,6 +166,19 @@ fn a_tenants_first_volley_silences_no_slow_link() {
     let fabric = r#"servers = 4, nics = 2, nic_rate = "40Mbit", queue_frames = 280"#;
     let tenant = r#"at = "20ms", target = "s1.n1", kind = "incast", senders = 16, every = "200ms""#;
     assert_none_left(1, fabric, tenant);
+}
+
+/// Each is over before a queue of unknown size would have drained.
+#[test]
+fn a_link_is_left_in_time_for_outages_of_under_100_ms() {
+    let fabric = r#"servers = 4, nics = 2, nic_rate = "100Mbit", queue_frames = 280"#;
+    let job = r#"steps = 5, compute = "150ms", buckets = ["f32[32768]"]"#;
+    for (on_ms, off_ms) in [(90, 310), (80, 120), (95, 20)] {
+        let outages = format!(
+            r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 1.0, pattern = ["{on_ms}ms", "{off_ms}ms"]"#
+        );
+        assert_left(fabric, job, &[&outages], 200.0);
+    }
 }
 
 /// The job has lately kept 110 ms of its own frames queued.

@@ -125,3 +125,24 @@ fn known_issue_a_backup_of_a_dropped_history_supersedes_healthy_ranks() {
     job.run_for(MOMENT);
     assert_recovers(&mut job);
 }
+
+#[test]
+#[should_panic(expected = "a healthy step fails")]
+fn known_issue_the_late_closes_of_a_replaced_rack_disturb_the_job() {
+    let mut rack = Job::new(4, 1);
+    rack.store_is_down = true;
+    [0, 2].into_iter().for_each(|rank| rack.power_off(rank));
+    for _ in 0..6 {
+        for ticket in [1, 3].map(|rank| rack.submit(rank, WORLD, Request::Resync)) {
+            assert!(rack.wait(ticket).result.is_err());
+        }
+    }
+    let mut job = Job::new(4, 1);
+    restart(&mut job, &[1, 3]);
+    assert_recovers(&mut job);
+    job.write(rack.lost_appends.into_iter().map(|it| it.1));
+    job.run_for(MOMENT);
+    for ticket in [0, 1, 2, 3].map(|rank| add(&mut job, rank, WORLD, 1)) {
+        job.wait(ticket).result.expect("a healthy step fails");
+    }
+}

@@ -1,0 +1,14 @@
+# X7605: Only rank 0 keeps an attempt listed
+
+**State:** open. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
+
+**Found by.** An independent tester of that fix, with real processes.
+
+**How it shows.** A job with `GRAYWIRE_ATTEMPT` loses rank 0, and then its store comes back with an empty disk. The ranks refill the store and go on. But `status --store` finds no job, and `status` on a rank's host cannot locate the other hosts' ranks.
+By the code, a replacement with `GRAYWIRE_ATTEMPT=latest` would not find the job either.
+
+**Cause.** Only rank 0 holds the client that gives the attempt's place in the list back to a store that has lost it (`join/bootstrap.rs`).
+
+**Fix.** None has been tried. Other ranks could keep the entry too.
+
+**Test.** `python/tests/test_attempts.py`: `test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk`, which is expected to fail.

@@ -1,0 +1,49 @@
+"""What an operator sees of jobs that share a key and a store, and differ in their attempts."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+
+import graywire
+
+
+def status(job, *arguments):
+    command = [sys.executable, "-m", "graywire", "status", *arguments]
+    return subprocess.run(
+        command, env=os.environ | job.variables, capture_output=True, text=True, check=False
+    ).stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7604: one key, one listed job")
+def test_status_shows_no_rank_of_an_earlier_attempt(job):
+    kept = []
+
+    def main():
+        rank = int(os.environ["RANK"])
+        attempt, size, rank = ("a", 3, rank) if rank < 3 else ("b", 2, rank - 3)
+        os.environ |= {"GRAYWIRE_ATTEMPT": attempt, "WORLD_SIZE": str(size), "RANK": str(rank)}
+        os.environ |= {"GRAYWIRE_SERVER": str(rank), "LOCAL_RANK": "0"}
+        kept.append(graywire.init())
+        return os.getpid()
+
+    job.start(main, 0, 1, 2)
+    job.results(0, 1, 2)
+    job.start(main, 3, 4)
+    pid, _ = job.results(3, 4)
+    assert "2 of 2 ranks answer" in status(job, "--job", str(pid))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7605: only rank 0 lists it")
+def test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk(job):
+    job.variables["GRAYWIRE_ATTEMPT"], kept = "a", []
+    job.run(lambda: kept.append(graywire.init()))
+    job.signal(0, signal.SIGKILL)
+    job.await_death(0)
+    job.empty_store()
+    until = time.monotonic() + 3
+    while "ranks answer" not in status(job, "--store", job.variables["GRAYWIRE_STORE"]):
+        assert time.monotonic() < until, "the job is not found"
