@@ -1253,6 +1253,8 @@ With [X6212](bugs/X6212-the-end-of-a-process-with-the-same-incarnation.md) and [
 | The replacements of `count_fuzz.rs` have the launcher's word that their predecessors have stopped, once an incarnation has been shared | The rig's `ended_from: 0` stood for that word and for a successor's own sight alike. They now differ where an incarnation was given twice, as in seed 7, and only the word lets the job grow whole. Faults, seeds and checks are the same |
 | The tests of liveness connections and neighbours make their votes from eight words | The votes are longer |
 
+Read by someone who wrote none of these: c533a53c and ea6684ef are **as strict or stricter**, but for two gaps. No next shrink left all of the old winners out, and every seed of `count_fuzz.rs` had the launcher's word. 852fbdb9 closed both, and is **stricter**. The tables give the tests as it left them.
+
 ### Long restarts, the four longest waits, and retries beside a slow log
 
 | Change | Why |
@@ -1260,6 +1262,8 @@ With [X6212](bugs/X6212-the-end-of-a-process-with-the-same-incarnation.md) and [
 | `known_issue_ranks_whose_restart_outlasts_the_timeout_may_never_meet` became `they_meet_too_if_their_restarts_are_longer_and_alike` (X3801) | It passes, with 8,000 more cases. The model now gives each process the whole log and the time, as the driver does. The other assertions on it are unchanged |
 | The tests of `deadlines.rs` give `bring_forward` a wait that has come four times (X5802) | It takes the four longest, where it took the longest. Every figure is as it was |
 | `known_issue_retries_never_meet_if_an_epoch_takes_over_half_their_timeout_to_end` became `and_if_one_reads_the_log_late_by_over_half_their_timeout` (X2301) | It passes, with the same case and three more |
+
+Read by someone who wrote none of these: 782e724f is **as strict or stricter**. 5bcee86a is **as strict**, except that `deadlines.rs` no longer had a long wait that comes only once. c98401eb added that case, as `so_is_one_that_has_come_only_once`.
 
 ### A dead process's count
 
@@ -1270,13 +1274,20 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 | `test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere` must pass | It is expected to fail only in a new case, with one rank to a server |
 | `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` makes two calls | It required the bug: that the call which had failed on the dead process sum. That one must now end alike on all, with one cause, and the next must have the right sum. With labels both must fail |
 
+Read by someone who wrote none of these: c12e775c is **as strict or stricter**. For a later change to the second test, see [below](#a-recovery-between-two-calls).
+
 ### Callers that cannot shrink, and the causes of failures
 
 | Change | Why |
 |---|---|
-| The campaign's unruly callers go back to recovering if a quorum of them was lost unseen, and they have not settled in half of their time ([X9](bugs/X9-callers-never-settle.md)) | Their shrinks must then time out. They must still settle in the same time, and no seed that settled in half of it changes. It wants another reader |
-| `an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out` and the two tests in `driver/ring.rs` have seven or eight servers ([X6002](bugs/X6002-exits-at-once-are-never-seen.md)) | With four or five, all now watch each other, and the ring would go untested. It wants another reader |
+| The campaign's unruly callers go back to recovering if a quorum of them was lost unseen, and they have not settled in half of their time ([X9](bugs/X9-callers-never-settle.md)) | Their shrinks must then time out. They must still settle in the same time, and no seed that settled in half of it changes |
+| `an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out` and the two tests in `driver/ring.rs` have seven or eight servers ([X6002](bugs/X6002-exits-at-once-are-never-seen.md)) | With four or five, all now watch each other, and the ring would go untested |
 | The expected failures of X9, X10, X5303, X5602, X5702 and X5901 must now pass | Their bodies and seeds are the same. X4906, X5602 and X5901 each have a new expected failure for what is left |
+
+Read by someone who wrote none of these:
+
+- 380f1798 is **stricter**, but for X9's change to the campaign's callers. A rank stays in `lost_unseen` even once its replacement has joined, so callers may go back to recovering where a shrink ought to succeed. That gap is still open.
+- 50b4c8fd is **as strict**, with two gaps that are still open. No unit test covers the repair of the watches with up to six servers, and the changed test in `faults.rs` no longer exercises a shrunk ring.
 
 ### Attempts, and etcd's credentials in the settings
 
@@ -1285,6 +1296,8 @@ With [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md).
 | `the_store_is_dialled_from_another_nic_of_the_same_subnet` passes `Access::new(key)` where it passed the key | The call's arguments have changed. It asserts the same |
 | `survives_the_environment` also sets an attempt and credentials | The settings have both now (X6214, X6802) |
 | The direct job of `operate.rs`, and the `init` of `test_rendezvous.py`, take arguments | New tests need another name or size. The old ones get what they had |
+
+Read by someone who wrote none of these: 2037387a, whose changes 4f7d9347 records, is **as strict or stricter**.
 
 ### Restarts that had not happened, and resets
 
@@ -1312,3 +1325,20 @@ The last two were ruled looser: an expected failure passes if any of its cases f
 |---|---|
 | `known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off` | Two of its three old cases do still leak, on `ec08bc64` too, so the row above is wrong about them. They stay, with the routed one. The third is the ordinary `a_cut_of_one_of_two_servers_leaks_nothing_of_a_loss_that_began_with_the_step`. A case with no verdict is no longer passed over |
 | `known_issue_a_job_that_never_pauses_is_late_on_slower_links` | It keeps the two onsets that are late, at 214 and 271 ms. The other sixteen, with the six old ones, are the ordinary `a_job_that_never_pauses_is_mostly_in_time_on_slower_links` |
+
+### Changes that had no entry, read by another
+
+| Change | Ruling |
+|---|---|
+| 94546b91: `rivals.rs` excuses an old state only after a regrowth that was asked for | Stricter |
+| 2cee7c42: the audit plants a wrong sum only where it differs from the right one | As strict |
+| The tests of 6515d350, 4ebdafb5, 49ffa941, 505b707a, 67435e20, c2a4707b, 41789dfc and 857b1275 | As strict or stricter. A unit test in `entry.rs` gained `incarnation: 0`, and a function that the liveness tests share was moved |
+
+### A recovery between two calls
+
+| Change | Ruling |
+|---|---|
+| a7122dd8 had all ranks of `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` recover and meet between their two calls, since it hung now and then | **Looser**, by someone who did not write it. The test was right, and the hang is the system's: [X7505](bugs/X7505-a-failed-call-waits-for-a-recovery.md), which is open. The second call no longer recovered by itself |
+
+The two calls now follow each other as they did before, and without labels the test has its earlier form. With labels, the ranks recover once more after the last call, so that one which is late for it is told.
+What that leaves out, that the others give up, is X7505's expected failure, which shows it in every run. This form wants another reader.

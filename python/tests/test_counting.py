@@ -90,6 +90,49 @@ def test_a_call_whose_recovery_times_out_fails_on_the_others_too(job):
     assert job.run(main) == [[None, 400, 4000]] * 4
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="X7505: it waits for a recovery")
+@pytest.mark.parametrize("late_for", [1, 2])
+def test_a_rank_that_was_behind_hears_of_the_next_failure_without_a_recovery(job, late_for):
+    """Rank 0 makes step 1 before the recovery. Step 2 fails without rank 3, and the others give up."""
+    ready = fork.Barrier(job.size, timeout=PATIENCE_S)
+
+    def world(comm):
+        return comm.status()["groups"][0]
+
+    def come_late(comm):
+        if late_for == 2:
+            fail_step(comm, 1)
+        epoch, sums = world(comm)["epoch"], []
+        ready.wait()
+        while world(comm)["epoch"] == epoch:
+            time.sleep(0.01)
+        if late_for == 1:
+            fail_step(comm, 1)
+        threading.Thread(target=lambda: sums.append(take(comm, 2)), daemon=True).start()
+        while not sums and not world(comm)["voted"]:
+            time.sleep(0.01)
+        return sums
+
+    def main():
+        comm = graywire.init()
+        fail_step(comm, 0)
+        if comm.rank == 0:
+            with pytest.raises(graywire.StepFailed):
+                comm.start.barrier().wait()
+        comm.recover()
+        if comm.rank == 3:
+            return come_late(comm)
+        if comm.rank != 0:
+            fail_step(comm, 1)
+            comm.recover()
+        ready.wait()
+        return fail_step(comm, 2)
+
+    job.start(main)
+    if job.results()[3] != [None]:
+        raise TimeoutError("rank 3 has voted for a recovery, which the others will never join")
+
+
 def test_calls_that_a_fenced_rank_goes_on_making_count(job):
     def main():
         comm = graywire.init()

@@ -130,7 +130,7 @@ def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
     job, is_labelled, is_alone
 ):
     """The loop skips what fails. With labels, the replacement goes on from where its predecessor was."""
-    told, recovered = fork.Event(), fork.Barrier(job.size)
+    told = fork.Event()
 
     def main():
         variables = {"GRAYWIRE_SERVER": os.environ["RANK"]} if is_alone else {}
@@ -147,11 +147,11 @@ def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
                 told.set()
                 die()
             assert told.wait(PATIENCE_S)
-        first = attempt(comm, step)
-        # A rank that had yet to recover when the next call failed would wait for the others to.
-        comm.recover()
-        recovered.wait(PATIENCE_S)
-        return first, attempt(comm, step + 1)
+        outcomes = [attempt(comm, it) for it in (step, step + 1)]
+        if is_labelled:
+            # A rank that comes to the last call after it has failed waits for a recovery (X7505).
+            comm.recover()
+        return outcomes
 
     def attempt(comm, step):
         try:
