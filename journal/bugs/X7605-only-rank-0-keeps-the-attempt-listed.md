@@ -1,14 +1,16 @@
 # X7605: Only rank 0 keeps an attempt listed
 
-**State:** open. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
+**State:** mended. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 
 **Found by.** An independent tester of that fix, with real processes.
 
-**How it shows.** A job with `GRAYWIRE_ATTEMPT` loses rank 0, and then its store comes back with an empty disk. The ranks refill the store and go on. But `status --store` finds no job, and `status` on a rank's host cannot locate the other hosts' ranks.
+**How it showed.** A job with `GRAYWIRE_ATTEMPT` loses rank 0, and then its store comes back with an empty disk. The ranks refill the store and go on. But `status --store` finds no job, and `status` on a rank's host cannot locate the other hosts' ranks.
 By the code, a replacement with `GRAYWIRE_ATTEMPT=latest` would not find the job either.
 
-**Cause.** Only rank 0 holds the client that gives the attempt's place in the list back to a store that has lost it (`join/bootstrap.rs`).
+**Cause.** Only rank 0 held the client that gives the attempt's place in the list back to a store that has lost it (`join/bootstrap.rs`).
 
-**Fix.** None has been tried. Other ranks could keep the entry too.
+**Fix.** The middle rank and the last keep the entry too, and so do replacements of the three that asked for `latest`. The loss of all three with the disk is left to [X8401](X8401-a-replacement-takes-no-attempt-for-the-latest.md).
 
-**Test.** `python/tests/test_attempts.py`: `test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk`, which is expected to fail.
+**Test.** `python/tests/test_attempts.py`: `test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk`.
+
+**Cost.** Two more ranks keep a second connection to the store, and wait up to 2 s for it as they start.

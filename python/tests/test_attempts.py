@@ -4,9 +4,11 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 
 import pytest
+from conftest import PATIENCE_S
 
 import graywire
 
@@ -37,13 +39,30 @@ def test_status_shows_no_rank_of_an_earlier_attempt(job):
     assert "2 of 2 ranks answer" in status(job, "--job", str(pid))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7605: only rank 0 lists it")
 def test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk(job):
     job.variables["GRAYWIRE_ATTEMPT"], kept = "a", []
     job.run(lambda: kept.append(graywire.init()))
     job.signal(0, signal.SIGKILL)
     job.await_death(0)
     job.empty_store()
-    until = time.monotonic() + 3
+    until = time.monotonic() + PATIENCE_S
     while "ranks answer" not in status(job, "--store", job.variables["GRAYWIRE_STORE"]):
         assert time.monotonic() < until, "the job is not found"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X8401: it looks only once")
+def test_a_replacement_finds_the_latest_attempt_in_a_store_that_is_late(job):
+    job.size = 1
+
+    def main(attempt):
+        return graywire.init(variables={"GRAYWIRE_ATTEMPT": attempt}).is_replacement
+
+    def second():
+        os.kill(job._store.pid, signal.SIGSTOP)
+        threading.Timer(5, os.kill, [job._store.pid, signal.SIGCONT]).start()
+        return main("latest")
+
+    job.run(lambda: main("a"))
+    job.signal(0, signal.SIGKILL)
+    job.await_death(0)
+    assert job.run(second) == [True]

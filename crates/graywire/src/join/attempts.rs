@@ -1,7 +1,7 @@
 //! Jobs that share a key and a store, since a launcher has restarted all ranks and may have numbered them afresh.
 //!
-//! Each [attempt](crate::Settings::attempt) has its own part of the store. Its rank 0 lists it in the part that
-//! the key alone leads to, so that an operator finds the latest.
+//! Each [attempt](crate::Settings::attempt) has its own part of the store. Its first, middle and last ranks list it in the part
+//! that the key alone leads to, so that an operator or a replacement finds the latest.
 
 use std::sync::Arc;
 use std::time::Duration;

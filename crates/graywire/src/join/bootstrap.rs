@@ -28,25 +28,28 @@ pub struct Bootstrap {
     is_spread: bool,
     lease: Option<Lease>,
     attempt: Option<String>,
-    /// Rank 0's client that keeps the job among the store's [`attempts`].
+    /// In three of the ranks, a client that keeps the job among the store's [`attempts`].
     listing: Option<Client>,
 }
 
 impl Bootstrap {
     pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
         let mut found = Self::locate(settings, countdown)?;
-        if settings.attempt.as_deref() == Some(attempts::LATEST) {
-            // Most jobs have no attempts, and must start even if the store is late, or only another NIC reaches it.
-            let patience = PATIENCE.min(countdown.rest() / 4);
-            let client = attempts::connect(&found.store, found.access(settings));
-            found.attempt =
-                client.and_then(|it| attempts::last_listed(&it, patience)).unwrap_or(None);
-            return Ok(found);
-        }
-        found.attempt.clone_from(&settings.attempt);
-        if settings.rank == 0 {
-            let listing = attempts::list(&found.store, &found.access(settings), countdown);
-            found.listing = listing.during("listing the launcher's attempt")?;
+        // Only a rank 0 that names its attempt needs an answer here. The rest must start even if the store is late, or
+        // only another NIC reaches it.
+        let patience = || PATIENCE.min(countdown.rest() / 4);
+        let takes_latest = settings.attempt.as_deref() == Some(attempts::LATEST);
+        found.attempt = match takes_latest {
+            true => attempts::connect(&found.store, found.access(settings))
+                .and_then(|it| attempts::last_listed(&it, patience()))
+                .unwrap_or(None),
+            false => settings.attempt.clone(),
+        };
+        let list = |countdown| attempts::list(&found.store, &found.access(settings), countdown);
+        if settings.rank == 0 && !takes_latest {
+            found.listing = list(countdown).during("listing the launcher's attempt")?;
+        } else if [0, settings.size / 2, settings.size.saturating_sub(1)].contains(&settings.rank) {
+            found.listing = list(Countdown::start(patience())).unwrap_or(None);
         }
         Ok(found)
     }
