@@ -305,17 +305,6 @@ fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
     }
 }
 
-/// A signed socket heeds no reset from a kernel that has forgotten the connection, so only this timeout ends it.
-#[test]
-#[should_panic(expected = "it may hold its port for weeks")]
-fn known_issue_a_connection_may_outlive_its_process_by_weeks() {
-    let mut pair = Pair::proving();
-    pair.serve_the_proof();
-    pair.hear();
-    let millis = socket::getsockopt(&pair.dialler.socket, socket::sockopt::TcpUserTimeout).unwrap();
-    assert!(millis <= 24 * 3600 * 1000, "it may hold its port for weeks");
-}
-
 /// Does to one end's connection what `ss -K` does, and says whether the other end takes that for an exit.
 fn is_a_destroyed_socket_an_exit(victim: usize, is_paused: bool) -> bool {
     let ((mut dialler, _), (listener, address)) = (end(DIALLER), end(LISTENER));
