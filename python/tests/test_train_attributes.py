@@ -168,3 +168,86 @@ def test_a_rollback_writes_to_no_file_that_is_mapped_for_reading(job, tmp_path):
         return Snapshot([teacher]).restore()
 
     assert job.run(main) == [[]]
+
+
+class Labelled(nn.Linear):
+    labels = None
+
+    def forward(self, x):
+        self.labels = torch.tensor(dist.get_rank()) if self.labels is None else self.labels
+        return super().forward(x) + self.labels
+
+
+class Hooking(nn.Linear):
+    is_hooked = False
+
+    def forward(self, x):
+        if not self.is_hooked:
+            self.weight.register_hook(lambda it: it / 2)
+            self.is_hooked = True
+        return super().forward(x)
+
+
+class Counting(nn.Linear):
+    """It also has two views of one table, and keeps its result."""
+
+    def __init__(self, *sizes):
+        super().__init__(*sizes)
+        self.calls, self.table = 0, torch.ones(1, dtype=torch.cfloat)
+        self.cosines, self.mask = self.table.real, 1 << 4096
+
+    def forward(self, x):
+        self.calls += 1
+        self.result = super().forward(x) * self.cosines / self.calls
+        return self.result
+
+
+@pytest.mark.parametrize(
+    ("kind", "fault", "at", "size"),
+    [
+        (Labelled, die, 3, 2),
+        (Labelled, die, 3, 3),
+        (Hooking, die, 3, 3),
+        (Hooking, give_up, 0, 3),
+        (Counting, die, 3, 3),
+    ],
+)
+def test_what_a_forward_pass_makes_is_made_once_on_each_rank(kind, fault, at, size):
+    changes_nothing(plain_script(lambda: kind(8, 1), at), fault, size=size)
+
+
+def test_what_the_script_sets_in_backward_outlives_a_recovery():
+    """It fills a tensor of the model's, sets a rate once an epoch, and puts noise on the weights."""
+
+    def script(rank, stumble):
+        model, gain, epochs = nn.Linear(8, 1), torch.ones(()), set()
+        model.gain, optimizer = gain, torch.optim.SGD(model.parameters(), 0.1)
+
+        def backward(wrapped, step):
+            gain.fill_(1 / (1 + step))
+            if step // 3 not in epochs:
+                epochs.add(step // 3)
+                optimizer.param_groups[0]["lr"] = 0.1 / len({0, step // 3})
+            kept = model.weight.data.clone()
+            model.weight.data += 0.1
+            fitting(rank, stumble, 3)(lambda x: wrapped(x) * model.gain, step)
+            model.weight.data.copy_(kept)
+
+        train(model, optimizer, backward, 6)
+        return weights(model)
+
+    changes_nothing(script)
+
+
+def test_a_tensor_that_has_escaped_from_vmap_is_left_alone():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+
+        def keep(x):
+            model.last = x.detach()
+            return x
+
+        options = {"after_step": lambda _: torch.vmap(keep)(torch.ones(2))}
+        return plain_script(lambda: model, **options)(rank, stumble)
+
+    changes_nothing(script)

@@ -19,6 +19,7 @@ from graywire.torch._job import communicator
 from graywire.torch._progress import Progress, Standing, decide
 from graywire.torch._snapshot import Snapshot
 from graywire.torch._state import Stateful, digest
+from graywire.torch._undone import Undone
 
 _log = logging.getLogger("graywire")
 
@@ -66,7 +67,7 @@ class Replica:
     def __init__(
         self, model: Module, optimizer: Optimizer, also: Sequence[Stateful], start: int, steps: int
     ) -> None:
-        self._model = model
+        self._model, self._optimizer = model, optimizer
         self._holders: list[Stateful] = [model, optimizer, *also]
         self._check_loadable()
         self._world = communicator()
@@ -90,8 +91,7 @@ class Replica:
         #: For each rank, how many of its processes have begun to skip calls since the last step.
         self._skippers = Counter[int]()
         self._is_stepping = self._has_handed_over = False
-        #: The parameters that a failed try at this step has moved, and so the next must too.
-        self._undone: set[torch.Tensor] = set()
+        self._undone = Undone()
         self._snapshot = Snapshot(self._holders)
 
     @property
@@ -146,6 +146,7 @@ class Replica:
             # What `wrap` notes in the model holds only for the process in which it has run.
             self._history.attributes.note(self._model, afresh=True)
         self._renew_snapshot()
+        self._undone.watch(wrapped, self._snapshot)
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
         self._history.shared_buffers = names if wrapped.broadcast_buffers else written
         self._standing = Standing.WHOLE
@@ -153,9 +154,9 @@ class Replica:
 
     def check_retry(self) -> None:
         """After the two passes, raises if they have shown that a recovery has missed some state."""
-        if any(map(self._snapshot.is_untouched, self._undone)):
+        if not self._undone.settle(self._snapshot, self._optimizer.param_groups):
             raise GraywireError(
-                f"a failed step changed a parameter, and its retry did not: {_OUT_OF_REACH}"
+                f"a failed step changed a parameter or a setting, and its retry did not: {_OUT_OF_REACH}"
             )
         if self._has_handed_over:
             ignored = getattr(self._model, "_ddp_params_and_buffers_to_ignore", ())
@@ -182,9 +183,10 @@ class Replica:
     def roll_back(self) -> None:
         """The forward pass that is to be run again has already moved running statistics, or weights."""
         self._has_failed = True
-        changed = self._snapshot.restore()
+        settings = self._snapshot.new_settings()
+        parameters = self._snapshot.restore()
         if self._is_stepping:
-            self._undone.update(changed)
+            self._undone.add(parameters, settings)
         self._is_stepping = False
 
     def leave(self) -> None:
@@ -204,6 +206,7 @@ class Replica:
 
     def _renew_snapshot(self) -> None:
         # The last one goes first, or the weights would be held three times.
+        self._undone.unwatch()
         self._snapshot = Snapshot([])
         self._snapshot = Snapshot(self._holders)
 
@@ -247,16 +250,16 @@ class Replica:
                     f"the state of {type(holder).__name__} could not be handed to another rank"
                 ) from error
 
-    def _alike(self, holders: Sequence[Stateful], keepers: list[int]) -> list[bool]:
-        """For each module, whether the ranks that keep their state bear each other's attributes out."""
+    def _alike(self, holders: Sequence[Stateful], keepers: list[int]) -> list[bool | None]:
+        """For each module, whether the keepers' attributes are alike. `None` if there is only one."""
         own = self._history.attributes.digests(_modules(holders))
         # A rank that skips a call may have another model.
         most = max(row[0] for row in _gather([len(own)], "of train's counts of modules"))
         rows = _gather(own + [0] * (most - len(own)), "of train's attributes")
         kept = [[rows[rank][at] for rank in keepers] for at in range(len(own))]
-        return [len(it) > 1 and len(set(it)) == 1 for it in kept]
+        return [len(set(it)) == 1 if len(it) > 1 else None for it in kept]
 
-    def _save(self, holders: Sequence[Stateful], are_alike: Sequence[bool]) -> bytes:
+    def _save(self, holders: Sequence[Stateful], are_alike: Sequence[bool | None]) -> bytes:
         history, states = self._history, [holder.state_dict() for holder in holders]
         buffers = []
         for module in _modules(holders):

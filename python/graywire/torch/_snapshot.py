@@ -3,7 +3,7 @@
 import copy
 from collections import deque
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -15,12 +15,22 @@ from torch.nn.parameter import is_lazy
 from graywire.torch._state import (
     Stateful,
     digest,
+    hooks_of,
     is_plain_tensor,
     never_zeroed,
     overwrite,
     parameters_of,
     refill,
 )
+
+
+class Setting(NamedTuple):
+    """A number, flag or text that has been given a new value."""
+
+    owner: dict[Any, Any]
+    key: Any
+    earlier: Any
+    value: Any
 
 
 class Snapshot:
@@ -38,6 +48,7 @@ class Snapshot:
         self._tensors: dict[Tensor, tuple[Tensor, Tensor]] = {}
         #: Each container or array, by its identity, with a shallow copy.
         self._contents: dict[int, tuple[Any, Any]] = {}
+        self._hooks = [(it, list(map(dict, hooks_of(it)))) for it in parameters]
         self._buffers = [(it, dict(it._buffers)) for it in modules]
         for tensor in [*parameters, *(it for root in roots for it in root.buffers())]:
             self._keep_tensor(tensor)
@@ -70,6 +81,9 @@ class Snapshot:
             parameter.grad = _copy_of(gradient)
         for container, contents in self._contents.values():
             refill(container, contents)
+        for parameter, earlier in self._hooks:
+            for hooks, contents in zip(hooks_of(parameter), earlier, strict=True):
+                refill(hooks, contents)
         # A scripted module holds these in no container of Python's.
         for module, buffers in self._buffers:
             for name, buffer in buffers.items():
@@ -77,6 +91,17 @@ class Snapshot:
         for module, extra in self._extra:
             module.set_extra_state(copy.deepcopy(extra))
         return [it for it in changed if it in self._versions]
+
+    def new_settings(self) -> list[Setting]:
+        return [
+            Setting(owner, key, earlier, value)
+            for owner, contents in self._contents.values()
+            if isinstance(owner, dict)
+            for key, value in list(owner.items())
+            if isinstance(value, int | float | str)
+            and (earlier := contents.get(key)) is not value
+            and not (type(earlier) is type(value) and earlier == value)
+        ]
 
     def restore_buffers(self) -> None:
         """Only their values, into whatever memory and type they have now."""

@@ -54,7 +54,14 @@ def is_plain_tensor(value: Any) -> bool:
     """Whether it is a dense tensor that is only data: no parameter, and no part of a graph."""
     if type(value) is not Tensor or value.requires_grad or value.is_meta or value.is_nested:
         return False
-    return value.layout == torch.strided
+    # One that has escaped from `vmap` or the like can no longer be read.
+    is_wrapped = torch._C._functorch.is_functorch_wrapped_tensor(value)
+    return value.layout == torch.strided and not is_wrapped
+
+
+def hooks_of(parameter: Tensor) -> list[dict[int, Any]]:
+    hooks = parameter._backward_hooks, parameter._post_accumulate_grad_hooks
+    return [{} if it is None else it for it in hooks]
 
 
 def refill(container: Any, contents: Any) -> None:
