@@ -14,6 +14,8 @@ const DOUBT: u8 = 3;
 /// After the two ends meet, the numbers are only followed for so many ticks. Some may be of an earlier boot.
 /// One more tick finds the highest, or a probe that has come already would be awaited.
 const FOLLOWED_TICKS: u16 = 6;
+/// No probe comes as late as this many numbers, so a wait for one only counts ticks, and gives way to any other.
+const LONG_PAST: u16 = 1 << 14;
 /// For how long a surplus is remembered.
 const SURPLUS_TICKS: u8 = u8::MAX;
 
@@ -73,7 +75,7 @@ impl DuplicateFilter {
         } else if ahead >= 0 {
             if ahead > 0 && !seen.is_excused() {
                 seen.set_has_gap(true);
-                if seen.wait_ticks() == 0 {
+                if seen.wait_ticks() == 0 || self.next.wrapping_sub(self.skipped) >= LONG_PAST {
                     self.skipped = self.next;
                     seen.set_wait_ticks(WAIT_TICKS);
                 }
@@ -136,6 +138,11 @@ impl DuplicateFilter {
             // Until then a probe that is behind, and any surplus, is put down to late frames.
             self.seen = (self.seen.with_doubt((self.surplus_ticks > 0).into()))
                 .with_is_in_step(self.skipped > FOLLOWED_TICKS + 1);
+            // That lapses if no number is skipped, as on a link that only copies.
+            if self.seen.is_in_step() && self.seen.doubt() > 0 {
+                self.skipped = self.next.wrapping_sub(LONG_PAST);
+                self.seen.set_wait_ticks(WAIT_TICKS);
+            }
         }
     }
 }

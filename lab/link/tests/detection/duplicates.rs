@@ -1,5 +1,6 @@
 //! Frames that come twice or late, which two counters cannot tell from each other, or from a loss that a copy hides.
 
+use graywire_link::SwitchId::Leaf;
 use graywire_link::{Config, Effect, Site};
 use graywire_wire::Direction::{Both, Down, Up};
 use graywire_wire::{Rate, Symptom};
@@ -71,5 +72,20 @@ fn probes_that_a_full_queue_drops_are_no_loss_on_a_link_that_duplicates() {
         rig.inject(Site::Access(0), Both, Effect::Cross { load: 1.0, burst_time: ms(4) });
         rig.run(ms(1000));
         assert_eq!(rig.changes, [], "seed {seed}");
+    }
+}
+
+/// Such a loss skips no probe's number.
+#[test]
+fn copies_that_span_the_first_meeting_hide_no_loss_of_large_frames() {
+    for seed in 0..12 {
+        let mut rig = Rig::cold(Config { nic_rate: Rate(100 * MBIT), ..pair(seed) });
+        rig.start_switch(Leaf(0));
+        rig.inject(Site::Access(0), Both, Effect::Duplicate { rate: 0.05, by: ms(2) });
+        (0..2).for_each(|rank| rig.start_host(rank));
+        rig.run(ms(300));
+        rig.load(1, 0.3);
+        rig.inject(Site::Access(0), Both, loss_by_size(0.3, 900, u32::MAX));
+        assert!(rig.run_until(ms(100), is_out).is_some(), "seed {seed}");
     }
 }
