@@ -72,6 +72,8 @@ pub struct Connection {
     has_failed: bool,
     /// The key of its seals, if it is not signed.
     seal_key: Option<Key>,
+    /// The secret with which the kernels sign, if they can.
+    signing_key: Option<Key>,
     will: Option<Will<{ 2 * STATUS_BYTES }>>,
     /// Whether the other end's will has come.
     is_sealed: bool,
@@ -107,6 +109,7 @@ impl Connection {
             peer_address: None,
             has_failed: false,
             seal_key: None,
+            signing_key: None,
             will: None,
             is_sealed: false,
             target,
@@ -185,7 +188,8 @@ impl Connection {
 
     /// Whether only the other end's kernel or its will can have ended it. Ask once it has ended.
     pub fn is_end_genuine(&self) -> bool {
-        self.is_sealed || self.peer_address.is_some_and(|peer| was_signed(&self.socket, peer))
+        let signing = self.peer_address.zip(self.signing_key);
+        self.is_sealed || signing.is_some_and(|(peer, key)| was_signed(&self.socket, peer, key.0))
     }
 
     fn say(&self, bytes: &[u8]) -> io::Result<()> {
@@ -227,7 +231,7 @@ impl Connection {
             ["liveness connection dialler", "liveness connection listener"]
                 .map(|role| key.tag(role, &parts).to_le_bytes())
         };
-        // Returns the secret if the kernels cannot use it.
+        // Returns the secret, first if the kernels cannot use it, and second if they can.
         let protect = |nonces: [&[u8]; 2]| {
             let halves = ["liveness connection secret", "liveness connection secret 2"]
                 .map(|role| key.tag(role, &nonces));
@@ -240,7 +244,7 @@ impl Connection {
             if has_had_gaps(&self.socket) {
                 Err(io::Error::from(ErrorKind::InvalidData))
             } else {
-                Ok((!can_both).then_some(Key(secret)))
+                Ok(((!can_both).then_some(Key(secret)), can_both.then_some(Key(secret))))
             }
         };
         match self.stage {
@@ -255,7 +259,7 @@ impl Connection {
                 )?;
                 let [proof, expected] = proofs([heard, &nonce], own, peer);
                 self.say(&[&nonce[..], &own.to_bytes(), &proof].concat())?;
-                self.seal_key = protect([heard, &nonce])?;
+                (self.seal_key, self.signing_key) = protect([heard, &nonce])?;
                 Ok(ConnectionStage::Proving { peer, expected })
             }
             ConnectionStage::Challenging(challenge) => {
@@ -267,7 +271,7 @@ impl Connection {
                     return Err(ErrorKind::PermissionDenied.into());
                 }
                 // A reset from before the signing fails one of these, and so counts for nothing.
-                self.seal_key = protect([&challenge, nonce])?;
+                (self.seal_key, self.signing_key) = protect([&challenge, nonce])?;
                 if !self.socket.peek(&mut [0]).is_err_and(|it| it.kind() == ErrorKind::WouldBlock) {
                     return Err(ErrorKind::InvalidData.into());
                 }

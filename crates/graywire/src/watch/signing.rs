@@ -33,9 +33,10 @@ pub fn can_sign(socket: &TcpStream) -> bool {
     answer.is_err_and(|error| error.kind() == io::ErrorKind::NotFound) && gaps(socket).is_some()
 }
 
-/// Whether a connection that has ended was signed to the last. The kernel forgets its secret.
-pub fn was_signed(socket: &TcpStream, peer: SocketAddr) -> bool {
-    set(socket, peer, &[]).is_ok()
+/// Whether a connection that has ended was signed to the last. The kernel is asked to forget its secret, and is then
+/// given it back, since the other end would drop a FIN that was not signed.
+pub fn was_signed(socket: &TcpStream, peer: SocketAddr, secret: [u8; 16]) -> bool {
+    set(socket, peer, &[]).inspect(|()| drop(set(socket, peer, &secret))).is_ok()
 }
 
 /// Whether any segment has come out of order. The kernel would keep such a one, unsigned or not, until the gap was filled.

@@ -65,6 +65,19 @@ impl Pair {
     }
 }
 
+/// Otherwise both kernels would repeat their FINs for weeks, and hold their ports.
+#[test]
+fn the_end_of_a_connection_is_answered_in_a_way_that_its_kernel_accepts() {
+    let mut pair = Pair::proving();
+    pair.serve_the_proof();
+    pair.hear();
+    let mut socket = pair.dialler.socket.try_clone().unwrap();
+    assert!(pair.hang_up());
+    socket.set_nonblocking(false).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    socket.read_to_end(&mut Vec::new()).expect("the other end's FIN never came");
+}
+
 #[test]
 fn the_end_of_a_confirmed_connection_is_an_exit() {
     let mut pair = Pair::proving();
