@@ -12,4 +12,4 @@
 
 **Test.** `python/tests/test_train_attributes.py`, `test_what_the_script_sets_in_backward_outlives_a_recovery`.
 
-**Cost.** Availability: `train` raises if a retry with other data does not change an attribute that the failed try changed.
+**Cost.** Availability: `train` raises if a retry with other data does not change an attribute that the failed try changed. So it does if a step fails while a flag is switched for a while, unless the retry makes a forward pass of the model meanwhile. Neither can be told from a lost setting.

@@ -178,6 +178,15 @@ class Labelled(nn.Linear):
         return super().forward(x) + self.labels
 
 
+class Caching(nn.Linear):
+    def __init__(self, *sizes):
+        super().__init__(*sizes)
+        self.labels = {}
+
+    def forward(self, x):
+        return super().forward(x) + self.labels.setdefault(len(x), torch.tensor(dist.get_rank()))
+
+
 class Hooking(nn.Linear):
     is_hooked = False
 
@@ -207,6 +216,7 @@ class Counting(nn.Linear):
     [
         (Labelled, die, 3, 2),
         (Labelled, die, 3, 3),
+        (Caching, die, 3, 2),
         (Hooking, die, 3, 3),
         (Hooking, give_up, 0, 3),
         (Counting, die, 3, 3),
@@ -235,6 +245,23 @@ def test_what_the_script_sets_in_backward_outlives_a_recovery():
 
         train(model, optimizer, backward, 6)
         return weights(model)
+
+    changes_nothing(script)
+
+
+def test_a_step_may_fail_in_a_pass_that_evaluates():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+
+        def backward(wrapped, step):
+            model.eval()
+            stumble(step == 3)
+            dist.all_reduce(model(torch.ones(8)).detach())
+            model.train()
+            fitting(rank, stumble, None)(wrapped, step)
+
+        train(model, torch.optim.SGD(model.parameters(), 0.1), backward, 6)
+        return weights(model), len(model._forward_hooks)
 
     changes_nothing(script)
 

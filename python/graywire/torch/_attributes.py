@@ -90,9 +90,11 @@ class Attributes:
         if is_alike:
             return True
         # What was made on first use may be each rank's own, and the taker will make it too.
-        first, nothing = self._first.get(module, {}), digest(None)
-        if any(first.get(name, nothing) == nothing for name in changes):
-            return False
+        first, nothing, empty = self._first.get(module, {}), digest(None), digest([])
+        for name in changes:
+            was, has_tensors = first.get(name, nothing), list(_tensors(vars(module).get(name)))
+            if was == nothing or (was == empty and has_tensors):
+                return False
         # They go with the tensors that they tell of. Of those, only buffers differ from rank to rank.
         return bool(module._buffers or (is_alike is None and module._parameters))
 

@@ -146,7 +146,7 @@ class Replica:
             # What `wrap` notes in the model holds only for the process in which it has run.
             self._history.attributes.note(self._model, afresh=True)
         self._renew_snapshot()
-        self._undone.watch(wrapped, self._snapshot)
+        self._undone.watch(wrapped, _modules(self._holders), self._snapshot)
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
         self._history.shared_buffers = names if wrapped.broadcast_buffers else written
         self._standing = Standing.WHOLE
@@ -170,6 +170,9 @@ class Replica:
                 )
         self._has_handed_over = self._has_taken = False
         self._undone.clear()
+
+    def note_unwrapped(self) -> None:
+        self._undone.unwatch()
 
     def begin_update(self) -> None:
         """From here the step cannot be undone, and so must never be run again on this state."""
@@ -206,7 +209,6 @@ class Replica:
 
     def _renew_snapshot(self) -> None:
         # The last one goes first, or the weights would be held three times.
-        self._undone.unwatch()
         self._snapshot = Snapshot([])
         self._snapshot = Snapshot(self._holders)
 

@@ -100,6 +100,7 @@ def train(
                 _await_whole_deadlines()
         finally:
             label(None)
+            replica.note_unwrapped()
             if wrapped is not None:
                 wrapped._remove_autograd_hooks()
         # A hook's callback may still be writing to what is rolled back.

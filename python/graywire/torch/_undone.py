@@ -3,6 +3,7 @@
 If it does not, the change was guarded by something that the rollback could not reach.
 """
 
+import contextlib
 from typing import Any
 
 from torch import Tensor
@@ -22,10 +23,15 @@ class Undone:
         self._parameters.update(parameters)
         self._settings += settings
 
-    def watch(self, wrapped: Module, snapshot: Snapshot) -> None:
-        """A change may last only while the passes do, as noise on the weights does."""
-        if self._parameters or self._settings:
-            self._hooks.append(wrapped.register_forward_hook(lambda *_: self._look(snapshot)))
+    def watch(self, wrapped: Module, roots: list[Module], snapshot: Snapshot) -> None:
+        """A change may last only while a pass does, as noise on the weights or a pass in `eval` does."""
+        if not (self._parameters or self._settings):
+            return
+        has_changed_mode = any(it.key == "training" for it in self._settings)
+        for module in [wrapped, *(roots if has_changed_mode else ())]:
+            # A scripted module takes no hook.
+            with contextlib.suppress(RuntimeError):
+                self._hooks.append(module.register_forward_hook(lambda *_: self._look(snapshot)))
 
     def settle(self, snapshot: Snapshot, groups: list[dict[str, Any]]) -> bool:
         """After the two passes, whether all has been done again. A rate for the update can still be set."""
@@ -41,6 +47,7 @@ class Undone:
             self._hooks.pop().remove()
 
     def clear(self) -> None:
+        self.unwatch()
         self._parameters, self._settings = set(), []
 
     def _look(self, snapshot: Snapshot) -> None:
