@@ -6,16 +6,17 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 ## Open
 
-- [X9: In one simulated job, callers that lose a server and the store never settle](X9-callers-never-settle.md). Open. It has not been traced.
-- [X10: Two rare failures are given a wrong or a second cause, with a store that forgets nothing](X10-two-rare-causes.md). Open. Neither has been traced. Sums, outcomes and steps were right.
 - [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
-- [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Open. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
 - [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Open. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
-- [X5702: With a store that forgets, a healthy rank is now and then fenced or named](X5702-a-store-that-forgets-fences-or-names-a-healthy-rank.md). Open. Sums, outcomes and steps were right. No fix was tried, and none of the seeds was traced.
-- [X5801: In direct mode a dead link once cost real ranks a third](X5801-a-dead-link-cost-real-ranks-a-third.md). Open. It was seen once, in the last check, and has not been traced.
-- [X5802: With switches, a step once failed beside a flapping link and a paused rank](X5802-a-step-fails-beside-a-flapping-link.md). Open. It was seen once, in the last check, and has not been traced.
-- [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Open. The name is wrong; the outcome and the step are right.
+- [X6209: A backup from a history that an earlier restore had dropped makes healthy ranks `Superseded`](X6209-a-backup-of-a-lost-branch-evicts-healthy-ranks.md).
+- [X6601: An all-to-all among ranks that read slowly collapses after a server was paused](X6601-an-all-to-all-collapses-after-a-pause.md). Open. It is traced, and five attempts failed.
+- [X7006: A later call's short deadline fails an earlier call that had time left](X7006-a-short-deadline-fails-an-earlier-call.md).
+- [X7205: A callback that posts its receive again after every error bars a recovery](X7205-a-listener-bars-every-recovery.md).
+- [X7302: A call that failed on a process which then died can succeed after a shrink](X7302-a-shrink-forgets-a-dead-processs-count.md). Open. It is a hole in the fix of [X4601](X4601-a-dead-process-takes-its-count-with-it.md).
+- [X7505: A blocking call that has already failed on the others waits for a recovery](X7505-a-failed-call-waits-for-a-recovery.md). Open. No sum or outcome is wrong by it, and the wait is within the bound in `docs/bounds.md`.
+- [X7603: The late closes of ranks that were replaced disturb the healthy job](X7603-a-replaced-racks-late-closes.md). Open. It is what remains of [X6217](X6217-a-superseded-ranks-late-close-fences-the-new-job.md) when only some ranks are replaced.
+- [X7604: `graywire status` mixes the ranks of two attempts](X7604-status-mixes-two-attempts.md). Open. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 
 ## Partly mended
 
@@ -24,7 +25,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
-- [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when they are further apart than that.
+- [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS`, libfabric or NCCL's plugin.
 - [R7, R20: A re-plan gives a whole cell to one NIC, and cuts too coarsely for scattered faults](R7-coarse-cuts.md). Partly mended. R7 is; scattered faults still cost 1.27 with four NICs and buckets of 512 KiB, and the attempts at that failed. Where a call has only one piece for each owner, [R9](R9-short-calls.md) remains.
@@ -35,22 +36,27 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Neither copies nor late frames now hide a loss of all frames. They still hide one of large frames alone, and links that reorder together are judged in turn.
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended. Cuts of under 100 ms are left, and two servers in direct mode. The attempts at both failed.
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. Such a link is now mostly found, but late.
-- [X7: A healthy link is left beside other faults](X7-a-healthy-link-is-left-beside-a-pause.md). Partly mended. The causes below are, but extreme reordering can still pass for loss as the load rises. Seed 7011708 had another, which is [X5302](X5302-a-lossy-leaf-silences-anothers-link.md)'s.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Partly mended. From five servers on, any two may be lost, and up to four; so may any two ranks of a lone server. The loss of half of the servers is impossible to mend. Two other cases are open.
-- [X2301: Callers whose joins time out in turn never meet](X2301-staggered-joins-never-meet.md). Partly mended. Callers still do not meet if a rank takes over half their timeout to hear that an epoch has ended.
 - [X2801: Hosts alone leave a healthy link whose queue is very long or very short](X2801-queues-that-pass-for-faults.md). Partly mended. The job's own burst no longer does it. A tenant that shuts the job out altogether cannot be told from a fault, and [X4401](X4401-queues-of-under-three-packets.md) has the shallowest queues.
 - [X2903: A healthy rank is fenced just after a recovery, on a crowded machine](X2903-fenced-just-after-a-recovery.md). Partly mended, and the rest is impossible: a rank is fenced if the waits for a core that its answer needs are longer than its margin can be made.
 - [X3502: A link with one reflector is left for that one's fault](X3502-a-lone-reflectors-loss.md). Partly mended, and the rest impossible: it remains where no third link of the rail answers and no route joins the rails.
 - [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md). Partly mended. It is now rare.
-- [X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it](X3801-ranks-that-restart-singly-never-start.md). Partly mended. Ranks may still never meet if a restart takes longer than their timeout.
+- [X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it](X3801-ranks-that-restart-singly-never-start.md). Partly mended. Ranks may still never meet if their restarts differ by more than their timeout, which cannot be avoided, or if those are longer than it and the store goes with rank 0.
 - [X4401: Hosts alone leave a healthy link whose queue holds under three packets](X4401-queues-of-under-three-packets.md).
+- [X4601: A call that failed on a process which then died can succeed with its replacement](X4601-a-dead-process-takes-its-count-with-it.md). Partly mended. It is mended where another member on the dead process's server lives on, and impossible where its machine is lost with it. In between, what was tried has failed. It is the second sentence of limit 4, and only a caller that ignores the first gets a wrong sum by it.
 - [X4602: Where a kernel cannot sign, the loss of a whole server is told only at the deadline](X4602-no-exit-is-seen-where-kernels-cannot-sign.md). Partly mended. It is still so if every process of that server is killed at once, as when a container or a control group ends, or if `tail` cannot be run.
 - [X4603: A pause that ends just before the margin can fail the step](X4603-a-pause-just-before-the-margin.md). Partly mended. It is a cost of the fix of [R16](R16-stale-sender.md). The rest is impossible: a pause of all other servers at once, in direct mode.
-- [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Partly mended. Both seeds pass, but six forgetful seeds of 26,000 still give two causes. Sums, outcomes and steps were right.
-- [X5102: A host that restarts on a link that reorders loses that link, or hides its loss](X5102-a-restart-on-a-link-that-reorders.md). Partly mended. About one restart in 3,000 still takes such a link out.
-- [X5303: A cut that falls within a recovery gets a healthy rank named](X5303-a-cut-in-a-recovery-names-a-healthy-rank.md). Partly mended. It remains if the cut heals in about the last 30 ms before the call would be fenced. [X5901](X5901-a-recovery-that-times-out-leaves-the-last-cause.md) is another way to a wrong name.
+- [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Partly mended. About one forgetful seed in 7,000 still gives two causes. Sums, outcomes and steps were right.
+- [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Partly mended. It remains for a dead link with no verdict and a very short deadline, and beyond about a hundred servers. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
+- [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Partly mended. The last failure's cause is no longer given, but the error may name a rank that had stopped waiting.
+- [X6002: Of neighbouring servers that exit together, the inner ones are never known to have exited](X6002-exits-at-once-are-never-seen.md). Partly mended. It remains in communicators of over six servers.
+- [X6303: Votes in one subgroup's shrinks end another shrunk subgroup](X6303-votes-in-another-subgroup-end-a-shrunk-one.md). Partly mended. It remains among the subgroups after the seventh in whose shrinks a process has voted. It came with [X5004](X5004-replacements-bring-back-a-shrunk-job.md)'s fix.
+- [X6703: A loss in both directions passes for a full queue, and the link stays](X6703-a-loss-both-ways-passes-for-a-full-queue.md). Partly mended. On busy cores a loss of 5% or more each way is still at times late, or missed.
+- [X7004: A running rank whose sockets are destroyed is taken to have exited](X7004-a-destroyed-socket-passes-for-an-exit.md). Partly mended. A rank that does not run within 200 ms is still taken so.
+- [X7503: A replaced winner's try at a regrowth counts against the survivors for good](X7503-a-dead-stays-vote-never-lapses.md). Partly mended. It is a hole in the fix of [X6902](X6901-the-vote-of-a-stay.md).
+- [X8401: A replacement takes no attempt for the latest if the store is away, or has forgotten](X8401-a-replacement-takes-no-attempt-for-the-latest.md). Partly mended. It is a hole in the fix of [X7602](X7601-attempts-cost-a-job-its-head.md).
 
 ## Impossible
 
@@ -59,11 +65,14 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Impossible. That is, without breaking another promise; it was so before A5's fix too.
 - [X2406: Half of a job or less cannot leave out ranks that are silent](X2406-a-minority-cannot-leave-out-the-silent.md). Impossible. It is a cost of [X1501](X1501-a-store-that-forgets-lets-two-shrinks-win.md)'s fix, and narrows D24: at 5ce9171 any ranks could shrink, and so both sides of a cut did.
 - [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md). Impossible, without a second job. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
-- [X4601: A call that failed on a process which then died can succeed with its replacement](X4601-a-dead-process-takes-its-count-with-it.md). Impossible, where the dead process's machine is lost with it. On a machine that lives on it is open. It is the second sentence of limit 4, and only a caller that ignores the first gets a wrong sum by it.
 
 ## By design
 
 - [K15, K26, K36: What cannot be had by design](K15-what-cannot-be-had-by-design.md). By design. Each is said where the promise is made.
+
+## Not a bug
+
+- [X5801: In direct mode a dead link once cost real ranks a third](X5801-a-dead-link-cost-real-ranks-a-third.md). Not a bug of its own. The third was noise, and what such a link does cost is [R9](R9-short-calls.md)'s.
 
 ## Mended
 
@@ -71,8 +80,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced ([X1408](X1408-two-servers-lose-one-and-the-store.md)), and ranks may be given different causes ([X1405](X1405-two-causes-for-one-failure.md)). K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
 - [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Mended, but for two links that are dead both ways, which is impossible.
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
-- [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md). Mended. It was tested with a stand-in only, as no GPU could be had.
-- [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md). Mended. It was tested with a stand-in only, as no GPU could be had.
+- [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md).
+- [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md). Mended. The new way of waiting has run on a GPU, but a stuck stream has met only a stand-in.
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
 - [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).
@@ -198,7 +207,11 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X4: A test reads PyTorch's flight recorder too soon](X4-a-test-reads-the-recorder-too-soon.md). Mended. It was the test's fault.
 - [X5: A test counts a run's switches when they have no name, or have gone](X5-a-test-counts-switches-that-are-not-there.md). Mended. It was the test's fault.
 - [X6: The campaign mistakes which calls belong together](X6-the-campaign-pairs-the-wrong-calls.md). Mended. It was the simulator's fault, and neither seed had a wrong sum.
+- [X7: A healthy link is left beside other faults](X7-a-healthy-link-is-left-beside-a-pause.md). Mended. Seed 7011708 had another, which is [X5302](X5302-a-lossy-leaf-silences-anothers-link.md)'s.
 - [X8: Callers that lose a server before their first join never go on](X8-a-subgroup-never-has-its-first-join.md). Mended. It was the fault of the campaign's callers.
+- [X9: In one simulated job, callers that lose a server and the store never settle](X9-callers-never-settle.md). Mended. It was the fault of the campaign's callers.
+- [X10: Two rare failures are given a wrong or a second cause, with a store that forgets nothing](X10-two-rare-causes.md).
+- [X11: Two ranks abandon a step as a cut begins, and each side names its own](X11-two-abandons-beside-a-cut.md).
 - [X401: The plugin takes a message that is longer than it advertises, and misreports its size](X401-plugin-takes-too-long-a-message.md).
 - [X701: `scripts/fuzz` stopped at a stale assertion, and several parsers had no target](X701-the-fuzzer-stopped-early.md).
 - [X801: A switch's tick count saturates after 397 days](X801-clocks-of-an-old-switch.md).
@@ -234,8 +247,9 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X1804: Replacements that never read of a shrink win its generation again](X1804-replacements-win-a-generation-again.md).
 - [X1901: Agents missed an idle gray link for 600 ms](X1901-agents-miss-an-idle-link.md). Mended. A cause with just these signs was reproduced, but the one run that showed it kept no proof that it was the same.
 - [X2101: A fault changes the last bits of a gradient that `train` keeps](X2101-a-kept-gradient-is-rounded-otherwise.md).
-- [X2102: A signal handler that interrupts a CUDA copy runs on the side stream](X2102-a-handler-runs-on-the-side-stream.md). Mended. It was tested with a stand-in only, as no GPU could be had.
+- [X2102: A signal handler that interrupts a CUDA copy runs on the side stream](X2102-a-handler-runs-on-the-side-stream.md).
 - [X2103: A replacement whose checkpoint ends a call of `train` ends the job](X2103-a-checkpoint-that-ends-a-call.md).
+- [X2301: Callers whose joins time out in turn never meet](X2301-staggered-joins-never-meet.md).
 - [X2401, X2402: A shrunk job of replacements goes on beside another](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md).
 - [X2403: A shrink that was chosen by ranks that then exit goes on beside the next](X2403-a-win-is-read-after-its-voters-have-exited.md).
 - [X2404: A rank that was left out goes on once every witness and the store are lost](X2404-every-witness-of-a-shrink-is-lost.md). Mended. For a shrunk job whose processes are all new, and whose store has gone back, it is impossible.
@@ -282,11 +296,92 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X4904 = X4905: A healthy rank is named beside three lost servers, or for a server that was cut off](X4904-two-more-healthy-ranks-are-named.md). Mended. A name is still only the likeliest.
 - [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). Mended. It came with [X2405](X2405-a-majority-goes-on-beside-its-replacements.md)'s fix.
 - [X5002 = X5003: Containers that are restarted together are barred, and their error does not say why](X5002-restarted-containers-are-barred.md). Mended. Containers that come back with new networks too still need the launcher's word, if nobody saw the old ones exit.
-- [X5004: Replacements bring back a shrunk job that their predecessors had left](X5004-replacements-bring-back-a-shrunk-job.md). Mended. Where no exit shows the votes, it is impossible.
+- [X5004: Replacements bring back a shrunk job that their predecessors had left](X5004-replacements-bring-back-a-shrunk-job.md). Mended. [Two holes in the fix](X6301-a-minority-of-winners-is-replaced.md) are too. Where no voter runs and no exit shows the votes, it is impossible.
 - [X5101: A switch that stalls makes late frames pass for lost](X5101-a-stalled-switch-makes-late-frames-lost.md). Mended. It came with the scoreboard of [R15](R15-duplicates-hide-loss.md).
+- [X5102: A host that restarts on a link that reorders loses that link, or hides its loss](X5102-a-restart-on-a-link-that-reorders.md).
 - [X5201: On a crowded machine the laboratory's judge finds no cause for a step that a real cut failed](X5201-the-judge-knows-no-shortened-deadline.md). Mended. It was a false alarm of the judge's.
 - [X5301: Among three hosts with one paused, a link that loses both ways stays](X5301-a-test-that-waits-starves-the-other.md).
 - [X5302: A lossy leaf gets a healthy link of another leaf left](X5302-a-lossy-leaf-silences-anothers-link.md).
+- [X5303: A cut that falls within a recovery gets a healthy rank named](X5303-a-cut-in-a-recovery-names-a-healthy-rank.md). Mended. [X5901](X5901-a-recovery-that-times-out-leaves-the-last-cause.md) is another way to a wrong name.
 - [X5501: A will's executor is found by `PATH`, keeps the rank's descriptors, and may outlive its revocation](X5501-a-will-is-trusted-too-far.md). Mended. All three needed a kernel that cannot sign.
 - [X5601: Without the store, one cut between two servers makes a large shrink time out](X5601-a-large-shrink-times-out-beside-a-cut.md).
 - [X5701: Deciders that differ on the cause fence every rank while the store is out](X5701-deciders-that-differ-on-the-cause-fence-everyone.md).
+- [X5702: With a store that forgets, a healthy rank is now and then fenced or named](X5702-a-store-that-forgets-fences-or-names-a-healthy-rank.md). Mended. Sums, outcomes and steps were right.
+- [X5802: With switches, a step once failed beside a flapping link and a paused rank](X5802-a-step-fails-beside-a-flapping-link.md). Mended as far as it can be. What is left is [H2](H2-a-starved-rank-returns-late.md)'s cost: a rank whose long waits for a core keep coming still gives up early.
+- [X6001: Ranks that all send first deadlock if they use several tags or communicators](X6001-sends-of-several-tags-deadlock.md).
+- [X6003: A blocking send or receive that times out in its own recovery leaves its stream whole](X6003-a-timeout-in-a-recovery-shifts-a-stream.md).
+- [X6004: A negative member, tag or step raises `OverflowError`](X6004-overflow-error.md).
+- [X6005: An interrupted receive loses its message, and an interrupted send is sent twice](X6005-an-interrupted-transfer-shifts-its-stream.md).
+- [X6006: An all-to-all with a split that is empty at one end blames the network, or rank 0](X6006-an-empty-split-blames-the-network.md).
+- [X6101: `train` does not roll back parameters that the forward pass moves](X6101-parameters-that-the-forward-pass-moves.md).
+- [X6102: A failed step's callbacks make their calls in the retry](X6102-callbacks-outlive-a-recovery.md).
+- [X6103 = X6105: `train` does not hand over every buffer that has changed](X6103-buffers-of-also-are-not-handed-over.md).
+- [X6104: `train` neither hands over nor compares parameters that only an optimizer holds](X6104-the-optimizers-own-parameters.md).
+- [X6106: A replacement never gets the buffers that DDP hands out only at first](X6106-buffers-that-ddp-shares-once.md).
+- [X6107: A result that goes through a copy breaks a backward pass that works on Gloo](X6107-a-copy-breaks-a-backward-pass.md).
+- [X6108: Under `TORCH_DISTRIBUTED_DEBUG=DETAIL`, `train` refuses Graywire's own group](X6108-train-under-detailed-debugging.md).
+- [X6201 = X6215 = X6216: After a store is restored from a backup, a replayed frame changes a sum](X6201-a-restored-store-lets-a-replay-change-a-sum.md).
+- [X6202: `graywire status --watch` keeps a dead job's store alive, and the next job cannot start](X6202-a-watcher-keeps-a-dead-jobs-store-alive.md).
+- [X6203: An etcd that is restored on another machine is refused while the old one is silent](X6203-etcd-restored-elsewhere-is-refused.md).
+- [X6204: `drain` takes the only path between two servers](X6204-drain-takes-the-only-path.md).
+- [X6205: A process that was refused makes `status` call its rank silent](X6205-a-refused-process-hides-its-rank.md).
+- [X6206: `status` of another build calls healthy ranks gone](X6206-status-of-another-build.md). Mended. A command from before this fix still does so.
+- [X6207: A replacement on another machine than its server's makes all wait, and nothing says why](X6207-a-rank-apart-from-its-server.md). Mended. The job still cannot go on until that server's ranks are together.
+- [X6210: `doctor` often passes a NIC that loses 0.1 to 0.2%](X6210-doctor-misses-a-light-loss.md).
+- [X6211, X6208: A replacement goes by claims that the store has lost or given away](X6211-a-failed-start-vouches-for-a-running-rank.md).
+- [X6212: The end of one process is taken for that of another with its incarnation](X6212-the-end-of-a-process-with-the-same-incarnation.md).
+- [X6213: A restarted agent forgets a link that has no carrier](X6213-a-restarted-agent-forgets-a-lost-carrier.md).
+- [X6214: With `GRAYWIRE_STORE`, torchrun cannot restart a job that has lost a node](X6214-torchrun-cannot-restart-with-etcd.md).
+- [X6215: A job that is restarted on a restored store sums a lingering rank's input](X6215-a-lingering-rank-feeds-the-restarted-job.md).
+- [X6216: A restarted job sums the input of the rank that it replaced](X6216-a-replaced-ranks-piece-is-summed.md).
+- [X6217: A superseded rank's late closes fence or fail the restarted job](X6217-a-superseded-ranks-late-close-fences-the-new-job.md). Mended where every member is replaced. The rest is [X7603](X7603-a-replaced-racks-late-closes.md).
+- [X6218: A replacement on the master with another `TMPDIR` cannot start](X6218-a-new-tmpdir-keeps-the-masters-rank-out.md).
+- [X6219: With no free inode in `TMPDIR`, a killed default store is never started again](X6219-no-inodes-no-restart-of-the-store.md).
+- [X6220: With `GRAYWIRE_JOB` naming one job, `drain` acts on another](X6220-drain-acts-on-another-job.md).
+- [X6301, X6302: Replacements still bring back a shrunk job that their predecessors had left](X6301-a-minority-of-winners-is-replaced.md). Mended. Both were holes in [X5004](X5004-replacements-bring-back-a-shrunk-job.md)'s fix.
+- [X6304, X6305: A job whose ranks have moved onto one host runs twice, or is barred](X6304-the-first-processes-hosts-are-not-listed.md). Mended. Both were holes in [X5001](X5001-the-loss-of-one-host-bars-a-job.md)'s fix.
+- [X6306: An error names a healthy rank, for a stall that was over before the step began](X6306-an-old-stall-is-blamed.md).
+- [X6307: A resync of a few hundred ranks floods their cores](X6307-a-large-resync-floods.md).
+- [X6401: Ranks that were left out shrink away a job that missed its regrowth](X6401-a-regrowth-that-the-winners-missed.md).
+- [X6402: A replacement that reads late of an old winner reopens it](X6402-a-replacement-reads-late-of-an-old-winner.md).
+- [X6701: Hosts alone leave a healthy link at a tenant's first volley](X6701-a-first-volley-silences-a-slow-link.md).
+- [X6702: A peer's pause holds up the next verdict on a dead link](X6702-a-peers-pause-holds-up-the-next-verdict.md).
+- [X6801: With `GRAYWIRE_FLIGHTS=off`, `graywire trace` makes a directory named `off`](X6801-flight-records-in-a-directory-named-off.md).
+- [X6802: `init(variables=...)` ignores etcd's credentials](X6802-etcds-credentials-come-only-from-the-environment.md).
+- [X6901, X6902: The exit of a winner shows too late that it stayed behind, and then for good](X6901-the-vote-of-a-stay.md). Mended. Both came with [X6401](X6401-a-regrowth-that-the-winners-missed.md)'s fix.
+- [X6903: After a store is restored, a start that was refused vouches for a running rank](X6903-a-refused-start-vouches-for-a-running-rank.md).
+- [X6904, X6905, X6906: Three holes in the rules of who goes on after a shrink](X6904-three-holes-in-the-succession.md).
+- [X7001: A replacement that skips a call of `train` leaves it with a blank optimizer](X7001-a-skipped-call-leaves-a-blank-optimizer.md).
+- [X7002: Ranks train different models if they go back to an optimizer whose call a replacement skipped](X7002-a-skipped-calls-optimizer-is-used-again.md).
+- [X7003: Thousands of receives into strided tensors never end](X7003-waiting-receives-starve-the-interpreter.md).
+- [X7005: NCCL's plugin waits out the deadline to connect to a peer that has exited](X7005-the-plugin-greets-a-peer-that-has-gone.md).
+- [X7007: Replacements fail for ever if the script makes a collective call between calls of `train`](X7007-replacements-fail-between-calls-for-ever.md).
+- [X7101: A backup from before all ranks had come gives two runs one key](X7101-a-first-process-has-no-salt.md).
+- [X7102: A refused process whose rank is beyond the job's size blocks `status`](X7102-a-refused-rank-beyond-the-size.md).
+- [X7103: Retries that leave early can lock two ranks apart](X7103-leaving-early-locks-two-ranks-apart.md).
+- [X7104: After a restore, a rank's only replacement is superseded](X7104-a-gap-in-the-incarnations.md).
+- [X7201: A rollback puts parameters back, but not the flag that says what was done to them](X7201-a-rollback-leaves-its-flag-behind.md).
+- [X7202: What `wrap` does to the parameters is undone on a replacement](X7202-wrap-is-undone-on-a-replacement.md).
+- [X7203: A survivor takes a peer's table, but not its length](X7203-a-survivors-own-cache-is-replaced.md).
+- [X7204: The callback of a posted receive outlives a recovery](X7204-a-receives-callback-outlives-a-recovery.md).
+- [X7206: A rollback writes to memory that it should leave alone](X7206-what-a-rollback-writes.md).
+- [X7207: A chain of callbacks outlives a recovery](X7207-a-chain-of-callbacks-outlives-a-recovery.md).
+- [X7301: A transfer that times out while its peer is being replaced leaves its stream whole](X7301-a-timeout-before-a-replacement-shifts-a-stream.md). Mended. It was a hole in the fix of [X6003](X6003-a-timeout-in-a-recovery-shifts-a-stream.md).
+- [X7501, X7502: A winner's stay counts for too little, and for too long](X7501-the-last-winner-dies-untold.md). Mended. The first was a hole in the fix of [X6904](X6904-three-holes-in-the-succession.md), and the fix of [X6901](X6901-the-vote-of-a-stay.md) had widened the second.
+- [X7504: A replacement spends its join timeout on a silent server that was left out](X7504-a-replacement-waits-for-every-silent-server.md). Mended. It came with the fix of [X6002](X6002-exits-at-once-are-never-seen.md).
+- [X7601, X7602: Under torchrun, with a store given, a job cannot survive its head node](X7601-attempts-cost-a-job-its-head.md). Mended. Both came with the fix of [X6214](X6214-torchrun-cannot-restart-with-etcd.md).
+- [X7605: Only rank 0 keeps an attempt listed](X7605-only-rank-0-keeps-the-attempt-listed.md). Mended. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
+- [X7701: A stream passes from a dead sender's messages to its replacement's with no error between](X7701-an-error-on-another-tag-hides-a-streams-end.md).
+- [X7801: Liveness connections outlive their processes by weeks, and hold their ports](X7801-liveness-connections-outlive-their-processes.md). Mended. One whose other end has gone without a word, as in a loss of power, is still kept that long.
+- [X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped](X7901-also-of-a-skipped-call.md).
+- [X7902: After a skipped call, a later one with new random weights raises on every rank](X7902-a-new-model-after-a-skip.md).
+- [X8001: Hosts alone keep a link whose outages last 60 to 110 ms](X8001-outages-of-under-100-ms-are-kept.md). Mended. It came with [X6701](X6701-a-first-volley-silences-a-slow-link.md)'s fix.
+- [X8003: A link that duplicates from the start hides a loss of large frames](X8003-copies-from-the-start-pass-for-reordering.md). Mended. It came with a fix for [X7](X7-a-healthy-link-is-left-beside-a-pause.md) in `b907c3c1`.
+- [X8301: A replacement is given a peer's own labels](X8301-a-ranks-own-labels.md).
+- [X8302: A tensor that the script holds is replaced by a copy](X8302-a-shared-tensor-is-cut-off.md).
+- [X8303: A tensor that has escaped from `vmap` ends the training](X8303-an-escaped-functorch-tensor.md).
+- [X8304: Two views of one table cannot be handed over](X8304-two-views-of-one-table.md).
+- [X8305: A flag is parted from the hook that it tells of](X8305-a-hooks-flag.md).
+- [X8306: A setting that is made once is rolled back, and never made again](X8306-a-learning-rate-is-rolled-back.md).
+- [X8307: Noise on the weights makes every fault fatal](X8307-weight-noise-through-data.md).
+- [X8308: A kept loss bars the hand-over of a counter](X8308-a-counter-beside-a-loss.md).
