@@ -1287,6 +1287,7 @@ Read by someone who wrote none of these: c12e775c is **as strict or stricter**. 
 Read by someone who wrote none of these:
 
 - 380f1798 is **stricter**, but for X9's change to the campaign's callers. A rank stays in `lost_unseen` even once its replacement has joined, so callers may go back to recovering where a shrink ought to succeed. That gap is still open.
+  A developer declined to clear it, since the unruly callers' subgroup deliberately ignores admission. The reader's objection stands.
 - 50b4c8fd is **as strict**, with two gaps that are still open. No unit test covers the repair of the watches with up to six servers, and the changed test in `faults.rs` no longer exercises a shrunk ring.
 
 ### Attempts, and etcd's credentials in the settings
@@ -1341,4 +1342,26 @@ The last two were ruled looser: an expected failure passes if any of its cases f
 | a7122dd8 had all ranks of `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` recover and meet between their two calls, since it hung now and then | **Looser**, by someone who did not write it. The test was right, and the hang is the system's: [X7505](bugs/X7505-a-failed-call-waits-for-a-recovery.md), which is open. The second call no longer recovered by itself |
 
 The two calls now follow each other as they did before, and without labels the test has its earlier form. With labels, the ranks recover once more after the last call, so that one which is late for it is told.
-What that leaves out, that the others give up, is X7505's expected failure, which shows it in every run. This form wants another reader.
+What that leaves out, that the others give up, is X7505's expected failure, which shows it in every run. This form is ruled on [below](#the-last-changes-since-dc44c449).
+
+### The last changes since dc44c449
+
+These were read by someone who wrote none of them. The rulings come from the diffs, and nothing was run.
+
+| Change | Ruling |
+|---|---|
+| 1ef5bf60: `test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk` must pass, and waits 120 s (`PATIENCE_S`) where the expected failure waited 3 s | **As strict** for [X7605](bugs/X7605-only-rank-0-keeps-the-attempt-listed.md), though a limit was raised. Without the fix no running rank can list the attempt again, so it fails at any limit, and the 3 s only kept that failure short. No document promises a time, and the test now guards none |
+| c98401eb: `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` also runs with one rank to a server, and `deadlines.rs` has a long wait that comes once | **Stricter.** The old cases assert the same. The new one without labels expects the two sums that the open part of X4601 allows, so it must change when that is mended |
+| 7939d487: that test's two calls follow each other again, and with labels the ranks recover after the last | Stricter than a7122dd8, and without labels **as strict** as c12e775c. With labels it is still **looser** than that in one way: the added recovery ends the wait of [X7505](bugs/X7505-a-failed-call-waits-for-a-recovery.md). The assertions are the same, and that bug is listed and has its own expected failure. The recovery must go when it is mended |
+| e80da876, ef7b8bf4, ffd2cac3 and 27e37990: the tests of `train` and of recoveries under PyTorch | **Stricter.** They add tests and cases, and change no line of an old one |
+| b907c3c1: the model of false verdicts in `outages.rs` says that its link is not being probed, and the probers' rig can lose a shared datagram | **As strict.** The bucket behaves as before with that argument, and the rig loses nothing unless it is asked to. That model does not cover a link that is being probed |
+| 61a18b34 removed `known_issue_a_connection_may_outlive_its_process_by_weeks`, which 1ef5bf60 had just added | f4d3d848 mended [X7801](bugs/X7801-liveness-connections-outlive-their-processes.md), with a test of its cause. The removed test asked for a shorter timeout, so nothing now shows the case that is left: a connection whose other end has gone without a word |
+
+The following were ruled on by other readers, who wrote none of them either.
+
+| Change | Ruling |
+|---|---|
+| ec08bc64 | **As strict.** The functions of the model of restarts have other signatures, and the other tests only gained cases |
+| 837b80e2 and d37dc454, [above](#restarts-that-had-not-happened-and-resets) | **As strict** |
+| The check's judge in 6461f464 | **Stricter** |
+| The two expected failures that 2942624e [divided](#the-detectors-expected-failures-and-their-snapshot) | **As strict or stricter** |

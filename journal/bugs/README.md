@@ -39,6 +39,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Partly mended. From five servers on, any two may be lost, and up to four; so may any two ranks of a lone server. The loss of half of the servers is impossible to mend. Two other cases are open.
+- [X2411: A PyTorch send is OK though its message has not arrived](X2411-a-confirmed-send-is-ok-unconfirmed.md). Partly mended. The send is. A stall that was seen once in trying to break the fix is open, and has no test.
+- [X2701: Heavy reordering that begins on a slow link can pass for loss](X2701-sudden-reordering-passes-for-loss.md). Partly mended. Reordering no longer passes for loss, but the wait for that makes a heavy loss late at times, if its host seldom runs.
 - [X2801: Hosts alone leave a healthy link whose queue is very long or very short](X2801-queues-that-pass-for-faults.md). Partly mended. The job's own burst no longer does it. A tenant that shuts the job out altogether cannot be told from a fault, and [X4401](X4401-queues-of-under-three-packets.md) has the shallowest queues.
 - [X2903: A healthy rank is fenced just after a recovery, on a crowded machine](X2903-fenced-just-after-a-recovery.md). Partly mended, and the rest is impossible: a rank is fenced if the waits for a core that its answer needs are longer than its margin can be made.
 - [X3502: A link with one reflector is left for that one's fault](X3502-a-lone-reflectors-loss.md). Partly mended, and the rest impossible: it remains where no third link of the rail answers and no route joins the rails.
@@ -258,10 +260,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X2408: A resync that the others only recover from fills the log](X2408-a-lone-resync-fills-the-log.md).
 - [X2409: Any collective's error passes for the news of a replacement](X2409-any-error-passes-for-news-of-a-replacement.md).
 - [X2410: A shrink goes on from counts that are equal and mean different calls](X2410-a-shrink-joins-counts-that-mean-different-calls.md).
-- [X2411: A PyTorch send is OK though its message has not arrived](X2411-a-confirmed-send-is-ok-unconfirmed.md). Mended. A stall that was seen once in trying to break the fix is open, and has no test.
 - [X2501: A recovery under PyTorch can take several times its timeout](X2501-a-recovery-takes-several-timeouts.md).
 - [X2601: A link that goes gray in its hold-down is kept while its healthy sibling is held out](X2601-a-revived-link-goes-gray.md).
-- [X2701: Heavy reordering that begins on a slow link can pass for loss](X2701-sudden-reordering-passes-for-loss.md).
 - [X2702: The judge misses faults that follow each other, and excuses too much](X2702-the-judge-misses-more.md).
 - [X2703: The judge takes one death for the cause of two failed attempts](X2703-one-cause-excuses-two-failures.md).
 - [X2704: One slow link of two or three is left although that is far slower](X2704-one-slow-link-of-two-is-left.md). Mended. It is what the fix for [R5](R5-slow-links-are-all-left.md) had left.

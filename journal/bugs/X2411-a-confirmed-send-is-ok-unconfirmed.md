@@ -1,6 +1,6 @@
 # X2411: A PyTorch send is OK though its message has not arrived
 
-**State:** mended. A stall that was seen once in trying to break the fix is open, and has no test.
+**State:** partly mended. The send is. A stall that was seen once in trying to break the fix is open, and has no test.
 
 **How it showed.** A send to a paused rank returned as soon as a third rank abandoned the communicator. A sender that then exited, as the documents allow, would have lost the message.
 

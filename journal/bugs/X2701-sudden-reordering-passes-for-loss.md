@@ -1,6 +1,6 @@
 # X2701: Heavy reordering that begins on a slow link can pass for loss
 
-**State:** mended.
+**State:** partly mended. Reordering no longer passes for loss, but the wait for that makes a heavy loss late at times, if its host seldom runs.
 
 **How it showed.** With 1 or 10% of frames suddenly 5 ms late, links of 12 and 50 Mbit/s were left as lossy in 9 onsets of 320.
 
