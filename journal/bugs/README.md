@@ -17,6 +17,10 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X7505: A blocking call that has already failed on the others waits for a recovery](X7505-a-failed-call-waits-for-a-recovery.md). Open. No sum or outcome is wrong by it, and the wait is within the bound in `docs/bounds.md`.
 - [X7603: The late closes of ranks that were replaced disturb the healthy job](X7603-a-replaced-racks-late-closes.md). Open. It is what remains of [X6217](X6217-a-superseded-ranks-late-close-fences-the-new-job.md) when only some ranks are replaced.
 - [X7604: `graywire status` mixes the ranks of two attempts](X7604-status-mixes-two-attempts.md). Open. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
+- [X8309: A retry with other data ends the training](X8309-a-retry-with-other-data-raises.md).
+- [X8310: A rank's own attribute may still become a peer's](X8310-a-ranks-own-attribute-beside-a-buffer.md).
+- [X8311: A counter beside a rank's own statistic is not handed over](X8311-a-counter-beside-a-statistic.md).
+- [X8312: A hook or a tensor that `backward` sets once is rolled back for good](X8312-a-change-that-is-made-once-is-lost.md).
 
 ## Partly mended
 
