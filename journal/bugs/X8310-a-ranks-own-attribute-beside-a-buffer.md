@@ -8,6 +8,6 @@
 
 **Cause.** `Attributes._may_go` takes an attribute for one that is made on first use only if it began as `None`, empty or absent. Any other goes with the module's buffers or, if only one rank keeps its state, with its parameters.
 
-**Why it is open.** A table's length differs by rank too, and must go with its table ([X7203](X7203-a-survivors-own-cache-is-replaced.md)). No further fix was tried; one could ask whether the buffers have changed as well. Set such an attribute before `train`, or let it begin as `None`.
+**Why it is open.** A table's length differs by rank too, and must go with its table ([X7203](X7203-a-survivors-own-cache-is-replaced.md)). Where the ranks that keep their state differ, attributes now go only if the module's buffers have changed as well, which mends the case above for three ranks or more. With one such rank, nothing tells this attribute from a counter. Set such an attribute before `train`, or let it begin as `None`.
 
-**Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_ranks_own_attribute_beside_a_buffer_stays_its_own`, which is expected to fail.
+**Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_ranks_own_attribute_beside_a_buffer_stays_its_own`, which is expected to fail with two ranks.

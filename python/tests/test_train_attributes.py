@@ -278,3 +278,33 @@ def test_a_tensor_that_has_escaped_from_vmap_is_left_alone():
         return plain_script(lambda: model, **options)(rank, stumble)
 
     changes_nothing(script)
+
+
+@pytest.mark.parametrize("is_hook", [False, True])
+def test_all_raise_if_a_change_that_backward_makes_once_is_lost(is_hook):
+    class Scaled(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            self.scale = torch.ones(())
+
+        def forward(self, x):
+            return super().forward(x) * self.scale
+
+    def script(rank, stumble):
+        model, is_made = Scaled(), False
+
+        def backward(wrapped, step):
+            nonlocal is_made
+            if step >= 3 and not is_made:
+                is_made = True
+                if is_hook:
+                    model.weight.register_hook(lambda gradient: gradient / 2)
+                else:
+                    model.scale.fill_(0.5)
+            dist.barrier()
+            fitting(rank, stumble, 3)(wrapped, step)
+
+        train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6)
+        return weights(model)
+
+    assert all("its retry did not" in it for it in run(script, give_up))

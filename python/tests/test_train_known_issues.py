@@ -3,7 +3,7 @@
 import pytest
 import torch
 import torch.distributed as dist
-from test_train import changes_nothing, fitting, give_up, plain_script, run, weights
+from test_train import changes_nothing, fitting, give_up, plain_script, run
 from torch import nn
 
 from graywire.torch import train
@@ -38,8 +38,8 @@ def test_known_issue_a_retry_may_have_a_shorter_batch_than_the_failed_try():
     assert run(script, give_up) == ["finished"] * 3
 
 
-@known("X8310: a replacement takes a peer's")
-def test_known_issue_a_ranks_own_attribute_beside_a_buffer_stays_its_own():
+@pytest.mark.parametrize("size", [3, pytest.param(2, marks=known("X8310: it takes its peer's"))])
+def test_known_issue_a_ranks_own_attribute_beside_a_buffer_stays_its_own(size):
     class Caching(nn.Linear):
         def __init__(self):
             super().__init__(8, 1)
@@ -51,7 +51,7 @@ def test_known_issue_a_ranks_own_attribute_beside_a_buffer_stays_its_own():
                 self.offset = dist.get_rank()
             return super().forward(x) * self.scale - self.offset
 
-    changes_nothing(plain_script(Caching))
+    changes_nothing(plain_script(Caching), size=size)
 
 
 @known("X8311: the statistic bars the counter")
@@ -69,31 +69,19 @@ def test_known_issue_a_counter_beside_a_ranks_own_statistic_is_handed_over():
 
 
 @known("X8312: the rollback undoes it, and the retry does not make it again")
-@pytest.mark.parametrize("is_hook", [False, True])
-def test_known_issue_a_change_that_backward_makes_once_stays_made(is_hook):
-    class Scaled(nn.Linear):
-        def __init__(self):
-            super().__init__(8, 1)
-            self.scale = torch.ones(())
-
-        def forward(self, x):
-            return super().forward(x) * self.scale
-
+def test_known_issue_a_list_that_backward_extends_once_stays_so():
     def script(rank, stumble):
-        model, is_made = Scaled(), False
+        model, seen = nn.Linear(8, 1), set()
+        model.stages = []
 
         def backward(wrapped, step):
-            nonlocal is_made
-            if step >= 3 and not is_made:
-                is_made = True
-                if is_hook:
-                    model.weight.register_hook(lambda gradient: gradient / 2)
-                else:
-                    model.scale.fill_(0.5)
+            if step not in seen:
+                seen.add(step)
+                model.stages.append(step)
             dist.barrier()
             fitting(rank, stumble, 3)(wrapped, step)
 
         train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6)
-        return weights(model)
+        return model.stages
 
     changes_nothing(script, give_up)

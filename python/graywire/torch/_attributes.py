@@ -13,7 +13,6 @@ from torch.nn import Module
 from graywire.torch._state import digest, hooks_of, is_plain_tensor, overwrite, refill
 
 _PYTORCHS_OWN = set(vars(Module())) - {"training"}
-_HOOK_TABLES = ("_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks")
 _SCALARS = (type(None), bool, int, float, str, torch.dtype, torch.Size)
 #: Anything that is nested deeper may hold itself.
 _MOST_DEPTH = 8
@@ -38,6 +37,7 @@ class Attributes:
 
     def __init__(self) -> None:
         self._first = weakref.WeakKeyDictionary[Module, dict[str, int | None]]()
+        self._first_buffers = weakref.WeakKeyDictionary[Module, int]()
         self._first_tensors = weakref.WeakValueDictionary[int, Tensor]()
 
     def note(self, root: Module, *, afresh: bool = False) -> None:
@@ -45,6 +45,7 @@ class Attributes:
         for module in root.modules():
             if afresh or module not in self._first:
                 self._first[module] = _digests(module, shared)
+                self._first_buffers[module] = digest(list(module.buffers(recurse=False)))
                 self._first_tensors.update({id(it): it for it in _tensors(_plain(module, shared))})
 
     def digests(self, roots: Sequence[Module]) -> list[int]:
@@ -96,7 +97,9 @@ class Attributes:
             if was == nothing or (was == empty and has_tensors):
                 return False
         # They go with the tensors that they tell of. Of those, only buffers differ from rank to rank.
-        return bool(module._buffers or (is_alike is None and module._parameters))
+        if is_alike is None or not changes:
+            return bool(module._buffers or (is_alike is None and module._parameters))
+        return digest(list(module.buffers(recurse=False))) != self._first_buffers.get(module)
 
     def _changes(self, module: Module, shared: set[int]) -> dict[str, int | None]:
         """The digest is 0 of one that has gone, and ``None`` of one that is not plain."""
@@ -154,8 +157,8 @@ def _digests(module: Module, shared: set[int]) -> dict[str, int | None]:
     plain = _plain(module, shared)
     names = vars(module).keys() - _PYTORCHS_OWN
     digests = {name: digest(plain[name]) if name in plain else None for name in names}
-    hooks = [it for parameter in module.parameters() for it in hooks_of(parameter)]
-    hooks += [vars(it).get(name, {}) for it in module.modules() for name in _HOOK_TABLES]
+    owners: list[Tensor | Module] = [*module.parameters(), *module.modules()]
+    hooks = [it for owner in owners for it in hooks_of(owner)]
     return digests | {_HOOKS: sum(map(len, hooks))}
 
 

@@ -156,7 +156,7 @@ class Replica:
         """After the two passes, raises if they have shown that a recovery has missed some state."""
         if not self._undone.settle(self._snapshot, self._optimizer.param_groups):
             raise GraywireError(
-                f"a failed step changed a parameter or a setting, and its retry did not: {_OUT_OF_REACH}"
+                f"a failed step changed the model's state, and its retry did not: {_OUT_OF_REACH}"
             )
         if self._has_handed_over:
             ignored = getattr(self._model, "_ddp_params_and_buffers_to_ignore", ())
@@ -186,10 +186,10 @@ class Replica:
     def roll_back(self) -> None:
         """The forward pass that is to be run again has already moved running statistics, or weights."""
         self._has_failed = True
-        settings = self._snapshot.new_settings()
-        parameters = self._snapshot.restore()
         if self._is_stepping:
-            self._undone.add(parameters, settings)
+            self._undone.undo(self._snapshot)
+        else:
+            self._snapshot.restore()
         self._is_stepping = False
 
     def leave(self) -> None:

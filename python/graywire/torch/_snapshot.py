@@ -25,7 +25,7 @@ from graywire.torch._state import (
 
 
 class Setting(NamedTuple):
-    """A number, flag or text that has been given a new value."""
+    """A number, flag, text or plain tensor that has been given a new value."""
 
     owner: dict[Any, Any]
     key: Any
@@ -43,12 +43,12 @@ class Snapshot:
         roots = [it for it in holders if isinstance(it, Module)]
         modules = [module for root in roots for module in root.modules()]
         parameters = [it for holder in holders for it in parameters_of(holder) if not is_lazy(it)]
-        self._versions = {it: _version(it) for it in parameters}
         #: Each tensor's memory, and a copy of what that held.
         self._tensors: dict[Tensor, tuple[Tensor, Tensor]] = {}
         #: Each container or array, by its identity, with a shallow copy.
         self._contents: dict[int, tuple[Any, Any]] = {}
-        self._hooks = [(it, list(map(dict, hooks_of(it)))) for it in parameters]
+        owners: list[Tensor | Module] = [*parameters, *modules]
+        self._hooks = {it: list(map(dict, hooks_of(it))) for it in owners}
         self._buffers = [(it, dict(it._buffers)) for it in modules]
         for tensor in [*parameters, *(it for root in roots for it in root.buffers())]:
             self._keep_tensor(tensor)
@@ -61,6 +61,9 @@ class Snapshot:
                 self._keep(holder.param_groups, copies_tensors=True)
                 # Its moments are too large to copy, and only its step moves them.
                 self._keep(getattr(holder, "__dict__", None), copies_tensors=False)
+        # A buffer's change may depend on the batch, and its guard belongs in a buffer too.
+        buffers = {it for root in roots for it in root.buffers()}
+        self._versions = {it: _version(it) for it in self._tensors if it not in buffers}
         self._gradients = [(it, _copy_of(it.grad)) for it in never_zeroed(holders)]
         self._extra = [
             (it, copy.deepcopy(it.get_extra_state()))
@@ -69,7 +72,7 @@ class Snapshot:
         ]
 
     def restore(self) -> list[Tensor]:
-        """Returns the parameters that had other values."""
+        """Returns the tensors, other than buffers, that had other values."""
         changed = [it for it, (_, value) in self._tensors.items() if digest(it) != digest(value)]
         # One that was given other memory may now share it, as after `key.data = query.data`.
         for tensor, (memory, _) in self._tensors.items():
@@ -81,8 +84,8 @@ class Snapshot:
             parameter.grad = _copy_of(gradient)
         for container, contents in self._contents.values():
             refill(container, contents)
-        for parameter, earlier in self._hooks:
-            for hooks, contents in zip(hooks_of(parameter), earlier, strict=True):
+        for owner, earlier in self._hooks.items():
+            for hooks, contents in zip(hooks_of(owner), earlier, strict=True):
                 refill(hooks, contents)
         # A scripted module holds these in no container of Python's.
         for module, buffers in self._buffers:
@@ -93,15 +96,22 @@ class Snapshot:
         return [it for it in changed if it in self._versions]
 
     def new_settings(self) -> list[Setting]:
+        tables = {id(module._buffers) for module, _ in self._buffers}
         return [
-            Setting(owner, key, earlier, value)
+            Setting(owner, key, contents.get(key), value)
             for owner, contents in self._contents.values()
-            if isinstance(owner, dict)
+            if isinstance(owner, dict) and id(owner) not in tables
             for key, value in list(owner.items())
-            if isinstance(value, int | float | str)
-            and (earlier := contents.get(key)) is not value
-            and not (type(earlier) is type(value) and earlier == value)
+            if _is_new(value, contents.get(key))
         ]
+
+    def new_hooks(self) -> dict[Tensor | Module, set[int]]:
+        """Their numbers, for each parameter or module that has any."""
+        new = {
+            owner: set().union(*hooks_of(owner)).difference(*earlier)
+            for owner, earlier in self._hooks.items()
+        }
+        return {owner: numbers for owner, numbers in new.items() if numbers}
 
     def restore_buffers(self) -> None:
         """Only their values, into whatever memory and type they have now."""
@@ -110,11 +120,11 @@ class Snapshot:
                 if earlier is not None and (buffer := dict(module._buffers).get(name)) is not None:
                     _put_back(buffer, self._tensors[earlier][1].to(buffer.dtype))
 
-    def is_untouched(self, parameter: Tensor) -> bool:
+    def is_untouched(self, tensor: Tensor) -> bool:
         """Whether it shows no sign of a write, even of one that has been taken back."""
-        if self._versions.get(parameter) != _version(parameter):
+        if self._versions.get(tensor) != _version(tensor):
             return False
-        return digest(parameter) == digest(self._tensors[parameter][1])
+        return digest(tensor) == digest(self._tensors[tensor][1])
 
     def _keep_tensor(self, tensor: Tensor) -> None:
         if tensor not in self._tensors:
@@ -137,6 +147,12 @@ class Snapshot:
             self._contents[id(value)] = value, value.copy()
         for item in list(items):
             self._keep(item, copies_tensors=copies_tensors)
+
+
+def _is_new(value: Any, earlier: Any) -> bool:
+    if isinstance(value, int | float | str):
+        return value is not earlier and not (type(earlier) is type(value) and earlier == value)
+    return value is not earlier and is_plain_tensor(value)
 
 
 def _put_back(tensor: Tensor, value: Tensor) -> None:

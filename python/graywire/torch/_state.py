@@ -59,8 +59,12 @@ def is_plain_tensor(value: Any) -> bool:
     return value.layout == torch.strided and not is_wrapped
 
 
-def hooks_of(parameter: Tensor) -> list[dict[int, Any]]:
-    hooks = parameter._backward_hooks, parameter._post_accumulate_grad_hooks
+def hooks_of(owner: Tensor | Module) -> list[dict[int, Any]]:
+    if isinstance(owner, Tensor):
+        hooks = [owner._backward_hooks, owner._post_accumulate_grad_hooks]
+    else:
+        names = "_forward_pre_hooks", "_forward_hooks", "_backward_pre_hooks", "_backward_hooks"
+        hooks = [vars(owner).get(name) for name in names]
     return [{} if it is None else it for it in hooks]
 
 

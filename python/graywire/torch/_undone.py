@@ -15,17 +15,19 @@ from graywire.torch._snapshot import Setting, Snapshot
 
 class Undone:
     def __init__(self) -> None:
-        self._parameters: set[Tensor] = set()
+        self._tensors: set[Tensor] = set()
         self._settings: list[Setting] = []
+        self._hooked: set[Tensor | Module] = set()
         self._hooks: list[RemovableHandle] = []
 
-    def add(self, parameters: list[Tensor], settings: list[Setting]) -> None:
-        self._parameters.update(parameters)
-        self._settings += settings
+    def undo(self, snapshot: Snapshot) -> None:
+        self._settings += snapshot.new_settings()
+        self._hooked.update(snapshot.new_hooks())
+        self._tensors.update(snapshot.restore())
 
     def watch(self, wrapped: Module, roots: list[Module], snapshot: Snapshot) -> None:
         """A change may last only while a pass does, as noise on the weights or a pass in `eval` does."""
-        if not (self._parameters or self._settings):
+        if not (self._tensors or self._settings or self._hooked):
             return
         has_changed_mode = any(it.key == "training" for it in self._settings)
         for module in [wrapped, *(roots if has_changed_mode else ())]:
@@ -40,7 +42,7 @@ class Undone:
             if not (isinstance(it.value, float) and any(it.owner is group for group in groups)):
                 return False
             it.owner[it.key] = it.value
-        return not self._parameters
+        return not (self._tensors or self._hooked)
 
     def unwatch(self) -> None:
         while self._hooks:
@@ -48,8 +50,11 @@ class Undone:
 
     def clear(self) -> None:
         self.unwatch()
-        self._parameters, self._settings = set(), []
+        self._tensors, self._settings, self._hooked = set(), [], set()
 
     def _look(self, snapshot: Snapshot) -> None:
-        self._parameters = set(filter(snapshot.is_untouched, self._parameters))
+        if self._hooked:
+            own = {it.id for it in self._hooks}
+            self._hooked -= {it for it, numbers in snapshot.new_hooks().items() if numbers - own}
+        self._tensors = set(filter(snapshot.is_untouched, self._tensors))
         self._settings = [it for it in self._settings if it.owner.get(it.key) is it.earlier]
