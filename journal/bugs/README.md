@@ -18,9 +18,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X7603: The late closes of ranks that were replaced disturb the healthy job](X7603-a-replaced-racks-late-closes.md). Open. It is what remains of [X6217](X6217-a-superseded-ranks-late-close-fences-the-new-job.md) when only some ranks are replaced.
 - [X7604: `graywire status` mixes the ranks of two attempts](X7604-status-mixes-two-attempts.md). Open. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 - [X8309: A retry with other data ends the training](X8309-a-retry-with-other-data-raises.md).
-- [X8310: A rank's own attribute may still become a peer's](X8310-a-ranks-own-attribute-beside-a-buffer.md).
 - [X8311: A counter beside a rank's own statistic is not handed over](X8311-a-counter-beside-a-statistic.md).
-- [X8312: A hook or a tensor that `backward` sets once is rolled back for good](X8312-a-change-that-is-made-once-is-lost.md).
 
 ## Partly mended
 
@@ -62,6 +60,8 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X6703: A loss in both directions passes for a full queue, and the link stays](X6703-a-loss-both-ways-passes-for-a-full-queue.md). Partly mended. On busy cores a loss of 5% or more each way is still at times late, or missed.
 - [X7004: A running rank whose sockets are destroyed is taken to have exited](X7004-a-destroyed-socket-passes-for-an-exit.md). Partly mended. A rank that does not run within 200 ms is still taken so.
 - [X7503: A replaced winner's try at a regrowth counts against the survivors for good](X7503-a-dead-stays-vote-never-lapses.md). Partly mended. It is a hole in the fix of [X6902](X6901-the-vote-of-a-stay.md).
+- [X8310: A rank's own attribute may still become a peer's](X8310-a-ranks-own-attribute-beside-a-buffer.md). Partly mended. It remains where only one rank keeps its state, or if the module's buffers have changed too.
+- [X8312: A hook or a tensor that `backward` sets once is rolled back for good](X8312-a-change-that-is-made-once-is-lost.md). Partly mended. For a hook or a tensor `train` now raises. A list is still rolled back with no error.
 - [X8401: A replacement takes no attempt for the latest if the store is away, or has forgotten](X8401-a-replacement-takes-no-attempt-for-the-latest.md). Partly mended. It is a hole in the fix of [X7602](X7601-attempts-cost-a-job-its-head.md).
 
 ## Impossible

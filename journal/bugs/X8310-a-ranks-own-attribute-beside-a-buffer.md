@@ -1,6 +1,6 @@
 # X8310: A rank's own attribute may still become a peer's
 
-**State:** open.
+**State:** partly mended. It remains where only one rank keeps its state, or if the module's buffers have changed too.
 
 **Found by.** An independent tester of the Python clients, who attacked the fixes of [X7201](X7201-a-rollback-leaves-its-flag-behind.md) and of what followed it.
 

@@ -1,6 +1,6 @@
 # X8312: A hook or a tensor that `backward` sets once is rolled back for good
 
-**State:** open.
+**State:** partly mended. For a hook or a tensor `train` now raises. A list is still rolled back with no error.
 
 **Found by.** An independent tester of the Python clients, who attacked the fixes of [X7201](X7201-a-rollback-leaves-its-flag-behind.md) and of what followed it.
 
