@@ -96,3 +96,29 @@ The same six runs again. The machine's own speed drifted by a fifth between them
 | [X4604](bugs/X4604-a-large-recovery-floods-its-cores.md) | Beyond 256 ranks with no store, news is repeated more slowly, and a server that is badly cut off may be fenced |
 
 The commit protocol, the log's entries, the liveness handshake, the heap's header, probes, reports and plans changed again.
+
+## The fourth set of fixes
+
+The same six runs. The older build's small calls varied by a half between runs, so the third and fourth rows are rough, but every run of the newer was slower. Which fix that is owed to was not traced.
+
+| Median (worst) | `5ce9171` | `55962ea` |
+|---|--:|--:|
+| 16 ranks, 64 MiB, all by sockets: ms | 152 (162) | 159 (165) |
+| The same as two servers: ms | 59 (75) | **76 (83)** |
+| 16 ranks, 4 KiB, all by sockets: us | 286 (328) | **413 (423)** |
+| The same as two servers: us | 84 (112) | **127 (140)** |
+| `link-bound.toml`, a step with no fault: ms | 692 (693) | 698 (698) |
+| Its gray link is left after: ms | 46 (48) | 52 (52) |
+| And then costs | 1.018 (1.022) | 1.019 (1.024) |
+
+| Fix | Cost, from its bug's file |
+|---|---|
+| [X6101](bugs/X6101-parameters-that-the-forward-pass-moves.md), [X7201](bugs/X7201-a-rollback-leaves-its-flag-behind.md) | `train` keeps a second copy of the weights and of modules' attributes, and renews it at each step |
+| [X6002](bugs/X6002-exits-at-once-are-never-seen.md) | Among up to six servers, up to ten liveness connections a rail |
+| [X6701](bugs/X6701-a-first-volley-silences-a-slow-link.md) | In direct mode a dead link is left up to 48 ms later |
+| [X7004](bugs/X7004-a-destroyed-socket-passes-for-an-exit.md) | An exit that shows only as a reset is told 200 ms later |
+| [X6003](bugs/X6003-a-timeout-in-a-recovery-shifts-a-stream.md), [X6005](bugs/X6005-an-interrupted-transfer-shifts-its-stream.md) | A transfer that is interrupted, or whose recovery times out, breaks its stream until a `resync` |
+| [X5303](bugs/X5303-a-cut-in-a-recovery-names-a-healthy-rank.md), [X5901](bugs/X5901-a-recovery-that-times-out-leaves-the-last-cause.md) | A rank that is back only just in time, or whose recovery timed out in doubt, is fenced |
+| [X6401](bugs/X6401-a-regrowth-that-the-winners-missed.md), [X6212](bugs/X6212-the-end-of-a-process-with-the-same-incarnation.md) | Some shrinks after a regrowth time out, and a quorum with shared incarnations needs its launcher's word |
+
+Frames' tags, votes, the log's entries and the list of ranks changed again.
