@@ -229,3 +229,20 @@ fn a_close_that_lacks_its_join_gives_the_same_cause_as_one_that_has_it() {
         assert_eq!(campaign::run_seed(Family::Unruly, seed).violations, []);
     }
 }
+
+/// In both, the first of two servers is killed.
+#[test]
+fn known_issue_callers_that_lose_the_first_of_two_servers_never_settle() {
+    let never = "plain retries never succeeded";
+    replay(Family::Rejoining, &[(71_101_360, never), (71_300_737, never)]);
+}
+
+#[test]
+fn known_issue_a_sound_store_and_a_wrong_name() {
+    replay(Family::Short, &[(71_001_946, "wrongly put down to")]);
+}
+
+#[test]
+fn known_issue_a_switch_leaves_a_healthy_link_in_a_patient_job() {
+    replay(Family::Patient, &[(71_000_721, "healthy s0.n0 was taken out")]);
+}
