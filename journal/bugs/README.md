@@ -6,6 +6,9 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 ## Open
 
+- [X12: In two simulated jobs, callers that lose the first of two servers never settle](X12-callers-never-settle-again.md). Open. It has not been traced.
+- [X13: In one simulated job, an error names a rank that is not to blame](X13-a-wrong-name-beside-several-cuts.md). Open. It has not been traced.
+- [X14: In one simulated job, a link is left when it is healthy again](X14-a-link-is-left-after-its-faults.md). Open. It has not been traced.
 - [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
 - [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Open. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
@@ -19,6 +22,9 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X7604: `graywire status` mixes the ranks of two attempts](X7604-status-mixes-two-attempts.md). Open. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 - [X8309: A retry with other data ends the training](X8309-a-retry-with-other-data-raises.md).
 - [X8311: A counter beside a rank's own statistic is not handed over](X8311-a-counter-beside-a-statistic.md).
+- [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Open. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
+- [X8602: A straggler makes an earlier attempt the latest again](X8602-a-straggler-lists-an-old-attempt-anew.md). Open. The fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md) has widened it from one rank to three.
+- [X8603: If the store was late, only rank 0 keeps an attempt listed](X8603-a-late-store-leaves-the-listing-to-rank-0.md). Open. It is a hole in the fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md).
 
 ## Partly mended
 
@@ -376,7 +382,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X7601, X7602: Under torchrun, with a store given, a job cannot survive its head node](X7601-attempts-cost-a-job-its-head.md). Mended. Both came with the fix of [X6214](X6214-torchrun-cannot-restart-with-etcd.md).
 - [X7605: Only rank 0 keeps an attempt listed](X7605-only-rank-0-keeps-the-attempt-listed.md). Mended. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 - [X7701: A stream passes from a dead sender's messages to its replacement's with no error between](X7701-an-error-on-another-tag-hides-a-streams-end.md).
-- [X7801: Liveness connections outlive their processes by weeks, and hold their ports](X7801-liveness-connections-outlive-their-processes.md). Mended. One whose other end has gone without a word, as in a loss of power, is still kept that long.
+- [X7801: Liveness connections outlive their processes by weeks, and hold their ports](X7801-liveness-connections-outlive-their-processes.md). Mended for an ordinary end. For the rest, see [X8601](X8601-a-late-fin-holds-its-port.md).
 - [X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped](X7901-also-of-a-skipped-call.md).
 - [X7902: After a skipped call, a later one with new random weights raises on every rank](X7902-a-new-model-after-a-skip.md).
 - [X8001: Hosts alone keep a link whose outages last 60 to 110 ms](X8001-outages-of-under-100-ms-are-kept.md). Mended. It came with [X6701](X6701-a-first-volley-silences-a-slow-link.md)'s fix.

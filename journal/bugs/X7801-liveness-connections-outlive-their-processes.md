@@ -1,6 +1,6 @@
 # X7801: Liveness connections outlive their processes by weeks, and hold their ports
 
-**State:** mended. One whose other end has gone without a word, as in a loss of power, is still kept that long.
+**State:** mended for an ordinary end. For the rest, see [X8601](X8601-a-late-fin-holds-its-port.md).
 
 **Found by.** A developer, whose tests began to fail with `EADDRINUSE`.
 

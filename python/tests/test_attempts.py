@@ -66,3 +66,41 @@ def test_a_replacement_finds_the_latest_attempt_in_a_store_that_is_late(job):
     job.signal(0, signal.SIGKILL)
     job.await_death(0)
     assert job.run(second) == [True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X8602: it lists its attempt anew")
+def test_a_straggler_of_an_earlier_attempt_does_not_hide_the_latest(job):
+    kept = []
+
+    def give_up():
+        with pytest.raises(graywire.GraywireError):
+            graywire.init(variables={"GRAYWIRE_ATTEMPT": "a", "GRAYWIRE_JOIN_TIMEOUT": "2"})
+
+    def start_alone_in_the_first_attempt(rank):
+        job.start(give_up, rank)
+        job.results(rank)
+        job.signal(rank, signal.SIGKILL)
+
+    start_alone_in_the_first_attempt(0)
+    job.size, job.variables["GRAYWIRE_ATTEMPT"] = 1, "b"
+    job.run(lambda: kept.append(graywire.init()))
+    job.size = 4
+    start_alone_in_the_first_attempt(3)
+    del job.variables["GRAYWIRE_ATTEMPT"]
+    assert "1 of 1 rank" in status(job, "--store", job.variables["GRAYWIRE_STORE"])
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="X8603: they try only once")
+def test_an_attempt_whose_store_was_late_is_found_after_the_loss_of_rank_0_and_the_disk(job):
+    job.variables["GRAYWIRE_ATTEMPT"], kept = "a", []
+    os.kill(job._store.pid, signal.SIGSTOP)
+    job.start(lambda: kept.append(graywire.init()))
+    time.sleep(8)
+    os.kill(job._store.pid, signal.SIGCONT)
+    job.results()
+    job.signal(0, signal.SIGKILL)
+    job.await_death(0)
+    job.empty_store()
+    until = time.monotonic() + 3
+    while "ranks answer" not in status(job, "--store", job.variables["GRAYWIRE_STORE"]):
+        assert time.monotonic() < until, "the job is not found"

@@ -1,0 +1,61 @@
+"""What a job leaves in the kernel once all of its processes have gone."""
+
+import ctypes
+import signal
+import subprocess
+import time
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import pytest
+from conftest import Job, fork
+
+import graywire
+
+CLONE_NEWNET = 0x40000000
+#: Sockets that are repeating their FIN.
+CLOSING = "state fin-wait-1 state last-ack"
+
+
+def shell(command):
+    return subprocess.run(command, shell=True, capture_output=True, text=True, check=False)
+
+
+pytestmark = pytest.mark.skipif(
+    shell(
+        "unshare -n sh -c 'ip link set lo up && ss && echo 1 >/proc/sys/net/ipv4/tcp_fin_timeout'"
+    ).returncode
+    != 0,
+    reason="needs to make namespaces",
+)
+
+
+def orphans_after_a_pause(fin_timeout_s):
+    """One server is killed while the other is paused, and that one 4 s later."""
+    if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
+        raise OSError("cannot make a namespace")
+    shell("ip link set lo up").check_returncode()
+    Path("/proc/sys/net/ipv4/tcp_fin_timeout").write_text(str(fin_timeout_s))
+    job, kept = Job(), []
+    try:
+        job.run(lambda: kept.append(graywire.init()))
+        time.sleep(1)
+        for rank in range(job.size):
+            job.signal(rank, signal.SIGSTOP)
+        time.sleep(0.5)
+        for rank in (0, 1):
+            job.signal(rank, signal.SIGKILL)
+        time.sleep(4)
+    finally:
+        job.end()
+    time.sleep(2)
+    orphans = shell(f"ss -Htn {CLOSING}").stdout
+    # They would keep the namespace too.
+    shell(f"ss -Kt {CLOSING}")
+    return orphans
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="X8601: its FIN is never answered")
+def test_a_rank_that_was_paused_as_its_peer_died_leaves_no_socket():
+    with ProcessPoolExecutor(1, fork) as pool:
+        assert pool.submit(orphans_after_a_pause, 1).result() == ""
