@@ -1355,7 +1355,7 @@ These were read by someone who wrote none of them. The rulings come from the dif
 | 7939d487: that test's two calls follow each other again, and with labels the ranks recover after the last | Stricter than a7122dd8, and without labels **as strict** as c12e775c. With labels it is still **looser** than that in one way: the added recovery ends the wait of [X7505](bugs/X7505-a-failed-call-waits-for-a-recovery.md). The assertions are the same, and that bug is listed and has its own expected failure. The recovery must go when it is mended |
 | e80da876, ef7b8bf4, ffd2cac3 and 27e37990: the tests of `train` and of recoveries under PyTorch | **Stricter.** They add tests and cases, and change no line of an old one |
 | b907c3c1: the model of false verdicts in `outages.rs` says that its link is not being probed, and the probers' rig can lose a shared datagram | **As strict.** The bucket behaves as before with that argument, and the rig loses nothing unless it is asked to. That model does not cover a link that is being probed |
-| 61a18b34 removed `known_issue_a_connection_may_outlive_its_process_by_weeks`, which 1ef5bf60 had just added | f4d3d848 mended [X7801](bugs/X7801-liveness-connections-outlive-their-processes.md), with a test of its cause. The removed test asked for a shorter timeout, so nothing now shows the case that is left: a connection whose other end has gone without a word |
+| 61a18b34 removed `known_issue_a_connection_may_outlive_its_process_by_weeks`, which 1ef5bf60 had just added | f4d3d848 mended [X7801](bugs/X7801-liveness-connections-outlive-their-processes.md), with a test of its cause. The removed test asked for a shorter timeout. What is left is [X8601](bugs/X8601-a-late-fin-holds-its-port.md), which has an expected failure of its own |
 | fb8fe09a: X8310's expected failure must pass with three ranks, and is expected to fail with two | **Stricter.** The model and the assertion are the same |
 | fb8fe09a: `test_known_issue_a_change_that_backward_makes_once_stays_made` became `test_all_raise_if_a_change_that_backward_makes_once_is_lost`, and a new expected failure has a list | It guards against the wrong weights, which an expected failure did not. But it is **looser** than what that asked for: it requires an error, where the promise is the same weights as with no fault. That such a job now ends is listed with [X8309](bugs/X8309-a-retry-with-other-data-raises.md), whose expected failure has no hook or tensor |
 
