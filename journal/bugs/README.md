@@ -7,7 +7,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 ## Open
 
 - [X12: In two simulated jobs, callers that lose the first of two servers never settle](X12-callers-never-settle-again.md). Open. It has not been traced.
-- [X13: In one simulated job, an error names a rank that is not to blame](X13-a-wrong-name-beside-several-cuts.md). Open. It has not been traced.
+- [X13: In two simulated jobs, an error names a rank that is not to blame](X13-a-wrong-name-beside-several-cuts.md). Open. It has not been traced.
 - [X14: In one simulated job, a link is left when it is healthy again](X14-a-link-is-left-after-its-faults.md). Open. It has not been traced.
 - [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.

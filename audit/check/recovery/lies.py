@@ -162,7 +162,7 @@ def a_close_fails_the_others_sends(j, events):
 def a_close_passes_for_the_senders_restart(j, events):
     """Each stream's first good receive from a process stays, so that none of these is the one that must fail."""
     for _, (end, act) in list(letters(j, lambda one, then: one["sent"][0] == then["sent"][0])):
-        end.update(outcome="StepFailed", blank=True, step=0, cause=f"step 0 failed: rank {act['source']} (server {act['source'] // j.job['per']}) was restarted")
+        end.update(outcome="StepFailed", blank=True, step=0, blamed=act["source"], cause=f"step 0 failed: rank {act['source']} (server {act['source'] // j.job['per']}) was restarted")
 
 
 def plant(folders, lies=LIES, Judge=rules.Judge):

@@ -239,7 +239,10 @@ fn known_issue_callers_that_lose_the_first_of_two_servers_never_settle() {
 
 #[test]
 fn known_issue_a_sound_store_and_a_wrong_name() {
-    replay(Family::Short, &[(71_001_946, "wrongly put down to")]);
+    replay(
+        Family::Short,
+        &[(71_001_946, "wrongly put down to"), (71_304_766, "wrongly put down to")],
+    );
 }
 
 #[test]
