@@ -305,7 +305,7 @@ A campaign of 14,400 seeds found [X4603](bugs/X4603-a-pause-just-before-the-marg
 
 ## After the third round's last fixes
 
-The three checks ran once each on a release build of `10e6f8c`, with seeds 580953 to 580955: see [docs/audit.md](../docs/audit.md). Half an hour before, these ran on a release build of `bac0a6d`.
+The three checks ran once each on a release build of `10e6f8c`, with seeds 580953 to 580955, as [below](#the-three-checks-of-10e6f8c). Half an hour before, these ran on a release build of `bac0a6d`.
 
 | What ran | Result |
 |---|---|
@@ -314,3 +314,91 @@ The three checks ran once each on a release build of `10e6f8c`, with seeds 58095
 | `variety/` but Rust's, seed 580102: 63,277 OK results, 387 faults | 13 calls were fenced in jobs of three servers. In those that were read, two of the servers had been struck at once (X1406) |
 
 No result was wrong, no outcome was split, no message was lost, and all 34 lies were caught. One lie of the first audit [could be the truth](changed-tests.md#the-last-readers-own-changes-and-the-large-jobs-rig), and is mended.
+
+### The three checks of `10e6f8c`
+
+They had eight cores of a machine whose other 24 were busy. No result was wrong, no outcome was split, no message was lost, and no call hung.
+
+| | Command | Result |
+|---|---|---|
+| The check | [`audit/check/run --seed 580953`](../audit/check/README.md): 84 trials, 1,707 faults | Broke B2, B3, B9 and D10, in 71 judgements. It caught all 60 planted lies |
+| Unruly callers | `python audit/unruly.py --seed 580954`: 200 faults | Held |
+| The first audit | [`audit/run --seed 580955`](../audit/README.md): 33 trials | Broke the 200 ms and the name in an error, and one step failed with no grave fault, in 30 judgements. Three more were put down to stalls |
+
+#### Each promise
+
+Judgements that broke, of all that were made. Most are of one call on one rank.
+
+| Promise | The check | Unruly callers | The first audit |
+|---|--:|--:|--:|
+| B1: a result is exact | 0 of 224,961 | 0 of 105,100 | 0 of 174,443 |
+| B1: a buffer is intact after an error | 0 of 12,930 | 0 of 36,232 | 0 of 8,513 |
+| B1: it is not touched once its call has ended | 0 of 68,103 |  | 0 of 6,315 |
+| B1: a call is OK only once all have made it alike | 0 of 212,866 | 0 of 105,100 | 0 of 25,342 |
+| B2: never OK here and Failed there | 0 of 56,362 | 0 of 40,053 | 0 of 26,151 |
+| B2: all are told the same step | 0 of 3,376 | 0 of 9,416 | 0 of 806 |
+| B2: a call ends by its deadline | 0 of 332,440 | 0 of 126,583 | 0 of 192,926 |
+| B2, D25: a join ends by its timeout | 0 of 12,251 |  |  |
+| B2, D12: only a rank that was struck is fenced | 0 of 658 |  | 0 of 449 |
+| B2: the first host's loss fences nobody (counted only when it does) | **18** |  |  |
+| B3: a link is left in 200 ms, by switches | **1** of 33 |  |  |
+| B3: by agents | **3** of 15 |  |  |
+| B3: by hosts alone | **11** of 58 |  |  |
+| B3: in the first audit, by switches or hosts |  |  | **3** of 37 |
+| B3: there, a link that flaps is left and kept out |  |  | **23** of 171 |
+| B3: no payload enters a link that all have left | 0 of 88 |  |  |
+| B3, B6: steps then stay within 15% | **1** of 7 |  | 0 of 10 |
+| B4, B7, B8: no healthy link is left, in a trial | 0 of 22 |  | 0 of 14 |
+| B5: a switch stays within 32 KB | 0 of 1,794 |  | 0 of 6,740 |
+| B9: no step fails without a cause | **32** of 15,765 | 0 of 34,399 | **1** of 822 |
+| B9: the job goes on once its faults are over | 0 of 521 | 0 of 30 | 0 of 380 |
+| B9, D24: of competing shrinks one wins | 0 of 73 |  |  |
+| D10: all are told the same cause | **5** of 3,376 | 0 of 9,416 | 0 of 806 |
+| D16: an exit is told in 500 ms | 0 of 84 |  | 0 of 214 |
+| D21: the error names the culprit | 0 of 242 |  | **3** of 729 |
+| D22: a message comes whole, once and in order | 0 of 43,787 | 0 of 17,637 | 0 of 7,053 |
+| D66: `train` leaves the weights of a run with no fault | 0 of 399 |  |  |
+
+No other rule broke. A stall of the machine could explain 54 more failed calls and one more late link in the check, which are not counted as broken.
+
+#### Every failure
+
+Each was matched to its bug by its trial and its record. The check's failed steps, two causes and slow steps were also read call by call.
+
+| What happened | Trial | Times | Bug |
+|---|---|--:|---|
+| The second of two servers was fenced at the loss of the first, with the store | `two-servers-head` | 18 | [X1408](bugs/X1408-two-servers-lose-one-and-the-store.md) |
+| Twice, beside a dead link, eight ranks queued three calls of 6.4 MB with a deadline of 1 s. Each takes 0.3 s with no fault, and the last two met the margin | `types-ordered` | 32 | [K8](bugs/K8-a-straggler-in-the-margin.md), by the trial's own load |
+| The two sides of a split, of which one had the store, were told different causes | `fabric-unruly` | 4 | [X1405](bugs/X1405-two-causes-for-one-failure.md) |
+| A call failed on a process that then died, and failed again, for another cause, on its partner | `groups-tempest` | 1 | [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md) |
+| With one link in eight dead, hosts' steps took 1.32 times as long | `direct-gray` | 1 | [X5801](bugs/X5801-a-dead-link-cost-real-ranks-a-third.md), **new** |
+| Switches took 265 ms over loss in runs | `fabric-odd-loss` | 1 | [R3](bugs/R3-loss-in-runs.md) |
+| Agents took 232 to 296 ms over a loss of large frames | `agent-large` | 3 | [X2201](bugs/X2201-a-loss-that-spares-probes.md) |
+| Hosts took 337 and over 600 ms for the same | `direct-large` | 2 | [X3](bugs/X3-large-frames-and-hosts-alone.md) |
+| Hosts took 339 and 529 ms among links that all lose, and over 800 ms beside a tenant | `direct-noisy` | 5 | [A9](bugs/A9-hosts-alone-are-late.md) |
+| Hosts took 250, 278 and 412 ms in an ordinary job, and 258 ms over a dead link beside a paused rank | `direct-onsets`, `-held`, `-paused` | 4 | A9 |
+| With switches, a step failed beside a flapping link and a paused rank | `flapping` | 1 | [X5802](bugs/X5802-a-step-fails-beside-a-flapping-link.md), **new** |
+| A flapping link was left late, or not at all. Only eight of these were read: one by switches, and seven by hosts | `flapping`, `direct-flapping`, `-4` | 23 | X5802 and A9 |
+| Hosts took 212, 215 and 398 ms over an idle link | `direct-watched`, `-waking` | 3 | A9 |
+| Steps that failed beside a NIC of 10 Mbit/s named nobody | `lone` | 3 | [Limit 6](../docs/guarantees.md) |
+
+## The fourth round of fixes
+
+| Release build of | What ran | Result |
+|---|---|---|
+| `dc44c44` | `audit/check/run --seed 660601`, but for Rust's trial: 161,348 OK results, 30,663 messages, 1,698 faults | Broke B2, B3 and D10, in 40 judgements. 60 lies of 61 were caught |
+| `a7122dd` | `recovery/` and `variety/`, seed 770601: 115,861 OK results, 30,543 messages, 1,137 faults | Broke B2, D10 and D22, in 8 judgements. 33 lies of 35 were caught |
+| `a7122dd` | 140 repros of mended bugs | 139 held. That of [A8](bugs/A8-a-deaf-link-among-three-hosts.md), which is the trial `direct-three`, had one link of four left late. Its record was not kept, so it is only inferred to be [X1001](bugs/X1001-a-link-that-loses-nearly-everything.md) |
+
+In neither run was a result wrong or an outcome split, and nothing hung.
+
+**On `dc44c44`,** 9 calls of `types-direct` were fenced, the first while one server was paused and another cut off ([X1406](bugs/X1406-the-loss-of-two-deciders-fences.md)). Ten had two causes: eight in two trials with splits ([X1405](bugs/X1405-two-causes-for-one-failure.md)), one among competing shrinks, and one beside a kill (perhaps [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md)).
+Links were left late 17 times by hosts alone (A9, X3 and X1001), 3 times by agents (X2201) and once by switches (R3). These matches are inferred from each trial's first finding.
+
+**On `a7122dd`,** 4 calls were fenced by [X1408](bugs/X1408-two-servers-lose-one-and-the-store.md), and 3 had two causes across a split (X1405).
+One stream passed to a replacement's messages with no error between. That was new, [X7701](bugs/X7701-an-error-on-another-tag-hides-a-streams-end.md), and is mended.
+
+**Faults of the check.** Both runs missed the lie `every_receive_from_anyone_says_that_a_rank_restarted`, and the rule has since been made stricter (`6461f46`).
+The second also missed `a_receive_from_anyone_drops_a_message`, which fell on the last message that a process got on its stream, where nothing later can show a gap. That lie is not mended.
+
+The check then ran once on the round's last code: see [docs/audit.md](../docs/audit.md).

@@ -29,7 +29,7 @@ In the check those are `direct-nonstop`, `direct-onsets` and `direct-noisy`.
 | The same, beside a tenant that fills the link | 3 of 3 | 3 of 3 |
 | Simulated, never pausing, at 100 and at 40 Mbit/s | 3 and 7 of 10 | 0 and 6 of 10 |
 
-In [the last check](../../docs/audit.md) a job that never pauses was always in time. One that pauses was late three times, by up to 212 ms, and a dead link among three hosts with a paused rank took 258 ms. Those were not traced.
+In [the check of `10e6f8c`](../checks.md#the-three-checks-of-10e6f8c) a job that never pauses was always in time. One that pauses was late three times, by up to 212 ms, and a dead link among three hosts with a paused rank took 258 ms. Those were not traced.
 
 The real runs vary much with the machine's load: earlier ones, of nearly the same code, had 2 to 4 of 10 late.
 
