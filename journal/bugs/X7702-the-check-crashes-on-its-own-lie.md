@@ -1,0 +1,15 @@
+# X7702: The check crashes on one of its own planted lies
+
+**State:** open. It is the check's fault, and not the library's.
+
+**Found by.** The independent check, with seed 770602.
+
+**How it showed.** `audit/check/run` judged all of its trials, and then ended with `KeyError: 'blamed'`, before it had printed its totals and its findings. Its status was 1, as if a promise had broken.
+
+**Cause.** The lie `a_close_passes_for_the_senders_restart` (`recovery/lies.py`) plants an error with no `blamed`, which real errors always have. The rule that `6461f46` added reads it.
+
+**Fix.** The lie needs `blamed=act["source"]`. With that field added by hand, it was caught in the same record. Until then, run the check with `--keep`, and read each trial's `ruling.json`.
+
+**Test.** None that the suite runs. `audit/check/run --only post-closes` plants that lie.
+
+**Cost.** None.
