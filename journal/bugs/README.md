@@ -382,6 +382,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X7601, X7602: Under torchrun, with a store given, a job cannot survive its head node](X7601-attempts-cost-a-job-its-head.md). Mended. Both came with the fix of [X6214](X6214-torchrun-cannot-restart-with-etcd.md).
 - [X7605: Only rank 0 keeps an attempt listed](X7605-only-rank-0-keeps-the-attempt-listed.md). Mended. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 - [X7701: A stream passes from a dead sender's messages to its replacement's with no error between](X7701-an-error-on-another-tag-hides-a-streams-end.md).
+- [X7702: The check crashes on one of its own planted lies](X7702-the-check-crashes-on-its-own-lie.md). Mended. It was the check's fault.
 - [X7801: Liveness connections outlive their processes by weeks, and hold their ports](X7801-liveness-connections-outlive-their-processes.md). Mended for an ordinary end. For the rest, see [X8601](X8601-a-late-fin-holds-its-port.md).
 - [X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped](X7901-also-of-a-skipped-call.md).
 - [X7902: After a skipped call, a later one with new random weights raises on every rank](X7902-a-new-model-after-a-skip.md).

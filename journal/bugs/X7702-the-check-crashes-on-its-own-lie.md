@@ -1,6 +1,6 @@
 # X7702: The check crashes on one of its own planted lies
 
-**State:** open. It is the check's fault, and not the library's.
+**State:** mended. It was the check's fault.
 
 **Found by.** The independent check, with seed 770602.
 
@@ -8,7 +8,7 @@
 
 **Cause.** The lie `a_close_passes_for_the_senders_restart` (`recovery/lies.py`) plants an error with no `blamed`, which real errors always have. The rule that `6461f46` added reads it.
 
-**Fix.** The lie needs `blamed=act["source"]`. With that field added by hand, it was caught in the same record. Until then, run the check with `--keep`, and read each trial's `ruling.json`.
+**Fix.** The lie names the rank. The same records were then judged to the end, and all 62 lies were caught.
 
 **Test.** None that the suite runs. `audit/check/run --only post-closes` plants that lie.
 
