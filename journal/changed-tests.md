@@ -1367,3 +1367,8 @@ The following were ruled on by other readers, who wrote none of them either.
 | 837b80e2 and d37dc454, [above](#restarts-that-had-not-happened-and-resets) | **As strict** |
 | The check's judge in 6461f464 | **Stricter** |
 | The two expected failures that 2942624e [divided](#the-detectors-expected-failures-and-their-snapshot) | **As strict or stricter** |
+
+## Tests of attempts that are no longer expected to fail
+
+In `python/tests/test_attempts.py`, the tests of X7604, X8401, X8602 and X8603 have lost their marks. That of X8603 gave the store's refill 3 s, so that the
+expected failure was quick. It now waits as long as its neighbour does, since the three seconds were no promise. Without the fix the job is never found.

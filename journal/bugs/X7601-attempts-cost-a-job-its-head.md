@@ -12,4 +12,4 @@
 
 **Test.** `python/tests/test_rendezvous.py`, `test_a_job_of_torchruns_with_a_store_given_survives_its_head`.
 
-**Cost.** Outside torchrun, each of the backend's ranks that is given a store makes one more short connection to it as it starts. If that has no answer in 2 s, or a quarter of the join timeout, the rank takes the job to have no attempts, and such a replacement then times out.
+**Cost.** Outside torchrun, each of the backend's ranks that is given a store makes one more short connection to it as it starts. The fix of [X8401](X8401-a-replacement-takes-no-attempt-for-the-latest.md) has made that a request on the rank's own connection.

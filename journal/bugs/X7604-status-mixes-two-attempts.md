@@ -1,6 +1,6 @@
 # X7604: `graywire status` mixes the ranks of two attempts
 
-**State:** open. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
+**State:** mended. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 
 **Found by.** An independent tester of that fix, with real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A listener's name and mark depend on the key alone (`control/endpoint.rs`). So `choose` takes both attempts for one job, and `Job::find` lets this machine's listeners override the latest attempt's directory.
 
-**Fix.** None has been tried. The mark could include the attempt, and a rank could name its attempt in its welcome, which would also serve [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md).
+**Fix.** A listener's name has a mark of its rank's attempt. `Job::find` keeps the listeners of one attempt, and reads that attempt's directory: the attempt of the process that `--job` names, or else the latest that has a rank on this machine (`control/discovery.rs`).
 
-**Test.** `python/tests/test_attempts.py`: `test_status_shows_no_rank_of_an_earlier_attempt`, which is expected to fail.
+**Test.** `python/tests/test_attempts.py`: `test_status_shows_no_rank_of_an_earlier_attempt`.
+
+**Cost.** If a machine has ranks of several attempts and the store is away, the operator is told to name a process.

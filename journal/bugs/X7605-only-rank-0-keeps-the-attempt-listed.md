@@ -9,8 +9,8 @@ By the code, a replacement with `GRAYWIRE_ATTEMPT=latest` would not find the job
 
 **Cause.** Only rank 0 held the client that gives the attempt's place in the list back to a store that has lost it (`join/bootstrap.rs`).
 
-**Fix.** The middle rank and the last keep the entry too, and so do replacements of the three that asked for `latest`. The loss of all three with the disk is left to [X8401](X8401-a-replacement-takes-no-attempt-for-the-latest.md).
+**Fix.** The middle rank and the last keep the entry too, and so do replacements of the three that asked for `latest`. Since the fix of [X8401](X8401-a-replacement-takes-no-attempt-for-the-latest.md) every rank does.
 
 **Test.** `python/tests/test_attempts.py`: `test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk`.
 
-**Cost.** Two more ranks keep a second connection to the store, and wait up to 2 s for it as they start.
+**Cost.** See X8401.

@@ -1,6 +1,6 @@
 # X8603: If the store was late, only rank 0 keeps an attempt listed
 
-**State:** open. It is a hole in the fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md).
+**State:** mended. It is a hole in the fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md).
 
 **Found by.** An independent tester of that fix, with real processes.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The middle and last ranks try to list the attempt once, for 2 s, and drop the error (`Bootstrap::find` in `join/bootstrap.rs`).
 
-**What is left to try.** They could list it once they have taken their places, when the store is known to answer. Meanwhile, give the replacement the attempt's name.
+**Fix.** That of [X8401](X8401-a-replacement-takes-no-attempt-for-the-latest.md): every rank lists its attempt, through the client that waits for the store.
 
-**Test.** `python/tests/test_attempts.py`, `test_an_attempt_whose_store_was_late_is_found_after_the_loss_of_rank_0_and_the_disk`, which is expected to fail.
+**Test.** `python/tests/test_attempts.py`, `test_an_attempt_whose_store_was_late_is_found_after_the_loss_of_rank_0_and_the_disk`.
+
+**Cost.** See X8401.

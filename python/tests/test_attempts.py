@@ -20,8 +20,15 @@ def status(job, *arguments):
     ).stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7604: one key, one listed job")
+def await_status(job, text):
+    until = time.monotonic() + PATIENCE_S
+    while text not in (said := status(job, "--store", job.variables["GRAYWIRE_STORE"])):
+        assert time.monotonic() < until, said
+
+
 def test_status_shows_no_rank_of_an_earlier_attempt(job):
+    # The name is this run's own, since other tests' jobs are on the machine.
+    name = job.variables["GRAYWIRE_JOB"] = os.urandom(4).hex()
     kept = []
 
     def main():
@@ -33,10 +40,12 @@ def test_status_shows_no_rank_of_an_earlier_attempt(job):
         return os.getpid()
 
     job.start(main, 0, 1, 2)
-    job.results(0, 1, 2)
+    old, _, _ = job.results(0, 1, 2)
     job.start(main, 3, 4)
     pid, _ = job.results(3, 4)
     assert "2 of 2 ranks answer" in status(job, "--job", str(pid))
+    assert "3 of 3 ranks answer" in status(job, "--job", str(old))
+    assert "2 of 2 ranks answer" in status(job, "--job", name)
 
 
 def test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk(job):
@@ -45,12 +54,9 @@ def test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk(job
     job.signal(0, signal.SIGKILL)
     job.await_death(0)
     job.empty_store()
-    until = time.monotonic() + PATIENCE_S
-    while "ranks answer" not in status(job, "--store", job.variables["GRAYWIRE_STORE"]):
-        assert time.monotonic() < until, "the job is not found"
+    await_status(job, "ranks answer")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X8401: it looks only once")
 def test_a_replacement_finds_the_latest_attempt_in_a_store_that_is_late(job):
     job.size = 1
 
@@ -68,7 +74,6 @@ def test_a_replacement_finds_the_latest_attempt_in_a_store_that_is_late(job):
     assert job.run(second) == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X8602: it lists its attempt anew")
 def test_a_straggler_of_an_earlier_attempt_does_not_hide_the_latest(job):
     kept = []
 
@@ -90,7 +95,6 @@ def test_a_straggler_of_an_earlier_attempt_does_not_hide_the_latest(job):
     assert "1 of 1 rank" in status(job, "--store", job.variables["GRAYWIRE_STORE"])
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="X8603: they try only once")
 def test_an_attempt_whose_store_was_late_is_found_after_the_loss_of_rank_0_and_the_disk(job):
     job.variables["GRAYWIRE_ATTEMPT"], kept = "a", []
     os.kill(job._store.pid, signal.SIGSTOP)
@@ -101,6 +105,34 @@ def test_an_attempt_whose_store_was_late_is_found_after_the_loss_of_rank_0_and_t
     job.signal(0, signal.SIGKILL)
     job.await_death(0)
     job.empty_store()
-    until = time.monotonic() + 3
-    while "ranks answer" not in status(job, "--store", job.variables["GRAYWIRE_STORE"]):
-        assert time.monotonic() < until, "the job is not found"
+    await_status(job, "ranks answer")
+
+
+def test_any_rank_keeps_its_attempt_listed_for_a_replacement_that_comes_before_the_refill(job):
+    job.variables["GRAYWIRE_ATTEMPT"], kept = "a", []
+    job.run(lambda: kept.append(graywire.init()))
+    job.signal(1, signal.SIGSTOP)
+    for rank in (0, 2, 3):
+        job.signal(rank, signal.SIGKILL)
+        job.await_death(rank)
+    job.empty_store()
+    job.variables["GRAYWIRE_ATTEMPT"] = "latest"
+    job.start(lambda: kept.append(graywire.init()), 0)
+    time.sleep(2)
+    job.signal(1, signal.SIGCONT)
+    await_status(job, "2 of 4 ranks answer")
+
+
+def test_an_attempt_whose_name_is_used_again_becomes_the_latest(job):
+    kept = []
+
+    def run(attempt, size):
+        job.variables["GRAYWIRE_ATTEMPT"], job.size = attempt, size
+        job.run(lambda: kept.append(graywire.init()))
+
+    for attempt, size in [("a", 1), ("b", 2)]:
+        run(attempt, size)
+        job.signal(0, signal.SIGKILL)
+        job.await_death(0)
+    run("a", 1)
+    await_status(job, "1 of 1 rank")

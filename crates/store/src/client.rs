@@ -1,21 +1,19 @@
 //! The blocking interface, and the thread behind it.
 
-use std::collections::BTreeMap;
-use std::ops::ControlFlow::{Break, Continue};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, select_all};
+use futures_util::future::join_all;
 use graywire_wire::Key;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::time::Instant;
 
-use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
+use crate::backend::Backend;
+use crate::command::{Answer, Command, Entries, Question, obey};
 use crate::dial::Dialer;
 use crate::embedded::Caller;
-use crate::history::{History, Notice, Role};
+use crate::history::Notice;
 use crate::replica::{OnEntry, OnNotice, Replica};
 use crate::resolver::{Resolver, Sources};
 use crate::seal::Keyspace;
@@ -24,37 +22,19 @@ use crate::silence::IdleTimer;
 use crate::worker::Worker;
 use crate::{Address, Credentials, Error, embedded, etcd};
 
-/// How long a client that is dropped goes on trying to deliver its appends.
-const LINGER: Duration = Duration::from_millis(250);
 /// How long an append goes unread before it is sent by the second connection too.
 const HEDGE: Duration = Duration::from_millis(20);
 /// How much longer than its patience a call waits for the client's thread, which may be stuck.
 const SLACK: Duration = Duration::from_secs(1);
 
-type Entries = Vec<(String, Vec<u8>)>;
-type Answer = std::sync::mpsc::Sender<Result<Entries, Error>>;
 type Answered = std::sync::mpsc::Receiver<Result<Entries, Error>>;
-
-enum Command {
-    Append(StoreEntry),
-    Ask { name: String, question: Question, patience: Duration, answer: Answer },
-    Keep { charter: Vec<StoreEntry>, on_notice: OnNotice, answer: Answer },
-    Check(Answer),
-    Retire,
-}
-
-enum Question {
-    Claim(StoreEntry),
-    /// Answered by the first of these prefixes to have its count of entries.
-    Wait(Keyspace, Vec<(String, usize)>),
-}
 
 /// Which part of a store a client is to use, and what lets it in.
 #[derive(Clone)]
 pub struct Access {
     /// The job's secret.
     pub key: Key,
-    /// Clients that differ in this see nothing of each other's, though they have one key.
+    /// Clients that differ in this see nothing of each other's but the [common](Client::claim_common) directory.
     pub attempt: Option<String>,
     /// For etcd.
     pub credentials: Credentials,
@@ -75,6 +55,8 @@ impl Access {
 /// that are not authentic are never returned.
 pub struct Client {
     key: Key,
+    /// The directory of the clients that have no attempt.
+    common: Keyspace,
     commands: UnboundedSender<Command>,
     /// One for each connection.
     silences: Vec<Arc<IdleTimer>>,
@@ -112,16 +94,17 @@ impl Client {
             let half = |index| u128::from(key.tag("attempt", &[&[index], name.as_bytes()]));
             Key((half(0) << 64 | half(1)).to_le_bytes())
         });
+        let keys = (seal, Keyspace::directory(key));
         match address.parse()? {
             Address::Etcd(members) => {
                 let root = etcd::Root::new(key, credentials)?;
-                Self::start::<etcd::EtcdConnection>(members, seal, root, sources, on_entry)
+                Self::start::<etcd::EtcdConnection>(members, keys, root, sources, on_entry)
             }
             Address::Embedded(one) => {
                 let caller = Caller { key, is_visitor };
                 Self::start::<embedded::EmbeddedConnection>(
                     vec![one],
-                    seal,
+                    keys,
                     caller,
                     sources,
                     on_entry,
@@ -133,7 +116,7 @@ impl Client {
     /// A store of several servers is followed at two, so that one may fall silent at no cost.
     fn start<B: Backend<Context: Send>>(
         endpoints: Vec<String>,
-        key: Key,
+        (key, common): (Key, Keyspace),
         context: B::Context,
         sources: Sources,
         on_entry: OnEntry,
@@ -157,10 +140,10 @@ impl Client {
             let sessions = [(&*primary, Duration::ZERO)].into_iter();
             tokio::select! {
                 _ = join_all(sessions.chain(backup.iter().map(|it| (it, HEDGE))).map(run)) => {}
-                () = obey(&primary, &replica, Keyspace::directory(key), queued) => {}
+                () = obey(&primary, &replica, queued) => {}
             }
         })?;
-        Ok(Self { key, commands, silences, _worker: worker })
+        Ok(Self { key, common, commands, silences, _worker: worker })
     }
 
     /// From now on, gives a store that has lost them the log, this client's claims, and the `charter`: the
@@ -202,8 +185,42 @@ impl Client {
 
     /// Writes a directory entry unless there is one, and returns the value that stands.
     pub fn claim(&self, name: &str, value: &[u8], timeout: Duration) -> Result<Vec<u8>, Error> {
-        let entry = Keyspace::directory(self.key).seal(name, value)?;
-        self.ask(name, Question::Claim(entry), timeout).map(only_value)
+        self.claim_in(Keyspace::directory(self.key), name, value, timeout)
+    }
+
+    /// Like [`claim`](Self::claim), in the directory that is common to all of the key's [attempts](Access::attempt).
+    pub fn claim_common(
+        &self,
+        name: &str,
+        value: &[u8],
+        timeout: Duration,
+    ) -> Result<Vec<u8>, Error> {
+        self.claim_in(self.common, name, value, timeout)
+    }
+
+    /// The common directory's entries that begin with `prefix`, by name.
+    pub fn read_common(&self, prefix: &str, timeout: Duration) -> Result<Entries, Error> {
+        self.ask(
+            prefix,
+            Question::Wait(self.common, vec![(self.common.prefix(prefix), 0)]),
+            timeout,
+        )
+    }
+
+    /// Has this client [lapse](Self::keep) if such an entry comes before it keeps, since the store had then lost it.
+    pub fn rely_on_no_common(&self, prefix: &str) {
+        let _ = self.commands.send(Command::RelyOnNone(self.common, self.common.prefix(prefix)));
+    }
+
+    fn claim_in(
+        &self,
+        directory: Keyspace,
+        name: &str,
+        value: &[u8],
+        timeout: Duration,
+    ) -> Result<Vec<u8>, Error> {
+        let entry = directory.seal(name, value)?;
+        self.ask(name, Question::Claim(directory, entry), timeout).map(only_value)
     }
 
     /// Waits until a directory entry exists.
@@ -300,101 +317,4 @@ impl Drop for Epitaph<'_> {
             on_notice(Notice::Died);
         }
     }
-}
-
-/// Carries out commands until the client is dropped, and then lingers over the last appends.
-async fn obey<B: Backend>(
-    session: &Rc<Session<B>>,
-    replica: &Rc<Replica>,
-    directory: Keyspace,
-    mut queued: UnboundedReceiver<Command>,
-) {
-    let check = |it: &History| if it.has_lapsed { Err(Error::Lapsed) } else { Ok(Vec::new()) };
-    while let Some(command) = queued.recv().await {
-        match command {
-            Command::Append(entry) => replica.update(|history| history.append(entry)),
-            Command::Retire => replica.update(|history| history.role = Role::Retired),
-            Command::Keep { charter, on_notice, answer } => {
-                let _ = replica.on_notice.replace(on_notice);
-                let _ = answer.send(
-                    replica.update(|history| check(history).inspect(|_| history.keep(charter))),
-                );
-            }
-            Command::Check(answer) => drop(answer.send(replica.update(|history| check(history)))),
-            Command::Ask { name, question, patience, answer } => {
-                let (session, replica) = (session.clone(), replica.clone());
-                spawn_local(async move {
-                    // One that has claimed nothing is only looking, and can go on doing so.
-                    let has_lapsed = |it: &History| it.has_lapsed && !it.claims.is_empty();
-                    let _ = answer.send(tokio::select! {
-                        biased;
-                        () = replica.until(has_lapsed) => Err(Error::Lapsed),
-                        it = ask(&session, &replica, directory, &name, question, patience) => it,
-                    });
-                });
-            }
-        }
-    }
-    let _ = timeout(LINGER, replica.until(|history| history.outbox().next().is_none())).await;
-}
-
-async fn ask<B: Backend>(
-    session: &Session<B>,
-    replica: &Replica,
-    directory: Keyspace,
-    name: &str,
-    question: Question,
-    patience: Duration,
-) -> Result<Entries, Error> {
-    let otherwise = match question {
-        Question::Claim(entry) => {
-            let put = session.retry(async |backend| backend.put(&entry, Purpose::New).await);
-            if let Ok(value) = timeout(patience, put).await {
-                let standing = directory.open(name, &value)?;
-                replica.update(|history| history.claims.push(StoreEntry { value, ..entry }));
-                return Ok(vec![(name.into(), standing)]);
-            }
-            format!("claiming {name:?}")
-        }
-        Question::Wait(keyspace, wanted) => {
-            let mut found = vec![BTreeMap::new(); wanted.len()];
-            let waits = wanted.iter().zip(&mut found).map(|((prefix, count), found)| {
-                Box::pin(gather(session, keyspace, prefix, *count, found))
-            });
-            let first =
-                timeout(patience, select_all(waits)).await.map(|(it, index, _)| (it, index));
-            if let Ok((gathered, index)) = first {
-                return gathered.map(|()| found.swap_remove(index).into_iter().collect());
-            }
-            format!("{name:?}: {} of {} entries have been written", found[0].len(), wanted[0].1)
-        }
-    };
-    Err(Error::Unreachable(session.trouble().map_or(otherwise, |it| format!("{name:?}: {it}"))))
-}
-
-/// Collects the entries under `prefix` until there are `count`.
-async fn gather<B: Backend>(
-    session: &Session<B>,
-    keyspace: Keyspace,
-    prefix: &str,
-    count: usize,
-    found: &mut BTreeMap<String, Vec<u8>>,
-) -> Result<(), Error> {
-    let attempt = async |backend: &B| {
-        let mut result = Ok(());
-        let watch = backend.watch(prefix, Cursor::default(), |batch| {
-            if batch.is_from_start {
-                found.clear();
-            }
-            result = batch.entries.iter().try_for_each(|entry| {
-                if let Some(name) = keyspace.name(&entry.key) {
-                    found.insert(name.into(), keyspace.open(name, &entry.value)?);
-                }
-                Ok(())
-            });
-            if result.is_ok() && found.len() < count { Continue(()) } else { Break(()) }
-        });
-        watch.await.map(|()| result)
-    };
-    session.retry(attempt).await
 }

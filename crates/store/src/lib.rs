@@ -24,6 +24,7 @@
 mod address;
 mod backend;
 mod client;
+mod command;
 mod dial;
 mod embedded;
 mod error;

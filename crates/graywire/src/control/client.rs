@@ -6,20 +6,17 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use graywire_store::Access;
 use graywire_wire::{Key, Rank};
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 
 use super::Question;
-use super::listener::{self, ControlListener, job_name, listed_name};
+use super::discovery::{choose, choose_attempt, enter, list_attempts, unread, visit};
+use super::listener::{ControlListener, attempt_mark, job_name};
 use super::packet::{ANSWER, MAX_BYTES, Packet, QUESTION};
 use crate::tuning::{QUEUE_BYTES, RETRY, SHORT_PATIENCE};
 use crate::{fresh_key, join};
-
-/// Any one welcome will do, but some of a machine's processes may be stopped.
-const MAX_KNOCKS: usize = 64;
 
 /// A running job, from the outside.
 #[derive(Clone, Debug)]
@@ -63,7 +60,7 @@ impl Job {
     /// `wanted` is its name, or the id of one of its processes. Without that there must be only one
     /// job, or only one that runs in the current directory.
     pub fn find(wanted: Option<&str>) -> Result<Self, Error> {
-        let (name, listeners) = choose(ControlListener::all()?, wanted)?;
+        let (name, mut listeners) = choose(ControlListener::all()?, wanted)?;
         let (key, store) = enter(&listeners).ok_or_else(|| {
             let pids: Vec<_> = listeners.iter().take(8).map(|listener| listener.pid).collect();
             Error::new(
@@ -71,9 +68,16 @@ impl Job {
                 format!("no process of job {name} on this machine answers: {pids:?}"),
             )
         })?;
+        let attempt = choose_attempt(&listeners, wanted, &store, key)?;
+        listeners.retain(|it| it.rank.is_none() || it.attempt == attempt);
         let mut job = Self::new(name, key);
         if listeners.iter().any(|listener| !listener.address.ip().is_loopback()) {
-            match job.consult(&store) {
+            let is_its = |name: &String| Some(attempt_mark(key, name)) == attempt;
+            let name = attempt.map(|_| {
+                let name = list_attempts(&store, key)?.into_iter().rfind(is_its);
+                name.ok_or_else(|| unread("the store does not list its attempt"))
+            });
+            match name.transpose().and_then(|name| job.consult(&store, name)) {
                 Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
                 result => job.store_trouble = result.err().map(|error| error.to_string()),
             }
@@ -87,10 +91,10 @@ impl Job {
         Ok(job)
     }
 
-    /// The job with this store and key, from any machine that can reach its ranks.
+    /// The latest job with this store and key, from any machine that can reach its ranks.
     pub fn at(store: &str, key: Key) -> Result<Self, Error> {
         let mut job = Self::new(job_name(None, key), key);
-        job.consult(store).map(|()| job)
+        job.consult(store, list_attempts(store, key)?.pop()).map(|()| job)
     }
 
     pub(crate) fn new(name: String, key: Key) -> Self {
@@ -98,10 +102,8 @@ impl Job {
         Self { name, ranks, monitors, store_trouble: None, alternates, key }
     }
 
-    fn consult(&mut self, store: &str) -> Result<(), Error> {
-        let access = Access { is_visitor: true, ..Access::new(self.key) };
-        let client = join::attempts::latest(store, access, SHORT_PATIENCE)
-            .map_err(|error| Error::other(format!("cannot read the job's directory: {error}")))?;
+    fn consult(&mut self, store: &str, attempt: Option<String>) -> Result<(), Error> {
+        let client = visit(store, self.key, attempt)?;
         for (rank, (address, alternates)) in join::control_addresses(&client, SHORT_PATIENCE)? {
             self.ranks.insert(rank, address);
             self.alternates.insert(address, alternates);
@@ -204,51 +206,6 @@ impl<T: DeserializeOwned> Poll<T> {
         }
         Some(())
     }
-}
-
-fn choose(
-    listeners: Vec<ControlListener>,
-    wanted: Option<&str>,
-) -> Result<(String, Vec<ControlListener>), Error> {
-    let mut jobs: BTreeMap<_, Vec<ControlListener>> = BTreeMap::new();
-    for listener in listeners {
-        jobs.entry((listener.job.clone(), listener.mark)).or_default().push(listener);
-    }
-    if let Some(wanted) = wanted {
-        jobs.retain(|(name, _), listeners| {
-            *name == listed_name(wanted) || listeners.iter().any(|it| it.pid.to_string() == wanted)
-        });
-    }
-    let is_here =
-        |listeners: &[ControlListener]| super::local::is_in_this_directory(listeners[0].pid);
-    if jobs.values().any(|listeners| is_here(listeners)) {
-        jobs.retain(|_, listeners| is_here(listeners));
-    }
-    if jobs.len() > 1 {
-        let each = jobs
-            .iter()
-            .map(|((name, _), listeners)| format!("{name} (process {})", listeners[0].pid));
-        let listed = each.collect::<Vec<_>>().join(", ");
-        return Err(Error::new(
-            ErrorKind::InvalidInput,
-            format!("several jobs are running; pick one with --job: {listed}"),
-        ));
-    }
-    let missing =
-        "found no such job of yours on this machine; for one elsewhere, give --store and its key";
-    jobs.pop_first()
-        .map(|((name, _), listeners)| (name, listeners))
-        .ok_or(Error::new(ErrorKind::NotFound, missing))
-}
-
-/// The first welcome from any of the listeners.
-fn enter(listeners: &[ControlListener]) -> Option<(Key, String)> {
-    let spread = listeners.iter().step_by(listeners.len().div_ceil(MAX_KNOCKS).max(1));
-    let streams: Vec<_> = spread.filter_map(|listener| listener.connect().ok()).collect();
-    let until = Instant::now() + SHORT_PATIENCE;
-    let welcome = |stream| listener::welcome(stream, Duration::from_millis(1));
-    let turns = streams.iter().cycle().take_while(|_| Instant::now() < until);
-    turns.filter_map(welcome).next()
 }
 
 #[cfg(test)]

@@ -29,6 +29,8 @@ pub struct ControlListener {
     /// `None` for a monitor of switches.
     pub rank: Option<Rank>,
     pub address: SocketAddr,
+    /// The [`attempt_mark`] of a rank that is known to have an attempt.
+    pub attempt: Option<u16>,
     /// Random, so that no other user can take the socket's name first.
     pub salt: String,
 }
@@ -36,6 +38,11 @@ pub struct ControlListener {
 /// What a job is called: by its launcher's name for it, or else by its key.
 pub fn job_name(given: Option<&str>, key: Key) -> String {
     given.map_or_else(|| format!("{:08x}", key.tag("job name", &[]) as u32), listed_name)
+}
+
+/// Tells apart the attempts of one key.
+pub fn attempt_mark(key: Key, attempt: &str) -> u16 {
+    key.tag("attempt mark", &[attempt.as_bytes()]) as u16
 }
 
 /// A name that is not short and plain is replaced by its digest.
@@ -56,13 +63,16 @@ impl ControlListener {
     pub fn all() -> io::Result<Vec<Self>> {
         let parse = |name: &String| {
             let mut fields = name.split('/');
+            let last = fields.next_back()?;
+            let (attempt, salt) = last.split_once('.').unwrap_or(("", last));
             Some(Self {
                 job: fields.next()?.into(),
                 mark: fields.next()?.parse().ok()?,
                 pid: fields.next()?.parse().ok()?,
                 rank: fields.next()?.parse().ok(),
                 address: fields.next()?.parse().ok()?,
-                salt: fields.next()?.into(),
+                attempt: u16::from_str_radix(attempt, 16).ok(),
+                salt: salt.into(),
             })
         };
         let mut listeners: Vec<_> = names_after(&prefix())?.iter().filter_map(parse).collect();
@@ -73,7 +83,8 @@ impl ControlListener {
     fn name(&self) -> String {
         let Self { job, mark, pid, address, salt, .. } = self;
         let rank = self.rank.map_or("-".into(), |rank| rank.to_string());
-        let name = format!("{}{job}/{mark}/{pid}/{rank}/{address}/{salt}", prefix());
+        let attempt = self.attempt.map_or(String::new(), |mark| format!("{mark:x}."));
+        let name = format!("{}{job}/{mark}/{pid}/{rank}/{address}/{attempt}{salt}", prefix());
         name.chars().take(MAX_SOCKET_NAME_BYTES).collect()
     }
 

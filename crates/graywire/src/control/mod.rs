@@ -11,6 +11,7 @@
 //! ```
 
 mod client;
+mod discovery;
 mod endpoint;
 mod listener;
 pub mod local;

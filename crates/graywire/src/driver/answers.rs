@@ -20,7 +20,7 @@ use crate::{Error, Settings, now};
 pub type DriverCell = Arc<OnceLock<Weak<Driver>>>;
 
 pub fn open(
-    control_socket: ControlSocket,
+    control_socket: &ControlSocket,
     settings: &Settings,
     bootstrap: &Bootstrap,
     interfaces: Vec<String>,
@@ -45,7 +45,8 @@ pub fn open(
     };
     let (job, rank) = (settings.job.as_deref(), Some(settings.rank));
     control_socket
-        .open(job, rank, bootstrap.key, bootstrap.store.clone(), answer)
+        .for_attempt(bootstrap.attempt.clone())
+        .and_then(|it| it.open(job, rank, bootstrap.key, bootstrap.store.clone(), answer))
         .during("listening for an operator")
 }
 

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use graywire_engine::{Config, Detection, Engine, Network, NicMap};
+use graywire_engine::{Config, Detection, Engine, Event, Network, NicMap};
 use graywire_plan::Layout;
 use graywire_store::Client;
 use graywire_sum::with_default_floats;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::answers::{self, DriverCell};
 use super::bar::Bar;
-use super::core::{Core, CoreParts};
+use super::core::{Core, CoreParts, Observer};
 use super::first_join::FirstJoin;
 use super::libfabric::Provider;
 use super::log::Log;
@@ -100,15 +100,32 @@ impl Driver {
             .within(move || Ports::open(&wanted))
             .during("looking up the master and this machine's interfaces")??;
         settings.policy = ports.rank_info.policy;
-        let (bootstrap, driver_cell) =
+        let (mut bootstrap, driver_cell) =
             (Bootstrap::find(&settings, countdown)?, DriverCell::default());
         (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
         ports.provider.iter_mut().try_for_each(|it| it.admit(bootstrap.key, &mut ports.ofi))?;
-        let interfaces = ports.interfaces.iter().map(|own| own.name.clone()).collect();
-        let control =
-            answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
-        let Place { own, ended, membership, store, inbox, clash } =
-            Place::take(&settings, &bootstrap, &ports.rank_info, ports.rails.clone(), countdown)?;
+        let interfaces = Vec::from_iter(ports.interfaces.iter().map(|own| own.name.clone()));
+        let listen = |bootstrap: &Bootstrap| {
+            answers::open(
+                &control_socket,
+                &settings,
+                bootstrap,
+                interfaces.clone(),
+                driver_cell.clone(),
+            )
+        };
+        let (mut control, named) = (listen(&bootstrap)?, bootstrap.attempt.clone());
+        let Place { own, ended, membership, store, inbox, clash, is_outdated } = Place::take(
+            &settings,
+            &mut bootstrap,
+            &ports.rank_info,
+            ports.rails.clone(),
+            countdown,
+        )?;
+        if bootstrap.attempt != named {
+            control = listen(&bootstrap)?;
+        }
+        let outdated = bootstrap.attempt.clone().filter(|_| is_outdated);
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
@@ -136,6 +153,10 @@ impl Driver {
         let run_key = membership.as_ref().map_or(secret, |it| it.run_key(secret));
         let driver = Arc::new(member.assemble(ports, map, ring, control, run_key)?);
         driver_cell.get_or_init(|| Arc::downgrade(&driver));
+        if let Some(attempt) = outdated {
+            let promoter = promote_once_joined(&store, attempt, countdown.whole);
+            driver.observe(promoter);
+        }
         let serving = driver.clone();
         let thread = std::thread::Builder::new().name("graywire".into());
         thread.spawn(move || serving.serve()).during("starting the engine's thread")?;
@@ -471,5 +492,19 @@ fn look_up_in(
                 }
             }
         });
+    })
+}
+
+/// Has the store list this attempt as the latest once its ranks have joined, as they do if its name is used again.
+fn promote_once_joined(store: &Arc<Client>, attempt: String, timeout: Duration) -> Observer {
+    let mut work = Some((Arc::downgrade(store), attempt));
+    Box::new(move |_, event| {
+        let Some((store, attempt)) = work.take_if(|_| matches!(event, Event::Joined { .. })) else {
+            return;
+        };
+        let promote = move |store: Arc<Client>| {
+            join::attempts::promote(&store, &attempt, Countdown::start(timeout))
+        };
+        Background::new("graywire-lookup", 1).add(|| move || drop(store.upgrade().map(promote)));
     })
 }

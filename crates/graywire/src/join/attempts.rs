@@ -1,7 +1,8 @@
 //! Jobs that share a key and a store, since a launcher has restarted all ranks and may have numbered them afresh.
 //!
-//! Each [attempt](crate::Settings::attempt) has its own part of the store. Its first, middle and last ranks list it in the part
-//! that the key alone leads to, so that an operator or a replacement finds the latest.
+//! Each [attempt](crate::Settings::attempt) has its own part of the store. Every rank lists it in the directory that is
+//! common to them all, so that an operator or a replacement finds the latest. That is a claim like the rank's others,
+//! so whoever is left gives it back to a store that has lost it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,36 +16,54 @@ const LIST: &str = "attempt/";
 /// Stands for the latest attempt that is listed, or for none if none is.
 pub const LATEST: &str = "latest";
 
-/// Lists the attempt, if there is one. The client gives that back to a store that loses it, until it is dropped.
-pub fn list(store: &str, access: &Access, countdown: Countdown) -> Result<Option<Client>, Error> {
-    let Some(attempt) = access.attempt.as_deref().map(str::as_bytes) else { return Ok(None) };
-    let client = connect(store, Access { attempt: None, ..access.clone() })?;
-    client.keep(&[], Box::new(drop))?;
+/// Lists the attempt, and says whether it is the latest. One that is listed already keeps its place, since this
+/// process may be a straggler.
+pub fn list(client: &Client, attempt: &str, countdown: Countdown) -> Result<bool, Error> {
     loop {
-        let last = client.wait_all(LIST, 0, countdown.rest())?.pop();
-        let number = last.map_or(0, |(name, it)| {
-            name[LIST.len()..].parse::<u32>().map_or(0, u64::from) + u64::from(it != attempt)
-        });
-        let name = format!("{LIST}{number:010}");
-        if client.claim(&name, attempt, countdown.rest())? == attempt {
-            return Ok(Some(client));
+        let entries = client.read_common(LIST, countdown.rest())?;
+        let place = entries.iter().rposition(|(_, it)| it == attempt.as_bytes());
+        let name = place.map_or_else(|| next_name(&entries), |it| entries[it].0.clone());
+        // The one before is kept too, so that its stragglers find it in a store that has been refilled. The later
+        // claim is given back first, so nobody takes that one for the latest meanwhile.
+        if let Some((name, before)) = entries[..place.unwrap_or(entries.len())].last() {
+            client.claim_common(name, before, countdown.rest())?;
+        }
+        if client.claim_common(&name, attempt.as_bytes(), countdown.rest())? == attempt.as_bytes() {
+            return Ok(place.is_none_or(|it| it + 1 == entries.len()));
         }
     }
 }
 
-/// A client of the latest attempt that is listed, or else of the job that has no attempts.
-pub fn latest(store: &str, access: Access, patience: Duration) -> Result<Client, Error> {
-    let client = connect(store, access.clone())?;
-    match last_listed(&client, patience)? {
-        None => Ok(client),
-        attempt => connect(store, Access { attempt, ..access }),
+/// Makes the attempt the latest, for one whose ranks have all joined and so are no stragglers.
+pub fn promote(client: &Client, attempt: &str, countdown: Countdown) -> Result<(), Error> {
+    loop {
+        let entries = client.read_common(LIST, countdown.rest())?;
+        let own = entries.last().filter(|(_, it)| it == attempt.as_bytes());
+        let name = own.map_or_else(|| next_name(&entries), |(name, _)| name.clone());
+        if client.claim_common(&name, attempt.as_bytes(), countdown.rest())? == attempt.as_bytes() {
+            return Ok(());
+        }
     }
 }
 
-/// The latest attempt's name.
-pub fn last_listed(client: &Client, patience: Duration) -> Result<Option<String>, Error> {
-    let last = client.wait_all(LIST, 0, patience)?.pop();
-    Ok(last.and_then(|(_, name)| String::from_utf8(name).ok()))
+fn next_name(entries: &[(String, Vec<u8>)]) -> String {
+    let last = entries.last().and_then(|(name, _)| name[LIST.len()..].parse::<u32>().ok());
+    format!("{LIST}{:010}", last.map_or(0, |it| u64::from(it) + 1))
+}
+
+/// The attempts' names, of which the latest is last.
+pub fn listed(client: &Client, patience: Duration) -> Result<Vec<String>, Error> {
+    let entries = client.read_common(LIST, patience)?;
+    Ok(entries.into_iter().filter_map(|(_, name)| String::from_utf8(name).ok()).collect())
+}
+
+/// What [`LATEST`] stands for. If that is none, the store may have yet to be refilled, and the client lapses when it is.
+pub fn latest(client: &Client, patience: Duration) -> Result<Option<String>, Error> {
+    let latest = listed(client, patience)?.pop();
+    if latest.is_none() {
+        client.rely_on_no_common(LIST);
+    }
+    Ok(latest)
 }
 
 pub fn connect(store: &str, access: Access) -> Result<Client, Error> {

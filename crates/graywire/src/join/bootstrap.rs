@@ -27,43 +27,19 @@ pub struct Bootstrap {
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
     lease: Option<Lease>,
-    attempt: Option<String>,
-    /// In three of the ranks, a client that keeps the job among the store's [`attempts`].
-    listing: Option<Client>,
+    /// The job's, as far as it is known: one that stands for the [latest](attempts::LATEST) has yet to be looked up.
+    pub attempt: Option<String>,
 }
 
 impl Bootstrap {
     pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
-        let mut found = Self::locate(settings, countdown)?;
-        // Only a rank 0 that names its attempt needs an answer here. The rest must start even if the store is late, or
-        // only another NIC reaches it.
-        let patience = || PATIENCE.min(countdown.rest() / 4);
-        let takes_latest = settings.attempt.as_deref() == Some(attempts::LATEST);
-        found.attempt = match takes_latest {
-            true => attempts::connect(&found.store, found.access(settings))
-                .and_then(|it| attempts::last_listed(&it, patience()))
-                .unwrap_or(None),
-            false => settings.attempt.clone(),
-        };
-        let list = |countdown| attempts::list(&found.store, &found.access(settings), countdown);
-        if settings.rank == 0 && !takes_latest {
-            found.listing = list(countdown).during("listing the launcher's attempt")?;
-        } else if [0, settings.size / 2, settings.size.saturating_sub(1)].contains(&settings.rank) {
-            found.listing = list(Countdown::start(patience())).unwrap_or(None);
-        }
-        Ok(found)
+        let attempt = settings.attempt.clone().filter(|it| it != attempts::LATEST);
+        Ok(Self { attempt, ..Self::locate(settings, countdown)? })
     }
 
     fn locate(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
-            return Ok(Self {
-                key,
-                store,
-                is_spread: false,
-                lease: None,
-                attempt: None,
-                listing: None,
-            });
+            return Ok(Self { key, store, is_spread: false, lease: None, attempt: None });
         }
         let master = settings.master.clone();
         let mut address =
@@ -82,7 +58,6 @@ impl Bootstrap {
                     is_spread,
                     lease: None,
                     attempt: None,
-                    listing: None,
                 });
             }
         }
@@ -110,14 +85,7 @@ impl Bootstrap {
     ) -> io::Result<Self> {
         let lease = Lease::take(settings, name, address, is_spread, countdown)?;
         let store = settings.store.clone().unwrap_or_else(|| lease.address.to_string());
-        Ok(Self {
-            key: lease.key,
-            store,
-            is_spread,
-            lease: Some(lease),
-            attempt: None,
-            listing: None,
-        })
+        Ok(Self { key: lease.key, store, is_spread, lease: Some(lease), attempt: None })
     }
 
     pub fn access(&self, settings: &Settings) -> Access {
@@ -140,7 +108,6 @@ impl Bootstrap {
     /// Leaves as a process that has held a rank, and may be replaced.
     pub fn close(&mut self, store: &Client, process: Process, size: u32, countdown: Countdown) {
         store.retire();
-        self.listing = None;
         if self.is_spread {
             let _ = store.claim(&format!("closed/{}", process.entry()), &[], linger(countdown));
         }

@@ -18,7 +18,7 @@ use super::identity::{LAUNCH, check_launch};
 use super::membership::{JobMembership, ROSTER, RankInfo};
 use super::presence::has_left;
 use super::rivals::{Clash, Rivals};
-use super::{ARRIVALS, Countdown, Process, check_build, decode, encode};
+use super::{ARRIVALS, Countdown, Process, attempts, check_build, decode, encode};
 use crate::driver::{DriverInbox, DriverInput, GaveUp};
 use crate::error::During;
 use crate::net::interface::Interface;
@@ -41,6 +41,8 @@ pub struct Place {
     pub inbox: Arc<DriverInbox>,
     /// Why it must give the rank up as soon as the job knows that it has taken it.
     pub clash: Clash,
+    /// Whether the store lists another attempt after its own.
+    pub is_outdated: bool,
 }
 
 /// The predecessors that a process can see to have ended.
@@ -56,7 +58,7 @@ impl Place {
     /// If the store loses anything meanwhile, it may have been the last job's, so this begins again.
     pub fn take(
         settings: &Settings,
-        bootstrap: &Bootstrap,
+        bootstrap: &mut Bootstrap,
         rank_info: &RankInfo,
         rails: Vec<Interface>,
         countdown: Countdown,
@@ -75,79 +77,94 @@ impl Place {
                 Box::new(on_entry),
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
-            match enter(&store, settings, bootstrap, rank_info, inbox.clone(), countdown) {
-                Ok((own, ended, membership, clash)) => {
-                    return Ok(Self { own, ended, membership, store, inbox, clash });
+            if bootstrap.attempt.is_none() && settings.attempt.is_some() {
+                let latest =
+                    attempts::latest(&store, countdown.rest()).during("finding the latest attempt");
+                bootstrap.attempt = latest.map_err(|error| bootstrap.explain(error))?;
+                if bootstrap.attempt.is_some() {
+                    continue;
                 }
+            }
+            match Self::enter(&store, settings, bootstrap, rank_info, inbox, countdown) {
+                Ok(place) => return Ok(place),
                 Err(_) if store.has_lapsed() => {}
                 Err(error) => return Err(error),
             }
         }
     }
-}
 
-fn enter(
-    store: &Client,
-    settings: &Settings,
-    bootstrap: &Bootstrap,
-    rank_info: &RankInfo,
-    inbox: Arc<DriverInbox>,
-    countdown: Countdown,
-) -> Result<(Process, Ended, Option<JobMembership>, Clash), Error> {
-    let Settings { rank, size, .. } = *settings;
-    let began = Instant::now();
-    let rivals = Rivals::new(store, settings, bootstrap.key, rank_info, countdown);
-    let claim = |incarnation, rivals| {
-        claim(store, Process { rank, incarnation }, rank_info, rivals, countdown)
-    };
-    let own =
-        check_launch(store, settings, countdown.rest()).and_then(|()| claim(0, rivals.as_ref()));
-    let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
-    let mut ended = Ended::default();
-    let roster = match settings.fabric {
-        Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
-        None => Some(JobMembership::agree(store, rank, size, countdown)?),
-    };
-    let membership =
-        roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
-    rivals.iter().filter(|_| clash.is_none()).try_for_each(|it| it.check_unmixed(own))?;
-    if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
-        // A store that has kept this process waiting may only just be back, and the others still refilling it.
-        std::thread::sleep(began.elapsed().min(SHORT_PATIENCE).min(countdown.rest()));
-        let entries = store.logged(&arrivals(rank), countdown.rest()).during("claiming a rank")?;
-        let mut known = Vec::from_iter(
-            entries
-                .iter()
-                .filter_map(|(_, entry)| arrival(entry))
-                .map(|(it, info)| (it.incarnation, info)),
-        );
-        let mut claims = BTreeMap::from_iter((0..).zip(holders));
-        let taken = Vec::from_iter(known.iter().map(|it| it.0).chain([0]));
-        if taken.iter().any(|&it| it >= own.incarnation) {
-            let next = taken.into_iter().max().unwrap_or(0).saturating_add(1);
-            let (later, holders, _) = claim(next, None)?;
-            own = later;
-            claims.extend((next..).zip(holders));
+    fn enter(
+        store: &Arc<Client>,
+        settings: &Settings,
+        bootstrap: &Bootstrap,
+        rank_info: &RankInfo,
+        inbox: Arc<DriverInbox>,
+        countdown: Countdown,
+    ) -> Result<Self, Error> {
+        let Settings { rank, size, .. } = *settings;
+        let began = Instant::now();
+        let listed =
+            bootstrap.attempt.as_ref().map_or(Ok(true), |it| attempts::list(store, it, countdown));
+        let is_outdated = !listed
+            .during("listing the launcher's attempt")
+            .map_err(|error| bootstrap.explain(error))?;
+        let rivals = Rivals::new(store, settings, bootstrap.key, rank_info, countdown);
+        let claim = |incarnation, rivals| {
+            claim(store, Process { rank, incarnation }, rank_info, rivals, countdown)
+        };
+        let own = check_launch(store, settings, countdown.rest())
+            .and_then(|()| claim(0, rivals.as_ref()));
+        let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
+        let mut ended = Ended::default();
+        let roster = match settings.fabric {
+            Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
+            None => Some(JobMembership::agree(store, rank, size, countdown)?),
+        };
+        let membership =
+            roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
+        rivals.iter().filter(|_| clash.is_none()).try_for_each(|it| it.check_unmixed(own))?;
+        if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
+            // A store that has kept this process waiting may only just be back, and the others still refilling it.
+            std::thread::sleep(began.elapsed().min(SHORT_PATIENCE).min(countdown.rest()));
+            let entries =
+                store.logged(&arrivals(rank), countdown.rest()).during("claiming a rank")?;
+            let mut known = Vec::from_iter(
+                entries
+                    .iter()
+                    .filter_map(|(_, entry)| arrival(entry))
+                    .map(|(it, info)| (it.incarnation, info)),
+            );
+            let mut claims = BTreeMap::from_iter((0..).zip(holders));
+            let taken = Vec::from_iter(known.iter().map(|it| it.0).chain([0]));
+            if taken.iter().any(|&it| it >= own.incarnation) {
+                let next = taken.into_iter().max().unwrap_or(0).saturating_add(1);
+                let (later, holders, _) = claim(next, None)?;
+                own = later;
+                claims.extend((next..).zip(holders));
+            }
+            // A claim may have been free only because the store had lost it, so the membership and the log come first.
+            for (incarnation, claim) in claims {
+                let is_true = |holder: &RankInfo| match incarnation {
+                    0 => membership.as_ref().is_none_or(|it| it.lists(rank, holder)),
+                    _ => known.iter().all(|it| it.0 != incarnation),
+                };
+                let holder = decode::<RankInfo>(&claim, "", "").ok().filter(is_true);
+                ended
+                    .unannounced
+                    .extend((holder.is_some() && incarnation > 0).then_some(incarnation));
+                known.extend(holder.map(|it| (incarnation, it)));
+            }
+            ended.first = first_ended(&known, own.incarnation, rank_info);
+            ended.unannounced.retain(|&it| it >= ended.first);
         }
-        // A claim may have been free only because the store had lost it, so the membership and the log come first.
-        for (incarnation, claim) in claims {
-            let is_true = |holder: &RankInfo| match incarnation {
-                0 => membership.as_ref().is_none_or(|it| it.lists(rank, holder)),
-                _ => known.iter().all(|it| it.0 != incarnation),
-            };
-            let holder = decode::<RankInfo>(&claim, "", "").ok().filter(is_true);
-            ended.unannounced.extend((holder.is_some() && incarnation > 0).then_some(incarnation));
-            known.extend(holder.map(|it| (incarnation, it)));
-        }
-        ended.first = first_ended(&known, own.incarnation, rank_info);
-        ended.unannounced.retain(|&it| it >= ended.first);
+        let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
+        let charter =
+            Vec::from_iter(launch.into_iter().chain(roster.as_deref().map(|it| (ROSTER, it))));
+        let notices = inbox.clone();
+        let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
+        store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
+        Ok(Self { own, ended, membership, store: store.clone(), inbox, clash, is_outdated })
     }
-    let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
-    let charter =
-        Vec::from_iter(launch.into_iter().chain(roster.as_deref().map(|it| (ROSTER, it))));
-    let on_notice = move |notice: Notice| inbox.post(DriverInput::Store(notice));
-    store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
-    Ok((own, ended, membership, clash))
 }
 
 /// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.

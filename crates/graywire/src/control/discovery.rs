@@ -1,0 +1,99 @@
+//! Which of this machine's listeners an operator means, and what they and the store say of their job.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
+use std::io::{Error, ErrorKind};
+use std::time::{Duration, Instant};
+
+use graywire_store::{Access, Client};
+use graywire_wire::Key;
+
+use super::listener::{self, ControlListener, attempt_mark, listed_name};
+use crate::join::attempts;
+use crate::tuning::SHORT_PATIENCE;
+
+/// Any one welcome will do, but some of a machine's processes may be stopped.
+const MAX_KNOCKS: usize = 64;
+
+pub fn choose(
+    listeners: Vec<ControlListener>,
+    wanted: Option<&str>,
+) -> Result<(String, Vec<ControlListener>), Error> {
+    let mut jobs: BTreeMap<_, Vec<ControlListener>> = BTreeMap::new();
+    for listener in listeners {
+        jobs.entry((listener.job.clone(), listener.mark)).or_default().push(listener);
+    }
+    if let Some(wanted) = wanted {
+        jobs.retain(|(name, _), listeners| {
+            *name == listed_name(wanted) || listeners.iter().any(|it| it.pid.to_string() == wanted)
+        });
+    }
+    let is_here =
+        |listeners: &[ControlListener]| super::local::is_in_this_directory(listeners[0].pid);
+    if jobs.values().any(|listeners| is_here(listeners)) {
+        jobs.retain(|_, listeners| is_here(listeners));
+    }
+    if jobs.len() > 1 {
+        let each = jobs
+            .iter()
+            .map(|((name, _), listeners)| format!("{name} (process {})", listeners[0].pid));
+        let listed = each.collect::<Vec<_>>().join(", ");
+        return Err(Error::new(
+            ErrorKind::InvalidInput,
+            format!("several jobs are running; pick one with --job: {listed}"),
+        ));
+    }
+    let missing =
+        "found no such job of yours on this machine; for one elsewhere, give --store and its key";
+    jobs.pop_first()
+        .map(|((name, _), listeners)| (name, listeners))
+        .ok_or(Error::new(ErrorKind::NotFound, missing))
+}
+
+/// The first welcome from any of the listeners.
+pub fn enter(listeners: &[ControlListener]) -> Option<(Key, String)> {
+    let spread = listeners.iter().step_by(listeners.len().div_ceil(MAX_KNOCKS).max(1));
+    let streams: Vec<_> = spread.filter_map(|listener| listener.connect().ok()).collect();
+    let until = Instant::now() + SHORT_PATIENCE;
+    let welcome = |stream| listener::welcome(stream, Duration::from_millis(1));
+    let turns = streams.iter().cycle().take_while(|_| Instant::now() < until);
+    turns.filter_map(welcome).next()
+}
+
+/// The mark of the attempt that is meant, since ranks of an earlier one may linger: that of the process that is `wanted`,
+/// or else the latest that has a rank here.
+pub fn choose_attempt(
+    listeners: &[ControlListener],
+    wanted: Option<&str>,
+    store: &str,
+    key: Key,
+) -> Result<Option<u16>, Error> {
+    let is_wanted = |it: &&ControlListener| wanted == Some(&it.pid.to_string());
+    if let Some(rank) = listeners.iter().filter(|it| it.rank.is_some()).find(is_wanted) {
+        return Ok(rank.attempt);
+    }
+    let pids = BTreeMap::from_iter(listeners.iter().filter_map(|it| Some((it.attempt?, it.pid))));
+    if pids.len() < 2 {
+        return Ok(pids.into_keys().next());
+    }
+    let listed = list_attempts(store, key).unwrap_or_default();
+    let latest = listed.iter().map(|it| attempt_mark(key, it)).rfind(|it| pids.contains_key(it));
+    latest.map(Some).ok_or_else(|| {
+        let pids = BTreeSet::from_iter(pids.values());
+        let problem = "several attempts of the job have ranks here, and the store does not say which is the latest";
+        Error::new(ErrorKind::InvalidInput, format!("{problem}; pick a process with --job: {pids:?}"))
+    })
+}
+
+pub fn list_attempts(store: &str, key: Key) -> Result<Vec<String>, Error> {
+    attempts::listed(&visit(store, key, None)?, SHORT_PATIENCE).map_err(unread)
+}
+
+pub fn visit(store: &str, key: Key, attempt: Option<String>) -> Result<Client, Error> {
+    attempts::connect(store, Access { attempt, is_visitor: true, ..Access::new(key) })
+        .map_err(unread)
+}
+
+pub fn unread(why: impl Display) -> Error {
+    Error::other(format!("cannot read the job's directory: {why}"))
+}
