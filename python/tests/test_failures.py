@@ -95,7 +95,6 @@ def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job, is
     assert job.results() == [None] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7302: a shrink forgets the count")
 def test_nor_does_it_succeed_after_a_shrink(job):
     told = fork.Event()
 

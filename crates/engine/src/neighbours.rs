@@ -26,8 +26,8 @@ pub trait Neighbours: Board {
     /// Leaves word, which outlasts this process, that its caller is told of the failure of the last of so many `calls`.
     fn publish_failure(&self, _group: GroupId, _calls: u64) {}
 
-    /// The most that any neighbour has published, whether or not it still runs. It may be too few.
-    fn failed_calls(&self, _group: GroupId) -> u64 {
-        0
+    /// The most that each neighbour has published, whether or not it still runs. It may be too few.
+    fn failed_calls(&self, _group: GroupId) -> Vec<(Rank, u64)> {
+        Vec::new()
     }
 }

@@ -19,7 +19,7 @@ use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::message::{Message, MessageKind, Purpose};
 use crate::outcome::{CommitMessage, Intent, MemberState, Start};
-use crate::{Done, Error, Event, Ticket};
+use crate::{Done, Error, Event, GroupId, Ticket};
 
 /// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
 const FREE_ROUNDS: u32 = 8;
@@ -49,6 +49,7 @@ pub(super) struct Joiner {
 
 /// Where a caller is among its calls.
 pub(crate) struct Position {
+    group: GroupId,
     pub count: Option<u64>,
     fence: Fence,
     /// Whether other callers may be counting from another place.
@@ -118,6 +119,11 @@ impl Group {
         !self.joiners.is_empty()
     }
 
+    /// Whether it is being joined for a shrink.
+    pub(super) fn is_joining_for_shrink(&self) -> bool {
+        self.joiners.iter().any(|it| it.ticket.is_none())
+    }
+
     /// Whether this process has ever been through a join.
     pub fn has_joined(&self) -> bool {
         self.latest_start().is_some()
@@ -172,11 +178,13 @@ impl Group {
     pub fn position(&self) -> Position {
         let is_in_doubt =
             self.doubts.resynced_in.is_some_and(|it| self.may_have_been_whole_since(it));
-        Position { count: self.participant.count(), fence: self.fence.clone(), is_in_doubt }
+        let (group, count) = (self.membership.id, self.participant.count());
+        Position { group, count, fence: self.fence.clone(), is_in_doubt }
     }
 
     /// Goes on from where the communicator that it is shrunk from had got to, unless it has been used already.
     pub fn inherit(&mut self, position: Position) {
+        self.parent = self.is_unused().then_some(position.group);
         if !self.has_joined() {
             self.participant.inherit(position.count);
             self.fence = position.fence;
@@ -240,8 +248,7 @@ impl Group {
         let is_member = |&rank: &Rank| self.membership.member_of(rank).is_some();
         self.participant.set_barred(effects.barred.iter().any(is_member));
         if self.is_joining() {
-            self.participant
-                .note_failed_calls(self.resources.neighbours.failed_calls(self.membership.id));
+            self.recall_failures();
         }
     }
 

@@ -10,7 +10,7 @@
 //! | [`entries`], [`termination`], [`bypass`], [`timing`] | Settling it after a fault, through the log or past it |
 //! | [`diagnosis`], [`causes`] | Whose fault that was, and which calls it failed |
 //! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
-//! | [`joins`] | Recovering and resyncing |
+//! | [`joins`], [`orphans`] | Recovering and resyncing, and the calls that only a dead process had made |
 //! | [`predecessors`] | Keeping out the processes that have been replaced |
 //! | [`results`], [`copy_out`] | Holding results, and handing them over |
 //! | [`point_to_point`] | Send and receive |
@@ -29,6 +29,7 @@ mod fence;
 mod joins;
 mod membership;
 mod offer;
+mod orphans;
 mod point_to_point;
 mod predecessors;
 mod product;
@@ -71,7 +72,7 @@ use crate::effects::Effects;
 use crate::entry::{FaultReport, LogEntry};
 use crate::message::{Message, MessageKind};
 use crate::outcome::{CallDigest, MemberState, Output, Participant, Record, Start};
-use crate::{Cause, Config, Event, GroupSnapshot, Neighbours};
+use crate::{Cause, Config, Event, GroupId, GroupSnapshot, Neighbours};
 use resources::Resources;
 
 /// Everything that is thrown away when an epoch ends.
@@ -120,6 +121,8 @@ pub(crate) struct Group {
     copy_out: CopyOut,
     point_to_point: PointToPoint,
     joiners: Vec<Joiner>,
+    /// The communicator whose count the last shrink to this one was to go on from.
+    parent: Option<GroupId>,
     /// Whether a request to join has timed out since the last join.
     has_timed_out: bool,
     /// The last epoch to have ended in which a collective committed, as far as it remembers.
@@ -169,6 +172,7 @@ impl Group {
             premature_entries: Vec::new(),
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
+            parent: None,
             has_timed_out: false,
             used_in: None,
             doubts: Doubts::default(),

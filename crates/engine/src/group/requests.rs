@@ -155,13 +155,6 @@ impl Group {
         });
     }
 
-    /// The others may not have made this call yet, and it must fail there too, even if this process dies first.
-    fn publish_failure(&self, place: u64, error: &Error) {
-        if let Error::Failed { .. } = error {
-            self.resources.neighbours.publish_failure(self.membership.id, place.saturating_add(1));
-        }
-    }
-
     /// Counts a collective, and says whether it takes the epoch's next number.
     fn count_call(
         &mut self,

@@ -216,7 +216,7 @@ impl Job {
         let engine = Engine::new(
             config,
             Arc::new(PrivateHeap),
-            Arc::new(Revocable(memory, self.failures.clone())),
+            Arc::new(Revocable(memory, self.failures.clone().map(|it| (rank, it)))),
             self.now,
         );
         let inbox = VecDeque::new();

@@ -5,6 +5,7 @@ use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD, add, assert_fails};
 use crate::harness::{DEADLINE, Job};
+use crate::probes::Failures;
 use crate::shrinks::{assert_sums, cut_apart, outcome, regrow_without_telling, resync, shrink};
 
 #[track_caller]
@@ -189,4 +190,38 @@ fn nor_can_they_go_back_to_a_shrunk_job_from_different_calls_of_the_whole() {
     assert_fails(&mut job, 0, WORLD);
     job.join(group, &[0, 1]);
     assert_needs_resync(&mut job, group, &[0, 1]);
+}
+
+/// Rank 2 has been told that one call more has failed than the others have made, and has then been killed.
+fn orphan_a_call(job: &mut Job) {
+    assert_fails(job, 2, WORLD);
+    job.kill(2);
+}
+
+fn job_of_neighbours() -> Job {
+    Job::adjusted(3, 1, |job| job.failures = Some(Failures::default()))
+}
+
+#[test]
+fn members_that_are_behind_a_dead_process_are_fenced_after_a_shrink_with_its_replacement() {
+    for has_asked_first in [false, true] {
+        let mut job = job_of_neighbours();
+        let request = || Request::Shrink { origin: WORLD, ranks: vec![1, 2] };
+        let early = has_asked_first.then(|| job.submit(1, WORLD, request()));
+        job.run_for(MOMENT);
+        orphan_a_call(&mut job);
+        job.start(2);
+        let first = early.unwrap_or_else(|| job.submit(1, WORLD, request()));
+        let tickets = vec![first, job.submit(2, WORLD, request())];
+        let group = outcome(&mut job, tickets).unwrap();
+        assert_needs_resync(&mut job, group, &[1, 2]);
+    }
+}
+
+#[test]
+fn they_are_not_if_its_rank_is_shrunk_away() {
+    let mut job = job_of_neighbours();
+    orphan_a_call(&mut job);
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    assert_sums(&mut job, group, &[0, 1]);
 }

@@ -61,10 +61,10 @@ unsafe impl GlobalAlloc for Counting {
 }
 
 /// Reads through `/proc/self/mem`, if it has that, and only while [`READS_LEFT`] lasts.
-pub struct Revocable(pub Option<File>, pub Option<Failures>);
+pub struct Revocable(pub Option<File>, pub Option<(Rank, Failures)>);
 
 /// What all of a job's processes have published of their failed calls, as if they were all neighbours.
-pub type Failures = Arc<Mutex<BTreeMap<GroupId, u64>>>;
+pub type Failures = Arc<Mutex<BTreeMap<GroupId, BTreeMap<Rank, u64>>>>;
 
 impl graywire_engine::Board for Revocable {
     fn publish(&self, _: usize, _: u64) {}
@@ -91,11 +91,15 @@ impl Neighbours for Revocable {
     }
 
     fn publish_failure(&self, group: GroupId, calls: u64) {
-        let most = calls.max(self.failed_calls(group));
-        self.1.iter().for_each(|it| _ = it.lock().unwrap().insert(group, most));
+        if let Some((rank, failures)) = &self.1 {
+            let mut failures = failures.lock().unwrap();
+            let most = failures.entry(group).or_default().entry(*rank).or_default();
+            *most = calls.max(*most);
+        }
     }
 
-    fn failed_calls(&self, group: GroupId) -> u64 {
-        self.1.as_ref().and_then(|it| it.lock().unwrap().get(&group).copied()).unwrap_or(0)
+    fn failed_calls(&self, group: GroupId) -> Vec<(Rank, u64)> {
+        let ranks = self.1.as_ref().and_then(|it| it.1.lock().unwrap().get(&group).cloned());
+        Vec::from_iter(ranks.unwrap_or_default())
     }
 }

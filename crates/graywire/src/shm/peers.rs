@@ -170,9 +170,10 @@ impl Neighbours for PeerView {
         failures::publish(self.heap.mapping().words(FAILURES_AT), group, calls);
     }
 
-    fn failed_calls(&self, group: GroupId) -> u64 {
+    fn failed_calls(&self, group: GroupId) -> Vec<(Rank, u64)> {
         let lenders = self.lenders.lock();
-        self.failures.lock().most(group, lenders.values().map(|it| it.mapping.words(FAILURES_AT)))
+        let tables = lenders.iter().map(|(&rank, it)| (rank, it.mapping.words(FAILURES_AT)));
+        self.failures.lock().most(group, tables)
     }
 }
 
@@ -255,7 +256,7 @@ impl Peers {
         self.peer_view.lenders.lock().retain(|_, lender| !Arc::ptr_eq(lender, &gone.lender));
         gone.receive(&self.heap, &mut deliver);
         let mapping = &gone.lender.mapping;
-        self.peer_view.failures.lock().keep(mapping.words(FAILURES_AT));
+        self.peer_view.failures.lock().keep(process.rank, mapping.words(FAILURES_AT));
         let votes = mapping.words(VOTES_AT).each_ref().map(|it| it.load(Relaxed));
         Exit {
             is_clean: Header::Goodbye.of(mapping).load(Relaxed) != 0,

@@ -23,6 +23,8 @@ pub(super) struct Joining {
     calls: Option<u64>,
     /// The most that it knows another caller to have made, and to have seen fail.
     failed_calls: u64,
+    /// Whether that was before a shrink.
+    are_inherited: bool,
     /// The latest join of its own that it knows to have committed.
     latest: Option<Start>,
     /// The latest epoch whose join it knows to have committed, with or without this process.
@@ -73,8 +75,12 @@ impl Participant {
     }
 
     /// Learns that some caller has seen the last of so many calls fail, so that no join goes on from fewer.
-    pub fn note_failed_calls(&mut self, calls: u64) {
-        self.joining.failed_calls = calls;
+    ///
+    /// Those that are `inherited` failed in the communicator that this one is shrunk from, whose causes it cannot give.
+    /// They count as a living member's, so that the members that are behind are fenced.
+    pub fn note_failed_calls(&mut self, calls: u64, inherited: u64) {
+        self.joining.failed_calls = calls.max(inherited);
+        self.joining.are_inherited = inherited > calls;
     }
 
     /// Whether it takes part in the present epoch, or has asked to.
@@ -208,6 +214,8 @@ impl Participant {
         let unheard_from = unheard.first().map_or(epoch, |&(first, _)| first);
         let (intent, collectives) =
             (asked.unwrap_or(Intent::Recover), self.ledger.earlier_collectives());
+        let calls =
+            calls.map(|it| if self.joining.are_inherited { it.max(failed_calls) } else { it });
         let own = Ballot::new(intent, (calls, failed_calls), collectives, latest, unheard_from);
         let all = self.joining.ballot.take().unwrap_or_default().merge(own);
         match self.tree.parent {
