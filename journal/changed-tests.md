@@ -1372,3 +1372,8 @@ The following were ruled on by other readers, who wrote none of them either.
 
 In `python/tests/test_attempts.py`, the tests of X7604, X8401, X8602 and X8603 have lost their marks. That of X8603 gave the store's refill 3 s, so that the
 expected failure was quick. It now waits as long as its neighbour does, since the three seconds were no promise. Without the fix the job is never found.
+
+### The recovery that stepped round X7505
+
+`test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` no longer recovers after its last call, since [X7505](bugs/X7505-a-failed-call-waits-for-a-recovery.md) is mended. Its assertions are the same.
+The expected failures of X7505 and [X7302](bugs/X7302-a-shrink-forgets-a-dead-processs-count.md) must now pass, and are otherwise unchanged.

@@ -90,7 +90,6 @@ def test_a_call_whose_recovery_times_out_fails_on_the_others_too(job):
     assert job.run(main) == [[None, 400, 4000]] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="X7505: it waits for a recovery")
 @pytest.mark.parametrize("late_for", [1, 2])
 def test_a_rank_that_was_behind_hears_of_the_next_failure_without_a_recovery(job, late_for):
     """Rank 0 makes step 1 before the recovery. Step 2 fails without rank 3, and the others give up."""
@@ -131,6 +130,23 @@ def test_a_rank_that_was_behind_hears_of_the_next_failure_without_a_recovery(job
     job.start(main)
     if job.results()[3] != [None]:
         raise TimeoutError("rank 3 has voted for a recovery, which the others will never join")
+
+
+def test_a_plain_retry_works_after_a_receive_has_failed_with_no_call_since_the_join(job):
+    ready = fork.Barrier(job.size, timeout=PATIENCE_S)
+
+    def main():
+        comm = graywire.init()
+        ready.wait()
+        if comm.rank == 0:
+            comm.abandon()
+            comm.recover()
+        else:
+            with pytest.raises(graywire.StepFailed):
+                comm.receive(np.ones(1), 0)
+        return take(comm, 0)
+
+    assert job.run(main) == [4] * 4
 
 
 def test_calls_that_a_fenced_rank_goes_on_making_count(job):

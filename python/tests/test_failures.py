@@ -146,11 +146,7 @@ def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
                 told.set()
                 die()
             assert told.wait(PATIENCE_S)
-        outcomes = [attempt(comm, it) for it in (step, step + 1)]
-        if is_labelled:
-            # A rank that comes to the last call after it has failed waits for a recovery (X7505).
-            comm.recover()
-        return outcomes
+        return [attempt(comm, it) for it in (step, step + 1)]
 
     def attempt(comm, step):
         try:

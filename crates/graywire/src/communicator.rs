@@ -247,6 +247,12 @@ impl Communicator {
         self.join(Request::Join)
     }
 
+    /// Stands in for a [`recover`](Self::recover), and says so, if this member's collectives have failed only because it
+    /// was behind. It waits for nobody, so its next call hears of any later failure even if the others have given up.
+    pub fn resume(&self) -> Result<bool, Error> {
+        self.driver().command(|engine, _| engine.resume(self.group))
+    }
+
     /// Says how each collective that was fenced here ended for the others, as [`recover`](Self::recover)
     /// has learnt. Until the caller has taken this list, or resynced, its collectives are counted and
     /// end as [`Error::Fenced`].

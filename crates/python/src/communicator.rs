@@ -260,6 +260,10 @@ impl Communicator {
         Ok(shrunk)
     }
 
+    fn resume(&self, py: Python<'_>) -> PyResult<bool> {
+        self.1.resume(py, &self.0)
+    }
+
     /// Whether it takes calls, as far as this rank knows.
     #[getter]
     fn is_whole(&self, py: Python<'_>) -> PyResult<bool> {

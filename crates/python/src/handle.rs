@@ -132,6 +132,9 @@ impl Handle {
         // An old handle's error says nothing about a communicator that has recovered since.
         if self.recoveries.get() == Some(&self.standing.recoveries()) {
             error.iter().for_each(|error| self.standing.note_error(error));
+            if self.stream.is_some() && matches!(error, Some(graywire::Error::Failed { .. })) {
+                self.standing.note_failed_transfer();
+            }
         }
         Ok(error.map(raise))
     }

@@ -20,6 +20,8 @@ struct State {
     /// Whether there has been a recovery since that failure.
     has_recovered: bool,
     recoveries: u64,
+    /// Whether a send or a receive has failed since the last recovery.
+    has_transfer_failed: bool,
 }
 
 impl Standing {
@@ -42,6 +44,21 @@ impl Standing {
         }
     }
 
+    pub fn note_failed_transfer(&self) {
+        self.state().has_transfer_failed = true;
+    }
+
+    /// Does without a recovery if the failed calls were only those that the rank was behind by, and says whether they were.
+    pub fn resume(&self, py: Python<'_>, communicator: &Communicator) -> PyResult<bool> {
+        // A transfer's failure may be later than the join, and its retry must wait for the next.
+        let may_resume = !self.state().has_transfer_failed;
+        let has_resumed = may_resume && py.detach(|| communicator.resume()).map_err(raise)?;
+        if has_resumed {
+            self.note_recovery(py, communicator)?;
+        }
+        Ok(has_resumed)
+    }
+
     /// The rank stays fenced if its caller has calls to acknowledge, or has to resync.
     pub fn note_recovery(&self, py: Python<'_>, communicator: &Communicator) -> PyResult<()> {
         let first_step = || match communicator.fenced_calls()? {
@@ -53,7 +70,7 @@ impl Standing {
         let fenced = py.detach(first_step).map_err(raise)?;
         let mut state = self.state();
         state.failure = fenced.map(|step| Error::Fenced { step });
-        state.has_recovered = true;
+        (state.has_recovered, state.has_transfer_failed) = (true, false);
         state.recoveries += 1;
         Ok(())
     }

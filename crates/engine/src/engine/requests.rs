@@ -102,6 +102,16 @@ impl Engine {
         }
     }
 
+    /// Stands in for a recovery, and says so, if the caller has only been making up calls that it was behind by. The
+    /// others have recovered from those already, and need not do so again. Its next call then runs with theirs, or fails
+    /// as theirs does if that epoch has ended since.
+    pub fn resume(&mut self, group: GroupId) -> bool {
+        let has_resumed = !self.shrinks.is_retired(group)
+            && self.groups.get_mut(group).is_some_and(|it| it.resume(&mut self.effects));
+        self.follow_joins();
+        has_resumed
+    }
+
     /// Gives each open collective the deadline that `deadline_of` has for it, if that is shorter than its own.
     pub fn bring_forward(&mut self, deadline_of: impl Fn(Ticket) -> Option<Duration>) {
         let delay = self.effects.settling_delay;

@@ -57,6 +57,18 @@ impl Group {
         self.cancel_joins(effects);
     }
 
+    /// See [`Engine::resume`](crate::Engine::resume).
+    pub fn resume(&mut self, effects: &mut Effects) -> bool {
+        if !self.participant.is_catching_up() || self.fence.is_up() || self.is_joining() {
+            return false;
+        }
+        self.participant.resume();
+        if self.participant.member_state() == MemberState::Joined {
+            effects.answered_joins.push((self.membership.id, false));
+        }
+        true
+    }
+
     pub fn calls(&self) -> u64 {
         self.participant.calls()
     }

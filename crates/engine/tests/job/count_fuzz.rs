@@ -52,6 +52,8 @@ struct Run {
     varies: bool,
     /// Whether they also abandon requests, and make calls while they recover or shrink.
     is_hasty: bool,
+    /// Whether they resume where they can, in place of a recovery.
+    resumes: bool,
     /// Those of the communicator that is shrunk, in its order.
     members: Vec<Rank>,
     callers: BTreeMap<Rank, Caller>,
@@ -86,6 +88,7 @@ impl Run {
             rng,
             varies,
             is_hasty: false,
+            resumes: false,
             members,
             callers,
             lost_entries,
@@ -149,6 +152,9 @@ impl Run {
             Act::Return(group, _) if !caller.earlier.contains_key(group) => return,
             Act::Return(group, true) => (*group, Request::Resync),
             Act::Return(group, false) => (*group, Request::Join),
+            Act::Recover if self.resumes && self.job.engine(rank).resume(group) => {
+                return self.note(format!("{rank} resumes"));
+            }
             Act::Recover => (group, Request::Join),
             Act::Resync => (group, Request::Resync),
             Act::Regrow => (origin, Request::Resync),
@@ -447,6 +453,12 @@ fn nor_has_one_that_returns_to_an_earlier_communicator() {
 #[test]
 fn nor_has_one_that_abandons_its_joins_or_makes_calls_beside_them() {
     let sums: usize = seeds().map(|it| play(Run { is_hasty: true, ..Run::new(it, true) })).sum();
+    assert!(sums > seeds().count() / 2, "only {sums} were OK");
+}
+
+#[test]
+fn nor_has_one_that_resumes_in_place_of_a_recovery() {
+    let sums: usize = seeds().map(|it| play(Run { resumes: true, ..Run::new(it, true) })).sum();
     assert!(sums > seeds().count() / 2, "only {sums} were OK");
 }
 

@@ -45,16 +45,27 @@ pub(super) struct Joining {
 impl Participant {
     /// Votes to join this epoch and, if that ends first, each later one.
     pub fn join(&mut self) {
-        if self.voter.committed > 0 && self.may_go_on() {
-            // It has at most refused calls that came before this epoch, so the others need not know.
-            self.member_state = MemberState::Joined;
-        }
+        self.resume();
         if self.member_state != MemberState::Joined {
             self.ask(Intent::Recover);
         }
     }
 
-    /// Likewise for a resync. That always begins an epoch, so it says whether the present one has to end first.
+    /// Takes calls again, if it has joined the present epoch and that goes on.
+    pub fn resume(&mut self) {
+        if self.voter.committed > 0 && self.may_go_on() {
+            // It has at most refused calls that came before this epoch, so the others need not know.
+            self.member_state = MemberState::Joined;
+        }
+    }
+
+    /// Whether it has failed, and its caller has made no call but those that came before its latest join.
+    pub fn is_catching_up(&self) -> bool {
+        self.member_state == MemberState::Failed
+            && self.joining.latest.is_some_and(|start| self.calls() <= start.calls)
+    }
+
+    /// As [`join`](Self::join), for a resync. That always begins an epoch, so it says whether the present one has to end first.
     #[must_use]
     pub fn resync(&mut self) -> bool {
         let must_end = self.has_voted_to_join() && self.joining.asked != Some(Intent::Resync);
