@@ -1,6 +1,6 @@
 # X6217: A superseded rank's late closes fence or fail the restarted job
 
-**State:** mended where every member is replaced. The rest is [X7603](X7603-a-replaced-racks-late-closes.md).
+**State:** mended where every member is replaced. The rest was [X7603](X7603-a-replaced-racks-late-closes.md), which is mended too.
 
 **Found by.** An independent tester of operations.
 

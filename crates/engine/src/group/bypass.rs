@@ -83,7 +83,7 @@ impl Group {
         else {
             return false;
         };
-        if self.is_by_former_job(entry) {
+        if self.is_by_former_job(entry) || self.must_postpone(entry) {
             return false;
         }
         let is_current = epoch == self.epoch.number;

@@ -32,10 +32,11 @@ pub(crate) struct Counters {
 impl Dormant {
     /// `group` must have no request under way.
     pub fn new(mut group: Box<Group>) -> Self {
-        let Group { epoch, participant, premature, fence, .. } = &mut *group;
+        let Group { epoch, participant, premature, postponed_entries, fence, .. } = &mut *group;
         let is_plain = !participant.ledger().is_troubled()
             && participant.evidence().due == 0
             && premature.is_empty()
+            && postponed_entries.is_empty()
             && !fence.is_up()
             && epoch.diagnosis.is_unused()
             && epoch.replan.is_unused()

@@ -16,6 +16,9 @@ impl Group {
         if self.is_by_former_job(entry) {
             return;
         }
+        if self.must_postpone(entry) {
+            return self.postponed_entries.push((entry.clone(), is_logged));
+        }
         self.heed_bar(effects);
         if let LogEntry::LogRecord { group, log_record, .. } = entry
             && let Some(start) = log_record.start().filter(|_| *group == self.membership.id)
@@ -76,6 +79,14 @@ impl Group {
         }
         self.epoch.diagnosis.read(effects.now, entry, is_logged, &self.membership);
         let Some(fact) = fact else { return };
+        if matches!(fact, Fact::Closed(..))
+            && self.participant.has_cast_ballot()
+            && self.is_by_predecessor(entry)
+        {
+            // The join may have committed, and those who have heard of that would stay behind.
+            self.participant.freeze(u64::MAX);
+            self.write_evidence(effects);
+        }
         let (own, start) = (self.closing(), self.start());
         let has_withdrawn = matches!(fact, Fact::Closed(_, it) if it.limit == 0)
             && self.spare_next_epoch(effects.now);
@@ -101,9 +112,9 @@ impl Group {
         self.causes.note_start(start, self.membership.culprit(self.membership.rank_of(0)));
     }
 
-    /// Reads again the entries that came before their epoch.
-    pub(super) fn read_premature(&mut self, effects: &mut Effects) {
-        for (entry, is_logged) in std::mem::take(&mut self.premature_entries) {
+    /// Reads again entries that had to wait for another epoch.
+    pub(super) fn read_again(&mut self, entries: Vec<(LogEntry, bool)>, effects: &mut Effects) {
+        for (entry, is_logged) in entries {
             self.read(&entry, is_logged, effects);
         }
     }

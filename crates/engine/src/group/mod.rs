@@ -118,6 +118,8 @@ pub(crate) struct Group {
     premature: Vec<Message>,
     /// Likewise entries, each with whether it came from the store.
     premature_entries: Vec<(LogEntry, bool)>,
+    /// Likewise those that [wait](Self::must_postpone) for the end of the present epoch.
+    postponed_entries: Vec<(LogEntry, bool)>,
     copy_out: CopyOut,
     point_to_point: PointToPoint,
     joiners: Vec<Joiner>,
@@ -170,6 +172,7 @@ impl Group {
             participant,
             premature: Vec::new(),
             premature_entries: Vec::new(),
+            postponed_entries: Vec::new(),
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
             parent: None,
@@ -473,10 +476,14 @@ impl Group {
         if !is_repeat && !matches!(cause, Cause::Resync(_) | Cause::Withdrew(_)) {
             effects.report(Event::Failed { group, epoch: record.epoch, committed, cause });
         }
+        // These come before the others' votes, or the root might commit a join that those have left.
+        let postponed = std::mem::take(&mut self.postponed_entries);
+        self.read_again(postponed, effects);
         self.pursue_joins(effects);
         for message in std::mem::take(&mut self.premature) {
             self.handle_message(message, effects);
         }
-        self.read_premature(effects);
+        let premature = std::mem::take(&mut self.premature_entries);
+        self.read_again(premature, effects);
     }
 }

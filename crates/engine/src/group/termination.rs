@@ -231,7 +231,7 @@ impl Group {
         self.epoch.start.or(self.participant.present_start())
     }
 
-    fn write_evidence(&mut self, effects: &mut Effects) {
+    pub(super) fn write_evidence(&mut self, effects: &mut Effects) {
         let (known, record) = (self.participant.evidence(), self.knowledge());
         let termination = &mut self.epoch.termination;
         termination.logged = Some(termination.logged(known.roster).merge(known));

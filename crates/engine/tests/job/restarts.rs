@@ -1,9 +1,11 @@
 //! A restarted job uses the numbers of epochs that its predecessors had closed without the store.
 
-use graywire_engine::{GroupId, Request};
+use std::time::Duration;
+
+use graywire_engine::{Append, Cause, GroupId, Request};
 use graywire_wire::Rank;
 
-use crate::counting::{MOMENT, WORLD, add, assert_in_step};
+use crate::counting::{MOMENT, WORLD, add, assert_fails, assert_in_step};
 use crate::failures::assert_recovers;
 use crate::harness::{DEADLINE, Job, buffers};
 
@@ -126,9 +128,8 @@ fn known_issue_a_backup_of_a_dropped_history_supersedes_healthy_ranks() {
     assert_recovers(&mut job);
 }
 
-#[test]
-#[should_panic(expected = "a healthy step fails")]
-fn known_issue_the_late_closes_of_a_replaced_rack_disturb_the_job() {
+/// What ranks 1 and 3, of four, have yet to write after they were cut off together and tried again and again to resync.
+fn closes_of_a_rack() -> Vec<Append> {
     let mut rack = Job::new(4, 1);
     rack.store_is_down = true;
     [0, 2].into_iter().for_each(|rank| rack.power_off(rank));
@@ -137,12 +138,56 @@ fn known_issue_the_late_closes_of_a_replaced_rack_disturb_the_job() {
             assert!(rack.wait(ticket).result.is_err());
         }
     }
+    rack.lost_appends.into_iter().map(|it| it.1).collect()
+}
+
+fn job_that_outlives_a_rack() -> Job {
     let mut job = Job::new(4, 1);
     restart(&mut job, &[1, 3]);
     assert_recovers(&mut job);
-    job.write(rack.lost_appends.into_iter().map(|it| it.1));
+    job.write(closes_of_a_rack());
     job.run_for(MOMENT);
     for ticket in [0, 1, 2, 3].map(|rank| add(&mut job, rank, WORLD, 1)) {
         job.wait(ticket).result.expect("a healthy step fails");
+    }
+    job
+}
+
+#[test]
+fn the_late_closes_of_a_replaced_rack_do_not_disturb_the_job() {
+    let mut job = job_that_outlives_a_rack();
+    resync(&mut job, WORLD, &[0, 1, 2, 3]);
+    assert_recovers(&mut job);
+}
+
+#[test]
+fn nor_do_they_give_the_next_failure_its_cause_or_mislead_a_replacement() {
+    for victim in 0..4 {
+        let mut job = job_that_outlives_a_rack();
+        job.kill(victim);
+        for rank in (0..4).filter(|&it| it != victim) {
+            let cause = assert_fails(&mut job, rank, WORLD);
+            assert!(matches!(cause, Cause::Exited(it) if it.rank == victim), "{cause:?}");
+        }
+        restart(&mut job, &[victim]);
+        assert_recovers(&mut job);
+    }
+}
+
+/// Some members have heard of the join when they read the closes, and others have not.
+#[test]
+fn nor_do_they_keep_members_apart_if_they_come_during_a_join() {
+    let closes = closes_of_a_rack();
+    let counts = || (2..=closes.len()).step_by(2);
+    for (micros, count) in (1650..2100).step_by(100).flat_map(|it| counts().map(move |n| (it, n))) {
+        let mut job = Job::new(4, 1);
+        restart(&mut job, &[1, 3]);
+        job.run_for(DEADLINE / 4);
+        job.write(closes[..count].to_vec());
+        job.run_for(Duration::from_micros(micros));
+        let joins = [0, 1, 2, 3].map(|rank| job.submit(rank, WORLD, Request::Join));
+        job.run_for(DEADLINE / 4);
+        assert!(joins.iter().all(|&it| job.has_ended(it)), "{count} entries, after {micros} us");
+        assert_recovers(&mut job);
     }
 }
