@@ -1287,8 +1287,16 @@ Read by someone who wrote none of these: c12e775c is **as strict or stricter**. 
 Read by someone who wrote none of these:
 
 - 380f1798 is **stricter**, but for X9's change to the campaign's callers. A rank stays in `lost_unseen` even once its replacement has joined, so callers may go back to recovering where a shrink ought to succeed. That gap is still open.
-  A developer declined to clear it, since the unruly callers' subgroup deliberately ignores admission. The reader's objection stands.
+  A developer declined to clear it, since the unruly callers' subgroup deliberately ignores admission. The reader's objection stood until [X12](bugs/X12-callers-never-settle-again.md)'s fix, which is [below](#callers-whose-shrinks-must-time-out).
 - 50b4c8fd is **as strict**, with two gaps that are still open. No unit test covers the repair of the watches with up to six servers, and the changed test in `faults.rs` no longer exercises a shrunk ring.
+
+### Callers whose shrinks must time out
+
+| Change | Why |
+|---|---|
+| A lost rank no longer lets the unruly callers go back to recovering once its replacement has joined their subgroup | It then counts in a quorum, so their shrink must succeed. This closes the gap above |
+| A rank whose exit shows a vote does let them, as does one that is lost after the job's last step ([X12](bugs/X12-callers-never-settle-again.md)) | A quorum of such ranks may have won, so the others' shrinks must time out. They must still settle in the same time |
+| The expected failures of X12 and X7603 must now pass | Their seeds and steps are the same, and X7603's has more after them |
 
 ### Attempts, and etcd's credentials in the settings
 

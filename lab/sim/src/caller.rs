@@ -40,7 +40,7 @@ pub(crate) struct Script {
 }
 
 impl Script {
-    /// Whether these ranks could have shrunk by themselves. If they were lost unseen, the others' shrinks must time out.
+    /// Whether these ranks could have shrunk by themselves.
     pub fn may_have_won(&self, ranks: &BTreeSet<Rank>) -> bool {
         let count = self.members.iter().filter(|it| ranks.contains(it)).count();
         let has_lowest = self.members.iter().min().is_some_and(|it| ranks.contains(it));
@@ -90,7 +90,7 @@ pub(crate) enum Told {
 
 pub(crate) struct Caller {
     script: Script,
-    origin: GroupId,
+    pub origin: GroupId,
     rng: Rng,
     last: Made,
     moves: u32,

@@ -98,6 +98,14 @@ impl Host {
         self.process.as_ref().is_some_and(|it| it.caller.as_ref().is_none_or(|it| it.is_settled))
     }
 
+    /// Whether that process has been through a join of its unruly caller's first communicator.
+    pub fn has_joined(&self) -> bool {
+        let process = self.process.as_ref();
+        process.is_some_and(|it| {
+            it.caller.as_ref().is_some_and(|own| it.engine.has_joined(own.origin))
+        })
+    }
+
     /// Has that caller recover from now on, where it would have shrunk.
     pub fn stop_shrinking(&mut self) {
         self.process.iter_mut().flat_map(|it| &mut it.caller).for_each(Caller::stop_shrinking);

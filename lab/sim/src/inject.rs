@@ -167,7 +167,7 @@ impl World {
             is_seen |= self.host(observer).life != Life::Dead;
             post(&mut self.servers, observer, self.now, Input::Exit { process, votes });
         }
-        self.lost_unseen.extend((!is_seen).then_some(rank));
+        self.may_have_voted.extend((!is_seen || votes != Some(Votes::default())).then_some(rank));
     }
 }
 

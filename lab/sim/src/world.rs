@@ -46,8 +46,8 @@ pub(crate) struct World {
     pub recording: Recording,
     /// All that the switches have been charged for.
     pub switched: Work,
-    /// The ranks that have had a process end with nobody to see it.
-    pub lost_unseen: BTreeSet<Rank>,
+    /// The ranks that have had a process end with nobody to see it, or after a vote in a shrink.
+    pub may_have_voted: BTreeSet<Rank>,
     /// How many ranks have passed each milestone, in each attempt.
     passed: BTreeMap<(Milestone, u32), u32>,
     /// For each workload, the most steps that any rank has behind it, and since when.
@@ -77,7 +77,7 @@ impl World {
                 ..Recording::default()
             },
             switched: Work::default(),
-            lost_unseen: BTreeSet::new(),
+            may_have_voted: BTreeSet::new(),
             passed: BTreeMap::new(),
             foremost: vec![0; setup.workloads.len()],
             furthest: vec![(0, Time::ZERO); setup.workloads.len()],
@@ -118,16 +118,24 @@ impl World {
         let (midway, limit) = (self.now + patience / 2, self.now + patience);
         let is_settled =
             |it: &Self| it.servers.iter().flat_map(|it| &it.hosts).all(Host::is_settled);
-        let script = self.setup.script.as_ref();
-        let must_recover = script.is_some_and(|it| it.may_have_won(&self.lost_unseen));
         while !is_settled(self) && self.now < limit {
-            if must_recover && self.now >= midway {
+            if self.now >= midway && self.must_recover() {
                 self.servers.iter_mut().flat_map(|it| &mut it.hosts).for_each(Host::stop_shrinking);
             }
             self.round(limit)?;
         }
         let endings = self.servers.iter_mut().flat_map(|it| it.output.endings.drain(..)).collect();
         Ok((endings, is_settled(self)))
+    }
+
+    /// Whether the unruly callers' shrinks must time out, since processes that are gone may have won one by themselves.
+    /// A replacement that has been through a join of theirs speaks for its rank again.
+    fn must_recover(&self) -> bool {
+        let hosts = self.servers.iter().flat_map(|it| &it.hosts);
+        let in_doubt =
+            hosts.filter(|it| self.may_have_voted.contains(&it.rank) && !it.has_joined());
+        let in_doubt = BTreeSet::from_iter(in_doubt.map(|it| it.rank));
+        self.setup.script.as_ref().is_some_and(|it| it.may_have_won(&in_doubt))
     }
 
     /// Each rank's present process.

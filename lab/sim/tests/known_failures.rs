@@ -231,10 +231,12 @@ fn a_close_that_lacks_its_join_gives_the_same_cause_as_one_that_has_it() {
 }
 
 /// In both, the first of two servers is killed.
+/// The half with the lowest rank is lost, in the first after it has voted, and in the second once the job has ended.
 #[test]
-fn known_issue_callers_that_lose_the_first_of_two_servers_never_settle() {
-    let never = "plain retries never succeeded";
-    replay(Family::Rejoining, &[(71_101_360, never), (71_300_737, never)]);
+fn callers_that_lose_the_first_of_two_servers_recover_where_they_cannot_shrink() {
+    for seed in [71_101_360, 71_300_737] {
+        assert_eq!(campaign::run_seed(Family::Rejoining, seed).violations, []);
+    }
 }
 
 #[test]
