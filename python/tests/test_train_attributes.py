@@ -280,12 +280,11 @@ def test_a_tensor_that_has_escaped_from_vmap_is_left_alone():
     changes_nothing(script)
 
 
-@pytest.mark.parametrize("is_hook", [False, True])
-def test_all_raise_if_a_change_that_backward_makes_once_is_lost(is_hook):
+def changing_once(kind):
     class Scaled(nn.Linear):
         def __init__(self):
             super().__init__(8, 1)
-            self.scale = torch.ones(())
+            self.scale, self.stages = torch.ones(()), []
 
         def forward(self, x):
             return super().forward(x) * self.scale
@@ -297,14 +296,21 @@ def test_all_raise_if_a_change_that_backward_makes_once_is_lost(is_hook):
             nonlocal is_made
             if step >= 3 and not is_made:
                 is_made = True
-                if is_hook:
+                if kind == "hook":
                     model.weight.register_hook(lambda gradient: gradient / 2)
-                else:
+                elif kind == "tensor":
                     model.scale.fill_(0.5)
+                else:
+                    model.stages.append(step)
             dist.barrier()
             fitting(rank, stumble, 3)(wrapped, step)
 
         train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6)
-        return weights(model)
+        return weights(model), model.stages
 
-    assert all("its retry did not" in it for it in run(script, give_up))
+    return script
+
+
+@pytest.mark.parametrize("kind", ["hook", "tensor", "list"])
+def test_all_raise_if_a_change_that_backward_makes_once_is_lost(kind):
+    assert all("its retry did not" in it for it in run(changing_once(kind), give_up))

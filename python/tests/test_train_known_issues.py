@@ -3,7 +3,8 @@
 import pytest
 import torch
 import torch.distributed as dist
-from test_train import changes_nothing, fitting, give_up, plain_script, run
+from test_train import changes_nothing, give_up, run
+from test_train_attributes import changing_once
 from torch import nn
 
 from graywire.torch import train
@@ -38,50 +39,7 @@ def test_known_issue_a_retry_may_have_a_shorter_batch_than_the_failed_try():
     assert run(script, give_up) == ["finished"] * 3
 
 
-@pytest.mark.parametrize("size", [3, pytest.param(2, marks=known("X8310: it takes its peer's"))])
-def test_known_issue_a_ranks_own_attribute_beside_a_buffer_stays_its_own(size):
-    class Caching(nn.Linear):
-        def __init__(self):
-            super().__init__(8, 1)
-            self.register_buffer("scale", torch.ones(()))
-            self.offset = -1
-
-        def forward(self, x):
-            if self.offset < 0:
-                self.offset = dist.get_rank()
-            return super().forward(x) * self.scale - self.offset
-
-    changes_nothing(plain_script(Caching), size=size)
-
-
-@known("X8311: the statistic bars the counter")
-def test_known_issue_a_counter_beside_a_ranks_own_statistic_is_handed_over():
-    class Warming(nn.Linear):
-        def __init__(self):
-            super().__init__(8, 1)
-            self.calls, self.norm = 0, 0.0
-
-        def forward(self, x):
-            self.calls, self.norm = self.calls + 1, x.norm().item()
-            return super().forward(x) * self.calls / 8
-
-    changes_nothing(plain_script(Warming))
-
-
-@known("X8312: the rollback undoes it, and the retry does not make it again")
-def test_known_issue_a_list_that_backward_extends_once_stays_so():
-    def script(rank, stumble):
-        model, seen = nn.Linear(8, 1), set()
-        model.stages = []
-
-        def backward(wrapped, step):
-            if step not in seen:
-                seen.add(step)
-                model.stages.append(step)
-            dist.barrier()
-            fitting(rank, stumble, 3)(wrapped, step)
-
-        train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6)
-        return model.stages
-
-    changes_nothing(script, give_up)
+@known("X8312: the rollback undoes it, the retry does not make it again, and so `train` raises")
+@pytest.mark.parametrize("kind", ["hook", "tensor", "list"])
+def test_known_issue_a_change_that_backward_makes_once_stays_made(kind):
+    changes_nothing(changing_once(kind), give_up)

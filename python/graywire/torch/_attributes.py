@@ -1,177 +1,294 @@
-"""Hands over modules' plain attributes, which often say what has been done to their tensors."""
+"""Gives a rank that takes a peer's state the attributes and buffers that its own rank had.
 
-import copy
+Before the two passes and after them, the ranks record theirs with each other (`_record.py`). So what a
+lost rank had is known, and nothing is guessed. What could not be recorded is in doubt (`_doubts.py`).
+"""
+
+import contextlib
+import functools
 import weakref
-from collections import OrderedDict
-from collections.abc import Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
 
-import torch
-from torch import Tensor
+import torch.distributed as dist
 from torch.nn import Module
+from torch.nn.modules.batchnorm import _NormBase
 
-from graywire.torch._state import digest, hooks_of, is_plain_tensor, overwrite, refill
+from graywire import GraywireError
+from graywire.torch import _record
+from graywire.torch._doubts import UNKNOWN, Doubt, Doubts, describe
+from graywire.torch._marks import (
+    GONE,
+    Key,
+    Mark,
+    Marks,
+    Scan,
+    Seen,
+    modules_of,
+    table_of,
+)
+from graywire.torch._record import Record, Table
+from graywire.torch._state import STRUCTURE
+from graywire.torch._values import unpack
 
-_PYTORCHS_OWN = set(vars(Module())) - {"training"}
-_SCALARS = (type(None), bool, int, float, str, torch.dtype, torch.Size)
-#: Anything that is nested deeper may hold itself.
-_MOST_DEPTH = 8
-
-#: Stands among a module's attributes for its hooks. No attribute has such a name.
-_HOOKS = " hooks"
-
-#: The fields of a `_Given`, or `None` if the module is left alone.
-Given = tuple[Any, ...] | None
-
-
-class _Given(NamedTuple):
-    plain: dict[str, Any]
-    #: The names of all attributes, of those that have changed, and of those with their first tensors.
-    present: list[str]
-    changed: list[str]
-    in_place: list[str]
+_LOST = (
+    "was lost with its last process, and its next step needed that: what changes in training must "
+    "be plain data, a tensor that is alike on all ranks or small, or written before it is read"
+)
+_AGAIN = b"again"
 
 
 class Attributes:
-    """One that no rank has changed since training began may be each rank's own, and so stays."""
-
     def __init__(self) -> None:
-        self._first = weakref.WeakKeyDictionary[Module, dict[str, int | None]]()
-        self._first_buffers = weakref.WeakKeyDictionary[Module, int]()
-        self._first_tensors = weakref.WeakValueDictionary[int, Tensor]()
+        self._marks, self._record = Marks(), Record()
+        self.doubts = Doubts()
+        self._roots: list[weakref.ref[Module]] = []
+        #: The holders that are not those of which the record tells.
+        self._strangers: set[int] = set()
+        self._is_between_calls = True
 
-    def note(self, root: Module, *, afresh: bool = False) -> None:
-        shared = _memory([root])
-        for module in root.modules():
-            if afresh or module not in self._first:
-                self._first[module] = _digests(module, shared)
-                self._first_buffers[module] = digest(list(module.buffers(recurse=False)))
-                self._first_tensors.update({id(it): it for it in _tensors(_plain(module, shared))})
+    def begin_call(self, roots: Sequence[Module]) -> None:
+        same = {at for at, it in enumerate(self._roots[: len(roots)]) if it() is roots[at]}
+        self._strangers |= set(range(len(self._roots))) - same
+        self.doubts.open = {key: it for key, it in self.doubts.open.items() if key[0] in same}
+        self._roots, self._is_between_calls = list(map(weakref.ref, roots)), True
+        self._scan(roots)
 
-    def digests(self, roots: Sequence[Module]) -> list[int]:
-        """For each module, of what has changed in it."""
-        shared = _memory(roots)
-        return [digest(self._changes(it, shared)) for it in _modules(roots)]
+    @contextlib.contextmanager
+    def wrapping(self, roots: Sequence[Module]) -> Iterator[None]:
+        """What ``wrap`` notes in the model holds only for the process in which it has run."""
+        self._record, before = self._record._replace(digests=()), self._scan(roots)
+        yield
+        self._marks.keep(
+            {
+                key: it._replace(mark=Mark(*it.mark[:2]))
+                for key, it in self._scan(roots).items()
+                if it.mark.changes and not (key in before and before[key].mark.changes)
+            },
+            is_first=True,
+        )
 
-    def give(self, roots: Sequence[Module], are_alike: Sequence[bool | None]) -> list[Given]:
-        shared = _memory(roots)
-        given: list[Given] = []
-        for module, is_alike in zip(_modules(roots), are_alike, strict=True):
-            if not self._may_go(module, changes := self._changes(module, shared), is_alike):
-                given.append(None)
+    def exchange(
+        self, roots: Sequence[Module], *, has_run: bool, complaint: str = ""
+    ) -> list[tuple[Module, str]] | None:
+        """Records all ranks' attributes. All raise if one has a ``complaint``, or has used a lost one.
+
+        A try in which one has made a lost attribute again may have run without it for a while, and so
+        must be undone. Nothing is recorded then, and this returns what this rank must keep of that try.
+        """
+        now, stand_ins = self._scan(roots), self.doubts.marks()
+        table = table_of(now) | stand_ins
+        real = {key: now[key] for key in table if key not in stand_ins}
+        is_wary = bool(complaint or self.doubts.open)
+        record, is_wary = self._record.renewed(table, lambda: self._recorded_values(real), is_wary)
+        moving = functools.cache(lambda: self._moving(record))
+        harmful, remade, overwritten = self.doubts.judge(now, has_run, lambda key: key in moving())
+        if harmful:
+            complaint = f"what rank {dist.get_rank()} had as {describe(harmful[0], roots)} {_LOST}"
+        word = complaint.encode() or (_AGAIN if has_run and remade else b"")
+        words = _record.gather_bytes(word) if is_wary else []
+        if complaints := [it for it in words if it and it != _AGAIN]:
+            raise GraywireError(complaints[0].decode())
+        # Until here a call could fail, and the step would be rolled back to the last record.
+        if _AGAIN in words:
+            return self._keep_remade(roots, remade)
+        self.doubts.close(remade + overwritten)
+        self._record = record
+        self._marks.keep(now | _with_marks(now, stand_ins))
+        self._strangers, self._is_between_calls = set(), False
+        return None
+
+    def gather_tables(self, roots: Sequence[Module]) -> list[bytes]:
+        """Every rank's attributes as they are now."""
+        table = table_of(self._scan(roots)) | {key: it.mark for key, it in self.doubts.open.items()}
+        return _record.gather_bytes(_record.write(table))
+
+    def give(self, roots: Sequence[Module]) -> tuple[Any, ...]:
+        now = self._scan(roots)
+        real = [key for key in table_of(now) if not key[3] and key not in self.doubts.open]
+        values = {key: self._marks.parcel(now[key]) for key in real if now[key].mark.is_data}
+        return self._record.serial, self._record.pages, list(self._strangers), values
+
+    def take(
+        self,
+        roots: Sequence[Module],
+        given: tuple[Any, ...],
+        tables: dict[int, bytes],
+        source: int,
+    ) -> Callable[[], None]:
+        """Comes before the peer's state is loaded, and returns what to call after that.
+
+        The ``tables`` are those of the ranks that keep their state.
+        """
+        serial, pages, strangers, peers_values = given
+        own, rank = self._scan(roots), dist.get_rank()
+        self._record, self._strangers = Record(serial, pages), set(strangers)
+        present = {at: _record.read(it) for at, it in tables.items()}
+        recorded, recorded_values = self._recorded(rank), self._record.values(rank)
+        wanted = recorded | self._since(recorded, present, source, own)
+        wanted = {key: it for key, it in wanted.items() if key[0] < len(roots)}
+        values: dict[Key, Any] = {}
+        for key, mark in wanted.items():
+            is_peers = key in present[source] and present[source][key].digest == mark.digest
+            if not mark.is_data:
                 continue
-            plain = _plain(module, shared)
-            in_place = [
-                name
-                for name, value in plain.items()
-                if all(id(it) in self._first_tensors for it in _tensors(value))
-            ]
-            given.append(tuple(_Given(_copied(plain), list(vars(module)), list(changes), in_place)))
-        return given
+            if key in recorded_values and mark.digest == recorded[key].digest:
+                values[key] = recorded_values[key]
+            elif is_peers and (key[3] or key in peers_values):
+                # A buffer comes with the peer's state.
+                values[key] = peers_values.get(key, ())
+            elif key in own and own[key].mark.digest == mark.digest:
+                values[key] = self._marks.parcel(own[key])
+        return lambda: self._put(roots, wanted, values, own)
 
-    def take(self, roots: Sequence[Module], given: Sequence[Given]) -> None:
-        shared = _memory(roots)
-        for module, entry in zip(_modules(roots), given, strict=True):
-            changes, own = self._changes(module, shared), vars(module)
-            if entry is None or _HOOKS in changes:
-                continue
-            peer = _Given(*entry)
-            for name in {*peer.changed, *changes}:
-                if name in peer.plain:
-                    own[name] = _merged(own.get(name), peer.plain[name], name in peer.in_place)
-                elif name not in peer.present:
-                    own.pop(name, None)
-
-    def _may_go(
-        self, module: Module, changes: dict[str, int | None], is_alike: bool | None
-    ) -> bool:
-        """They go all together or not at all, since one may say that another, or a hook, has been made."""
-        if _HOOKS in changes or None in changes.values():
-            return False
-        if is_alike:
-            return True
-        # What was made on first use may be each rank's own, and the taker will make it too.
-        first, nothing, empty = self._first.get(module, {}), digest(None), digest([])
-        for name in changes:
-            was, has_tensors = first.get(name, nothing), list(_tensors(vars(module).get(name)))
-            if was == nothing or (was == empty and has_tensors):
-                return False
-        # They go with the tensors that they tell of. Of those, only buffers differ from rank to rank.
-        if is_alike is None or not changes:
-            return bool(module._buffers or (is_alike is None and module._parameters))
-        return digest(list(module.buffers(recurse=False))) != self._first_buffers.get(module)
-
-    def _changes(self, module: Module, shared: set[int]) -> dict[str, int | None]:
-        """The digest is 0 of one that has gone, and ``None`` of one that is not plain."""
-        first, now = self._first.get(module, {}), _digests(module, shared)
-        # Each forward pass makes these afresh.
-        results = {
-            name for name, it in vars(module).items() if isinstance(it, Tensor) and it.grad_fn
+    def _put(
+        self, roots: Sequence[Module], wanted: Table, values: dict[Key, Any], had: Scan
+    ) -> None:
+        modules = {(index, path): it for index, path, it in modules_of(roots)}
+        now = self._scan(roots)
+        lost = {
+            key
+            for key, mark in wanted.items()
+            if key[:2] not in modules
+            or not (key in values or _still_has(key, mark, now.get(key), had.get(key)))
         }
-        names = (first.keys() | now.keys()) - results
-        return {it: now.get(it, 0) for it in names if now.get(it, 0) != first.get(it, 0)}
+        aliases = {key: it for key, it in values.items() if it and isinstance(it[0], int)}
+        lost |= {key for key, it in aliases.items() if it in lost}
+        withheld = {key for key in values if _tells_of(key, lost, wanted)}
+        withheld |= {key for key, it in aliases.items() if it in withheld}
+        puts = {
+            key: functools.partial(_put_one, key, values[key], modules, describe(key, roots))
+            for key in sorted(values, key=aliases.__contains__)
+            if key not in lost and values[key] != ()
+        }
+        for key, put in puts.items():
+            if key not in withheld:
+                put()
+        now, self.doubts.open = self._scan(roots), {}
+        for key in [*sorted(lost), *(it for it in puts if it in withheld)]:
+            if (module := modules.get(key[:2])) is None:
+                self.doubts.open[key] = Doubt(wanted[key], None)
+            # No gradient depends on the running statistics of a layer that is in training.
+            elif not (key[3] and isinstance(module, _NormBase) and module.training):
+                stand_in = now.get(key, Seen(module, Mark(GONE, True)))
+                self.doubts.open[key] = Doubt(wanted[key], stand_in, puts.get(key))
+        kept = {key: it for key, it in wanted.items() if key not in self.doubts.open}
+        self._marks.keep(now | _with_marks(now, kept))
+
+    def _keep_remade(self, roots: Sequence[Module], keys: list[Key]) -> list[tuple[Module, str]]:
+        doubts = {key: self.doubts.open[key] for key in keys}
+        self.doubts.close(keys)
+        for doubt in doubts.values():
+            if doubt.put:
+                doubt.put()
+        now = self._scan(roots)
+        self._marks.keep(_with_marks(now, {key: it.mark for key, it in doubts.items()}))
+        return [(now[key].module, key[2]) for key in keys if key in now]
+
+    def _since(self, recorded: Table, present: dict[int, Table], source: int, own: Scan) -> Table:
+        """What has changed since the record was made: in an update, or between two calls.
+
+        This rank's would have changed as the others' did, if it was like theirs and they are alike.
+        """
+        earlier = {rank: self._recorded(rank) for rank in present}
+        since: Table = {}
+        for rank, table in present.items():
+            since |= {key: it for key, it in table.items() if it != earlier[rank].get(key)}
+        for key, mark in since.items():
+            before = {_digest_in(it, key) for it in earlier.values()}
+            after = {_digest_in(it, key) for it in present.values()}
+            was_alike = len(before) > 1 or _digest_in(recorded, key) in before
+            # One rank alone does not show that a first change is the same on all.
+            is_made = key in own and own[key].mark.digest == mark.digest
+            is_borne_out = len(present) > 1 or mark.changes != 1 or is_made
+            if not (len(after) == 1 and was_alike and is_borne_out):
+                since[key] = present[source].get(key, mark)._replace(digest=UNKNOWN)
+        # Until the first exchange, the buffers that come with the peer's state are the ones to have.
+        return {
+            key: it
+            for key, it in since.items()
+            if not key[3] or (self._record.pages and key[0] not in self._strangers)
+        }
+
+    def _recorded(self, rank: int) -> Table:
+        table = self._record.table(rank)
+        return {key: it for key, it in table.items() if key[0] not in self._strangers}
+
+    def _recorded_values(self, real: Scan) -> dict[Key, Any]:
+        """The smallest go first, as far as this rank's share allows."""
+        room, values = _record.MOST_BYTES // dist.get_world_size(), {}
+        sizes = {key: it.packed.size() if it.packed else 0 for key, it in real.items()}
+        for key in sorted(real, key=sizes.__getitem__):
+            if real[key].mark.is_data and (room := room - sizes[key]) >= 0:
+                values[key] = self._marks.parcel(real[key])
+        return values
+
+    def _moving(self, record: Record) -> set[Key]:
+        """What other ranks have just changed. To have made its last value again is not enough then."""
+        others = set(range(dist.get_world_size())) - {dist.get_rank()}
+        tables = map(record.table, others)
+        return {
+            key
+            for table in tables
+            for key, it in table.items()
+            if it.at == record.serial and key in self.doubts.open
+            if self.doubts.open[key].mark.at != it.at
+        }
+
+    def _scan(self, roots: Sequence[Module]) -> Scan:
+        return self._marks.scan(roots, self._record.serial + 1, self._is_between_calls)
 
 
-def _tensors(value: Any) -> Iterator[Tensor]:
-    if isinstance(value, Tensor):
-        yield value
-    elif isinstance(value, dict | list | tuple):
-        for item in value.values() if isinstance(value, dict) else value:
-            yield from _tensors(item)
+def _put_one(key: Key, value: Any, modules: dict[Any, Module], label: str) -> None:
+    own, name = _namespace(modules[key[:2]], key), key[2]
+    if value is None:
+        own.pop(name, None)
+    elif isinstance(value[0], int):
+        own[name] = _namespace(modules[value[:2]], value)[value[2]]
+    else:
+        pickled, parts, in_graph, in_place = value
+        own[name] = unpack(
+            (pickled, parts, in_graph, in_place or key[3]), dict(own).get(name), label
+        )
 
 
-def _copied(value: Any) -> Any:
-    """PyTorch cannot save two views of one memory that differ in type."""
-    return copy.deepcopy(value, {id(it): it.clone() for it in _tensors(value)})
+def _still_has(key: Key, mark: Mark, now: Seen | None, had: Seen | None) -> bool:
+    """Whether the taker has it though it could not be sent, as one that has only been fenced may."""
+    if now is None or had is None or now.mark.digest != mark.digest:
+        return False
+    return key[2] == STRUCTURE or mark.is_data or (had.mark == mark and now.is_like(had))
 
 
-def _merged(own: Any, given: Any, in_place: bool) -> Any:
-    """Keeps containers, and tensors that the peer has only written to, since the script may hold them."""
-    if type(own) is not type(given):
-        return given
-    if isinstance(own, Tensor) and in_place:
-        if digest(own) != digest(given):
-            overwrite(own, given)
-        return own
-    if isinstance(own, dict):
-        given = {key: _merged(own.get(key), it, in_place) for key, it in given.items()}
-    elif isinstance(own, list | tuple) and len(own) == len(given):
-        given = type(own)(_merged(*pair, in_place) for pair in zip(own, given, strict=True))
-    if isinstance(own, dict | list | set):
-        refill(own, given)
-        return own
-    return given
+def _tells_of(key: Key, lost: set[Key], wanted: Table) -> bool:
+    """Whether it may be the flag that says that something which is lost has been made.
+
+    It is then withheld for one try, so that the taker makes that thing again.
+    """
+    mark = wanted[key]
+    if key[3] or mark.changes != 1:
+        return False
+    return any(
+        (wanted[it].changes, wanted[it].at, it[0]) == (1, mark.at, key[0])
+        and f"{it[1]}.".startswith(f"{key[1]}.".lstrip("."))
+        for it in lost
+        if wanted[it].digest != UNKNOWN
+    )
 
 
-def _modules(roots: Sequence[Module]) -> list[Module]:
-    return [module for root in roots for module in root.modules()]
+def _with_marks(scan: Scan, marks: Table) -> Scan:
+    """The counts of changes are the job's, and the digests stay this process's."""
+    return {
+        key: scan[key]._replace(
+            mark=it._replace(digest=scan[key].mark.digest, is_data=scan[key].mark.is_data)
+        )
+        for key, it in marks.items()
+        if key in scan
+    }
 
 
-def _memory(roots: Sequence[Module]) -> set[int]:
-    """Where the parameters and buffers lie. A copy could not take the place of a view of them."""
-    tensors = [it.data for root in roots for it in (*root.parameters(), *root.buffers())]
-    return {it.untyped_storage().data_ptr() for it in tensors if is_plain_tensor(it)}
+def _namespace(module: Module, key: Key) -> Any:
+    return module._buffers if key[3] else vars(module)
 
 
-def _digests(module: Module, shared: set[int]) -> dict[str, int | None]:
-    plain = _plain(module, shared)
-    names = vars(module).keys() - _PYTORCHS_OWN
-    digests = {name: digest(plain[name]) if name in plain else None for name in names}
-    owners: list[Tensor | Module] = [*module.parameters(), *module.modules()]
-    hooks = [it for owner in owners for it in hooks_of(owner)]
-    return digests | {_HOOKS: sum(map(len, hooks))}
-
-
-def _plain(module: Module, shared: set[int]) -> dict[str, Any]:
-    own = vars(module)
-    return {it: own[it] for it in own.keys() - _PYTORCHS_OWN if _is_plain(own[it], shared)}
-
-
-def _is_plain(value: Any, shared: set[int], depth: int = 0) -> bool:
-    if is_plain_tensor(value):
-        return value.untyped_storage().data_ptr() not in shared
-    if type(value) in (list, tuple, set, dict, OrderedDict) and depth < _MOST_DEPTH:
-        items = [*value, *value.values()] if isinstance(value, Mapping) else value
-        return all(_is_plain(it, shared, depth + 1) for it in items)
-    # PyTorch loads no longer integer.
-    return type(value) in _SCALARS and not (isinstance(value, int) and value.bit_length() > 2000)
+def _digest_in(table: Table, key: Key) -> int | None:
+    return table[key].digest if key in table else None

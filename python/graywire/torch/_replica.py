@@ -3,7 +3,7 @@
 import logging
 import weakref
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Literal
 
 import torch
@@ -23,7 +23,7 @@ from graywire.torch._undone import Undone
 
 _log = logging.getLogger("graywire")
 
-_OUT_OF_REACH = "what `backward` does to the weights must depend only on state that `train` holds"
+_OUT_OF_REACH = "what `backward` does to the model must depend only on state that `train` holds"
 
 
 class _History:
@@ -47,7 +47,6 @@ class _History:
         self.attributes = Attributes()
 
     def note(self, module: Module) -> None:
-        self.attributes.note(module)
         if module not in self._first_buffers:
             buffers = _state.buffers_of(module)
             self._first_buffers[module] = {name: digest(it) for name, it in buffers.items()}
@@ -76,6 +75,8 @@ class Replica:
         self._history = history = _histories[self._world]
         for module in _modules(self._holders):
             history.note(module)
+        self._roots, self._attributes = _modules(self._holders), history.attributes
+        self._attributes.begin_call(self._roots)
         history.has_one_model &= history.model() is model
         history.has_one_optimizer &= history.optimizer() is optimizer
         history.has_one_optimizer &= history.outline == _outline(optimizer, also)
@@ -113,11 +114,12 @@ class Replica:
         # A rank that skips a call takes all that the calls share, lest its script save a blank state.
         holders = self._holders[:1] if late and not job.has_one_optimizer else self._holders
         if takers:
-            are_alike = self._alike(holders, keepers)
-            saved = _broadcast(self._save(holders, are_alike) if rank == source else b"", source)
+            tables = self._attributes.gather_tables(_modules(holders))
+            saved = _broadcast(self._save(holders) if rank == source else b"", source)
             if rank in takers:
                 _log.warning("taking the state after %d steps from rank %d", job.done, source)
-                self._load(saved, holders, is_compared=not late)
+                kept = {at: tables[at] for at in [source, *keepers]}
+                self._load(saved, holders, kept, source, is_compared=not late)
         if late:
             if rank in takers:
                 self._history.has_skipped = True
@@ -134,30 +136,39 @@ class Replica:
             return "again" if rank in early else "leave"
         return "train"
 
-    def note_wrapped(self, wrapped: DistributedDataParallel, versions: dict[str, int]) -> None:
-        """Takes the buffers' ``versions`` from before. Nothing else says which DDP has handed out once."""
+    def wrap(self, wrap: Callable[[Module], DistributedDataParallel]) -> DistributedDataParallel:
+        """Nothing but the buffers' versions says which of them DDP has handed out once."""
+        versions = _state.buffer_versions(self._model)
+        with self._attributes.wrapping(self._roots):
+            wrapped = wrap(self._model)
         written = {
             name for name, _ in _state.buffer_versions(self._model).items() - versions.items()
         }
         if self._has_wrapped:
             # DDP may begin by handing out rank 0's buffers, which a run with no fault has once only.
             self._snapshot.restore_buffers()
-        elif not self._history.has_trained:
-            # What `wrap` notes in the model holds only for the process in which it has run.
-            self._history.attributes.note(self._model, afresh=True)
         self._renew_snapshot()
-        self._undone.watch(wrapped, _modules(self._holders), self._snapshot)
+        self._undone.watch(wrapped, self._snapshot)
+        self._attributes.doubts.watch()
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
         self._history.shared_buffers = names if wrapped.broadcast_buffers else written
         self._standing = Standing.WHOLE
         self._has_wrapped = self._history.has_trained = self._is_stepping = True
+        return wrapped
 
-    def check_retry(self) -> None:
-        """After the two passes, raises if they have shown that a recovery has missed some state."""
-        if not self._undone.settle(self._snapshot, self._optimizer.param_groups):
-            raise GraywireError(
-                f"a failed step changed the model's state, and its retry did not: {_OUT_OF_REACH}"
-            )
+    def record(self) -> None:
+        """Before a step, and after the last: from here, what an update has done outlives this rank."""
+        self._attributes.exchange(self._roots, has_run=False)
+
+    def commit(self) -> bool:
+        """After the two passes, whether the update may follow. If not, all ranks run the step again.
+
+        Raises if the passes have shown that a recovery has missed some state.
+        """
+        undone = self._undone.settle(self._snapshot, self._optimizer.param_groups)
+        complaint = (
+            undone and f"a failed step changed {undone}, and its retry did not: {_OUT_OF_REACH}"
+        )
         if self._has_handed_over:
             ignored = getattr(self._model, "_ddp_params_and_buffers_to_ignore", ())
             shared = [it for name, it in self._model.named_parameters() if name not in ignored]
@@ -168,15 +179,21 @@ class Replica:
                 raise GraywireError(
                     f"the ranks' weights have parted in the step after a hand-over: {_OUT_OF_REACH}"
                 )
+        remade = self._attributes.exchange(self._roots, has_run=True, complaint=complaint)
+        if remade is not None:
+            for module, name in remade:
+                self._snapshot.adopt(module, name)
+            # What it has done for want of them need not be done again.
+            self._is_stepping = not remade
+            return False
         self._has_handed_over = self._has_taken = False
         self._undone.clear()
+        # From here the step cannot be undone, and so must never be run again on this state.
+        self._standing = Standing.TORN
+        return True
 
     def note_unwrapped(self) -> None:
         self._undone.unwatch()
-
-    def begin_update(self) -> None:
-        """From here the step cannot be undone, and so must never be run again on this state."""
-        self._standing = Standing.TORN
 
     def end_update(self) -> None:
         self._renew_snapshot()
@@ -186,6 +203,7 @@ class Replica:
     def roll_back(self) -> None:
         """The forward pass that is to be run again has already moved running statistics, or weights."""
         self._has_failed = True
+        self._attributes.doubts.roll_back()
         if self._is_stepping:
             self._undone.undo(self._snapshot)
         else:
@@ -252,16 +270,7 @@ class Replica:
                     f"the state of {type(holder).__name__} could not be handed to another rank"
                 ) from error
 
-    def _alike(self, holders: Sequence[Stateful], keepers: list[int]) -> list[bool | None]:
-        """For each module, whether the keepers' attributes are alike. `None` if there is only one."""
-        own = self._history.attributes.digests(_modules(holders))
-        # A rank that skips a call may have another model.
-        most = max(row[0] for row in _gather([len(own)], "of train's counts of modules"))
-        rows = _gather(own + [0] * (most - len(own)), "of train's attributes")
-        kept = [[rows[rank][at] for rank in keepers] for at in range(len(own))]
-        return [len(set(it)) == 1 if len(it) > 1 else None for it in kept]
-
-    def _save(self, holders: Sequence[Stateful], are_alike: Sequence[bool | None]) -> bytes:
+    def _save(self, holders: Sequence[Stateful]) -> bytes:
         history, states = self._history, [holder.state_dict() for holder in holders]
         buffers = []
         for module in _modules(holders):
@@ -269,17 +278,24 @@ class Replica:
             buffers.append((_state.buffers_of(module), list(history.constants(module) - shared)))
         loose = [it.detach() for it in _state.loose_parameters(holders)]
         gradients = [it.grad for it in _state.never_zeroed(holders)]
-        attributes = history.attributes.give(_modules(holders), are_alike)
+        attributes = self._attributes.give(_modules(holders))
         return _state.save((states, buffers, attributes, loose, gradients, self._has_wrapped))
 
     def _load(
-        self, saved: bytes | bytearray, holders: Sequence[Stateful], *, is_compared: bool
+        self,
+        saved: bytes | bytearray,
+        holders: Sequence[Stateful],
+        tables: dict[int, bytes],
+        source: int,
+        *,
+        is_compared: bool,
     ) -> None:
         """If a comparison follows, an error is kept for that, in which every rank raises."""
         self._inexact = [True] * len(self._holders)
         self._undone.clear()
         try:
             states, buffers, attributes, loose, gradients, self._has_wrapped = _state.load(saved)
+            put_attributes = self._attributes.take(_modules(holders), attributes, tables, source)
             for module, (given, constants) in zip(_modules(holders), buffers, strict=True):
                 # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
                 own = self._history.constants(module).intersection(constants)
@@ -293,7 +309,7 @@ class Replica:
                 expected = digest(state)
                 _state.load_exactly(holder, state)
                 self._inexact[index] = digest(holder.state_dict()) != expected
-            self._history.attributes.take(_modules(holders), attributes)
+            put_attributes()
         except Exception:
             self._inexact[0] = True
             if not is_compared:

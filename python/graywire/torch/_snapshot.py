@@ -13,6 +13,8 @@ from torch.nn.modules.lazy import LazyModuleMixin
 from torch.nn.parameter import is_lazy
 
 from graywire.torch._state import (
+    HOOKS,
+    STRUCTURE,
     Stateful,
     digest,
     hooks_of,
@@ -24,13 +26,17 @@ from graywire.torch._state import (
 )
 
 
-class Setting(NamedTuple):
-    """A number, flag, text or plain tensor that has been given a new value."""
+class Change(NamedTuple):
+    """A tensor, a container or an array that is not as it was, or else one name in a dictionary."""
 
-    owner: dict[Any, Any]
-    key: Any
-    earlier: Any
-    value: Any
+    owner: Any
+    key: str | None = None
+    value: Any = None
+
+
+_ABSENT = object()
+#: Stands for the hooks of a parameter, which has no dictionary for them at first.
+_HOOKS = " hooks"
 
 
 class Snapshot:
@@ -47,8 +53,8 @@ class Snapshot:
         self._tensors: dict[Tensor, tuple[Tensor, Tensor]] = {}
         #: Each container or array, by its identity, with a shallow copy.
         self._contents: dict[int, tuple[Any, Any]] = {}
-        owners: list[Tensor | Module] = [*parameters, *modules]
-        self._hooks = {it: list(map(dict, hooks_of(it))) for it in owners}
+        self._roots = roots
+        self._hooks = {it: list(map(dict, hooks_of(it))) for it in parameters}
         self._buffers = [(it, dict(it._buffers)) for it in modules]
         for tensor in [*parameters, *(it for root in roots for it in root.buffers())]:
             self._keep_tensor(tensor)
@@ -61,9 +67,7 @@ class Snapshot:
                 self._keep(holder.param_groups, copies_tensors=True)
                 # Its moments are too large to copy, and only its step moves them.
                 self._keep(getattr(holder, "__dict__", None), copies_tensors=False)
-        # A buffer's change may depend on the batch, and its guard belongs in a buffer too.
-        buffers = {it for root in roots for it in root.buffers()}
-        self._versions = {it: _version(it) for it in self._tensors if it not in buffers}
+        self._versions = {it: _version(it) for it in self._tensors}
         self._gradients = [(it, _copy_of(it.grad)) for it in never_zeroed(holders)]
         self._extra = [
             (it, copy.deepcopy(it.get_extra_state()))
@@ -71,9 +75,9 @@ class Snapshot:
             if type(it).get_extra_state is not Module.get_extra_state
         ]
 
-    def restore(self) -> list[Tensor]:
-        """Returns the tensors, other than buffers, that had other values."""
-        changed = [it for it, (_, value) in self._tensors.items() if digest(it) != digest(value)]
+    def restore(self) -> list[Change]:
+        """Returns what it has undone, but for gradients and extra state."""
+        changes = self._changes()
         # One that was given other memory may now share it, as after `key.data = query.data`.
         for tensor, (memory, _) in self._tensors.items():
             with torch.inference_mode(tensor.is_inference()):
@@ -93,25 +97,71 @@ class Snapshot:
                 module._buffers[name] = buffer
         for module, extra in self._extra:
             module.set_extra_state(copy.deepcopy(extra))
-        return [it for it in changed if it in self._versions]
+        return changes
 
-    def new_settings(self) -> list[Setting]:
-        tables = {id(module._buffers) for module, _ in self._buffers}
-        return [
-            Setting(owner, key, contents.get(key), value)
-            for owner, contents in self._contents.values()
-            if isinstance(owner, dict) and id(owner) not in tables
-            for key, value in list(owner.items())
-            if _is_new(value, contents.get(key))
-        ]
+    def _changes(self) -> list[Change]:
+        found = [Change(it) for it, (_, was) in self._tensors.items() if digest(it) != digest(was)]
+        others = [Change(it, _HOOKS) for it in self._hooks]
+        for owner, contents in self._contents.values():
+            names = [*contents, *owner] if isinstance(owner, dict) else [None]
+            if all(isinstance(it, str) for it in names):
+                others += [Change(owner, it, owner.get(it)) for it in dict.fromkeys(names)]
+            else:
+                others.append(Change(owner))
+        return found + list(filter(self.is_touched, others))
 
-    def new_hooks(self) -> dict[Tensor | Module, set[int]]:
-        """Their numbers, for each parameter or module that has any."""
-        new = {
-            owner: set().union(*hooks_of(owner)).difference(*earlier)
-            for owner, earlier in self._hooks.items()
-        }
-        return {owner: numbers for owner, numbers in new.items() if numbers}
+    def is_touched(self, change: Change) -> bool:
+        """Whether it is not as it was. A tensor may also show a write that has been taken back."""
+        owner, key, _ = change
+        if key is _HOOKS:
+            return list(map(dict, hooks_of(owner))) != self._hooks.get(owner)
+        if isinstance(owner, Tensor):
+            if self._versions.get(owner) != _version(owner):
+                return True
+            return digest(owner) != digest(self._tensors[owner][1])
+        if id(owner) not in self._contents:
+            return True
+        earlier = self._contents[id(owner)][1]
+        if key is not None:
+            return not _is_same(owner.get(key, _ABSENT), earlier.get(key, _ABSENT))
+        if isinstance(owner, np.ndarray):
+            return bool(owner.tobytes() != earlier.tobytes())
+        if isinstance(owner, set):
+            return bool(owner != earlier)
+        now, was = (
+            [*it, *it.values()] if isinstance(it, dict) else [*it] for it in (owner, earlier)
+        )
+        return len(now) != len(was) or not all(map(_is_same, now, was))
+
+    def describe(self, change: Change) -> str:
+        for root in self._roots:
+            for path, module in root.named_modules(prefix=type(root).__name__):
+                if any(change.owner is it for it in (vars(module), module._buffers)):
+                    return f"{path}.{change.key}"
+                for space in (module._parameters, module._buffers, vars(module)):
+                    for name, value in space.items():
+                        if value is change.owner:
+                            return f"{path}.{name}" + ("'s hooks" if change.key is _HOOKS else "")
+        return (
+            f"{change.key!r} in a dictionary" if change.key else f"a {type(change.owner).__name__}"
+        )
+
+    def adopt(self, module: Module, name: str) -> None:
+        """Has a rollback leave this attribute, or the module's structure, as it is now."""
+        space, fresh = vars(module), Snapshot([])
+        if id(space) not in self._contents:
+            return
+        earlier = self._contents[id(space)][1]
+        for it in [*HOOKS, "_modules", "_parameters"] if name == STRUCTURE else [name]:
+            if it in space:
+                earlier[it] = space[it]
+                fresh._keep(space[it], copies_tensors=True)
+            else:
+                earlier.pop(it, None)
+        if name == STRUCTURE:
+            self._hooks |= {it: list(map(dict, hooks_of(it))) for it in module.parameters(False)}
+        self._contents |= fresh._contents
+        self._tensors |= fresh._tensors
 
     def restore_buffers(self) -> None:
         """Only their values, into whatever memory and type they have now."""
@@ -119,12 +169,6 @@ class Snapshot:
             for name, earlier in buffers.items():
                 if earlier is not None and (buffer := dict(module._buffers).get(name)) is not None:
                     _put_back(buffer, self._tensors[earlier][1].to(buffer.dtype))
-
-    def is_untouched(self, tensor: Tensor) -> bool:
-        """Whether it shows no sign of a write, even of one that has been taken back."""
-        if self._versions.get(tensor) != _version(tensor):
-            return False
-        return digest(tensor) == digest(self._tensors[tensor][1])
 
     def _keep_tensor(self, tensor: Tensor) -> None:
         if tensor not in self._tensors:
@@ -149,10 +193,9 @@ class Snapshot:
             self._keep(item, copies_tensors=copies_tensors)
 
 
-def _is_new(value: Any, earlier: Any) -> bool:
-    if isinstance(value, int | float | str):
-        return value is not earlier and not (type(earlier) is type(value) and earlier == value)
-    return value is not earlier and is_plain_tensor(value)
+def _is_same(value: Any, earlier: Any) -> bool:
+    is_scalar = type(value) is type(earlier) and isinstance(value, int | float | str)
+    return value is earlier or (is_scalar and value == earlier)
 
 
 def _put_back(tensor: Tensor, value: Tensor) -> None:

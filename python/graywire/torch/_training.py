@@ -12,7 +12,7 @@ from torch.optim import Optimizer
 from graywire import Fenced, TimedOut
 from graywire.torch._job import abandon, communicator, end_calls, has_failed, label, meet, recover
 from graywire.torch._replica import Replica
-from graywire.torch._state import Stateful, buffer_versions
+from graywire.torch._state import Stateful
 
 _log = logging.getLogger("graywire")
 
@@ -67,25 +67,26 @@ def train(
             if next_move == "leave":
                 break
             label(replica.done)
-            versions = buffer_versions(model)
-            wrapped = wrap(model)
-            replica.note_wrapped(wrapped, versions)
+            wrapped = replica.wrap(wrap)
             while (step := replica.done) < steps:
                 label(step)
+                replica.record()
                 optimizer.zero_grad()
                 backward(wrapped, step)
                 # The next forward pass would do this, and by then rank 0's buffers may have died with it.
                 if wrapped.broadcast_buffers and wrapped.modules_buffers:
                     wrapped._sync_buffers()
-                replica.check_retry()
-                replica.begin_update()
+                if not replica.commit():
+                    break
                 optimizer.step()
                 after_step(step)
                 replica.end_update()
                 retries = 0
-            label(steps)
-            _await_the_others()
-            break
+            else:
+                label(steps)
+                replica.record()
+                _await_the_others()
+                break
         except RuntimeError as error:
             if isinstance(error, TimedOut):
                 # A message is late. That fails no collective, so the other ranks must be told.

@@ -1,0 +1,149 @@
+"""An attribute's value: its digest, and a form in which another process can load it."""
+
+import hashlib
+import io
+import pickle
+import weakref
+from collections import Counter, OrderedDict, defaultdict, deque
+from enum import Enum
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.utils.weak import WeakIdKeyDictionary
+
+from graywire import GraywireError
+from graywire.torch._state import digest, is_plain_tensor, overwrite, refill
+
+#: Besides Python's own numbers, texts and containers, these are data.
+_KINDS: tuple[Any, ...] = (OrderedDict, defaultdict, Counter, deque, complex, range, slice)
+_KINDS += (torch.Size, torch.device, int, float, list, dict, set)
+_DTYPES = [it for it in vars(torch).values() if isinstance(it, torch.dtype)]
+_NAMED = {it.__name__: it for it in _KINDS} | {str(it).partition(".")[2]: it for it in _DTYPES}
+_NAMED_IDS = set(map(id, _NAMED.values()))
+
+#: A tensor of more elements is compared with a copy where it lies, and digested only if it differs.
+_LARGE = 1 << 14
+_digested = WeakIdKeyDictionary()
+
+#: The pickle, its tensors and arrays, which of those are in a graph, and whether to write in place.
+Parcel = tuple[bytes, list[Any], list[bool], bool]
+
+
+def _part(index: int) -> Any:
+    """Stands in a pickle for a tensor or an array."""
+
+
+class Packed(pickle.Pickler):
+    """Looks into containers, but into no other object. One that holds such an object cannot be sent."""
+
+    def __init__(self, value: Any, reserved: set[int]) -> None:
+        """A copy could not take the place of a view of the ``reserved`` memory."""
+        super().__init__(file := io.BytesIO(), protocol=5)
+        # Without its memo, equal values make equal pickles.
+        self.fast, self._reserved = True, reserved
+        self.parts: list[Any] = []
+        #: The identities of the other objects.
+        self.objects: list[int] = []
+        try:
+            self.dump(value)
+            self.pickled = file.getvalue()
+        except (ValueError, RecursionError):
+            # It holds itself.
+            self.pickled, self.parts, self.objects = b"", [], [id(value)]
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) in _KINDS or id(value) in _NAMED_IDS or value is _part or value is str:
+            return NotImplemented
+        if self._is_part(value):
+            self.parts.append(value)
+            return _part, (len(self.parts) - 1,)
+        self.objects.append(id(value))
+        return str, (name_of(value),)
+
+    def digest(self) -> int:
+        total = hashlib.sha256(self.pickled + str(list(map(_digest_of, self.parts))).encode())
+        return int.from_bytes(total.digest()[:8], "little", signed=True)
+
+    def size(self) -> int:
+        return len(self.pickled) + sum(int(it.nbytes) for it in self.parts)
+
+    def parcel(self, first: weakref.WeakValueDictionary[int, Any]) -> Parcel:
+        """It holds copies, as PyTorch cannot save two views of one memory that differ in type."""
+        parts = [it.detach().clone() if isinstance(it, Tensor) else it.copy() for it in self.parts]
+        in_graph = [isinstance(it, Tensor) and it.requires_grad for it in self.parts]
+        return self.pickled, parts, in_graph, all(id(it) in first for it in self.parts)
+
+    def _is_part(self, value: Any) -> bool:
+        if type(value) is np.ndarray or isinstance(value, np.generic):
+            return value.dtype.kind in "biuf"
+        if type(value) is not Tensor or torch._C._functorch.is_functorch_wrapped_tensor(value):
+            return False
+        if not is_plain_tensor(value.detach() if value.grad_fn else value):
+            return False
+        return not value.numel() or value.untyped_storage().data_ptr() not in self._reserved
+
+
+def name_of(value: Any) -> str:
+    """All that is known of an object that is not data."""
+    if isinstance(value, Enum):
+        return repr(value)
+    is_named = isinstance(value, type) or type(value).__name__.endswith(("function", "method"))
+    return str(getattr(value, "__qualname__", "") if is_named else type(value).__qualname__)
+
+
+def unpack(parcel: Parcel, own: Any, name: str) -> Any:
+    """The value to put in the place of ``own``, which may be that, written to."""
+    pickled, parts, in_graph, in_place = parcel
+
+    def part(index: int) -> Any:
+        return _cut_off(parts[index], name) if in_graph[index] else parts[index]
+
+    class Loader(pickle.Unpickler):
+        def find_class(self, module: str, kind: str) -> Any:
+            return {**_NAMED, "str": str, "_part": part}[kind]
+
+    return _merged(own, Loader(io.BytesIO(pickled)).load(), in_place)
+
+
+def _cut_off(value: Tensor, name: str) -> Tensor:
+    """Its graph stayed with the process that made it."""
+
+    def refuse(_: Tensor) -> None:
+        raise GraywireError(f"{name} was handed over without its graph; compute it in each step")
+
+    value.requires_grad_().register_hook(refuse)
+    with torch.enable_grad():
+        return value.clone()
+
+
+def _merged(own: Any, given: Any, in_place: bool) -> Any:
+    """Keeps containers, and tensors that have only been written to, since the script may hold them."""
+    if type(own) is not type(given):
+        return given
+    if isinstance(own, Tensor) and in_place and not (own.requires_grad or given.requires_grad):
+        if digest(own) != digest(given):
+            overwrite(own, given)
+        return own
+    if isinstance(own, dict):
+        for key, it in given.items():
+            given[key] = _merged(own.get(key), it, in_place)
+    elif isinstance(own, list | tuple) and len(own) == len(given):
+        given = type(own)(_merged(*pair, in_place) for pair in zip(own, given, strict=True))
+    is_array = in_place and isinstance(own, np.ndarray) and own.flags.writeable
+    if isinstance(own, dict | list | set | deque) or (is_array and own.shape == given.shape):
+        refill(own, given)
+        return own
+    return given
+
+
+def _digest_of(part: Any) -> int:
+    if not isinstance(part, Tensor) or part.numel() <= _LARGE or part.is_quantized:
+        return digest(part)
+    bits = part.detach().resolve_conj().resolve_neg().contiguous().view(-1).view(torch.uint8)
+    form = part.shape, part.dtype, part.device
+    known = _digested.get(part)
+    if known is None or known[0] != form or not torch.equal(known[1], bits):
+        known = _digested[part] = form, bits.clone(), digest(part)
+    return int(known[2])

@@ -1,0 +1,138 @@
+"""A replacement gets the attributes that its own rank had, or `graywire.torch.train` says why not."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+import torch.distributed as dist
+from test_train import changes_nothing, die, fitting, give_up, plain_script, run, weights
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+from graywire.torch import _record, train
+
+
+@pytest.mark.parametrize("size", [3, 2])
+def test_a_ranks_own_attribute_beside_a_buffer_stays_its_own(size):
+    class Caching(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            self.register_buffer("scale", torch.ones(()))
+            self.offset = -1
+
+        def forward(self, x):
+            if self.offset < 0:
+                self.offset = dist.get_rank()
+            return super().forward(x) * self.scale - self.offset
+
+    changes_nothing(plain_script(Caching), size=size)
+
+
+class Warming(nn.Linear):
+    def __init__(self):
+        super().__init__(8, 1)
+        self.calls, self.norm = 0, 0.0
+
+    def forward(self, x):
+        self.calls, self.norm = self.calls + 1, x.norm().item()
+        return super().forward(x) * self.calls / 8
+
+
+def test_a_counter_beside_a_ranks_own_statistic_is_handed_over():
+    changes_nothing(plain_script(Warming))
+
+
+class Carrying(nn.Linear):
+    """Its rank's earlier batches live on in a tensor of the last graph, and in a buffer."""
+
+    def __init__(self):
+        super().__init__(8, 1)
+        self.carried = torch.zeros(())
+        self.register_buffer("mean", torch.zeros(()))
+
+    def forward(self, x):
+        result = super().forward(x - self.mean.lerp_(x.mean(), 0.5)) + self.carried.detach()
+        self.carried = result.mean()
+        return result
+
+
+def apart(model):
+    return DistributedDataParallel(model, broadcast_buffers=False)
+
+
+def test_state_that_a_rank_carries_from_step_to_step_outlives_it():
+    changes_nothing(plain_script(Carrying, wrap=apart))
+
+
+def test_what_is_too_large_to_record_may_be_lost_only_if_it_is_written_first(monkeypatch):
+    monkeypatch.setattr(_record, "MOST_BYTES", 0)
+    changes_nothing(plain_script(Warming))
+    assert all("rank 0 had as Carrying.carried" in it for it in run(plain_script(Carrying), die))
+
+
+@pytest.mark.parametrize("at", [1, 3])
+def test_a_step_in_which_a_replacement_makes_a_hook_again_is_run_once_more(at):
+    class Hooking(Warming):
+        is_hooked = False
+
+        def forward(self, x):
+            if not self.is_hooked:
+                self.handle = self.register_forward_pre_hook(lambda _, given: given[0] / 2)
+                self.is_hooked = True
+            return super().forward(x)
+
+    changes_nothing(plain_script(Hooking, at))
+
+
+def test_all_raise_if_a_replacement_needs_an_object_that_was_lost():
+    class Chaining(nn.Linear):
+        link = SimpleNamespace(count=0)
+
+        def forward(self, x):
+            self.link = SimpleNamespace(count=self.link.count + 1)
+            return super().forward(x) * self.link.count
+
+    results = run(plain_script(lambda: Chaining(8, 1), at=1), die)
+    assert all("Chaining.link was lost" in it for it in results), results
+
+
+@pytest.mark.parametrize("is_own", [False, True])
+def test_what_a_rank_dies_without_doing_in_an_update_is_made_up_only_if_all_do_it_alike(is_own):
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        model.shift = 0
+
+        def backward(wrapped, step):
+            fitting(rank, stumble, None)(lambda x: wrapped(x) + model.shift, step)
+
+        def after_step(step):
+            stumble(step == 3)
+            model.shift += 1 + rank * is_own
+
+        train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6, after_step=after_step)
+        return weights(model)
+
+    if is_own:
+        assert all("Linear.shift was lost" in it for it in run(script, die, size=2))
+    else:
+        changes_nothing(script, size=2)
+
+
+def test_a_step_may_fail_while_a_flag_is_switched_or_a_list_is_filled():
+    class Stacking(nn.Linear):
+        def __init__(self, stumble):
+            super().__init__(8, 1)
+            self.stumble, self.stack, self.is_busy = stumble, [], False
+
+        def forward(self, x):
+            self.stack.append(x)
+            self.is_busy = True
+            self.stumble()
+            dist.barrier()
+            self.is_busy = False
+            return super().forward(self.stack.pop())
+
+    def script(rank, stumble):
+        return plain_script(lambda: Stacking(stumble), None)(rank, stumble)
+
+    changes_nothing(script, give_up)
