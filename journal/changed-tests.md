@@ -1288,7 +1288,7 @@ Read by someone who wrote none of these:
 
 - 380f1798 is **stricter**, but for X9's change to the campaign's callers. A rank stays in `lost_unseen` even once its replacement has joined, so callers may go back to recovering where a shrink ought to succeed. That gap is still open.
   A developer declined to clear it, since the unruly callers' subgroup deliberately ignores admission. The reader's objection stood until [X12](bugs/X12-callers-never-settle-again.md)'s fix, which is [below](#callers-whose-shrinks-must-time-out).
-- 50b4c8fd is **as strict**, with two gaps that are still open. No unit test covers the repair of the watches with up to six servers, and the changed test in `faults.rs` no longer exercises a shrunk ring.
+- 50b4c8fd is **as strict**, with two gaps. No unit test covered the repair of the watches with up to six servers, and the changed test in `faults.rs` no longer exercised a shrunk ring. Two more tests in `driver/ring.rs`, and `and_when_those_that_are_left_are_still_a_ring` in `faults.rs`, have since closed both.
 
 ### Callers whose shrinks must time out
 

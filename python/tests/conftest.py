@@ -42,12 +42,21 @@ class Job:
         self._start_store()
 
     def empty_store(self) -> None:
+        self.restore_store(b"")
+
+    def back_up_store(self) -> bytes:
+        with open(f"/proc/{self._store.pid}/fd/0", "rb") as log:
+            return log.read()
+
+    def restore_store(self, backup: bytes) -> None:
         self._store.kill()
         self._store.wait()
-        self._start_store()
+        self._start_store(backup)
 
-    def _start_store(self) -> None:
+    def _start_store(self, backup: bytes = b"") -> None:
         with tempfile.TemporaryFile() as log:
+            log.write(backup)
+            log.seek(0)
             command = [sys.executable, "-m", "graywire", "internal", "store"]
             self._store = subprocess.Popen(
                 command, stdin=log, stdout=subprocess.DEVNULL, env=os.environ | self.variables

@@ -136,3 +136,27 @@ def test_an_attempt_whose_name_is_used_again_becomes_the_latest(job):
         job.await_death(0)
     run("a", 1)
     await_status(job, "1 of 1 rank")
+
+
+def put_back_an_earlier_run(job):
+    job.size, kept = 1, []
+    job.run(lambda: kept.append(graywire.init()))
+    backup = job.back_up_store()
+    job.signal(0, signal.SIGKILL)
+    job.await_death(0)
+    job.empty_store()
+    job.run(lambda: kept.append(graywire.init()))
+    job.restore_store(backup)
+    time.sleep(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X9403: the store keeps the dead run")
+def test_a_backup_of_an_earlier_run_does_not_hide_the_one_that_runs(job):
+    put_back_an_earlier_run(job)
+    assert "1 of 1 rank" in status(job, "--store", job.variables["GRAYWIRE_STORE"])
+
+
+def test_but_an_empty_disk_then_brings_it_back(job):
+    put_back_an_earlier_run(job)
+    job.empty_store()
+    await_status(job, "1 of 1 rank")

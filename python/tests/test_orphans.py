@@ -30,8 +30,8 @@ pytestmark = pytest.mark.skipif(
 )
 
 
-def orphans_after_a_pause(fin_timeout_s):
-    """One server is killed while the other is paused, and that one 4 s later."""
+def orphans_after_a_pause(fin_timeout_s, wakes=False):
+    """One server is killed while the other is paused, and that one 4 s later, or once it has woken."""
     if ctypes.CDLL(None).unshare(CLONE_NEWNET) != 0:
         raise OSError("cannot make a namespace")
     shell("ip link set lo up").check_returncode()
@@ -46,6 +46,12 @@ def orphans_after_a_pause(fin_timeout_s):
         for rank in (0, 1):
             job.signal(rank, signal.SIGKILL)
         time.sleep(4)
+        if wakes:
+            for rank in (2, 3):
+                job.signal(rank, signal.SIGCONT)
+            until = time.monotonic() + 30
+            while shell(f"ss -Htn state close-wait {CLOSING}").stdout and time.monotonic() < until:
+                time.sleep(0.1)
     finally:
         job.end()
     time.sleep(2)
@@ -55,7 +61,12 @@ def orphans_after_a_pause(fin_timeout_s):
     return orphans
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="X8601: its FIN is never answered")
+def test_a_rank_that_wakes_long_after_its_peer_died_leaves_no_socket():
+    with ProcessPoolExecutor(1, fork) as pool:
+        assert pool.submit(orphans_after_a_pause, 1, wakes=True).result() == ""
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="X8601: it tries for an hour")
 def test_a_rank_that_was_paused_as_its_peer_died_leaves_no_socket():
     with ProcessPoolExecutor(1, fork) as pool:
         assert pool.submit(orphans_after_a_pause, 1).result() == ""

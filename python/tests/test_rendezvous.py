@@ -15,6 +15,7 @@ from conftest import PATIENCE_S, fork
 import graywire.torch
 from graywire.torch._job import _HAS_BACKENDS
 
+ERROR_FILE = "/none/attempt/0/error.json"
 TIMEOUT = timedelta(seconds=30)
 
 
@@ -77,12 +78,12 @@ def test_a_restarted_job_is_a_new_one_whatever_its_agents_have_counted(job, init
     assert job.run(again) == [(False, 4)] * 4
 
 
-@pytest.mark.parametrize("size", [4, 3])
+@pytest.mark.parametrize(("size", "error_file"), [(4, ERROR_FILE), (3, ERROR_FILE), (3, "")])
 def test_a_restart_by_torchrun_is_a_new_job_though_the_store_and_the_key_are_given(
-    given, job, init, size
+    given, job, init, size, error_file
 ):
     def main(size=4):
-        os.environ |= {**given, "TORCHELASTIC_ERROR_FILE": "/none/attempt/0/error.json"}
+        os.environ |= {**given, "TORCHELASTIC_ERROR_FILE": error_file}
         return init(size), total()
 
     job.run(main)
@@ -102,7 +103,7 @@ def test_a_job_of_torchruns_with_a_store_given_survives_its_head(job, way):
     def first():
         # Rank 0 serves the launcher's store, which so ends with it.
         os.environ |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(port)}
-        os.environ["TORCHELASTIC_ERROR_FILE"] = "/none/attempt/0/error.json"
+        os.environ["TORCHELASTIC_ERROR_FILE"] = ERROR_FILE
         graywire.torch.init_process_group(timeout=TIMEOUT)
         total()
         joined.wait()

@@ -155,6 +155,28 @@ def test_jobs_of_different_names_stay_apart(launch):
     assert "every job needs a fresh key" in ask([other], "init")[0]
 
 
+@pytest.mark.parametrize(
+    ("ours", "theirs", "advice"),
+    [
+        (
+            dict(GRAYWIRE_JOB="a", GRAYWIRE_LAUNCH="0"),
+            dict(GRAYWIRE_JOB="b", GRAYWIRE_LAUNCH="0"),
+            "0+a",
+        ),
+        (dict(GRAYWIRE_JOB="a"), {}, "a"),
+        ({}, dict(GRAYWIRE_JOB="b"), "none"),
+        ({}, dict(GRAYWIRE_LAUNCH="7.0"), "none"),
+        (dict(SLURM_JOB_ID="6"), dict(SLURM_JOB_ID="7"), "6"),
+    ],
+)
+def test_jobs_that_differ_in_name_or_launch_stay_apart_though_one_has_none(
+    launch, ours, theirs, advice
+):
+    (_, dead), [other] = running(launch(0, 1, **ours)), launch(1, **theirs)
+    os.kill(dead.pid, signal.SIGKILL)
+    assert f"needs GRAYWIRE_LAUNCH={advice}" in ask([other], "init")[0]
+
+
 @pytest.mark.parametrize("how", ["dead", "paused", "repeated"])
 def test_a_rank_can_still_be_replaced(launch, how):
     kept, old = running(launch(0, 1, form=None))

@@ -45,13 +45,14 @@ pub struct Settings {
     /// The launcher's port on the master. It is never bound: it tells one machine's jobs apart, and
     /// the embedded store of a job that spans machines listens on the next port.
     pub master_port: u16,
-    /// Tells apart the jobs of one machine that have no key and the same `master_port`.
+    /// Tells apart the jobs of one machine that have no key and the same `master_port`, and jobs with one key that have
+    /// neither a `launch` nor an `attempt`.
     pub job: Option<String>,
     /// Which start of the job this process is of, such as a step of Slurm's. Processes that differ in it never
     /// join each other, even if they share a name or a key.
     pub launch: Option<String>,
     /// Which of a launcher's restarts of all ranks this is. Each is a new job, though they share a key and a store.
-    /// `latest` stands for the last that the store lists, if it answers promptly.
+    /// `latest` stands for the last that the store lists.
     pub attempt: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
     pub key: Option<Key>,

@@ -282,6 +282,34 @@ fn an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out() {
     });
 }
 
+/// So many are left that they watch each other in a ring, in which rank 2 has new neighbours on both sides.
+#[test]
+fn and_when_those_that_are_left_are_still_a_ring() {
+    Job { replaces: false, pause: Duration::MAX, ..Job::of(&[1; 9]) }.run(|world| {
+        let mut ids = [0; 9];
+        let gathered = world.all_gather(&[std::process::id() as i32], &mut ids);
+        // They do not exit, so it is only the shrink that makes the others close the ring.
+        while [1, 3].contains(&world.rank()) {
+            std::thread::park();
+        }
+        gathered.unwrap();
+        let shrunk = world.shrink(&[1, 3]).unwrap();
+        let left_out = [ids[1], ids[3]].map(Pid::from_raw);
+        if world.rank() == 2 {
+            left_out.iter().for_each(|&it| kill(it, Signal::SIGSTOP).unwrap());
+        }
+        step(&shrunk, 0, ELEMENTS).unwrap();
+        if world.rank() == 2 {
+            std::thread::sleep(Duration::from_millis(300));
+            die();
+        }
+        assert_exit_is_seen(&shrunk, 2);
+        if world.rank() == 0 {
+            left_out.iter().for_each(|&it| kill(it, Signal::SIGKILL).unwrap());
+        }
+    });
+}
+
 #[test]
 fn the_first_of_a_few_servers_goes_on_alone_after_the_rest_exit_at_once() {
     Job { replaces: false, pause: Duration::MAX, ..Job::of(&[1; 5]) }.run(|world| {

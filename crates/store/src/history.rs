@@ -11,6 +11,9 @@ use std::num::NonZeroU64;
 use crate::backend::{Batch, Cursor, StoreEntry};
 use crate::seal::{Keyspace, tag_of};
 
+const OTHER_RUN: &str = "it now serves another run of the job, so no rank of this one can be replaced; if that run \
+                         has ended, as one from a backup has, start the store again with an empty disk";
+
 /// What a client that [keeps](crate::Client::keep) the store's history is told, in order with the log's entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Notice {
@@ -143,7 +146,7 @@ impl History {
     /// Takes note that the store holds another charter.
     pub fn handle_other_job(&mut self) -> Distrusted {
         if !std::mem::replace(&mut self.has_met_other_job, true) {
-            self.tell(Notice::Impaired("it now serves another run of the job".into()));
+            self.tell(Notice::Impaired(OTHER_RUN.into()));
         }
         Distrusted
     }

@@ -56,7 +56,8 @@ def init_process_group(**options: Any) -> None:
 
 def _restarts_with_key() -> bool:
     """Whether torchrun may restart all ranks, in another number or order, with the key of the last ones."""
-    return all(os.environ.get(name) for name in ("TORCHELASTIC_ERROR_FILE", "GRAYWIRE_KEY"))
+    # It sets that variable to nothing if it keeps no logs.
+    return "TORCHELASTIC_ERROR_FILE" in os.environ and bool(os.environ.get("GRAYWIRE_KEY"))
 
 
 def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicator:

@@ -142,17 +142,7 @@ impl Terms {
             derive(key, &sender.token.to_le_bytes()),
             Policy { detection: Detection::Off, authenticate_data, ..sender.policy },
         );
-        let config = Config {
-            rank: own.rank(),
-            incarnation: 0,
-            ended_from: 0,
-            unannounced: Vec::new(),
-            predecessors_stopped: false,
-            map,
-            key,
-            policy,
-            network,
-        };
+        let config = Config::first(own.rank(), map, key, policy, network);
         Self { config, datagram_bytes, addresses }
     }
 }

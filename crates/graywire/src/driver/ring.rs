@@ -129,3 +129,21 @@ fn whichever_servers_go_and_come_the_next_one_that_runs_is_watched() {
         assert!(next.is_none_or(|it| ring.watched.contains(&it)), "{first:07b}, {second:07b}");
     }
 }
+
+#[test]
+fn a_shrunk_communicator_has_a_ring_of_its_own() {
+    let mut ring = Ring::new(0, Arc::new(Layout::uniform(9, 1, 9)));
+    assert_eq!(ring.add(&(0..9).collect(), |_| false), [1]);
+    assert_eq!(ring.add(&[0, 2, 4, 5, 6, 7, 8].into(), |_| false), [2]);
+    // Those that were left out may be silent, and not known to have exited.
+    ring.repair(|rank| rank == 2);
+    assert_eq!(Vec::from_iter(ring.watched), [1, 2, 4]);
+}
+
+#[test]
+fn among_a_few_servers_a_rank_that_exits_is_followed_by_another_of_its_server() {
+    let mut ring = Ring::new(0, Arc::new(Layout::uniform(3, 2, 3)));
+    assert_eq!(ring.add(&(0..6).collect(), |_| false), [2, 4]);
+    ring.repair(|rank| rank == 4);
+    assert_eq!(Vec::from_iter(ring.watched), [2, 4, 5]);
+}

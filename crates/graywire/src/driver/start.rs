@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use graywire_engine::{Config, Detection, Engine, Event, Network, NicMap};
+use graywire_engine::{Config, Detection, Engine, Network, NicMap};
 use graywire_plan::Layout;
 use graywire_store::Client;
 use graywire_sum::with_default_floats;
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::answers::{self, DriverCell};
 use super::bar::Bar;
-use super::core::{Core, CoreParts, Observer};
+use super::core::{Core, CoreParts};
 use super::first_join::FirstJoin;
 use super::libfabric::Provider;
 use super::log::Log;
@@ -21,8 +21,8 @@ use super::placement::Placement;
 use super::restarts::Restarts;
 use super::ring::{self, Ring};
 use super::slot::Completions;
+use super::store_work::{look_up_in, promote_once_joined};
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
-use crate::background::Background;
 use crate::control::{ControlEndpoint, ControlSocket};
 use crate::error::During;
 use crate::flight::Recorder;
@@ -470,41 +470,4 @@ impl Registration {
             flush_until: OnceLock::new(),
         })
     }
-}
-
-/// The emulated fabric has no list of the job's first processes, so there each is looked up when it is to be watched.
-fn look_up_in(
-    store: &Arc<Client>,
-    inbox: Arc<DriverInbox>,
-    timeout: Duration,
-) -> Box<dyn Fn(Rank) + Send> {
-    let (store, background) =
-        (Arc::downgrade(store), Background::new("graywire-lookup", usize::MAX));
-    Box::new(move |rank| {
-        let (store, inbox) = (store.clone(), inbox.clone());
-        let first = Process { rank, incarnation: 0 };
-        background.add(|| {
-            move || {
-                if let Some(Ok(contact)) =
-                    store.upgrade().map(|it| join::contact_of(&it, first, timeout))
-                {
-                    inbox.post(DriverInput::Arrival(first, contact));
-                }
-            }
-        });
-    })
-}
-
-/// Has the store list this attempt as the latest once its ranks have joined, as they do if its name is used again.
-fn promote_once_joined(store: &Arc<Client>, attempt: String, timeout: Duration) -> Observer {
-    let mut work = Some((Arc::downgrade(store), attempt));
-    Box::new(move |_, event| {
-        let Some((store, attempt)) = work.take_if(|_| matches!(event, Event::Joined { .. })) else {
-            return;
-        };
-        let promote = move |store: Arc<Client>| {
-            join::attempts::promote(&store, &attempt, Countdown::start(timeout))
-        };
-        Background::new("graywire-lookup", 1).add(|| move || drop(store.upgrade().map(promote)));
-    })
 }

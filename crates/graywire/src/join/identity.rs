@@ -2,7 +2,7 @@
 //!
 //! | A job that has | is found by | and refuses |
 //! |---|---|---|
-//! | A key | That, and the master's port | A process of another [launch](Settings::launch) |
+//! | A key | That, and the master's port | A process of another [launch](launch_of) |
 //! | No key, but a launch | That, and its name, port and size | |
 //! | Neither | Its name, port and size | A second process for a rank, and one that [another program](Origin::may_join) started |
 //!
@@ -48,12 +48,19 @@ pub fn job_name(settings: &Settings) -> u64 {
     digest(format!("{name} {}", network_namespace()).as_bytes())
 }
 
-/// Refuses a job that has this process's key, but came of another launch.
-pub fn check_launch(store: &Client, settings: &Settings, timeout: Duration) -> Result<(), Error> {
-    let Some(own) = &settings.launch else { return Ok(()) };
+/// What all processes of a job must agree on. One that has no launch says so, or it would pass for any.
+///
+/// The name that Slurm gave stands in for a launch, but not in an `attempt`, whose nodes may come from several allocations.
+pub fn launch_of<'a>(settings: &'a Settings, attempt: Option<&str>) -> &'a str {
+    let name = settings.job.as_deref().filter(|_| attempt.is_none());
+    settings.launch.as_deref().or(name).unwrap_or("none")
+}
+
+/// Refuses a job that has this process's key, but came of another launch than its `own`.
+pub fn check_launch(store: &Client, own: &str, timeout: Duration) -> Result<(), Error> {
     let first = store.claim(LAUNCH, own.as_bytes(), timeout);
     match String::from_utf8_lossy(&first.during("claiming a rank")?) {
-        first if first == *own => Ok(()),
+        first if first == own => Ok(()),
         first => Err(Error::Settings(format!(
             "this key's job is the launch {first}, and this process is of {own}; every job needs a \
              fresh key, and a replacement for a rank of that one needs GRAYWIRE_LAUNCH={first}"

@@ -14,7 +14,7 @@ use graywire_store::{Client, Notice};
 use graywire_wire::{Rank, Time};
 
 use super::bootstrap::Bootstrap;
-use super::identity::{LAUNCH, check_launch};
+use super::identity::{LAUNCH, check_launch, launch_of};
 use super::membership::{JobMembership, ROSTER, RankInfo};
 use super::presence::has_left;
 use super::rivals::{Clash, Rivals};
@@ -102,7 +102,7 @@ impl Place {
         countdown: Countdown,
     ) -> Result<Self, Error> {
         let Settings { rank, size, .. } = *settings;
-        let began = Instant::now();
+        let (began, launch) = (Instant::now(), launch_of(settings, bootstrap.attempt.as_deref()));
         let listed =
             bootstrap.attempt.as_ref().map_or(Ok(true), |it| attempts::list(store, it, countdown));
         let is_outdated = !listed
@@ -112,8 +112,8 @@ impl Place {
         let claim = |incarnation, rivals| {
             claim(store, Process { rank, incarnation }, rank_info, rivals, countdown)
         };
-        let own = check_launch(store, settings, countdown.rest())
-            .and_then(|()| claim(0, rivals.as_ref()));
+        let own =
+            check_launch(store, launch, countdown.rest()).and_then(|()| claim(0, rivals.as_ref()));
         let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
         let mut ended = Ended::default();
         let roster = match settings.fabric {
@@ -157,9 +157,8 @@ impl Place {
             ended.first = first_ended(&known, own.incarnation, rank_info);
             ended.unannounced.retain(|&it| it >= ended.first);
         }
-        let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
-        let charter =
-            Vec::from_iter(launch.into_iter().chain(roster.as_deref().map(|it| (ROSTER, it))));
+        let roster = roster.as_deref().map(|it| (ROSTER, it));
+        let charter = Vec::from_iter([(LAUNCH, launch.as_bytes())].into_iter().chain(roster));
         let notices = inbox.clone();
         let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
         store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;

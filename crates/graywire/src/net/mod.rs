@@ -291,17 +291,7 @@ fn a_socket_is_left_unread_once_its_time_is_up() {
         has_wires: false,
         scale: Default::default(),
     };
-    let config = Config {
-        rank: 0,
-        incarnation: 0,
-        ended_from: 0,
-        unannounced: Vec::new(),
-        predecessors_stopped: false,
-        map,
-        key,
-        policy: Default::default(),
-        network,
-    };
+    let config = Config::first(0, map, key, Default::default(), network);
     let mut engine = Engine::new(config, Arc::new(heap.clone()), Arc::new(Alone), now());
     let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let stranger = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();

@@ -8,20 +8,29 @@ impl Variables<'_> {
     /// See [`Settings::launch`](super::Settings::launch). Launchers nest, so each one that started all
     /// `size` ranks adds its word.
     pub(super) fn launch(&self, size: u32) -> Option<String> {
+        let name = self.text("GRAYWIRE_JOB");
+        if let Some(given) = self.text("GRAYWIRE_LAUNCH") {
+            // It may be a mere count of restarts. Or it may have been copied from a refusal, with the name.
+            let is_missing =
+                |name: &String| given != *name && !given.ends_with(&format!("+{name}"));
+            return Some(
+                name.filter(is_missing).map_or(given.clone(), |name| format!("{given}+{name}")),
+            );
+        }
         let started_all = |name| self.text(name) == Some(size.to_string());
         let step = self.text("SLURM_JOB_ID").zip(self.text("SLURM_STEP_ID"));
         let step = step.filter(|_| started_all("SLURM_NTASKS"));
         let mut words = vec![
             step.map(|(job, step)| format!("{job}.{step}")),
             self.text("PMIX_NAMESPACE").filter(|_| started_all("OMPI_COMM_WORLD_SIZE")),
-            self.text("GRAYWIRE_JOB"),
+            name,
         ];
         // A key may outlive torchrun's restarts, with a store in which the new ranks replace the old.
         if self.text("GRAYWIRE_KEY").is_none() {
             words.push(self.torchrun_attempt().filter(|_| started_all("LOCAL_WORLD_SIZE")));
         }
         let words = Vec::from_iter(words.into_iter().flatten());
-        self.text("GRAYWIRE_LAUNCH").or((!words.is_empty()).then(|| words.join("+")))
+        (!words.is_empty()).then(|| words.join("+"))
     }
 
     /// torchrun's run id is `none` unless it is given one, but each attempt has a directory of its own.

@@ -24,18 +24,21 @@
 use std::io::{self, ErrorKind, Read};
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use graywire_engine::Votes;
-use graywire_wire::Key;
+use graywire_wire::{Key, Time};
 use nix::sys::socket::{self, MsgFlags, sockopt};
 
-use super::signing::{can_sign, has_had_gaps, sign, was_signed};
+use super::signing::{can_sign, has_backlog, has_had_gaps, sign, was_signed};
 use super::will::Will;
 use crate::fork::Unshared;
-use crate::fresh_key;
 use crate::join::{Exit, Process};
 use crate::tuning::PATIENCE;
+use crate::{fresh_key, now};
 
+/// How long a kernel goes on trying to tell of an exit, and holds the connection's port, if the other end is silent.
+pub const ORPHAN_LIFE: Duration = Duration::from_secs(3600);
 const NONCE_BYTES: usize = 16;
 const PROOF_BYTES: usize = 8;
 const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
@@ -77,6 +80,8 @@ pub struct Connection {
     will: Option<Will<{ 2 * STATUS_BYTES }>>,
     /// Whether the other end's will has come.
     is_sealed: bool,
+    /// When all that it had written was last seen to be acknowledged.
+    clear_at: Time,
     /// Whom this end dialled, if it did, and on which rail.
     pub target: Option<(Process, usize)>,
 }
@@ -112,6 +117,7 @@ impl Connection {
             signing_key: None,
             will: None,
             is_sealed: false,
+            clear_at: now(),
             target,
         }
     }
@@ -207,7 +213,13 @@ impl Connection {
         };
         let mut bytes = [0; STATUS_BYTES];
         match (&*self.socket).read(&mut bytes[..wanted - self.heard.len()]) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+            Ok(0) => {
+                // Nobody waits for the answer to a signed FIN, and its kernel may have forgotten the secret by now.
+                if self.signing_key.is_some() {
+                    self.give_up_after(PATIENCE);
+                }
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
             Ok(count) => self.heard.extend(&bytes[..count]),
             Err(error)
                 if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted) => {}
@@ -252,11 +264,7 @@ impl Connection {
                 let nonce = nonce(&self.socket)?;
                 // A proof that was lost would be repeated signed, which the listener cannot read yet. So the
                 // kernel is to give the connection up without telling the other end, and another is dialled.
-                socket::setsockopt(
-                    &self.socket,
-                    sockopt::TcpUserTimeout,
-                    &(PATIENCE.as_millis() as u32),
-                )?;
+                self.give_up_after(PATIENCE);
                 let [proof, expected] = proofs([heard, &nonce], own, peer);
                 self.say(&[&nonce[..], &own.to_bytes(), &proof].concat())?;
                 (self.seal_key, self.signing_key) = protect([heard, &nonce])?;
@@ -280,7 +288,7 @@ impl Connection {
                 Ok(ConnectionStage::Confirming(peer))
             }
             ConnectionStage::Proving { peer, expected } if heard == expected => {
-                self.never_give_up();
+                self.persist(Duration::ZERO);
                 self.make_will(own, votes);
                 // If this fails the peer has gone, as the next read will say.
                 self.say_status(votes, false);
@@ -298,7 +306,7 @@ impl Connection {
             }
             ConnectionStage::Confirming(peer) | ConnectionStage::Established { peer, .. } => {
                 if let ConnectionStage::Confirming(_) = self.stage {
-                    self.never_give_up();
+                    self.persist(Duration::ZERO);
                 }
                 let (words, goodbye) = heard.as_chunks();
                 let words = words.first_chunk().ok_or(ErrorKind::InvalidData)?;
@@ -311,9 +319,29 @@ impl Connection {
         }
     }
 
-    /// A status may go unacknowledged for as long as a cut lasts.
-    fn never_give_up(&self) {
-        let _ = socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &(i32::MAX as u32));
+    /// Gives the kernel more time for whatever is unacknowledged, since a status may be for as long as a cut lasts. Call it
+    /// well within every [`ORPHAN_LIFE`].
+    pub fn renew(&mut self, now: Time) {
+        if self.needs_renewing() {
+            if !has_backlog(&self.socket) {
+                self.clear_at = now;
+            }
+            self.persist(now - self.clear_at);
+        }
+    }
+
+    pub fn needs_renewing(&self) -> bool {
+        self.peer().is_some() && self.signing_key.is_some()
+    }
+
+    /// One that is not signed never gives up, since its kernel's resets could then be taken for an exit.
+    fn persist(&self, waited: Duration) {
+        self.give_up_after(self.signing_key.map_or(Duration::MAX, |_| waited + ORPHAN_LIFE));
+    }
+
+    fn give_up_after(&self, span: Duration) {
+        let millis = span.as_millis().min(i32::MAX as u128) as u32;
+        let _ = socket::setsockopt(&self.socket, sockopt::TcpUserTimeout, &millis);
     }
 }
 

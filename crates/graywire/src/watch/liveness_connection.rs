@@ -14,7 +14,7 @@ use graywire_wire::{Key, Rank, Time};
 use nix::errno::Errno;
 use nix::sys::socket::{self, SockFlag, SockType, SockaddrStorage};
 
-use super::handshake::{Connection, ConnectionStage, Credentials};
+use super::handshake::{Connection, ConnectionStage, Credentials, ORPHAN_LIFE};
 use super::shortage::Shortage;
 use super::signing::has_backlog;
 use crate::driver::{DriverInbox, DriverInput};
@@ -31,6 +31,7 @@ const MAX_UNSIGNED: usize = 4;
 const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
 /// How long a process whose kernel has reset a connection has to make another. An exit must be told within 500 ms.
 const RESET_GRACE: Duration = Duration::from_millis(200);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(ORPHAN_LIFE.as_secs() / 60);
 
 /// One address of a process that this one watches.
 struct Target {
@@ -50,6 +51,8 @@ pub struct LivenessConnections {
     watched: BTreeMap<Rank, (Process, Vec<Target>)>,
     /// When to look for connections whose last status has not arrived.
     review_at: Option<Time>,
+    /// When to [renew](Connection::renew) them all.
+    renew_at: Time,
     /// Exits that only a reset has shown, and when the grace of each ends. A kernel also resets the connections of a
     /// running process if an operator destroys its sockets, as `ss -K` does.
     resets: BTreeMap<Process, (Time, Exit)>,
@@ -81,6 +84,7 @@ impl LivenessConnections {
             connections,
             watched,
             review_at: None,
+            renew_at: now() + RENEWAL_INTERVAL,
             resets: BTreeMap::new(),
             reset_grace: RESET_GRACE,
             waiters,
@@ -106,6 +110,7 @@ impl LivenessConnections {
         let dial = dial_at
             .into_iter()
             .chain(self.review_at)
+            .chain(self.connections.iter().any(Connection::needs_renewing).then_some(self.renew_at))
             .chain(self.resets.iter().map(|(&peer, it)| believed_at(peer, it.0, &self.connections)))
             .min()
             .map(|at| at - now() + Duration::from_millis(1));
@@ -169,6 +174,10 @@ impl LivenessConnections {
         }
         if self.review_at.take_if(|at| *at <= now()).is_some() {
             self.bypass_backlogs();
+        }
+        if self.renew_at <= now() {
+            self.connections.iter_mut().for_each(|it| it.renew(now()));
+            self.renew_at = now() + RENEWAL_INTERVAL;
         }
         self.dial();
         self.release_waiters();

@@ -157,6 +157,37 @@ fn a_replacement_tells_of_a_nic_that_has_its_first_address_again() {
     together(|| first.barrier().unwrap(), || second.barrier().unwrap());
 }
 
+/// Until the last of them comes, the first is just what a replacement in the wrong place would be.
+#[test]
+fn a_servers_ranks_can_be_moved_one_by_one() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let (site, key) = (Site::new(3, 1), graywire::fresh_key().ok());
+    let connect = |rank: u32, host: usize| {
+        let settings = Settings {
+            key,
+            master: "10.0.0.1".into(),
+            interfaces: vec!["nic0".into()],
+            join_timeout: Duration::from_secs(60),
+            ..Settings::new(rank, 3)
+        };
+        site.hosts[host].within(|| Communicator::connect(settings).unwrap())
+    };
+    let join = |[a, b, c]: [&Communicator; 3]| {
+        let recover = |it: &Communicator| it.recover().unwrap();
+        together(|| recover(a), || together(|| recover(b), || recover(c)));
+    };
+    let (stays, (first, second)) =
+        together(|| connect(0, 0), || together(|| connect(1, 1), || connect(2, 1)));
+    join([&stays, &first, &second]);
+    drop(first);
+    stays.barrier().unwrap_err();
+    let first = connect(1, 2);
+    drop(second);
+    join([&stays, &first, &connect(2, 2)]);
+}
+
 #[test]
 fn a_replacement_that_is_placed_apart_from_its_server_is_told_so() {
     if !can_run(&["nft"]) {

@@ -3,6 +3,7 @@ use std::net::Ipv4Addr;
 
 use super::*;
 use crate::join::Exit;
+use crate::watch::signing;
 
 #[path = "../../../tests/segments/mod.rs"]
 mod segments;
@@ -76,6 +77,34 @@ fn the_end_of_a_connection_is_answered_in_a_way_that_its_kernel_accepts() {
     socket.set_nonblocking(false).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
     socket.read_to_end(&mut Vec::new()).expect("the other end's FIN never came");
+}
+
+#[test]
+fn a_kernel_tries_for_as_long_as_its_process_runs_and_only_an_hour_more() {
+    let mut pair = Pair::proving();
+    pair.serve_the_proof();
+    pair.hear();
+    pair.serve_until(|it| it.connections[0].peer().is_some());
+    if !signing::can_sign(&Pair::proving().listener.connections[0].socket) {
+        return;
+    }
+    let limit = |it: &Connection| {
+        Duration::from_millis(
+            socket::getsockopt(&it.socket, socket::sockopt::TcpUserTimeout).unwrap().into(),
+        )
+    };
+    assert_eq!([&pair.dialler, &pair.listener.connections[0]].map(limit), [ORPHAN_LIFE; 2]);
+
+    // With another secret, nothing more is acknowledged.
+    signing::sign(&pair.dialler.socket, [0; 16]).unwrap();
+    pair.listener.publish(Votes::default());
+    std::thread::sleep(Duration::from_millis(5));
+    pair.listener.renew_at = now();
+    pair.listener.serve(&|_| false, &pair.inbox);
+    let connection = &mut pair.listener.connections[0];
+    assert!(limit(connection) > ORPHAN_LIFE);
+    connection.renew(now() + 5 * ORPHAN_LIFE);
+    assert!((6 * ORPHAN_LIFE..7 * ORPHAN_LIFE).contains(&limit(connection)));
 }
 
 #[test]
