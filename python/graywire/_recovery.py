@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from datetime import timedelta
 
 from graywire import _native
-from graywire._calls import _ABSENT, describe
+from graywire._calls import describe
 from graywire._communicator import Communicator
 from graywire._errors import Fenced, StepFailed
 
@@ -38,10 +38,14 @@ def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | Non
     return shrunk
 
 
-def recover_all(communicators: Sequence[Communicator], timeout: timedelta) -> None:
+def recover_all(
+    communicators: Sequence[Communicator], timeout: timedelta, may_lack_others: bool
+) -> bool:
     """Returns once every member of the first, which spans the others, has them all whole.
 
     All of them go on from here, whichever calls each had made, so every communicator is resynced.
+    But if any member may lack some of the others, and makes them later, only the first is, and this
+    returns ``False``.
     """
     world, others = communicators[0], communicators[1:]
     rest = _countdown(timeout)
@@ -56,15 +60,15 @@ def recover_all(communicators: Sequence[Communicator], timeout: timedelta) -> No
             rejoiner.wait(world._native.resync(rest())).result()
             # A replacement's first join has answered that, and it comes here only once it has made its
             # groups, which may take longer than a step. Its own resync then fails this barrier.
-            _meet(world, rest(), rejoiner)
-            resyncs = [each._native.resync(rest()) for each in others]
+            is_partial = all(_meet(world, rest(), rejoiner, may_lack_others, bool(others)))
+            resyncs = [] if is_partial else [each._native.resync(rest()) for each in others]
             if all(_ends_while_whole(resync, world) for resync in resyncs):
                 for resync in resyncs:
                     resync.result()
             # Nobody leaves before all are through, not even a rank that is in no other communicator.
             # If the world has failed, so does this.
-            _meet(world, rest(), _Rejoiner(()))
-            return
+            _meet(world, rest(), _Rejoiner(()), False, False)
+            return not is_partial
         except (StepFailed, Fenced):
             if not rest():
                 raise
@@ -76,12 +80,17 @@ def _countdown(timeout: timedelta) -> Callable[[], timedelta]:
     return lambda: max(timeout - timedelta(seconds=time.monotonic() - began), timedelta())
 
 
-def _meet(world: Communicator, patience: timedelta, rejoiner: "_Rejoiner") -> None:
-    # Ranks may be at different steps, and a replacement at none. No caller's barrier may pair with this.
-    call = describe("barrier", _ABSENT, _ABSENT)._replace(meaning="in a recovery")
+def _meet(
+    world: Communicator, patience: timedelta, rejoiner: "_Rejoiner", *flags: bool
+) -> bytearray:
+    """A barrier that also tells, for each flag, whether any member has set it."""
+    # Ranks may be at different steps, and a replacement at none. No caller's call may pair with this.
+    told = bytearray(flags)
+    call = describe("all_reduce", told, told, op="max")._replace(meaning="in a recovery")
     barrier = world.start.within(patience.total_seconds())._make(call, 0)
     rejoiner.wait(barrier._native)
     barrier.wait()
+    return told
 
 
 def _ends_while_whole(handle: _native.Handle, world: Communicator) -> bool:

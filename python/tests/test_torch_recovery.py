@@ -184,8 +184,7 @@ def test_no_callback_outlives_a_recovery_that_no_collectives_failure_began(job, 
     assert job.run(main) == [(True, 20)] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X7205: its callbacks never end")
-def test_known_issue_a_listener_that_posts_again_after_an_error_lets_a_recovery_begin(job):
+def test_a_listener_that_posts_again_after_an_error_lets_a_recovery_begin(job):
     job.size = 2
 
     def main():

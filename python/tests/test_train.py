@@ -399,7 +399,7 @@ def test_a_replacement_leaves_a_call_that_it_skips_with_no_blank_state_to_save()
 
 
 @pytest.mark.parametrize("is_used_again", [False, True])
-def test_all_raise_if_they_come_back_to_an_optimizer_whose_call_was_skipped(is_used_again):
+def test_they_may_come_back_to_an_optimizer_whose_call_was_skipped(is_used_again):
     def script(rank, stumble):
         model = nn.Linear(8, 1)
         first, second, third = (torch.optim.SGD(model.parameters(), 0.1, 0.9) for _ in range(3))
@@ -407,14 +407,11 @@ def test_all_raise_if_they_come_back_to_an_optimizer_whose_call_was_skipped(is_u
             train(model, optimizer, fitting(rank, stumble, 4), 3 * epoch + 3, start=3 * epoch)
         return weights(model)
 
-    if is_used_again:
-        assert all("the state of SGD" in it for it in run(script, die))
-    else:
-        changes_nothing(script)
+    changes_nothing(script)
 
 
 @pytest.mark.parametrize(("size", "victim"), [(3, 1), (2, 0)])
-def test_all_raise_if_they_come_back_to_a_scheduler_whose_call_was_skipped(size, victim):
+def test_they_may_come_back_to_a_scheduler_whose_call_was_skipped(size, victim):
     def script(rank, stumble):
         model = nn.Linear(8, 1)
         optimizer = torch.optim.SGD(model.parameters(), 0.1)
@@ -424,8 +421,7 @@ def test_all_raise_if_they_come_back_to_a_scheduler_whose_call_was_skipped(size,
             train(model, optimizer, fitting(rank, stumble, 4), start + 3, start=start, **options)
         return weights(model)
 
-    results = run(script, die, size=size, victim=victim)
-    assert all(f"ExponentialLR on rank {victim}" in it for it in results), results
+    changes_nothing(script, size=size, victim=victim)
 
 
 @pytest.mark.parametrize("victim", [0, 1])

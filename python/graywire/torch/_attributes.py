@@ -28,8 +28,8 @@ from graywire.torch._marks import (
     table_of,
 )
 from graywire.torch._record import Record, Table
-from graywire.torch._state import STRUCTURE
-from graywire.torch._values import unpack
+from graywire.torch._state import STRUCTURE, Stateful, digest
+from graywire.torch._values import Packed, unpack
 
 _LOST = (
     "was lost with its last process, and its next step needed that: what changes in training must "
@@ -69,7 +69,7 @@ class Attributes:
         )
 
     def exchange(
-        self, roots: Sequence[Module], *, has_run: bool, complaint: str = ""
+        self, roots: Sequence[Module], others: Sequence[Stateful], *, has_run: bool, complaint: str
     ) -> list[tuple[Module, str]] | None:
         """Records all ranks' attributes. All raise if one has a ``complaint``, or has used a lost one.
 
@@ -77,10 +77,14 @@ class Attributes:
         must be undone. Nothing is recorded then, and this returns what this rank must keep of that try.
         """
         now, stand_ins = self._scan(roots), self.doubts.marks()
+        states = _states(others)
         table = table_of(now) | stand_ins
         real = {key: now[key] for key in table if key not in stand_ins}
+        table |= {key: Mark(digest(it), True) for key, it in states.items()}
         is_wary = bool(complaint or self.doubts.open)
-        record, is_wary = self._record.renewed(table, lambda: self._recorded_values(real), is_wary)
+        record, is_wary = self._record.renewed(
+            table, lambda: self._recorded_values(real) | _own(states), is_wary
+        )
         moving = functools.cache(lambda: self._moving(record))
         harmful, remade, overwritten = self.doubts.judge(now, has_run, lambda key: key in moving())
         if harmful:
@@ -126,7 +130,7 @@ class Attributes:
         present = {at: _record.read(it) for at, it in tables.items()}
         recorded, recorded_values = self._recorded(rank), self._record.values(rank)
         wanted = recorded | self._since(recorded, present, source, own)
-        wanted = {key: it for key, it in wanted.items() if key[0] < len(roots)}
+        wanted = {key: it for key, it in wanted.items() if 0 <= key[0] < len(roots)}
         values: dict[Key, Any] = {}
         for key, mark in wanted.items():
             is_peers = key in present[source] and present[source][key].digest == mark.digest
@@ -140,6 +144,18 @@ class Attributes:
             elif key in own and own[key].mark.digest == mark.digest:
                 values[key] = self._marks.parcel(own[key])
         return lambda: self._put(roots, wanted, values, own)
+
+    def own_states(
+        self, others: Sequence[Stateful], given: Sequence[Any], source: int
+    ) -> list[Any]:
+        """This rank's states for ``others``, in place of those ``given``. `None` is one that is lost."""
+        rank, states = dist.get_rank(), list(given)
+        own, peers = self._record.table(rank), self._record.table(source)
+        for index, holder in enumerate(others):
+            if (key := _key(index, holder)) in own and own[key] != peers.get(key):
+                is_present = key in peers and peers[key].digest == digest(given[index])
+                states[index] = self._record.values(rank).get(key) if is_present else None
+        return states
 
     def _put(
         self, roots: Sequence[Module], wanted: Table, values: dict[Key, Any], had: Scan
@@ -237,6 +253,24 @@ class Attributes:
 
     def _scan(self, roots: Sequence[Module]) -> Scan:
         return self._marks.scan(roots, self._record.serial + 1, self._is_between_calls)
+
+
+def _key(index: int, holder: Stateful) -> Key:
+    return -1 - index, type(holder).__name__, "", True
+
+
+def _states(others: Sequence[Stateful]) -> dict[Key, Any]:
+    """Those that may be each rank's own and are no module's, such as a sampler's."""
+    return {
+        _key(index, it): it.state_dict()
+        for index, it in enumerate(others)
+        if not (isinstance(it, Module) or hasattr(it, "param_groups"))
+    }
+
+
+def _own(states: dict[Key, Any]) -> dict[Key, Any]:
+    room = _record.MOST_BYTES // dist.get_world_size()
+    return {key: it for key, it in states.items() if Packed(it, set()).size() <= room}
 
 
 def _put_one(key: Key, value: Any, modules: dict[Any, Module], label: str) -> None:

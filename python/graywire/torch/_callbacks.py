@@ -4,7 +4,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 
 from torch.futures import Future
 
@@ -16,6 +16,8 @@ _POLL_S = 0.002
 
 #: Each is held by the thread or the queue that is to run it.
 _pending: set[weakref.ref["Callbacks"]] = set()
+#: While a recovery waits for them, the receives that callbacks have posted.
+_posted: list[set[Hashable]] = []
 os.register_at_fork(after_in_child=_pending.clear)
 
 
@@ -61,7 +63,21 @@ def _unfinished() -> list[Callbacks]:
 
 def await_callbacks(abandoned: Sequence[Communicator], until: float) -> None:
     """Waits for those of these communicators' calls, and of any other call that has ended."""
-    while any(it._is_due(abandoned) for it in _unfinished()):
-        if time.monotonic() > until:
-            raise TimedOut("a callback of a future from before the recovery has not returned")
-        time.sleep(_POLL_S)
+    _posted.append(set())
+    try:
+        while any(it._is_due(abandoned) for it in _unfinished()):
+            if time.monotonic() > until:
+                raise TimedOut("a callback of a future from before the recovery has not returned")
+            time.sleep(_POLL_S)
+    finally:
+        _posted.pop()
+
+
+def is_posted_again(receive: Hashable) -> bool:
+    """Whether callbacks that a recovery waits for keep posting it. Their chain would never end."""
+    for posted in _posted[-1:]:
+        if any(it._thread == threading.get_ident() for it in _unfinished()):
+            if receive in posted:
+                return True
+            posted.add(receive)
+    return False

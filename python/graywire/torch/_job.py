@@ -79,9 +79,14 @@ def recover() -> None:
     process did. Calls that are still under way in other groups are abandoned, and the callbacks of
     their futures are waited for.
     """
+    rejoin(may_lack_groups=False)
+
+
+def rejoin(may_lack_groups: bool) -> bool:
+    """A recovery, but only of the default group if any rank may lack others. Returns whether of all."""
     rest = end_calls()
     with _waiting():
-        recover_all([group.communicator for group in _live()], rest)
+        return recover_all([group.communicator for group in _live()], rest, may_lack_groups)
 
 
 def end_calls() -> timedelta:
@@ -102,8 +107,8 @@ def end_calls() -> timedelta:
     return timedelta(seconds=max(until - time.monotonic(), 0))
 
 
-def meet() -> None:
-    """Waits for every rank as long as :func:`recover` would, but is that only if something has failed.
+def meet() -> bool:
+    """Waits for every rank as long as :func:`rejoin` would, but is that only if something has failed.
 
     A recovery fails the calls of ranks that have yet to come, and discards their messages.
     """
@@ -113,8 +118,7 @@ def meet() -> None:
         world = communicator()
         with contextlib.suppress(graywire.StepFailed, graywire.Fenced):
             world.start.within(world._native.join_timeout.total_seconds()).barrier().wait()
-    if has_failed():
-        recover()
+    return not has_failed() or rejoin(may_lack_groups=False)
 
 
 def abandon() -> None:

@@ -1,11 +1,13 @@
 """The work of a send or a receive. As on Gloo, its timeout runs from when it is first waited for."""
 
+from collections.abc import Hashable
 from datetime import timedelta
 from typing import Any
 
 from torch import Tensor
 from torch.futures import Future
 
+from graywire.torch._callbacks import is_posted_again
 from graywire.torch._operation import Operation
 from graywire.torch._stream import MessageStream
 from graywire.torch._untraced import untraced
@@ -17,6 +19,8 @@ class MessageWork(Work):
     def __init__(self, stream: MessageStream, operation: Operation, tensors: list[Tensor]) -> None:
         super().__init__(stream, [operation], tensors, None)
         self._native = operation.handle._native
+        #: For a receive, its group, its source and its tag.
+        self.place: Hashable = None
 
     def post_ahead(self) -> None:
         """Takes the deadline off a call that has not started, since its wait may be a long way off."""
@@ -35,4 +39,7 @@ class MessageWork(Work):
 
     def get_future(self) -> Future[Any]:
         self._native.limit(self._native.deadline)
+        if self.place and is_posted_again(self.place):
+            # The group has been abandoned, so this raises.
+            self.wait()
         return super().get_future()

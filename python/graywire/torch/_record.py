@@ -7,7 +7,9 @@ from typing import Any, NamedTuple
 import torch
 import torch.distributed as dist
 
+from graywire import Buffer
 from graywire.torch import _state
+from graywire.torch._job import communicator
 from graywire.torch._marks import Key, Mark
 
 #: How many bytes of values all ranks together put into one exchange.
@@ -69,3 +71,19 @@ def _gather(own: torch.Tensor) -> torch.Tensor:
     rows = own.new_empty(dist.get_world_size(), len(own))
     dist.all_gather(list(rows), own)
     return rows
+
+
+def gather_numbers(numbers: Sequence[int], meaning: str) -> list[list[int]]:
+    own = torch.tensor([int(it) for it in numbers], dtype=torch.int64, device="cpu")
+    rows = own.new_empty(dist.get_world_size(), len(own))
+    buffers = (Buffer.of(it.numpy())._replace(meaning=meaning) for it in (own, rows))
+    communicator().start.all_gather(*buffers).wait()
+    return rows.tolist()
+
+
+def broadcast_bytes(saved: bytes, source: int) -> bytes | bytearray:
+    length = torch.tensor([len(saved)], device="cpu")
+    dist.broadcast(length, source)
+    state = saved if dist.get_rank() == source else bytearray(int(length))
+    communicator().start.broadcast(state, source).wait()
+    return state

@@ -3,61 +3,32 @@
 import logging
 import weakref
 from collections import Counter
-from collections.abc import Callable, Sequence
-from typing import Literal
+from collections.abc import Sequence
+from typing import Any, Literal
 
-import torch
-import torch.distributed as dist
 from torch.nn import Module
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
-from graywire import Buffer, Communicator, GraywireError
+from graywire import Communicator, GraywireError
 from graywire.torch import _state
-from graywire.torch._attributes import Attributes
+from graywire.torch._history import History, outline
 from graywire.torch._job import communicator
 from graywire.torch._progress import Progress, Standing, decide
+from graywire.torch._record import broadcast_bytes, gather_bytes, gather_numbers
 from graywire.torch._snapshot import Snapshot
 from graywire.torch._state import Stateful, digest
 from graywire.torch._undone import Undone
+from graywire.torch._wrapping import Wrap, Wrapping
 
 _log = logging.getLogger("graywire")
 
-_OUT_OF_REACH = "what `backward` does to the model must depend only on state that `train` holds"
+_OUT_OF_REACH = "what a step does to the model must depend only on state that `train` holds"
+#: After a recovery the weights are compared again after so many steps, and when the call ends.
+_CHECKED = (1, 2, 16, 256)
 
 
-class _History:
-    """What a rank remembers from one call of ``train`` to the next."""
-
-    def __init__(self, model: Module, optimizer: Optimizer, also: Sequence[Stateful]) -> None:
-        self.model, self.optimizer = weakref.ref(model), weakref.ref(optimizer)
-        self.outline = _outline(optimizer, also)
-        self.has_trained = self.may_be_ahead = False
-        #: Whether it has skipped a call, to whose optimizer a later one may go back.
-        self.has_skipped = False
-        #: The optimizers and `also` of those calls, by identity, until they have been compared.
-        self.missed: dict[int, Stateful] = {}
-        self.calls, self.steps = 0, -1
-        self.is_numbered = self.has_one_model = self.has_one_optimizer = True
-        self.origin = digest(list(model.parameters()))
-        #: Digests of each module's buffers, from when ``train`` was first given it.
-        self._first_buffers = weakref.WeakKeyDictionary[Module, dict[str, int]]()
-        #: The model's buffers that DDP gives every rank.
-        self.shared_buffers: set[str] = set()
-        self.attributes = Attributes()
-
-    def note(self, module: Module) -> None:
-        if module not in self._first_buffers:
-            buffers = _state.buffers_of(module)
-            self._first_buffers[module] = {name: digest(it) for name, it in buffers.items()}
-
-    def constants(self, module: Module) -> set[str]:
-        """The buffers that are in no checkpoint, and are as they were at first."""
-        first, buffers = self._first_buffers[module], _state.buffers_of(module)
-        return {name for name, it in buffers.items() if not it[1] and digest(it) == first.get(name)}
-
-
-_histories: weakref.WeakKeyDictionary[Communicator, _History] = weakref.WeakKeyDictionary()
+_histories: weakref.WeakKeyDictionary[Communicator, History] = weakref.WeakKeyDictionary()
 
 
 class Replica:
@@ -71,15 +42,15 @@ class Replica:
         self._check_loadable()
         self._world = communicator()
         if self._world not in _histories:
-            _histories[self._world] = _History(model, optimizer, also)
+            _histories[self._world] = History(model, optimizer, also)
         self._history = history = _histories[self._world]
-        for module in _modules(self._holders):
-            history.note(module)
+        for holder in self._holders:
+            history.note(holder)
         self._roots, self._attributes = _modules(self._holders), history.attributes
         self._attributes.begin_call(self._roots)
         history.has_one_model &= history.model() is model
         history.has_one_optimizer &= history.optimizer() is optimizer
-        history.has_one_optimizer &= history.outline == _outline(optimizer, also)
+        history.has_one_optimizer &= history.outline == outline(optimizer, also)
         self._is_numbered = history.is_numbered and steps > history.steps
         self.done, self._steps = start, steps
         first = Standing.NEWCOMER if self._world.is_replacement else Standing.INITIAL
@@ -92,30 +63,46 @@ class Replica:
         #: For each rank, how many of its processes have begun to skip calls since the last step.
         self._skippers = Counter[int]()
         self._is_stepping = self._has_handed_over = False
-        self._undone = Undone()
+        #: How many steps have passed since the ranks last compared their states in this call.
+        self._since_compared: int | None = None
+        #: Whether it is known to be in no call that the job has left.
+        self._is_placed = False
+        #: What a recovery could not keep, for which all must raise before they take another step.
+        self._loss = ""
+        self._undone, self._wrapping = Undone(), Wrapping()
         self._snapshot = Snapshot(self._holders)
 
     @property
     def is_newcomer(self) -> bool:
         return self._standing == Standing.NEWCOMER
 
-    def catch_up(self, most_retries: int) -> Literal["train", "leave", "again"]:
+    @property
+    def may_lack_groups(self) -> bool:
+        """The script may make some after a call that this rank is about to skip."""
+        return self.is_newcomer and not self._is_placed
+
+    def catch_up(self, most_retries: int, has_groups: bool) -> Literal["train", "leave", "again"]:
         """Gives all ranks the state of the one that has come furthest, and says what this one does next.
 
-        A rank leaves a call that the job has left, and the others meet it again in its next.
+        A rank leaves a call that the job has left, and the others meet it again in its next. Only
+        that is decided unless it ``has_groups``, which a recovery may have left for later.
         """
-        ranks = [Progress(*row) for row in _gather(self._progress(), "of train's progress")]
+        ranks = [Progress(*row) for row in gather_numbers(self._progress(), "of train's progress")]
         (source, takers, late, early), rank = decide(ranks), self._world.rank
-        job = ranks[source]
+        job, self._is_placed = ranks[source], not late
+        if not (late or has_groups):
+            return "again"
         trained = [at for at, it in enumerate(ranks) if it.standing == Standing.WHOLE]
         keepers = [at for at in trained if at not in takers]
         if all(it.standing == Standing.NEWCOMER for it in ranks):
             _log.warning("every rank was replaced, so training begins again at step %d", job.done)
         # A rank that skips a call takes all that the calls share, lest its script save a blank state.
         holders = self._holders[:1] if late and not job.has_one_optimizer else self._holders
+        if not late and any(it.has_skipped for it in ranks):
+            self._make_up([at for at in keepers if at not in early])
         if takers:
             tables = self._attributes.gather_tables(_modules(holders))
-            saved = _broadcast(self._save(holders) if rank == source else b"", source)
+            saved = broadcast_bytes(self._save(holders) if rank == source else b"", source)
             if rank in takers:
                 _log.warning("taking the state after %d steps from rank %d", job.done, source)
                 kept = {at: tables[at] for at in [source, *keepers]}
@@ -132,15 +119,16 @@ class Replica:
         self._has_handed_over = has_taken or any(it.has_skipped for it in ranks)
         if self._has_handed_over or any(it.has_failed for it in ranks):
             self._compare(ranks, source, keepers, takers)
+            self._since_compared = 0
         if early:
             return "again" if rank in early else "leave"
         return "train"
 
-    def wrap(self, wrap: Callable[[Module], DistributedDataParallel]) -> DistributedDataParallel:
+    def wrap(self, wrap: Wrap) -> DistributedDataParallel:
         """Nothing but the buffers' versions says which of them DDP has handed out once."""
         versions = _state.buffer_versions(self._model)
         with self._attributes.wrapping(self._roots):
-            wrapped = wrap(self._model)
+            wrapped = self._wrapping.wrap(self._model, wrap)
         written = {
             name for name, _ in _state.buffer_versions(self._model).items() - versions.items()
         }
@@ -158,7 +146,11 @@ class Replica:
 
     def record(self) -> None:
         """Before a step, and after the last: from here, what an update has done outlives this rank."""
-        self._attributes.exchange(self._roots, has_run=False)
+        is_last, also = self.done >= self._steps, self._holders[2:]
+        if self._since_compared is not None and (is_last or self._since_compared in _CHECKED):
+            self._check_weights("the steps after a recovery")
+        complaint = "" if is_last else self._loss
+        self._attributes.exchange(self._roots, also, has_run=False, complaint=complaint)
 
     def commit(self) -> bool:
         """After the two passes, whether the update may follow. If not, all ranks run the step again.
@@ -170,16 +162,9 @@ class Replica:
             undone and f"a failed step changed {undone}, and its retry did not: {_OUT_OF_REACH}"
         )
         if self._has_handed_over:
-            ignored = getattr(self._model, "_ddp_params_and_buffers_to_ignore", ())
-            shared = [it for name, it in self._model.named_parameters() if name not in ignored]
-            own = torch.tensor([digest(shared)], device="cpu")
-            # It goes through the group, in which the caller may have calls that are held back.
-            dist.all_gather(digests := [own.clone() for _ in range(dist.get_world_size())], own)
-            if any(it != own for it in digests):
-                raise GraywireError(
-                    f"the ranks' weights have parted in the step after a hand-over: {_OUT_OF_REACH}"
-                )
-        remade = self._attributes.exchange(self._roots, has_run=True, complaint=complaint)
+            self._check_weights("the step after a hand-over")
+        also = self._holders[2:]
+        remade = self._attributes.exchange(self._roots, also, has_run=True, complaint=complaint)
         if remade is not None:
             for module, name in remade:
                 self._snapshot.adopt(module, name)
@@ -199,11 +184,16 @@ class Replica:
         self._renew_snapshot()
         self.done, self._standing = self.done + 1, Standing.WHOLE
         self._skippers.clear()
+        if self._since_compared is not None:
+            self._since_compared += 1
 
     def roll_back(self) -> None:
         """The forward pass that is to be run again has already moved running statistics, or weights."""
         self._has_failed = True
         self._attributes.doubts.roll_back()
+        self._loss = self._wrapping.discard() or self._loss
+        if self._is_stepping and not self._snapshot.is_enough():
+            self._standing = Standing.TORN
         if self._is_stepping:
             self._undone.undo(self._snapshot)
         else:
@@ -215,6 +205,32 @@ class Replica:
         history.calls += 1
         history.steps, history.is_numbered = self._steps, self._is_numbered
         history.may_be_ahead = self._may_be_ahead
+
+    def _check_weights(self, when: str) -> None:
+        ignored = getattr(self._model, "_ddp_params_and_buffers_to_ignore", ())
+        shared = [it for name, it in self._model.named_parameters() if name not in ignored]
+        if len(set(gather_bytes(str(digest(shared)).encode()))) > 1:
+            raise GraywireError(f"the ranks' weights have parted in {when}: {_OUT_OF_REACH}")
+
+    def _make_up(self, keepers: list[int]) -> None:
+        """Hands over an optimizer or the like that was last used in a call that some rank skipped."""
+        missed, rank = self._history.missed, self._world.rank
+        for holder in self._holders[1:]:
+            if isinstance(holder, Module):
+                continue
+            rows = gather_numbers([id(holder) in missed, digest(holder.state_dict())], "of states")
+            takers = [at for at in keepers if rows[at][0]]
+            givers = [at for at in keepers if at not in takers]
+            if takers and len({rows[at][1] for at in givers}) == 1:
+                loose = _state.loose_parameters([*self._roots, holder])
+                given = holder.state_dict(), self._history.counts(holder), [it.data for it in loose]
+                saved = broadcast_bytes(_state.save(given) if rank == givers[0] else b"", givers[0])
+                if rank in takers:
+                    state, counts, values = _state.load(saved)
+                    _state.load_tensors(loose, values)
+                    _state.load_exactly(holder, state)
+                    _set(holder, counts)
+                    self._renew_snapshot()
 
     def _count_skippers(self, ranks: list[int], most_retries: int) -> None:
         """Those that die between the calls fail no step, and would be replaced for ever."""
@@ -279,7 +295,9 @@ class Replica:
         loose = [it.detach() for it in _state.loose_parameters(holders)]
         gradients = [it.grad for it in _state.never_zeroed(holders)]
         attributes = self._attributes.give(_modules(holders))
-        return _state.save((states, buffers, attributes, loose, gradients, self._has_wrapped))
+        flags = [(_state.trainable(it), history.counts(it)) for it in holders]
+        wrapping = self._has_wrapped, self._wrapping.trainable
+        return _state.save((states, buffers, attributes, loose, gradients, flags, wrapping))
 
     def _load(
         self,
@@ -294,7 +312,8 @@ class Replica:
         self._inexact = [True] * len(self._holders)
         self._undone.clear()
         try:
-            states, buffers, attributes, loose, gradients, self._has_wrapped = _state.load(saved)
+            states, buffers, attributes, loose, gradients, flags, wrapping = _state.load(saved)
+            self._has_wrapped, self._wrapping.trainable = wrapping
             put_attributes = self._attributes.take(_modules(holders), attributes, tables, source)
             for module, (given, constants) in zip(_modules(holders), buffers, strict=True):
                 # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
@@ -305,7 +324,11 @@ class Replica:
             _state.load_tensors(_state.loose_parameters(holders), loose)
             for parameter, gradient in zip(_state.never_zeroed(holders), gradients, strict=True):
                 parameter.grad = gradient
+            if is_compared:
+                states[2:] = self._own_states(states[2:], source)
             for index, (holder, state) in enumerate(zip(holders, states, strict=True)):
+                _state.load_trainable(holder, flags[index][0])
+                _set(holder, flags[index][1])
                 expected = digest(state)
                 _state.load_exactly(holder, state)
                 self._inexact[index] = digest(holder.state_dict()) != expected
@@ -316,6 +339,18 @@ class Replica:
                 raise
             _log.exception("this rank could not load its peer's state")
         self._renew_snapshot()
+
+    def _own_states(self, given: list[Any], source: int) -> list[Any]:
+        also = self._holders[2:]
+        own = self._attributes.own_states(also, given, source)
+        for index, holder in enumerate(also):
+            if own[index] is None and given[index] is not None:
+                own[index] = given[index]
+                self._loss = (
+                    f"the state of {type(holder).__name__} is each rank's own, and that of rank "
+                    f"{self._world.rank} was lost: it was too large, or the rank failed in an update"
+                )
+        return own
 
     def _compare(
         self, ranks: Sequence[Progress], source: int, keepers: list[int], takers: list[int]
@@ -334,7 +369,7 @@ class Replica:
         missed = [id(it) in self._history.missed for it in self._holders]
         firsts = [0, 0, *self._first_also]
         told = zip(map(digest, present), firsts, self._inexact, missed, strict=True)
-        rows = _gather([number for it in told for number in it], "of train's digests")
+        rows = gather_numbers([number for it in told for number in it], "of train's digests")
         for index, holder in enumerate(self._holders):
             now, first, inexact, misses = ([row[4 * index + at] for row in rows] for at in range(4))
             odd = [rank for rank, it in enumerate(inexact) if it]
@@ -369,9 +404,9 @@ def _modules(holders: Sequence[Stateful]) -> list[Module]:
     return [it for it in holders if isinstance(it, Module)]
 
 
-def _outline(optimizer: Optimizer, also: Sequence[Stateful]) -> tuple[list[int], list[int]]:
-    """What must stay the same for one call's state to fit another's. It keeps nothing alive."""
-    return [len(it["params"]) for it in optimizer.param_groups], list(map(id, also))
+def _set(holder: Stateful, values: dict[str, Any]) -> None:
+    for name, value in values.items():
+        setattr(holder, name, value)
 
 
 def _strays(now: list[int], suspects: list[int], keepers: list[int]) -> list[int]:
@@ -383,19 +418,3 @@ def _strays(now: list[int], suspects: list[int], keepers: list[int]) -> list[int
 def _is_own(now: list[int], first: list[int], keepers: list[int]) -> bool:
     """Whether a state differs among the ranks that kept theirs or, if only one did, differed at first."""
     return len({now[rank] for rank in keepers} if len(keepers) > 1 else set(first)) > 1
-
-
-def _gather(numbers: Sequence[int], meaning: str) -> list[list[int]]:
-    own = torch.tensor([int(it) for it in numbers], dtype=torch.int64, device="cpu")
-    rows = own.new_empty(dist.get_world_size(), len(own))
-    buffers = (Buffer.of(it.numpy())._replace(meaning=meaning) for it in (own, rows))
-    communicator().start.all_gather(*buffers).wait()
-    return rows.tolist()
-
-
-def _broadcast(saved: bytes, source: int) -> bytes | bytearray:
-    length = torch.tensor([len(saved)], device="cpu")
-    dist.broadcast(length, source)
-    state = saved if dist.get_rank() == source else bytearray(int(length))
-    communicator().start.broadcast(state, source).wait()
-    return state

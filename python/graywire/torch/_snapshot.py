@@ -36,7 +36,9 @@ class Change(NamedTuple):
 
 _ABSENT = object()
 #: Stands for the hooks of a parameter, which has no dictionary for them at first.
-_HOOKS = " hooks"
+_HOOKS = "hooks"
+#: Stands for whether a parameter is frozen.
+_TRAINS = "requires_grad"
 
 
 class Snapshot:
@@ -53,7 +55,7 @@ class Snapshot:
         self._tensors: dict[Tensor, tuple[Tensor, Tensor]] = {}
         #: Each container or array, by its identity, with a shallow copy.
         self._contents: dict[int, tuple[Any, Any]] = {}
-        self._roots = roots
+        self._roots, self._trains = roots, {it: it.requires_grad for it in parameters}
         self._hooks = {it: list(map(dict, hooks_of(it))) for it in parameters}
         self._buffers = [(it, dict(it._buffers)) for it in modules]
         for tensor in [*parameters, *(it for root in roots for it in root.buffers())]:
@@ -62,11 +64,15 @@ class Snapshot:
             # Nothing can make such a module lazy again.
             if not (isinstance(module, LazyModuleMixin) and any(map(is_lazy, module.parameters()))):
                 self._keep(vars(module), copies_tensors=True)
-        for holder in holders:
+        #: The versions of the moments that are not copied.
+        self._moments: dict[Tensor, tuple[int, int]] = {}
+        for index, holder in enumerate(holders):
             if hasattr(holder, "param_groups"):
                 self._keep(holder.param_groups, copies_tensors=True)
-                # Its moments are too large to copy, and only its step moves them.
-                self._keep(getattr(holder, "__dict__", None), copies_tensors=False)
+                # Only their step moves those of PyTorch's own optimizers, and `train` makes this one's.
+                is_still = index == 1 and type(holder).__module__.startswith("torch.optim.")
+                for name in ("__dict__", "state"):
+                    self._keep(getattr(holder, name, None), copies_tensors=not is_still)
         self._versions = {it: _version(it) for it in self._tensors}
         self._gradients = [(it, _copy_of(it.grad)) for it in never_zeroed(holders)]
         self._extra = [
@@ -78,6 +84,9 @@ class Snapshot:
     def restore(self) -> list[Change]:
         """Returns what it has undone, but for gradients and extra state."""
         changes = self._changes()
+        for parameter, trains in self._trains.items():
+            if parameter.requires_grad != trains:
+                parameter.requires_grad_(trains)
         # One that was given other memory may now share it, as after `key.data = query.data`.
         for tensor, (memory, _) in self._tensors.items():
             with torch.inference_mode(tensor.is_inference()):
@@ -99,9 +108,14 @@ class Snapshot:
             module.set_extra_state(copy.deepcopy(extra))
         return changes
 
+    def is_enough(self) -> bool:
+        """Whether it can undo all that has been done, which a step of the optimizer is not."""
+        moments = self._moments.items()
+        return all(it in self._tensors or _version(it) == version for it, version in moments)
+
     def _changes(self) -> list[Change]:
         found = [Change(it) for it, (_, was) in self._tensors.items() if digest(it) != digest(was)]
-        others = [Change(it, _HOOKS) for it in self._hooks]
+        others = [Change(it, key) for it in self._hooks for key in (_HOOKS, _TRAINS)]
         for owner, contents in self._contents.values():
             names = [*contents, *owner] if isinstance(owner, dict) else [None]
             if all(isinstance(it, str) for it in names):
@@ -113,7 +127,9 @@ class Snapshot:
     def is_touched(self, change: Change) -> bool:
         """Whether it is not as it was. A tensor may also show a write that has been taken back."""
         owner, key, _ = change
-        if key is _HOOKS:
+        if isinstance(owner, Tensor) and key == _TRAINS:
+            return owner.requires_grad != self._trains.get(owner)
+        if isinstance(owner, Tensor) and key == _HOOKS:
             return list(map(dict, hooks_of(owner))) != self._hooks.get(owner)
         if isinstance(owner, Tensor):
             if self._versions.get(owner) != _version(owner):
@@ -141,7 +157,7 @@ class Snapshot:
                 for space in (module._parameters, module._buffers, vars(module)):
                     for name, value in space.items():
                         if value is change.owner:
-                            return f"{path}.{name}" + ("'s hooks" if change.key is _HOOKS else "")
+                            return ".".join(filter(None, [path, name, change.key]))
         return (
             f"{change.key!r} in a dictionary" if change.key else f"a {type(change.owner).__name__}"
         )
@@ -160,6 +176,7 @@ class Snapshot:
                 earlier.pop(it, None)
         if name == STRUCTURE:
             self._hooks |= {it: list(map(dict, hooks_of(it))) for it in module.parameters(False)}
+            self._trains |= {it: it.requires_grad for it in module.parameters(False)}
         self._contents |= fresh._contents
         self._tensors |= fresh._tensors
 
@@ -187,6 +204,8 @@ class Snapshot:
                 items = value.values() if isinstance(value, dict) else value
         elif copies_tensors and is_plain_tensor(value):
             self._keep_tensor(value)
+        elif is_plain_tensor(value):
+            self._moments[value] = _version(value)
         elif copies_tensors and type(value) is np.ndarray and value.flags.writeable:
             self._contents[id(value)] = value, value.copy()
         for item in list(items):

@@ -55,6 +55,16 @@ def parameters_of(holder: Stateful) -> list[Tensor]:
     return [parameter for group in groups for parameter in group["params"]]
 
 
+def trainable(holder: Stateful) -> list[bool]:
+    return [it.requires_grad for it in parameters_of(holder)]
+
+
+def load_trainable(holder: Stateful, flags: Sequence[bool]) -> None:
+    for parameter, flag in zip(parameters_of(holder), flags, strict=True):
+        if parameter.requires_grad != flag:
+            parameter.requires_grad_(flag)
+
+
 def is_plain_tensor(value: Any) -> bool:
     """Whether it is a dense tensor that is only data: no parameter, and no part of a graph."""
     if type(value) is not Tensor or value.requires_grad or value.is_meta or value.is_nested:
@@ -128,13 +138,26 @@ def load_buffers(model: Module, buffers: Mapping[str, tuple[Tensor | None, bool]
 
 
 def load_exactly(holder: Stateful, state: Any) -> None:
-    """An optimizer's ``load_state_dict`` casts its state to the parameters' types. This undoes that."""
-    given = dict(_leaves(state))
+    """An optimizer's ``load_state_dict`` casts its state, and copies its groups. This undoes both."""
+    given, earlier = dict(_leaves(state)), list(getattr(holder, "param_groups", ()))
     holder.load_state_dict(state)
+    groups = getattr(holder, "param_groups", [])
+    if isinstance(groups, list) and len(groups) == len(earlier):
+        groups[:] = map(_refilled, earlier, groups)
     for path, held in _leaves(holder.state_dict()):
         value = given.get(path)
         if isinstance(held, Tensor) and isinstance(value, Tensor) and held.dtype != value.dtype:
             overwrite(held, value)
+
+
+def _refilled(group: dict[str, Any], loaded: dict[str, Any]) -> dict[str, Any]:
+    """The script may hold the group, or a tensor in it such as its rate."""
+    for name, value in loaded.items():
+        if is_plain_tensor(value) and is_plain_tensor(group.get(name)):
+            overwrite(group[name], value)
+            loaded[name] = group[name]
+    refill(group, dict(loaded))
+    return group
 
 
 def save(state: Any) -> bytes:

@@ -10,7 +10,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from graywire import Fenced, TimedOut
-from graywire.torch._job import abandon, communicator, end_calls, has_failed, label, meet, recover
+from graywire.torch._job import abandon, communicator, end_calls, has_failed, label, meet, rejoin
 from graywire.torch._replica import Replica
 from graywire.torch._state import Stateful
 
@@ -54,15 +54,15 @@ def train(
     """
     replica, retries = Replica(model, optimizer, also, start, steps), 0
     # The survivors wait for a newcomer in a recovery.
-    come_together = recover if replica.is_newcomer else meet
+    is_recovery = replica.is_newcomer
     while True:
         # Ranks come here from different steps, and calls with different labels do not pair.
         label(0)
         wrapped = None
-        come_together()
-        come_together = recover
+        has_groups = rejoin(replica.may_lack_groups) if is_recovery else meet()
+        is_recovery = True
         try:
-            if (next_move := replica.catch_up(most_retries)) == "again":
+            if (next_move := replica.catch_up(most_retries, has_groups)) == "again":
                 continue
             if next_move == "leave":
                 break
@@ -92,7 +92,7 @@ def train(
                 # A message is late. That fails no collective, so the other ranks must be told.
                 abandon()
             # From inside DDP's backward, an error comes as a plain RuntimeError.
-            elif not has_failed():
+            elif not (has_failed() if has_groups else communicator().failure):
                 raise
             if (retries := retries + 1) > most_retries:
                 raise
