@@ -1385,3 +1385,6 @@ expected failure was quick. It now waits as long as its neighbour does, since th
 
 `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` no longer recovers after its last call, since [X7505](bugs/X7505-a-failed-call-waits-for-a-recovery.md) is mended. Its assertions are the same.
 The expected failures of X7505 and [X7302](bugs/X7302-a-shrink-forgets-a-dead-processs-count.md) must now pass, and are otherwise unchanged.
+
+Since a rank that is alone on its server now tells others of its failed calls ([X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md)), that test's case of one rank to a server no longer allows the two sums.
+It expects what the other case does: the first call fails on all. `test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere` must pass in both cases.

@@ -64,10 +64,7 @@ def test_survivors_can_shrink_to_their_servers(job):
     assert job.results(0, 2, 3) == [None, (0, 2, 5), (1, 2, 5)]
 
 
-COUNT_DIES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X4601: no neighbour")
-
-
-@pytest.mark.parametrize("is_alone", [False, pytest.param(True, marks=COUNT_DIES)])
+@pytest.mark.parametrize("is_alone", [False, True])
 def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job, is_alone):
     told = fork.Event()
 
@@ -163,9 +160,6 @@ def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
     first, second = results[0]
     if is_labelled:
         assert first is second is None
-    elif is_alone:
-        # The dead process's count is lost, but each sum is of one step.
-        assert (first, second) == (40, 400)
     else:
         assert str(first).startswith("step 1 failed") and second == 400
 

@@ -1,5 +1,6 @@
 //! The engine's entry points, which pass its input to the links and the communicators.
 
+mod failures;
 mod log;
 mod requests;
 mod shrinks;
@@ -278,6 +279,7 @@ impl Engine {
             self_test.start(deadline, |rank| !health.exited().contains(&rank), effects);
         }
         self.advance_shrinks();
+        self.send_failure_notices();
         let Self { links, groups, effects, .. } = self;
         self.has_work |= effects.garbage.collect();
         groups.compact();
@@ -332,7 +334,9 @@ impl Engine {
 
     /// When to run the loop again if no input comes; in the past if there is work now.
     pub fn next_wake(&self) -> Time {
-        let has_news = self.has_opened || self.links.multipath.has_output();
+        let has_news = self.has_opened
+            || self.links.multipath.has_output()
+            || !self.effects.failures.is_empty();
         if self.has_work || has_news || !self.effects.messages.is_empty() {
             return Time::ZERO;
         }

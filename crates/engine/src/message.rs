@@ -67,6 +67,8 @@ pub(crate) enum MessageKind {
         called: u64,
         idle: Duration,
     },
+    /// The sender's caller is told of the failure of the last of so many calls. Its epoch may have ended.
+    FailedCalls(u64),
     Replan(ReplanPhase),
     /// It is about sends and receives. Its epoch is the last that its sender had joined, and may have ended.
     Stream(StreamMessage),
@@ -200,6 +202,7 @@ struct Head {
 /// A send that is no larger never has the backlog to make it try other rails.
 const SMALL_SEND_BYTES: u64 = 256 << 10;
 
+const FAILED_CALLS: u8 = 0x33;
 const PIECE: u8 = 0x10;
 const PARTIAL: u8 = 1;
 const STAGED: u8 = 2;
@@ -234,6 +237,7 @@ impl MessageKind {
             Self::Unreadable { number } => (0x49, 0, number, 0),
             Self::Splits { number } => (0x4a, 0, number, 0),
             Self::Election => (0x32, 0, 0, 0),
+            Self::FailedCalls(calls) => (FAILED_CALLS, 0, calls, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
             Self::Piece(label) => {
@@ -274,6 +278,7 @@ impl MessageKind {
             0x49 => Self::Unreadable { number: first },
             0x4a => Self::Splits { number: first },
             0x32 => Self::Election,
+            FAILED_CALLS => Self::FailedCalls(first),
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
@@ -299,7 +304,9 @@ impl Message {
                     if it.content.bytes() <= SMALL_SEND_BYTES { Class::Small } else { Class::Bulk };
                 class(self.group.0)
             }
-            MessageKind::Ping(_) | MessageKind::Pong(_) => Class::Probe,
+            MessageKind::Ping(_) | MessageKind::Pong(_) | MessageKind::FailedCalls(_) => {
+                Class::Probe
+            }
             _ => Class::Urgent(self.group.0),
         }
     }
@@ -345,6 +352,12 @@ impl Message {
             body: message.body,
             chosen_class: Class::Bulk,
         })
+    }
+
+    /// Whether it is a notice of at most so many failed `calls` in this communicator.
+    pub fn tells_of(header: &[u8; HEADER_BYTES], group: GroupId, calls: u64) -> bool {
+        let head: Head = zerocopy::transmute!(*header);
+        head.kind == FAILED_CALLS && head.group.get() == group.0 && head.first.get() <= calls
     }
 
     /// Whether it is of no use once `epoch` has begun.

@@ -136,7 +136,7 @@ pub enum Class {
     /// The same, where one rank sends such a message to every other, or every other to one. It is sent again only at a
     /// pace at which that rank can bear them all.
     Crowded(u64),
-    /// A test of the two ranks' own NICs, which goes by no others while those are in service. Nobody waits for it.
+    /// It goes by the two ranks' own NICs while those are in service, and so can test them. Nobody waits for it.
     Probe,
     /// The multipath layer's own.
     Control,

@@ -247,9 +247,7 @@ impl Group {
     pub(super) fn heed_bar(&mut self, effects: &Effects) {
         let is_member = |&rank: &Rank| self.membership.member_of(rank).is_some();
         self.participant.set_barred(effects.barred.iter().any(is_member));
-        if self.is_joining() {
-            self.recall_failures();
-        }
+        self.recall_failures(effects);
     }
 
     /// Follows a join of this member's, which may have committed some epochs ago.

@@ -211,6 +211,9 @@ impl Group {
     }
 
     pub fn handle_message(&mut self, message: Message, effects: &mut Effects) {
+        if let MessageKind::FailedCalls(calls) = message.kind {
+            return self.hear_of_failure(message.from, message.epoch, calls, effects);
+        }
         self.level_epochs(&message, effects);
         if message.epoch > self.epoch.number {
             return self.premature.push(message);
@@ -267,6 +270,7 @@ impl Group {
             }
             MessageKind::Entry(_)
             | MessageKind::Election
+            | MessageKind::FailedCalls(_)
             | MessageKind::Ping(_)
             | MessageKind::Pong(_)
             | MessageKind::Stream(_) => {}

@@ -108,7 +108,7 @@ impl Group {
                 effects.garbage.add(pieces);
             }
             let error = self.refusal(place, call.step);
-            self.publish_failure(place, &error);
+            self.publish_failure(place, &error, effects);
             self.note_failed_call(&error);
             if let Error::Fenced { step } = error {
                 self.fence.add_undecided(place, step, number);
@@ -137,7 +137,7 @@ impl Group {
                 // Nothing commits unless every member has run it.
                 self.fence.add(FencedCall { place, step, committed: Some(false) });
             }
-            self.publish_failure(place, &error);
+            self.publish_failure(place, &error, effects);
             self.note_failed_call(&error);
             return effects.complete(ticket, Err(error), Some(buffers));
         }

@@ -22,6 +22,7 @@ mod majority_fuzz;
 mod message_fuzz;
 mod messages;
 mod nics;
+mod orphans;
 mod probes;
 mod rails;
 mod recoveries;
