@@ -202,6 +202,10 @@ struct Head {
 /// A send that is no larger never has the backlog to make it try other rails.
 const SMALL_SEND_BYTES: u64 = 256 << 10;
 
+/// Callers' messages have windows of their own, and must not use up those of a communicator's collectives. No
+/// communicator or election has this number.
+const MESSAGES_STREAM: u64 = 4;
+
 const FAILED_CALLS: u8 = 0x33;
 const PIECE: u8 = 0x10;
 const PARTIAL: u8 = 1;
@@ -302,7 +306,7 @@ impl Message {
             MessageKind::Stream(StreamMessage::Fragment(it)) => {
                 let class =
                     if it.content.bytes() <= SMALL_SEND_BYTES { Class::Small } else { Class::Bulk };
-                class(self.group.0)
+                class(MESSAGES_STREAM)
             }
             MessageKind::Ping(_) | MessageKind::Pong(_) | MessageKind::FailedCalls(_) => {
                 Class::Probe

@@ -496,3 +496,17 @@ fn a_send_that_waits_through_a_failure_ends_with_its_receiver() {
         assert!(matches!(job.wait(send).result, Err(Error::Failed { .. })));
     }
 }
+
+/// The receiver reads 4 MB in a second, so the message takes several deadlines.
+#[test]
+fn a_long_message_starves_no_collective() {
+    let mut job = Job::new(3, 1);
+    job.reading_time.insert(1, Duration::from_millis(1));
+    let (now, send) = (job.now, Request::Send { to: 1, tag: 0, buffers: zeros(32 << 20) });
+    let send = job.engine(0).submit(now, WORLD, send, 10 * DEADLINE);
+    job.wait((0, send)).result.unwrap();
+    job.run_for(DEADLINE / 4);
+    for ticket in [0, 1, 2].map(|rank| job.all_reduce(rank, 60_000)) {
+        job.wait(ticket).result.unwrap();
+    }
+}
