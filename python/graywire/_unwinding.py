@@ -12,8 +12,11 @@ import sys
 import threading
 from collections.abc import Callable
 from types import FrameType
+from typing import TypeVar
 
 from graywire import _native
+
+T = TypeVar("T")
 
 #: The modules whose functions make calls.
 _ENTRIES = {
@@ -24,7 +27,7 @@ _ENTRIES = {
 #: The modules whose frames can lie between a caller and a stream.
 _BETWEEN = {
     *(f"graywire.torch.{name}" for name in ("_stream", "_group", "_process_group", "_completer")),
-    *("graywire._communicator", "graywire._calls"),
+    *("graywire._communicator", "graywire._calls", "graywire._unwinding"),
     *_ENTRIES,
     *("torch._ops", "torch.overrides", "torch.utils._device"),
     # Those of `@deprecated`.
@@ -70,6 +73,21 @@ def on_unwinding(fence: Callable[[], None], error: Exception | None = None) -> N
     watcher.fences.append(fence)
     watcher.error = error or watcher.error
     _native.watch(frame, watcher)
+
+
+def undo_if_raises(action: Callable[[], T], undo: Callable[[], None]) -> T:
+    """Runs ``action``, and ``undo`` if the function that the caller called then raises.
+
+    That may run twice, or with nothing to undo. It must be native, or a second handler could cut it short.
+    """
+    try:
+        # Otherwise the interpreter runs no handler on the way to the `except`, or on the way out.
+        if sys.version_info < (3, 11) or _native.is_hooked():
+            on_unwinding(undo)
+        return action()
+    except BaseException:
+        undo()
+        raise
 
 
 def _entered(frame: FrameType) -> FrameType:

@@ -103,6 +103,84 @@ def interrupt(call, point):
     return next(points) > point
 
 
+def test_an_acknowledge_that_is_interrupted_at_any_point_loses_no_call(job):
+    job.size = 1
+
+    def main():
+        comm = graywire.init()
+        for point in itertools.count():
+            comm.abandon()
+            with pytest.raises(graywire.Fenced):
+                comm.barrier()
+            comm.recover()
+            if not interrupt(comm.acknowledge, point):
+                return point
+            assert isinstance(comm.failure, graywire.Fenced), f"no fence at point {point}"
+            assert comm.acknowledge() == [(point, point, False)]
+            assert comm.failure is None
+
+    assert job.run(main)[0] > 0
+
+
+def assert_missed_resync(comm):
+    assert isinstance(comm.failure, graywire.Fenced)
+    with pytest.raises(graywire.StreamBroken):
+        comm.receive(np.zeros(1), 0)
+    with pytest.raises(graywire.Fenced):
+        comm.barrier()
+    comm.resync()
+    comm.barrier()
+
+
+def test_a_resync_that_is_interrupted_at_any_point_fences_or_has_no_effect(job):
+    job.size = 1
+
+    def main():
+        comm, missed = graywire.init(), 0
+        for point in itertools.count():
+            epoch = comm.status()["groups"][0]["epoch"]
+            if not interrupt(comm.resync, point):
+                return missed
+            if comm.status()["groups"][0]["epoch"] > epoch:
+                assert_missed_resync(comm)
+                missed += 1
+
+    assert job.run(main)[0] > 0
+
+
+def test_a_signal_that_is_pending_as_a_resync_ends_fences(job):
+    """The handler lets the other rank come, and raises once the resync has committed."""
+    job.size, has_rung, has_resynced = 2, fork.Event(), fork.Event()
+
+    def main():
+        comm = graywire.init()
+
+        def ring(*_):
+            if comm.status()["groups"][0]["epoch"] == 0:
+                return signal.setitimer(signal.ITIMER_REAL, 0.05)
+            has_rung.set()
+            while not comm.status()["groups"][0]["joined"]:
+                time.sleep(0.01)
+            assert has_resynced.wait(PATIENCE_S)
+            raise Interruption
+
+        if comm.rank == 0:
+            assert has_rung.wait(PATIENCE_S)
+            comm.resync()
+            has_resynced.set()
+            with pytest.raises(graywire.StepFailed):
+                comm.barrier()
+            comm.resync()
+            return comm.barrier()
+        signal.signal(signal.SIGALRM, ring)
+        signal.setitimer(signal.ITIMER_REAL, 0.05)
+        with pytest.raises(Interruption):
+            comm.resync()
+        return assert_missed_resync(comm)
+
+    job.run(main)
+
+
 def interrupt_everywhere(job, setup):
     """Interrupts rank 0's call at each point in turn, while rank 1 makes its own at once, or late.
 

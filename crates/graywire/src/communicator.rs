@@ -283,10 +283,21 @@ impl Communicator {
             Err(_) => return,
         };
         if let Some((place, step)) = call.slot.place() {
-            let call = FencedCall { place, step, committed };
-            // A stopped engine takes no calls anyway.
-            let _ = self.driver().command(|engine, _| engine.fence(self.group, call));
+            self.unacknowledge(&[FencedCall { place, step, committed }]);
         }
+    }
+
+    /// Puts back what [`acknowledge`](Self::acknowledge) has said, for a caller that may not have heard it.
+    pub fn unacknowledge(&self, calls: &[FencedCall]) {
+        let fence =
+            |engine: &mut Engine, _| calls.iter().for_each(|&it| engine.fence(self.group, it));
+        // A stopped engine takes no calls anyway.
+        let _ = self.driver().command(fence);
+    }
+
+    /// Fences a caller that may not have heard that its [`resync`](Self::resync) succeeded, and breaks its streams, until the next.
+    pub fn miss_resync(&self) {
+        let _ = self.driver().command(|engine, _| engine.miss_resync(self.group));
     }
 
     /// Waits until every member has called this too, even if the communicator is whole. Their next collectives

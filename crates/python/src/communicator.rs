@@ -116,6 +116,28 @@ impl Communicator {
         Ok(plain(calls))
     }
 
+    /// Undoes an `acknowledge` of these calls, if it took effect.
+    fn unacknowledge(&self, py: Python<'_>, calls: Vec<Fenced>) {
+        let call = |(place, step, committed)| FencedCall { place, step, committed };
+        let calls = Vec::from_iter(calls.into_iter().map(call));
+        if let Some(first) = calls.first() {
+            py.detach(|| self.0.unacknowledge(&calls));
+            self.1.note_unacknowledged(first.step);
+        }
+    }
+
+    /// Ends a `resync` whose caller has been given an exception, and fences this rank if it has taken effect.
+    fn miss_resync(&self, py: Python<'_>, resync: Py<Handle>) {
+        let Some(resync) = resync.get().under_way() else { return };
+        if !resync.is_done() {
+            self.abandon(py);
+        }
+        if py.detach(|| resync.wait()).is_ok() {
+            py.detach(|| self.0.miss_resync());
+            self.1.note_error(&Error::Fenced { step: py.detach(|| self.0.calls()).unwrap_or(0) });
+        }
+    }
+
     /// Fences this rank, whose caller was interrupted in these calls and cannot tell how they ended. If it
     /// `counts` them, the collectives that had not started do so now, and are refused. No list tells of a send or a
     /// receive that took effect, so that breaks its stream.
@@ -160,11 +182,14 @@ impl Communicator {
         Ok(handle)
     }
 
-    #[pyo3(signature = (timeout = None))]
-    fn resync(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<Handle> {
+    /// So has this, unless it is `lazy`.
+    #[pyo3(signature = (timeout = None, lazy = false))]
+    fn resync(&self, py: Python<'_>, timeout: Option<Duration>, lazy: bool) -> PyResult<Handle> {
         let handle = self.prepare(Request::Resync, None)?;
         timeout.inspect(|&time| handle.allow(time));
-        handle.start(py, false);
+        if !lazy {
+            handle.start(py, false);
+        }
         Ok(handle)
     }
 

@@ -82,6 +82,11 @@ impl Standing {
         }
     }
 
+    /// Undoes that. The recovery still counts.
+    pub fn note_unacknowledged(&self, step: u64) {
+        self.state().failure.get_or_insert(Error::Fenced { step });
+    }
+
     fn state(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

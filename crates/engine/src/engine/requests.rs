@@ -158,6 +158,13 @@ impl Engine {
         }
     }
 
+    /// Fences a caller that may not have heard of its last resync, and breaks its streams, until the next.
+    pub fn miss_resync(&mut self, group: GroupId) {
+        if let Some(group) = self.groups.get_mut(group) {
+            group.miss_resync(&mut self.effects);
+        }
+    }
+
     /// Lets a send or a receive last until `until` at most. With no `ticket`, that goes for all the communicator's,
     /// and for its messages that have yet to arrive.
     pub fn limit(&mut self, group: GroupId, ticket: Option<Ticket>, until: Time) {

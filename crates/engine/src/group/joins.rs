@@ -304,6 +304,13 @@ impl Group {
         self.pursue_joins(effects);
     }
 
+    /// Leaves it as if the resync that it has just answered had timed out, and taken effect all the same.
+    pub fn miss_resync(&mut self, effects: &mut Effects) {
+        self.fence.require_resync();
+        self.point_to_point.has_missed_resync = true;
+        effects.missed_joins.push(self.membership.id);
+    }
+
     /// Takes any message. If a vote to join is of another epoch than this member's, the one that is behind is given the
     /// close that it lacks. That waits until joins have timed out, since the log is nearly always about to bring it.
     pub(super) fn level_epochs(&self, message: &Message, effects: &mut Effects) {
