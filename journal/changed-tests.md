@@ -1388,3 +1388,9 @@ The expected failures of X7505 and [X7302](bugs/X7302-a-shrink-forgets-a-dead-pr
 
 Since a rank that is alone on its server now tells others of its failed calls ([X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md)), that test's case of one rank to a server no longer allows the two sums.
 It expects what the other case does: the first call fails on all. `test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere` must pass in both cases.
+
+## A verdict that its leaf's fault hid
+
+The judge dated a verdict by when hosts first heard it. A leaf tells of a link's lesser fault only once its own is over, so a deserved reroute was called false ([X14](bugs/X14-a-link-is-left-after-its-faults.md)).
+Such a verdict may now date from any time among the leaf's own that stood just before it, within its hold-down, and must then be deserved by a fault that is not the switch's.
+All other reroutes are judged as before. The seed's expected failure became an ordinary test.

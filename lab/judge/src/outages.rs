@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_engine::Event as Seen;
-use graywire_scenario::{Effect, Event, Kind, Link};
-use graywire_wire::{Rank, Time, Topology, VerdictSource};
+use graywire_scenario::{Effect, Event, Kind, Link, Target};
+use graywire_wire::{LinkFault, Rank, Symptom, Time, Topology, VerdictSource};
 
 use crate::envelope::is_stranded;
 use crate::recording::ActiveInterval;
@@ -28,6 +28,8 @@ pub(crate) struct Outage {
     /// When the verdict behind it was given. A server with no clean link goes on over faulty ones, so
     /// that may be long before.
     pub judged: Time,
+    /// The earliest that it can have been reached, if its leaf's own fault hid it until it was given.
+    pub hidden_from: Option<Time>,
     /// When the first sender excluded it.
     pub from: Time,
     /// When the last did.
@@ -85,6 +87,7 @@ fn of_access_link(
                 outages.push(Outage {
                     link,
                     judged: at,
+                    hidden_from: None,
                     from: at,
                     everywhere: None,
                     until: None,
@@ -118,7 +121,7 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording, disturbances: &[
             && verdict.judge != VerdictSource::Scheduler
         {
             let key = (Link::Access(verdict.link), verdict.judge, verdict.version);
-            let (at, _) = first_heard.entry(key).or_insert((seen.at, verdict.fault.is_some()));
+            let (at, _) = first_heard.entry(key).or_insert((seen.at, verdict.fault));
             *at = seen.at.min(*at);
         }
     }
@@ -128,16 +131,20 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording, disturbances: &[
                 ..=(outage.link, VerdictSource::Operator, u64::MAX),
         );
         let (mut standing, mut called_off) = (Vec::new(), Time::ZERO);
-        for (&(_, judge, _), &(at, is_faulty)) in own.filter(|(_, (at, _))| *at <= outage.from) {
-            if is_faulty {
-                standing.push((at, judge));
+        for (&(_, judge, _), &(at, fault)) in own.filter(|(_, (at, _))| *at <= outage.from) {
+            if let Some(fault) = fault {
+                standing.push((at, judge, fault));
             } else {
-                standing.retain(|&(_, earlier)| earlier != judge);
+                standing.retain(|&(_, earlier, _)| earlier != judge);
                 called_off = if judge == VerdictSource::Operator { at } else { called_off };
             }
         }
-        let latest = standing.into_iter().max();
+        let latest = standing.iter().map(|&(at, judge, _)| (at, judge)).max();
         outage.judged = latest.map_or(outage.from, |(at, _)| at);
+        if let Some((_, VerdictSource::Switch)) = latest {
+            standing.retain(|&(_, judge, _)| judge == VerdictSource::Switch);
+            outage.hidden_from = hidden_from(&standing);
+        }
         let since = outage.from - NEWS_WITHIN - recording.slack;
         let may_lag =
             called_off >= since || disturbances.iter().any(|it| it.overlaps(since, outage.from));
@@ -146,6 +153,15 @@ fn date_verdicts(outages: &mut [Outage], recording: &Recording, disturbances: &[
             |(_, judge)| judge == VerdictSource::Operator,
         );
     }
+}
+
+/// A leaf with a worse fault than a link's tells only of its own. If the last of its `standing` verdicts follows such
+/// ones, it was reached at some time among them, and no longer ago than its hold-down.
+fn hidden_from(standing: &[(Time, VerdictSource, LinkFault)]) -> Option<Time> {
+    let (&(at, _, fault), earlier) = standing.split_last()?;
+    let is_leafs = |fault: LinkFault| fault.symptom == Symptom::FaultySwitch;
+    let &(first, ..) = earlier.iter().rev().take_while(|it| is_leafs(it.2)).last()?;
+    (!is_leafs(fault)).then(|| first.max(at - Duration::from_millis(fault.hold_ms.into())))
 }
 
 /// Whether the rank that began `outage` knew of a drain, and not yet that it had been called off.
@@ -189,6 +205,7 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
             (None, true) => outages.push(Outage {
                 link: turn.link,
                 judged: turn.at,
+                hidden_from: None,
                 from: turn.at,
                 everywhere: Some(turn.at),
                 until: None,
@@ -202,18 +219,20 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
 }
 
 impl Outage {
-    /// The events that were in force from [`AFTERMATH`] before the verdict until the reroute.
+    /// The events that were in force from [`AFTERMATH`] before the verdict until the reroute. A switch's fault
+    /// is no reason for a verdict that it only hid.
     fn suspects<'a>(
         &self,
         active_intervals: &[ActiveInterval<'a>],
         slack: Duration,
     ) -> Vec<&'a Event> {
         let (from, until) = (self.judged - AFTERMATH, self.from + slack);
-        active_intervals
-            .iter()
-            .filter(|active_interval| active_interval.overlaps(from, until))
-            .map(|active_interval| active_interval.event)
-            .collect()
+        let is_suspect = |it: &&ActiveInterval<'a>| {
+            let is_of_switch = it.event.targets.iter().any(|it| matches!(it, Target::Switch(_)));
+            let hidden_from = self.hidden_from.filter(|_| !is_of_switch);
+            it.overlaps(hidden_from.map_or(from, |at| at - AFTERMATH), until)
+        };
+        active_intervals.iter().filter(is_suspect).map(|it| it.event).collect()
     }
 
     /// Whether the link was healthy, and so were its leaf and a way from there to its rail's other leaves. Frames

@@ -210,6 +210,30 @@ fn the_end_of_a_drain_has_200_ms_to_reach_a_rank() {
     assert_eq!([false_reroutes(1310), false_reroutes(1290)], [0, 1]);
 }
 
+/// The fault lasts 50 ms. The leaf tells of its own, and 1.5 s later of the link's, which is only then left.
+#[test]
+fn a_verdict_that_its_leafs_fault_hid_needs_a_fault_of_the_link_within_its_hold_down() {
+    let false_reroutes = |event: &str, link, first: Option<Symptom>, hold_ms| {
+        let edit = |run: &mut Recording| {
+            run.changes.push(Change { event: 0, on: false, at: at(ONSET_MS + 50) });
+            let first = first.map(|symptom| LinkFault { symptom, ..FAULT });
+            for (ms, fault) in [(10, first), (1500, Some(LinkFault { hold_ms, ..FAULT }))] {
+                let verdict = Verdict { link, judge: VerdictSource::Switch, version: ms, fault };
+                let event = Event::Verdict { verdict, firsthand: true };
+                run.observations.push(Observation { rank: 0, at: at(ONSET_MS + ms), event });
+            }
+        };
+        judge(event, 100, link, 1500, edit).false_reroutes
+    };
+    let leafs = Some(Symptom::FaultySwitch);
+    assert_eq!(false_reroutes(GRAY, LINK, leafs, 4000), 0);
+    assert_eq!(false_reroutes(GRAY, LINK + 1, leafs, 4000), 1);
+    assert_eq!(false_reroutes(&GRAY.replace("s1.n2", "leaf2"), LINK, leafs, 4000), 1);
+    assert_eq!(false_reroutes(GRAY, LINK, leafs, 400), 1);
+    assert_eq!(false_reroutes(GRAY, LINK, Some(Symptom::Silent), 4000), 1);
+    assert_eq!(false_reroutes(GRAY, LINK, None, 4000), 1);
+}
+
 #[test]
 fn a_withdrawn_verdict_excuses_nothing() {
     assert_eq!(false_reroutes_after(LINK, &[(VerdictSource::Switch, true)]), 0);

@@ -247,7 +247,8 @@ fn known_issue_a_sound_store_and_a_wrong_name() {
     );
 }
 
+/// The link was found lossy beside a worse fault of its leaf, and is still held down when the leaf returns.
 #[test]
-fn known_issue_a_switch_leaves_a_healthy_link_in_a_patient_job() {
-    replay(Family::Patient, &[(71_000_721, "healthy s0.n0 was taken out")]);
+fn a_verdict_that_its_leafs_fault_hid_is_not_false() {
+    assert_eq!(campaign::run_seed(Family::Patient, 71_000_721).violations, []);
 }
