@@ -15,5 +15,4 @@ So would a first volley into a queue of over 100 ms.
 
 **Cost.** In direct mode, on a machine that keeps up, a dead link is left up to 48 ms later: in 107 to 127 ms on the model, where it took 59 to 79. At first it also hid shorter outages, which was [X8001](X8001-outages-of-under-100-ms-are-kept.md).
 
-**Not followed up.** An independent tester of the fix saw two more things, which have neither a fix nor a test. In one real run of about 50, with two hosts and a standing queue of 90 ms, a healthy link was left as silent while the other host was paused for 170 ms. No simulated run showed that.
-And the allowance for a stall is added to this one, so that in the simulator a link that died after a stall of 100 ms was left in 213 to 220 ms. To take the longer of the two was proposed, and not tried.
+An independent tester of the fix saw two more things, which are [X9101](X9101-a-peers-pause-beside-a-queue.md) and [X9103](X9103-a-stall-and-an-unseen-queue-add-up.md).

@@ -239,10 +239,18 @@ impl Session {
         echo: &Echo,
         is_first: bool,
     ) -> Option<Duration> {
+        let is_newest = echo.probe.number.wrapping_sub(self.unechoed.0) as i32 > 0;
         self.note_run(echo);
         self.note_echoed(echo.probe.number);
         let place = |train: &Train| echo.probe.number.wrapping_sub(train.first) as usize;
-        let index = self.trains.iter().rposition(|train| place(train) < train.replies.len())?;
+        let Some(index) = self.trains.iter().rposition(|train| place(train) < train.replies.len())
+        else {
+            // A silence's single probes can displace a train before its echo is out of a queue. It took at least this long.
+            let oldest =
+                self.trains.front().filter(|_| is_newest && self.trains.len() == MOST_TRAINS)?;
+            self.owed_since = None;
+            return Some((arrived - oldest.sent_at).max(self.base_round_trip()));
+        };
         let train = &mut self.trains[index];
         let (place, round_trip) =
             (place(train), (arrived - train.sent_at).saturating_sub(echo.held));

@@ -196,6 +196,26 @@ impl EchoTimeout {
         Some((self.rounds, only.filter(|_| !is_whole)))
     }
 
+    /// How long echoes may yet take from `seen_at`, when their reflector was running, if a queue may be `unseen` long.
+    fn grace(&self, now: Time, seen_at: Time, unseen: Duration) -> Duration {
+        let least = GRACE + self.longest_round_trip();
+        // An emulated switch is a process, which may stall as this one does, and for longer.
+        let stall = self.stalls.worst(now) * if self.drain_times.is_some() { 4 } else { 1 };
+        if self.trickle.is_some() && now < self.drained_at + GRACE / 2 {
+            return stall.max(least);
+        }
+        // What gets into a full queue still has to get out of it.
+        let queueing = self.queueing.worst(now);
+        if self.drain_times.is_some() {
+            return stall.max(least) + queueing;
+        }
+        // Probes have been on their way since the silence began. But if the reflector was paused, its echoes have
+        // only just set out, and have the whole queue ahead of them.
+        let left = |queue: Duration| queue.saturating_sub(seen_at - self.began_at);
+        let unseen = if self.trickle.is_none() { unseen } else { Duration::ZERO };
+        (stall.max(least) + left(queueing)).max(least + left(unseen)).max(queueing + 2 * INTERVAL)
+    }
+
     /// Takes the answer to a liveness check from `server`, and says whether the link is dead.
     pub fn handle_answer(&mut self, now: Time, check: &LivenessCheck, server: u32) -> bool {
         if !self.is_alarmed(check.sent) {
@@ -218,27 +238,12 @@ impl EchoTimeout {
             });
             return false;
         };
-        // An emulated switch is a process, which may stall as this one does, and for longer.
-        let stall = self.stalls.worst(now) * if self.drain_times.is_some() { 4 } else { 1 };
-        // What gets into a full queue still has to get out of it.
-        let is_drained = self.trickle.is_some() && now < self.drained_at + GRACE / 2;
-        let graces = [Duration::ZERO, UNSEEN_QUEUE].map(|unseen| {
-            let queueing = match (is_drained, self.drain_times) {
-                (true, _) => Duration::ZERO,
-                (false, Some(_)) => self.queueing.worst(now),
-                (false, None) => {
-                    let unseen = if self.trickle.is_none() { unseen } else { Duration::ZERO };
-                    let waited = self.sightings[sighting].at - self.began_at;
-                    self.queueing.worst(now).max(unseen).saturating_sub(waited)
-                }
-            };
-            stall.max(GRACE + self.longest_round_trip()) + queueing
-        });
         let may_be_queued = self.trickle.is_none() && self.rounds < HURRIED_ROUNDS;
         if may_be_queued && check.sent < self.acknowledged_at + GRACE {
             return false;
         }
         let Sighting { at: seen_at, round, .. } = self.sightings[sighting];
+        let graces = [Duration::ZERO, UNSEEN_QUEUE].map(|unseen| self.grace(now, seen_at, unseen));
         let has_had_rounds = self.rounds >= round + GRACE_ROUNDS;
         let is_overdue = graces.map(|it| has_had_rounds && check.sent >= seen_at + it + GRACE);
         self.sightings[sighting].is_overdue = is_overdue;

@@ -80,6 +80,51 @@ fn a_peers_pause_does_not_hold_up_the_next_verdict_on_a_dead_link() {
     assert!(report.faults[2].rerouted_ms.is_some_and(|ms| (1.0..=200.0).contains(&ms)), "{report}");
 }
 
+/// A tenant keeps 80 ms queued on the way in to one link, and all the other servers are paused for so long.
+fn assert_none_left_for_a_pause(servers: u32, paused: &str, pause_ms: u32) {
+    let fabric =
+        format!(r#"servers = {servers}, nics = 2, nic_rate = "40Mbit", queue_frames = 280"#);
+    let events = [
+        r#"target = "s1.n1", kind = "cross", load = 1.05, direction = "down""#,
+        &format!(r#"at = "3300ms", for = "{pause_ms}ms", target = "{paused}", kind = "pause""#),
+    ];
+    let report =
+        report(1, &fabric, r#"steps = 10, compute = "400ms", buckets = ["f32[64]"]"#, &events);
+    assert!(report.reroutes.is_empty(), "a healthy link was left: {report}");
+}
+
+#[test]
+fn the_echoes_of_a_peer_that_wakes_have_the_whole_queue_ahead_of_them() {
+    assert_none_left_for_a_pause(2, "s0", 146);
+    assert_none_left_for_a_pause(3, "s0,s2", 146);
+}
+
+/// The queue holds more of the silence's single probes than a session remembers.
+#[test]
+fn an_echo_of_a_forgotten_probe_ends_a_silence() {
+    assert_none_left_for_a_pause(2, "s0", 284);
+    assert_none_left_for_a_pause(2, "s0", 468);
+}
+
+fn assert_in_time_after_a_stall(stall_ms: u32) {
+    let events = [
+        &format!(r#"at = "300ms", for = "{stall_ms}ms", target = "s1", kind = "pause""#),
+        r#"at = "720ms", target = "s1.n1", kind = "loss", rate = 1.0"#,
+    ];
+    assert_in_time(r#"steps = 6, compute = "150ms", buckets = ["f32[1024]"]"#, &events);
+}
+
+#[test]
+fn the_allowances_for_a_stall_and_for_an_unseen_queue_do_not_add_up() {
+    assert_in_time_after_a_stall(150);
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_dead_link_is_late_soon_after_a_long_stall() {
+    assert_in_time_after_a_stall(250);
+}
+
 /// The onsets, directions and seeds that are late. Which those are moves with any change of timing.
 const LATE_ON_SLOWER_LINKS: [(u32, &str, u64); 2] = [(1500, "up", 5), (900, "down", 2)];
 
