@@ -1,6 +1,6 @@
 # X6601: An all-to-all among ranks that read slowly collapses after a server was paused
 
-**State:** open. It is traced, and five attempts failed.
+**State:** open. It is traced, and six attempts failed.
 
 **Found by.** A developer, who tried the case that [X4604](X4604-a-large-recovery-floods-its-cores.md) had left.
 
@@ -20,7 +20,14 @@ Once the server is back it is sent several times what it can read, so it still s
 - A third server gives up a check that is stuck, if its own messages to that peer are too. The 32 ranks then ended 0.5 s after a pause of 1 s, and the 64 in 1.4 s. But a pause of 0.3 s still failed the test, the 256 real ranks were still stuck,
   and hosts were late on one seed of `a_busy_link_that_loses_its_large_frames_is_left`. It was not kept.
 
-What is left to try is one search for each server and not for each rank, or to tell the router how many ranks a call sends to one, so that its searches take turns as crowded ones do. Either delays the way round a real cut.
+The sixth had one search for each server, which all its ranks shared unless they had endpoints of their own on a shared NIC. It mended the model: the test's 32 ranks ended 0.2 s after the pause, the 64 ended in 0.9 s with none,
+and 128 ended 0.1 to 0.4 s after one of 1 s. But the 256 real ranks were still stuck after 40 s, and 128 took 10.5 s. Ranks that share NICs, as is usual, gained nothing: 32 on two NICs a server had not ended in 1.4 s, with no pause.
+It also moved the timing of `a_job_that_never_pauses_is_mostly_in_time_on_slower_links`, of which one onset was then late. It was not kept.
+
+So the searches are not the only cause. With that attempt, the 256 real ranks took 4.1 s with no pause. After one they took over 25 s with no checks through third servers, 9.5 s with no searches at all, and 1.4 s with no copies by other rails either.
+Those are single runs, on a busy machine.
+
+What is left to try is to tell the router how many ranks a call sends to one, so that both its copies and its searches take turns as crowded ones do. That would delay the way round a real cut by 16 ms for each rank.
 
 **Test.** `crates/engine/tests/job/crowds.rs`, `known_issue_an_all_to_all_is_slow_to_end_after_a_server_was_paused`.
 
