@@ -310,6 +310,20 @@ fn a_message_is_under_way_until_it_arrives_or_its_deadline_passes_or_its_receive
 }
 
 #[test]
+fn a_message_that_ended_with_its_receiver_stays_undelivered_until_a_resync() {
+    let mut job = Job::new(3, 1);
+    job.set_paused(1, true);
+    job.send_all(0, 1, [0]);
+    job.kill(1);
+    job.fail_a_step(0);
+    job.start(1);
+    job.recover();
+    assert_eq!(job.delivery(0), Delivery::Failed(1));
+    job.resync_all();
+    assert_eq!(job.delivery(0), Delivery::Complete);
+}
+
+#[test]
 fn a_message_that_is_awaited_passes_a_full_window() {
     let mut job = Job::new(1, 2);
     job.fill_window(0, 1, 1);

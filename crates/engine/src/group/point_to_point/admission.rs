@@ -153,7 +153,7 @@ impl Group {
             LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
         };
         if let Some(member) = self.membership.member_of(rank) {
-            let departure = Departure { cause, is_orderly, successor_from, is_known: false };
+            let departure = Departure { cause, is_orderly, successor_from };
             let has_joined = self.participant.member_state() != MemberState::New;
             self.point_to_point.depart(member, departure, has_joined, &mut effects.garbage);
         }
@@ -173,14 +173,12 @@ impl Group {
         mailbox.expire(context.effects);
     }
 
-    /// Notes that a collective has told the caller of the communicator's failure, and perhaps of a member's end.
+    /// Notes that a collective's error has told the caller of a member's end, if it has.
     pub(in crate::group) fn note_failed_call(&mut self, error: &Error) {
-        let PointToPoint { departures, mailbox, .. } = &mut self.point_to_point;
-        departures.values_mut().for_each(|it| it.is_known = true);
         if let Error::Failed { cause: Cause::Exited(who) | Cause::Restarted(who), .. } = error
             && let Some(member) = self.membership.member_of(who.rank)
         {
-            mailbox.note_named(member);
+            self.point_to_point.mailbox.note_named(member);
         }
     }
 

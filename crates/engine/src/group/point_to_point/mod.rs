@@ -152,7 +152,7 @@ impl PointToPoint {
     fn depart(
         &mut self,
         member: Member,
-        mut departure: Departure,
+        departure: Departure,
         has_joined: bool,
         garbage: &mut Garbage,
     ) {
@@ -163,7 +163,6 @@ impl PointToPoint {
         {
             self.mailbox.handle_exit(member, has_come);
         }
-        departure.is_known = earlier.is_some_and(|it| it.is_known);
         self.departures.insert(member, departure);
         match successor_from {
             None => self.streams.handle_exit(member, garbage),
@@ -188,9 +187,7 @@ impl PointToPoint {
         while let Some((&member, departure)) = self.departures.iter().find(|(_, it)| is_over(it)) {
             let error = failure(departure.cause.clone());
             self.refuse(|peer| peer.is_none_or(|it| it == member).then(|| error.clone()), effects);
-            if self.departures.remove(&member).is_some_and(|it| it.is_known) {
-                self.streams.forget_loss(member);
-            }
+            self.departures.remove(&member);
         }
         self.streams.epoch = epoch;
         self.mailbox.resume();
@@ -228,9 +225,6 @@ impl PointToPoint {
         effects: &mut Effects,
     ) -> bool {
         let Self { outbox, mailbox, departures, .. } = self;
-        let any = outbox.refuse(|to| error(Some(to)), departures, effects)
-            | mailbox.refuse(error, effects);
-        departures.values_mut().for_each(|it| it.is_known |= any);
-        any
+        outbox.refuse(|to| error(Some(to)), departures, effects) | mailbox.refuse(error, effects)
     }
 }

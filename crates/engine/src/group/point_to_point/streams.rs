@@ -140,11 +140,6 @@ impl Streams {
         self.first_epochs.entry(me).and_modify(|it| *it = first_epoch);
     }
 
-    /// The caller knows that what it had sent to the replaced process is gone, and has gone on with the new one.
-    pub fn forget_loss(&mut self, member: Member) {
-        self.lost.remove(&member);
-    }
-
     /// The messages from before a resync are still sent, which keeps both ends' counts alike. Nobody waits for them.
     pub fn resync(&mut self, epoch: u32) {
         self.epoch = self.epoch.max(epoch);

@@ -25,8 +25,6 @@ pub(super) struct Departure {
     pub is_orderly: bool,
     /// The first epoch of the next, once there is one.
     pub successor_from: Option<u32>,
-    /// Whether the caller has had an error since.
-    pub is_known: bool,
 }
 
 impl<Peer> Transfer<Peer> {
