@@ -28,6 +28,8 @@ struct History {
     stage: ProcessStage,
     /// The latest that is known to have joined the job. Those before it no longer matter.
     admitted: u32,
+    /// The latest that is known to have had a part in a collective of each lineage's origin. The same holds there.
+    used_with: BTreeMap<GroupId, u32>,
     /// Those that were seen to exit, each with its votes if the exit showed them.
     exits: BTreeMap<u32, Option<Votes>>,
     /// For each replacement, the first of those just before it that it knew to have ended.
@@ -43,6 +45,13 @@ struct History {
 }
 
 impl History {
+    /// The first whose votes still matter in the shrinks of this `origin`.
+    fn first_voter(&self, origin: GroupId) -> u32 {
+        // To have joined the job says nothing of a subgroup.
+        let admitted = if origin == GroupId::WORLD { self.admitted } else { 0 };
+        self.used_with.get(&origin).map_or(admitted, |&it| it.max(admitted))
+    }
+
     fn votes_of(&self, incarnation: u32) -> Option<Votes> {
         self.exits.get(&incarnation).copied().flatten()
     }
@@ -128,8 +137,7 @@ impl Processes {
     /// Whether a process that has exited or been replaced as `rank` may have accepted a claim in this `contest`.
     pub fn may_have_voted(&self, rank: Rank, contest: Contest) -> bool {
         self.histories.get(&rank).is_some_and(|history| {
-            // To have joined the job says nothing of a subgroup.
-            let first = if contest.origin == GroupId::WORLD { history.admitted } else { 0 };
+            let first = history.first_voter(contest.origin);
             let exited = history.exits.range(first..).map(|(&it, _)| it);
             (first..history.stage.incarnation)
                 .chain(exited)
@@ -141,10 +149,16 @@ impl Processes {
     /// this `contest`.
     pub fn has_voted(&self, rank: Rank, first: u32, contest: Contest) -> bool {
         self.histories.get(&rank).is_some_and(|history| {
-            let first =
-                if contest.origin == GroupId::WORLD { first.max(history.admitted) } else { first };
+            let first = first.max(history.first_voter(contest.origin));
             history.exits.range(first..).filter_map(|(_, votes)| *votes).any(|it| it.reach(contest))
         })
+    }
+
+    /// Notes that a collective has committed in the whole of a lineage's `origin`, whose members had these incarnations.
+    pub fn note_use(&mut self, origin: GroupId, incarnation_of: impl Fn(Rank) -> Option<u32>) {
+        for (&rank, history) in &mut self.histories {
+            history.used_with.extend(incarnation_of(rank).map(|it| (origin, it)));
+        }
     }
 
     /// Notes an exit that this rank has seen, and says whether the log still has that process as running.

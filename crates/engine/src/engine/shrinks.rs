@@ -70,6 +70,8 @@ struct Lineage {
     rival: Option<Claim>,
     /// The epoch of this process's last join of the last winner, and the incarnations of the ranks replaced by then.
     joined_with: Option<(u32, BTreeMap<Rank, u32>)>,
+    /// The last epoch in which the origin has been [found in use](Engine::follow_origins).
+    used_in: Option<u32>,
 }
 
 impl Lineage {
@@ -214,6 +216,7 @@ impl Engine {
     pub(super) fn advance_shrinks(&mut self) {
         self.advance_doubles();
         self.follow_winners();
+        self.follow_origins();
         self.follow_joins();
         for id in std::mem::take(&mut self.effects.missed_joins) {
             self.retire_after(id);

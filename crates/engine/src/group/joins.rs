@@ -159,6 +159,16 @@ impl Group {
         self.participant.was_used_since(epoch) || self.used_in >= Some(epoch)
     }
 
+    /// Whether one has in the present epoch, with this process.
+    pub fn is_in_use(&self) -> bool {
+        self.participant.was_used_since(self.epoch.number)
+    }
+
+    /// The incarnation with which a member began the present epoch.
+    pub fn began_with(&self, rank: Rank) -> Option<u32> {
+        Some(self.participant.ledger().began_with(self.membership.member_of(rank)?))
+    }
+
     /// Takes this member out of the present epoch, for a shrink. It says whether that is done, and so whether its
     /// count and its fenced calls are final.
     pub fn leave(&mut self, effects: &mut Effects) -> bool {

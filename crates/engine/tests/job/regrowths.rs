@@ -196,8 +196,7 @@ fn nor_does_one_of_a_job_that_was_itself_shrunk() {
 }
 
 #[test]
-#[should_panic(expected = "the survivors cannot shrink")]
-fn known_issue_a_replaced_winners_try_at_a_regrowth_counts_for_good() {
+fn a_replaced_winners_try_at_a_regrowth_lapses_once_the_whole_job_has_made_a_call() {
     let mut job = Job::new(7, 1);
     let first = shrink(&mut job, WORLD, &[0, 1, 2, 3, 4, 5]).unwrap();
     shrink(&mut job, first, &[1, 2, 3, 4, 5]).unwrap();

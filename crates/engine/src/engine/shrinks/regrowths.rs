@@ -30,6 +30,18 @@ impl Engine {
             && self.electorates(origin).len() > 1
     }
 
+    /// Once a collective has committed in an origin, every caller has been told that it is whole. The votes of their
+    /// predecessors, who could not take them back, then lapse.
+    pub(super) fn follow_origins(&mut self) {
+        for (&origin, lineage) in &mut self.shrinks.lineages {
+            if let Some(group) = self.groups.get(origin).filter(|it| it.is_in_use())
+                && lineage.used_in.replace(group.epoch()) != Some(group.epoch())
+            {
+                self.processes.note_use(origin, |rank| group.began_with(rank));
+            }
+        }
+    }
+
     /// Takes a caller that may be left behind by a regrowth to have voted in the next shrink, until it is told otherwise.
     pub(super) fn vote_for_stays(&mut self) {
         let super::Shrinks { stays, lineages, votes, .. } = &mut self.shrinks;
