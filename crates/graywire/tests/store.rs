@@ -3,12 +3,13 @@
 mod job;
 
 use std::fs::File;
-use std::net::{IpAddr, TcpStream};
+use std::io::Seek;
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use graywire::{Cause, Communicator, Error, Settings};
+use graywire::{Cause, Communicator, Error, Key, Settings};
 use graywire_store::{Client, Options, Server};
 use job::{Job, die, die_in_turn, pause, step, store_daemons};
 use nix::sys::signal::{Signal, kill};
@@ -409,6 +410,79 @@ fn a_replacement_does_not_take_a_gap_below_the_latest_incarnation() {
     await_announcement();
     drop(latest);
     assert_eq!(connect(1).unwrap().incarnation(), 3);
+}
+
+/// The store of a job of one rank, which can be given another disk.
+struct Restorable {
+    key: Key,
+    address: SocketAddr,
+    server: Option<Server>,
+}
+
+impl Restorable {
+    fn new(disk: &File) -> Self {
+        let host = IpAddr::from([127, 79, std::process::id() as u8, 1]);
+        let key = graywire::fresh_key().unwrap();
+        let server = Server::start((host, 0).into(), key, disk.try_clone().unwrap()).unwrap();
+        Self { key, address: server.address(), server: Some(server) }
+    }
+
+    fn stop(&mut self) {
+        self.server = None;
+        while TcpStream::connect(self.address).is_ok() {}
+    }
+
+    fn restore(&mut self, disk: &File) {
+        self.stop();
+        self.server =
+            Some(Server::start(self.address, self.key, disk.try_clone().unwrap()).unwrap());
+    }
+
+    fn start_rank(&self) -> Communicator {
+        let (key, store) = (Some(self.key), Some(self.address.to_string()));
+        let world = Communicator::connect(Settings { key, store, ..Settings::new(0, 1) }).unwrap();
+        world.recover().unwrap();
+        world
+    }
+
+    fn await_first_replacement(&self, patience: Duration) {
+        let observer =
+            Client::connect(&self.address.to_string(), self.key, Box::new(drop)).unwrap();
+        let began = Instant::now();
+        while observer.logged("arrival/0/1", Duration::from_secs(60)).unwrap().is_empty() {
+            assert!(began.elapsed() < patience, "the store does not know of it");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+/// The job is started again on an old backup, and the store then gets back the disk that has the start before.
+#[test]
+fn a_backup_of_a_dropped_history_supersedes_no_rank_that_sees_its_end() {
+    let patience = Duration::from_secs(60);
+    let [mut disk, mut old, empty] = [(); 3].map(|()| tempfile::tempfile().unwrap());
+    let mut store = Restorable::new(&disk);
+    drop(store.start_rank());
+    store.stop();
+    disk.rewind().unwrap();
+    std::io::copy(&mut disk, &mut old).unwrap();
+    store.restore(&disk);
+    let dropped = store.start_rank();
+    store.await_first_replacement(patience);
+    drop(dropped);
+    store.restore(&old);
+    let world = store.start_rank();
+    assert_eq!(world.incarnation(), 1);
+
+    store.restore(&disk);
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(3) {
+        world.barrier().unwrap();
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    store.restore(&empty);
+    store.await_first_replacement(patience);
+    world.barrier().unwrap();
 }
 
 /// Has the kernel drop every datagram for this process.

@@ -14,7 +14,7 @@ use crate::command::{Answer, Command, Entries, Question, obey};
 use crate::dial::Dialer;
 use crate::embedded::Caller;
 use crate::history::Notice;
-use crate::replica::{OnEntry, OnNotice, Replica};
+use crate::replica::{OnEntry, OnNotice, Replica, Screen};
 use crate::resolver::{Resolver, Sources};
 use crate::seal::Keyspace;
 use crate::session::Session;
@@ -155,6 +155,12 @@ impl Client {
         let seal = |&(name, value): &(_, _)| Keyspace::directory(self.key).seal(name, value);
         let charter = charter.iter().map(seal).collect::<Result<_, _>>()?;
         self.call(|answer| Command::Keep { charter, on_notice, answer }, Duration::MAX).map(drop)
+    }
+
+    /// From now on, if a store has given one of this client's claims to another, shows `is_dropped` the log's entries
+    /// whose names begin with `prefix`. For as long as that says so, the client neither reads that store nor writes to it.
+    pub fn screen(&self, prefix: String, is_dropped: Screen) {
+        let _ = self.commands.send(Command::Screen(prefix, is_dropped));
     }
 
     /// Whether it is too late to [`keep`](Self::keep).

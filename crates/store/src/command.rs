@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use crate::Error;
 use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
 use crate::history::{History, Role};
-use crate::replica::{OnNotice, Replica};
+use crate::replica::{OnNotice, Replica, Screen};
 use crate::seal::Keyspace;
 use crate::session::Session;
 
@@ -36,6 +36,7 @@ pub enum Command {
         on_notice: OnNotice,
         answer: Answer,
     },
+    Screen(String, Screen),
     Check(Answer),
     /// A guest lapses once an entry has this prefix.
     RelyOnNone(Keyspace, String),
@@ -65,6 +66,7 @@ pub async fn obey<B: Backend>(
                     replica.update(|history| check(history).inspect(|_| history.keep(charter))),
                 );
             }
+            Command::Screen(prefix, screen) => drop(replica.screen.replace(Some((prefix, screen)))),
             Command::Check(answer) => drop(answer.send(replica.update(|history| check(history)))),
             Command::RelyOnNone(keyspace, prefix) => {
                 let (session, replica) = (session.clone(), replica.clone());

@@ -76,6 +76,7 @@ pub struct History {
     /// Whether the store lost something while this client was a guest.
     pub has_lapsed: bool,
     has_met_other_job: bool,
+    has_met_dropped_history: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -95,6 +96,7 @@ impl History {
             instance: None,
             has_lapsed: false,
             has_met_other_job: false,
+            has_met_dropped_history: false,
             outputs,
         }
     }
@@ -147,6 +149,16 @@ impl History {
     pub fn handle_other_job(&mut self) -> Distrusted {
         if !std::mem::replace(&mut self.has_met_other_job, true) {
             self.tell(Notice::Impaired(OTHER_RUN.into()));
+        }
+        Distrusted
+    }
+
+    /// Takes note that the store has the processes of a history that an earlier restore had dropped.
+    pub fn handle_dropped_history(&mut self) -> Distrusted {
+        if !std::mem::replace(&mut self.has_met_dropped_history, true) {
+            let cause = "its disk has an earlier start of the job that this one never saw, so the job goes on \
+                without it; give it an empty disk";
+            self.tell(Notice::Impaired(cause.into()));
         }
         Distrusted
     }

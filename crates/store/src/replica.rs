@@ -13,7 +13,7 @@ use graywire_wire::Key;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
-use crate::backend::{Backend, Purpose, StoreEntry};
+use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
 use crate::history::{Distrusted, History, Notice, Output, Reader};
 use crate::seal::{Keyspace, tag_of};
 use crate::session::Session;
@@ -26,12 +26,17 @@ const SHUN: Duration = Duration::from_secs(1);
 pub type OnEntry = Box<dyn FnMut(Vec<u8>) + Send>;
 pub type OnNotice = Box<dyn FnMut(Notice) + Send>;
 
+/// Is shown some of a store's entries, and says whether they are of a history that this job has left behind.
+pub type Screen = Box<dyn Fn(&[Vec<u8>]) -> bool + Send>;
+
 pub struct Replica {
-    prefix: String,
+    keyspace: Keyspace,
     history: RefCell<History>,
     changed: watch::Sender<()>,
     on_entry: RefCell<OnEntry>,
     pub on_notice: RefCell<OnNotice>,
+    /// With what the names of its entries begin with.
+    pub screen: RefCell<Option<(String, Screen)>>,
 }
 
 impl From<Distrusted> for io::Error {
@@ -46,11 +51,12 @@ impl From<Distrusted> for io::Error {
 impl Replica {
     pub fn new(key: Key, on_entry: OnEntry) -> Self {
         Self {
-            prefix: Keyspace::log(key).prefix(""),
+            keyspace: Keyspace::log(key),
             history: RefCell::new(History::new(Keyspace::log(key))),
             changed: watch::Sender::new(()),
             on_entry: RefCell::new(on_entry),
             on_notice: RefCell::new(Box::new(drop)),
+            screen: RefCell::new(None),
         }
     }
 
@@ -74,7 +80,7 @@ impl Replica {
 
     /// Serves one connection after another. Appends are sent only if still unread after `hedge`.
     pub async fn follow<B: Backend>(&self, session: &Session<B>, hedge: Duration) -> Infallible {
-        let reader = RefCell::new(Reader::default());
+        let (reader, prefix) = (RefCell::new(Reader::default()), self.keyspace.prefix(""));
         let serve = async |backend: &B| {
             let lost_names = self.check_directory(backend).await?;
             let (known, first_batch) = (self.history.borrow().length(), Notify::new());
@@ -86,7 +92,7 @@ impl Replica {
                 self.write(session, backend, hedge).await
             };
             let cursor = reader.borrow().cursor;
-            let read = backend.watch(&self.prefix, cursor, |batch| {
+            let read = backend.watch(&prefix, cursor, |batch| {
                 let read = self.update(|it| it.handle_batch(&mut reader.borrow_mut(), batch));
                 first_batch.notify_one();
                 if read.is_ok() { Continue(()) } else { Break(()) }
@@ -115,15 +121,39 @@ impl Replica {
             history.charter.iter().chain(history.claims.iter().rev()).cloned().collect()
         };
         let tags = try_join_all(entries.iter().map(|entry| backend.tag_of(&entry.key))).await?;
-        let mut lost = Vec::new();
+        let (mut lost, mut has_rival) = (Vec::new(), false);
         for (entry, tag) in entries.into_iter().zip(tags) {
             match tag {
                 None => lost.push(entry),
-                Some(tag) if tag != tag_of(&entry.value) => self.handle_rival(&entry)?,
+                Some(tag) if tag != tag_of(&entry.value) => {
+                    self.handle_rival(&entry)?;
+                    has_rival = true;
+                }
                 Some(_) => {}
             }
         }
+        if has_rival {
+            self.check_branch(backend).await?;
+        }
         Ok(lost)
+    }
+
+    /// Stays away from a store that the [`Screen`] rejects.
+    async fn check_branch(&self, backend: &impl Backend) -> io::Result<()> {
+        let prefix = self.screen.borrow().as_ref().map(|it| self.keyspace.prefix(&it.0));
+        let Some(prefix) = prefix else { return Ok(()) };
+        let open =
+            |it: &StoreEntry| self.keyspace.open(self.keyspace.name(&it.key)?, &it.value).ok();
+        let mut values = Vec::new();
+        let first_batch = backend.watch(&prefix, Cursor::default(), |batch| {
+            values.extend(batch.entries.iter().filter_map(open));
+            Break(())
+        });
+        first_batch.await?;
+        match self.screen.borrow().as_ref().is_some_and(|it| it.1(&values)) {
+            true => Err(self.update(History::handle_dropped_history).into()),
+            false => Ok(()),
+        }
     }
 
     /// Takes note that another value stands in the place of `entry`. If that is a keeper's claim, the process

@@ -161,17 +161,38 @@ impl Place {
         let charter = Vec::from_iter([(LAUNCH, launch.as_bytes())].into_iter().chain(roster));
         let notices = inbox.clone();
         let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
+        let info = rank_info.clone();
+        store.screen(
+            arrivals(rank),
+            Box::new(move |entries| is_dropped_history(entries, own, &info)),
+        );
         store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
         Ok(Self { own, ended, membership, store: store.clone(), inbox, clash, is_outdated })
     }
 }
 
+/// Whether a store whose log has these announcements of this rank would have this process make way only for others
+/// that had come before it, and that it can see to have ended. An earlier restore has then dropped that history.
+///
+/// Once another rank has taken that store for the job's, and given it this process's own announcement, all must.
+fn is_dropped_history(entries: &[Vec<u8>], own: Process, info: &RankInfo) -> bool {
+    let arrivals = entries.iter().filter_map(|it| arrival(it));
+    let mut rivals = arrivals.filter(|it| it.0.incarnation >= own.incarnation).peekable();
+    let is_past =
+        |it: &RankInfo| it.origin.arrived_at < info.origin.arrived_at && has_ended(it, info);
+    rivals.peek().is_some() && rivals.all(|it| is_past(&it.1))
+}
+
+/// Whether this process can see that the `other` holds its rank no more.
+fn has_ended(other: &RankInfo, own: &RankInfo) -> bool {
+    own.origin.succeeds(other.origin) || has_left(other, own)
+}
+
 /// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.
 fn first_ended(known: &[(u32, RankInfo)], incarnation: u32, own: &RankInfo) -> u32 {
-    let has_ended = |it: &RankInfo| own.origin.succeeds(it.origin) || has_left(it, own);
     let may_run = |&earlier: &u32| {
         let mut holders = known.iter().filter(|it| it.0 == earlier).peekable();
-        holders.peek().is_none() || !holders.all(|it| has_ended(&it.1))
+        holders.peek().is_none() || !holders.all(|it| has_ended(&it.1, own))
     };
     (0..incarnation).rfind(may_run).map_or(0, |it| it + 1)
 }
