@@ -239,12 +239,12 @@ fn callers_that_lose_the_first_of_two_servers_recover_where_they_cannot_shrink()
     }
 }
 
+/// In the first, two links that have healed are still judged faulty. In the second, a sound NIC's targets have stopped.
 #[test]
-fn known_issue_a_sound_store_and_a_wrong_name() {
-    replay(
-        Family::Short,
-        &[(71_001_946, "wrongly put down to"), (71_304_766, "wrongly put down to")],
-    );
+fn a_near_tie_is_not_settled_against_a_healthy_rank() {
+    for seed in [71_001_946, 71_304_766] {
+        assert_eq!(campaign::run_seed(Family::Short, seed).violations, []);
+    }
 }
 
 /// The link was found lossy beside a worse fault of its leaf, and is still held down when the leaf returns.

@@ -142,7 +142,8 @@ impl Reports {
         // Or it is silent to too many servers for the fault to be theirs.
         let reporters =
             self.silences().filter(|ends| ends[1] == silent).map(|ends| server(ends[0]));
-        let is_missed = BTreeSet::from_iter(reporters).len() > 2 && self.wants_reply(silent);
+        let is_widely_silent = BTreeSet::from_iter(reporters).len() > 2;
+        let is_missed = is_widely_silent && self.wants_reply(silent);
         let is_gone =
             (is_missed || is_absent(silent, by)) && self.stalls.iter().all(|it| it.0 != silent);
         // If all of a NIC's targets are gone, it was they that could not be reached, and for as long.
@@ -156,6 +157,10 @@ impl Reports {
             // One that could write a moment ago may only be slow to reply.
             stall if is_absent(rank, other) => {
                 Some((lasted / 2 + stall.unwrap_or_default().0, rank))
+            }
+            // A sound NIC too reaches few, if most of its targets have stopped. But then the others hear it.
+            Some((weight, near)) if rank == silent && is_widely_silent => {
+                Some((weight + weight / 8, near))
             }
             stall => stall,
         };

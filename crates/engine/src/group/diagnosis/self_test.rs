@@ -187,8 +187,13 @@ impl SelfTest {
             [(StallKind::Stopped, stopped), (StallKind::Unreachable, unreachable)]
                 .map(|(kind, lasted)| Stall { rank, kind, lasted })
         });
-        // A verdict comes some time after its fault, so it counts for the whole deadline.
-        let lossy = move |(&rank, _)| Stall { rank, kind: StallKind::Lossy, lasted: deadline };
+        // A verdict comes some time after its fault, so it counts for the whole deadline. One that is older than the
+        // window counts for less, since it outlasts its fault and earlier calls have got past it.
+        let lossy = move |(&rank, &since)| {
+            let discount =
+                if since < window.start { deadline / OVERDUE_FRACTION } else { Duration::ZERO };
+            Stall { rank, kind: StallKind::Lossy, lasted: deadline - discount }
+        };
         measured.chain(self.lossy.iter().filter(|it| *it.1 <= window.end).map(lossy))
     }
 
