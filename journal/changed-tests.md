@@ -1296,7 +1296,7 @@ Read by someone who wrote none of these:
 |---|---|
 | A lost rank no longer lets the unruly callers go back to recovering once its replacement has joined their subgroup | It then counts in a quorum, so their shrink must succeed. This closes the gap above |
 | A rank whose exit shows a vote does let them, as does one that is lost after the job's last step ([X12](bugs/X12-callers-never-settle-again.md)) | A quorum of such ranks may have won, so the others' shrinks must time out. They must still settle in the same time |
-| The expected failures of X12 and X7603 must now pass | Their seeds and steps are the same, and X7603's has more after them |
+| The expected failures of X12, X13, X7503 and X7603 must now pass | Their seeds and steps are the same, and X7603's has more after them |
 
 ### Attempts, and etcd's credentials in the settings
 

@@ -30,6 +30,9 @@ struct History {
     admitted: u32,
     /// The latest that is known to have had a part in a collective of each lineage's origin. The same holds there.
     used_with: BTreeMap<GroupId, u32>,
+    /// The latest that is known to have joined each subgroup that is an origin. Those before it count only by votes that
+    /// their exits have shown.
+    joined_with: BTreeMap<GroupId, u32>,
     /// Those that were seen to exit, each with its votes if the exit showed them.
     exits: BTreeMap<u32, Option<Votes>>,
     /// For each replacement, the first of those just before it that it knew to have ended.
@@ -139,9 +142,10 @@ impl Processes {
         self.histories.get(&rank).is_some_and(|history| {
             let first = history.first_voter(contest.origin);
             let exited = history.exits.range(first..).map(|(&it, _)| it);
+            let joined = history.joined_with.get(&contest.origin).copied().unwrap_or(0);
             (first..history.stage.incarnation)
                 .chain(exited)
-                .any(|it| history.proved_votes_of(it).is_none_or(|it| it.reach(contest)))
+                .any(|it| history.proved_votes_of(it).map_or(it >= joined, |it| it.reach(contest)))
         })
     }
 
@@ -154,10 +158,18 @@ impl Processes {
         })
     }
 
-    /// Notes that a collective has committed in the whole of a lineage's `origin`, whose members had these incarnations.
-    pub fn note_use(&mut self, origin: GroupId, incarnation_of: impl Fn(Rank) -> Option<u32>) {
+    /// Notes that a lineage's `origin` has been joined with these incarnations, and whether a collective has committed since.
+    pub fn note_whole(
+        &mut self,
+        origin: GroupId,
+        is_used: bool,
+        incarnation_of: impl Fn(Rank) -> Option<u32>,
+    ) {
         for (&rank, history) in &mut self.histories {
-            history.used_with.extend(incarnation_of(rank).map(|it| (origin, it)));
+            let entry = incarnation_of(rank).map(|it| (origin, it));
+            history.used_with.extend(entry.filter(|_| is_used));
+            // The log tells of those that have joined the job.
+            history.joined_with.extend(entry.filter(|_| origin != GroupId::WORLD));
         }
     }
 

@@ -70,8 +70,8 @@ struct Lineage {
     rival: Option<Claim>,
     /// The epoch of this process's last join of the last winner, and the incarnations of the ranks replaced by then.
     joined_with: Option<(u32, BTreeMap<Rank, u32>)>,
-    /// The last epoch in which the origin has been [found in use](Engine::follow_origins).
-    used_in: Option<u32>,
+    /// The last epoch in which the origin has been [found whole](Engine::follow_origins), and whether in use too.
+    whole_in: Option<(u32, bool)>,
 }
 
 impl Lineage {

@@ -159,9 +159,9 @@ impl Group {
         self.participant.was_used_since(epoch) || self.used_in >= Some(epoch)
     }
 
-    /// Whether one has in the present epoch, with this process.
-    pub fn is_in_use(&self) -> bool {
-        self.participant.was_used_since(self.epoch.number)
+    /// Whether one has in the present epoch. `None` unless this process knows that it has joined that.
+    pub fn is_in_use(&self) -> Option<bool> {
+        self.participant.present_start().map(|it| self.participant.was_used_since(it.epoch))
     }
 
     /// The incarnation with which a member began the present epoch.

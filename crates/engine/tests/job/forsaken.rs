@@ -119,6 +119,19 @@ fn shrunk_subgroup(job: &mut Job, name: &str, times: u32) -> GroupId {
     })
 }
 
+#[test]
+fn a_subgroup_shrinks_once_it_has_grown_whole_with_the_replacements_of_winners_that_ended_unseen() {
+    let mut job = Job::new(2, 1);
+    shrunk_subgroup(&mut job, "pair", 1);
+    job.power_off(0);
+    job.start(0);
+    let now = job.now;
+    let [origin, _] = [0, 1].map(|rank| job.engine(rank).open(now, "pair", &[0, 1]).unwrap());
+    resync(&mut job, origin, &[0, 1]);
+    let ticket = job.submit(1, origin, Request::Shrink { origin, ranks: vec![1] });
+    assert_eq!(job.wait(ticket).result, Ok(Done::Shrunk { generation: 2 }));
+}
+
 /// A quorum of the last subgroup is replaced, after others have each shrunk once more than it.
 fn is_left_out_for_other_subgroups(others: usize) -> bool {
     let mut job = Job::new(5, 1);

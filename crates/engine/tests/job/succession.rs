@@ -76,6 +76,43 @@ fn replacements_alone_go_on_once_the_ranks_that_were_left_out_have_answered() {
 }
 
 #[test]
+#[should_panic(expected = "the job stops")]
+fn known_issue_a_shrunk_job_ends_with_its_last_founder_while_a_rank_outside_is_silent() {
+    let (mut job, group) = job_without_a_silent_rank();
+    assert!(replace(&mut job, 0, group, &[0, 1]));
+    assert!(replace(&mut job, 1, group, &[0, 1]), "the job stops");
+}
+
+#[test]
+fn it_goes_on_once_the_silent_rank_has_been_replaced() {
+    let (mut job, group) = job_without_a_silent_rank();
+    assert!(replace(&mut job, 0, group, &[0, 1]));
+    assert!(!replace(&mut job, 1, group, &[0, 1]));
+    job.cut.clear();
+    job.start(2);
+    assert!(replace(&mut job, 1, group, &[0, 1]));
+    assert_sums(&mut job, group, &[0, 1]);
+}
+
+/// Rank 2 wakes to the exits of all the processes that it knows, and to an empty store. One copy of the job follows the
+/// winners' replacements, and the other that rank and the processes that are started for it.
+#[test]
+fn replacements_alone_do_not_go_on_beside_a_rank_that_grows_whole_without_them() {
+    let (mut job, group) = job_without_a_silent_rank();
+    let goes_on = (0..2).all(|rank| replace(&mut job, rank, group, &[0, 1]));
+
+    let (mut job, _) = job_without_a_silent_rank();
+    (0..2).for_each(|rank| job.kill_in_sight_of_all(rank));
+    job.wipe_store();
+    job.cut.clear();
+    job.set_paused(2, false);
+    (0..2).for_each(|rank| job.start(rank));
+    resync(&mut job, WORLD, &[0, 1, 2]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2]);
+    assert!(!goes_on, "both go on");
+}
+
+#[test]
 fn replacements_alone_take_another_along_while_the_rank_that_they_leave_out_is_silent() {
     let (mut job, ranks) = (Job::new(6, 1), [0, 1, 2, 3, 4]);
     job.kill_in_sight_of_all(5);

@@ -31,13 +31,14 @@ impl Engine {
     }
 
     /// Once a collective has committed in an origin, every caller has been told that it is whole. The votes of their
-    /// predecessors, who could not take them back, then lapse.
+    /// predecessors, who could not take them back, then lapse. Those that nobody has seen lapse with the join.
     pub(super) fn follow_origins(&mut self) {
         for (&origin, lineage) in &mut self.shrinks.lineages {
-            if let Some(group) = self.groups.get(origin).filter(|it| it.is_in_use())
-                && lineage.used_in.replace(group.epoch()) != Some(group.epoch())
+            if let Some(group) = self.groups.get(origin)
+                && let Some(state @ (_, is_used)) = group.is_in_use().map(|it| (group.epoch(), it))
+                && lineage.whole_in.replace(state) != Some(state)
             {
-                self.processes.note_use(origin, |rank| group.began_with(rank));
+                self.processes.note_whole(origin, is_used, |rank| group.began_with(rank));
             }
         }
     }
