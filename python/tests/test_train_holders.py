@@ -120,11 +120,12 @@ def test_the_script_may_hold_an_optimizers_group_and_its_rate():
     changes_nothing(script)
 
 
+class Sampler(dict):
+    state_dict, load_state_dict = dict.copy, dict.update
+
+
 @pytest.mark.parametrize("is_in_update", [False, True])
 def test_a_ranks_own_state_in_also_is_given_back_or_else_all_raise(is_in_update):
-    class Sampler(dict):
-        state_dict, load_state_dict = dict.copy, dict.update
-
     def script(rank, stumble):
         model, sampler = nn.Linear(8, 1), Sampler(place=rank)
 
@@ -161,3 +162,13 @@ def test_a_replacement_may_make_a_group_after_a_call_that_it_skips():
         return weights(model)
 
     changes_nothing(script, GRAYWIRE_JOIN_TIMEOUT="30")
+
+
+def test_all_raise_if_they_come_back_to_a_ranks_own_state_whose_call_was_skipped():
+    def script(rank, stumble):
+        model, sampler = nn.Linear(8, 1), Sampler(place=rank)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        for start, also in [(0, [sampler]), (3, []), (6, [sampler])]:
+            train(model, optimizer, fitting(rank, stumble, 4), start + 3, start=start, also=also)
+
+    assert all("Sampler is each rank's own" in str(it) for it in run(script, die, size=2))

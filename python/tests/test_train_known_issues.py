@@ -1,12 +1,17 @@
-"""Models whose plain attributes `graywire.torch.train` still treats wrongly in a recovery."""
+"""Scripts that `graywire.torch.train` still does not bring through a recovery unchanged."""
+
+from types import SimpleNamespace
 
 import pytest
 import torch
 import torch.distributed as dist
-from test_train import changes_nothing, give_up, run
+from test_train import changes_nothing, die, fitting, give_up, plain_script, run, weights
 from test_train_attributes import changing_once
+from test_train_holders import compressing
+from test_train_record import Chaining
 from torch import nn
 
+import graywire
 from graywire.torch import train
 
 
@@ -43,3 +48,72 @@ def test_known_issue_a_retry_may_have_a_shorter_batch_than_the_failed_try():
 @pytest.mark.parametrize("kind", ["hook", "tensor", "list"])
 def test_known_issue_a_change_that_backward_makes_once_stays_made(kind):
     changes_nothing(changing_once(kind), give_up)
+
+
+@known("X8701: what an object holds is neither rolled back nor handed over")
+def test_known_issue_a_count_inside_another_object_outlives_a_recovery():
+    class Counting(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            self.state = SimpleNamespace(calls=0)
+
+        def forward(self, x):
+            self.state.calls += 1
+            return super().forward(x) / self.state.calls
+
+    changes_nothing(plain_script(Counting))
+
+
+@known("X8702: the object cannot be sent, and so `train` raises")
+def test_known_issue_an_object_that_each_step_makes_from_the_last_is_handed_over():
+    changes_nothing(plain_script(lambda: Chaining(8, 1)))
+
+
+@known("X9303: its state goes with DDP's wrapper, and so `train` raises")
+def test_known_issue_a_communication_hooks_state_outlives_a_recovery():
+    changes_nothing(compressing, give_up)
+
+
+@known("X9312: the replacement takes the state after that step")
+def test_known_issue_a_rank_that_dies_in_an_update_still_saves_its_checkpoint(tmp_path):
+    def script(rank, stumble):
+        def after_step(step):
+            stumble(step == 5)
+            (tmp_path / f"{rank}-{step}").touch()
+
+        return plain_script(lambda: nn.Linear(8, 1), None, after_step=after_step)(rank, stumble)
+
+    run(script, die)
+    assert (tmp_path / "0-5").exists()
+
+
+@known("X7007: the replacement's sum has no partner")
+def test_known_issue_a_script_may_make_a_sum_between_calls_that_a_replacement_skips():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        for start in (0, 2):
+            train(model, optimizer, fitting(rank, stumble, 3), start + 2, start=start)
+            # Only the replacement's error is waited for: the others wait for its successor.
+            try:
+                dist.all_reduce(torch.ones(1))
+            except graywire.GraywireError as error:
+                raise AssertionError(error) from error
+        return weights(model)
+
+    changes_nothing(script)
+
+
+@known("X7901: it cannot be told from a rank's own state, and so `train` raises")
+def test_known_issue_they_may_come_back_to_a_new_object_around_a_skipped_calls_state():
+    def script(rank, stumble):
+        model, state = nn.Linear(8, 1), {"steps": 0}
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        for start in (0, 3, 6):
+            holder = SimpleNamespace(state_dict=state.copy, load_state_dict=state.update)
+            counting = {"also": [holder], "after_step": lambda step: state.update(steps=step)}
+            options = {} if start == 3 else counting
+            train(model, optimizer, fitting(rank, stumble, 4), start + 3, start=start, **options)
+        return weights(model)
+
+    changes_nothing(script)

@@ -84,14 +84,15 @@ def test_a_step_in_which_a_replacement_makes_a_hook_again_is_run_once_more(at):
     changes_nothing(plain_script(Hooking, at))
 
 
+class Chaining(nn.Linear):
+    link = SimpleNamespace(count=0)
+
+    def forward(self, x):
+        self.link = SimpleNamespace(count=self.link.count + 1)
+        return super().forward(x) * self.link.count / 8
+
+
 def test_all_raise_if_a_replacement_needs_an_object_that_was_lost():
-    class Chaining(nn.Linear):
-        link = SimpleNamespace(count=0)
-
-        def forward(self, x):
-            self.link = SimpleNamespace(count=self.link.count + 1)
-            return super().forward(x) * self.link.count
-
     results = run(plain_script(lambda: Chaining(8, 1), at=1), die)
     assert all("Chaining.link was lost" in it for it in results), results
 
@@ -136,3 +137,42 @@ def test_a_step_may_fail_while_a_flag_is_switched_or_a_list_is_filled():
         return plain_script(lambda: Stacking(stumble), None)(rank, stumble)
 
     changes_nothing(script, give_up)
+
+
+def test_one_survivor_is_enough_for_a_mode_that_an_update_has_set():
+    def script(rank, stumble):
+        model = nn.Sequential(nn.Linear(8, 1), nn.Dropout(1))
+        return plain_script(lambda: model, after_step=lambda _: model.eval())(rank, stumble)
+
+    changes_nothing(script, size=2)
+
+
+@pytest.mark.parametrize(("fault", "is_wrapped"), [(die, False), (give_up, True)])
+def test_buffers_that_an_update_moves_outlive_a_recovery(fault, is_wrapped):
+    """After a pass through DDP without gradients, the next does not begin with rank 0's buffers."""
+
+    def script(rank, stumble):
+        model, wrappers = nn.Sequential(nn.Linear(8, 1), nn.BatchNorm1d(1)), []
+
+        def backward(wrapped, step):
+            wrappers[:] = [wrapped]
+            fitting(rank, stumble, 3)(wrapped.eval(), step)
+
+        def after_step(_):
+            with torch.no_grad():
+                (wrappers[0] if is_wrapped else model).train()(torch.eye(2, 8) * (1 + rank))
+
+        train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6, after_step=after_step)
+        return weights(model)
+
+    changes_nothing(script, fault)
+
+
+def test_a_view_that_pytorch_refuses_to_read_is_left_alone():
+    class Viewing(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            with torch.no_grad():
+                self.row = self.weight[0]
+
+    changes_nothing(plain_script(Viewing))

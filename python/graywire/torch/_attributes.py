@@ -119,10 +119,9 @@ class Attributes:
         given: tuple[Any, ...],
         tables: dict[int, bytes],
         source: int,
-    ) -> Callable[[], None]:
-        """Comes before the peer's state is loaded, and returns what to call after that.
-
-        The ``tables`` are those of the ranks that keep their state.
+    ) -> Callable[[list[str]], None]:
+        """Comes before the peer's state is loaded, and returns what to call after that, with the names
+        of the buffers that DDP is about to overwrite. The ``tables`` are those of the ranks that keep their state.
         """
         serial, pages, strangers, peers_values = given
         own, rank = self._scan(roots), dist.get_rank()
@@ -143,7 +142,7 @@ class Attributes:
                 values[key] = peers_values.get(key, ())
             elif key in own and own[key].mark.digest == mark.digest:
                 values[key] = self._marks.parcel(own[key])
-        return lambda: self._put(roots, wanted, values, own)
+        return lambda coming: self._put(roots, wanted, values, own, coming)
 
     def own_states(
         self, others: Sequence[Stateful], given: Sequence[Any], source: int
@@ -157,8 +156,22 @@ class Attributes:
                 states[index] = self._record.values(rank).get(key) if is_present else None
         return states
 
+    def differing(self, others: Sequence[Stateful]) -> list[Stateful]:
+        tables = list(map(self._record.table, range(len(self._record.pages)))) if others else []
+        keys = [_key(index, it) for index, it in enumerate(others)]
+        return [
+            it
+            for key, it in zip(keys, others, strict=True)
+            if len({t.get(key) for t in tables}) > 1
+        ]
+
     def _put(
-        self, roots: Sequence[Module], wanted: Table, values: dict[Key, Any], had: Scan
+        self,
+        roots: Sequence[Module],
+        wanted: Table,
+        values: dict[Key, Any],
+        had: Scan,
+        coming: list[str],
     ) -> None:
         modules = {(index, path): it for index, path, it in modules_of(roots)}
         now = self._scan(roots)
@@ -184,8 +197,7 @@ class Attributes:
         for key in [*sorted(lost), *(it for it in puts if it in withheld)]:
             if (module := modules.get(key[:2])) is None:
                 self.doubts.open[key] = Doubt(wanted[key], None)
-            # No gradient depends on the running statistics of a layer that is in training.
-            elif not (key[3] and isinstance(module, _NormBase) and module.training):
+            elif not _can_do_without(key, wanted[key], module, coming):
                 stand_in = now.get(key, Seen(module, Mark(GONE, True)))
                 self.doubts.open[key] = Doubt(wanted[key], stand_in, puts.get(key))
         kept = {key: it for key, it in wanted.items() if key not in self.doubts.open}
@@ -235,7 +247,11 @@ class Attributes:
         room, values = _record.MOST_BYTES // dist.get_world_size(), {}
         sizes = {key: it.packed.size() if it.packed else 0 for key, it in real.items()}
         for key in sorted(real, key=sizes.__getitem__):
-            if real[key].mark.is_data and (room := room - sizes[key]) >= 0:
+            if (
+                real[key].mark.is_data
+                and real[key].mark.changes
+                and (room := room - sizes[key]) >= 0
+            ):
                 values[key] = self._marks.parcel(real[key])
         return values
 
@@ -284,6 +300,15 @@ def _put_one(key: Key, value: Any, modules: dict[Any, Module], label: str) -> No
         own[name] = unpack(
             (pickled, parts, in_graph, in_place or key[3]), dict(own).get(name), label
         )
+
+
+def _can_do_without(key: Key, mark: Mark, module: Module, coming: list[str]) -> bool:
+    """Whether it is a buffer for which the value that came with the peer's state will do."""
+    index, path, name, is_buffer = key
+    is_coming = index == 0 and f"{path}.{name}".lstrip(".") in coming
+    # Those of many ranks do not fit into the record, and no gradient depends on them in training.
+    is_statistic = isinstance(module, _NormBase) and module.training and mark.digest != UNKNOWN
+    return is_buffer and (is_coming or is_statistic or not mark.changes)
 
 
 def _still_has(key: Key, mark: Mark, now: Seen | None, had: Seen | None) -> bool:

@@ -21,6 +21,10 @@ class History:
         self.has_skipped = False
         #: The optimizers and `also` of those calls, by identity, until they have been compared.
         self.missed: dict[int, Stateful] = {}
+        #: The identities of what was in `also`, and differed among the ranks when its call ended.
+        self.own: set[int] = set()
+        #: What a recovery could not keep, for which all must raise before they take another step.
+        self.loss = ""
         self.calls, self.steps = 0, -1
         self.is_numbered = self.has_one_model = self.has_one_optimizer = True
         self.origin = digest(list(model.parameters()))
@@ -28,6 +32,7 @@ class History:
         self._first_buffers = weakref.WeakKeyDictionary[Module, dict[str, int]]()
         #: The model's buffers that DDP gives every rank.
         self.shared_buffers: set[str] = set()
+        self.shares_each_step = False
         self._first_counts = weakref.WeakKeyDictionary[Optimizer, dict[str, Any]]()
         self.attributes = Attributes()
 

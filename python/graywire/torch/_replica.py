@@ -67,7 +67,7 @@ class Replica:
         self._since_compared: int | None = None
         #: Whether it is known to be in no call that the job has left.
         self._is_placed = False
-        #: What a recovery could not keep, for which all must raise before they take another step.
+        #: As the history's, but it ends with this call.
         self._loss = ""
         self._undone, self._wrapping = Undone(), Wrapping()
         self._snapshot = Snapshot(self._holders)
@@ -140,6 +140,7 @@ class Replica:
         self._attributes.doubts.watch()
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
         self._history.shared_buffers = names if wrapped.broadcast_buffers else written
+        self._history.shares_each_step = bool(wrapped.broadcast_buffers)
         self._standing = Standing.WHOLE
         self._has_wrapped = self._history.has_trained = self._is_stepping = True
         return wrapped
@@ -149,7 +150,7 @@ class Replica:
         is_last, also = self.done >= self._steps, self._holders[2:]
         if self._since_compared is not None and (is_last or self._since_compared in _CHECKED):
             self._check_weights("the steps after a recovery")
-        complaint = "" if is_last else self._loss
+        complaint = "" if is_last else self._loss or self._history.loss
         self._attributes.exchange(self._roots, also, has_run=False, complaint=complaint)
 
     def commit(self) -> bool:
@@ -180,7 +181,8 @@ class Replica:
     def note_unwrapped(self) -> None:
         self._undone.unwatch()
 
-    def end_update(self) -> None:
+    def end_update(self, wrapped: DistributedDataParallel) -> None:
+        self._wrapping.note_step(wrapped)
         self._renew_snapshot()
         self.done, self._standing = self.done + 1, Standing.WHOLE
         self._skippers.clear()
@@ -205,6 +207,10 @@ class Replica:
         history.calls += 1
         history.steps, history.is_numbered = self._steps, self._is_numbered
         history.may_be_ahead = self._may_be_ahead
+        also = self._holders[2:]
+        history.own = history.own - set(map(id, also)) | set(
+            map(id, self._attributes.differing(also))
+        )
 
     def _check_weights(self, when: str) -> None:
         ignored = getattr(self._model, "_ddp_params_and_buffers_to_ignore", ())
@@ -218,10 +224,19 @@ class Replica:
         for holder in self._holders[1:]:
             if isinstance(holder, Module):
                 continue
-            rows = gather_numbers([id(holder) in missed, digest(holder.state_dict())], "of states")
+            told = (
+                id(holder) in missed,
+                digest(holder.state_dict()),
+                id(holder) in self._history.own,
+            )
+            rows = gather_numbers(told, "of states")
             takers = [at for at in keepers if rows[at][0]]
             givers = [at for at in keepers if at not in takers]
-            if takers and len({rows[at][1] for at in givers}) == 1:
+            if takers and (
+                len({rows[at][1] for at in givers}) > 1 or any(rows[at][2] for at in givers)
+            ):
+                raise GraywireError(_own_is_lost(holder, takers[0]))
+            if takers and givers:
                 loose = _state.loose_parameters([*self._roots, holder])
                 given = holder.state_dict(), self._history.counts(holder), [it.data for it in loose]
                 saved = broadcast_bytes(_state.save(given) if rank == givers[0] else b"", givers[0])
@@ -296,7 +311,10 @@ class Replica:
         gradients = [it.grad for it in _state.never_zeroed(holders)]
         attributes = self._attributes.give(_modules(holders))
         flags = [(_state.trainable(it), history.counts(it)) for it in holders]
-        wrapping = self._has_wrapped, self._wrapping.trainable
+        switches = self._wrapping.switches
+        will_share = history.shares_each_step and switches.get("require_forward_param_sync", True)
+        coming = list(history.shared_buffers) if will_share else []
+        wrapping = self._has_wrapped, self._wrapping.trainable, switches, coming
         return _state.save((states, buffers, attributes, loose, gradients, flags, wrapping))
 
     def _load(
@@ -313,7 +331,7 @@ class Replica:
         self._undone.clear()
         try:
             states, buffers, attributes, loose, gradients, flags, wrapping = _state.load(saved)
-            self._has_wrapped, self._wrapping.trainable = wrapping
+            self._has_wrapped, self._wrapping.trainable, self._wrapping.switches, coming = wrapping
             put_attributes = self._attributes.take(_modules(holders), attributes, tables, source)
             for module, (given, constants) in zip(_modules(holders), buffers, strict=True):
                 # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
@@ -332,7 +350,7 @@ class Replica:
                 expected = digest(state)
                 _state.load_exactly(holder, state)
                 self._inexact[index] = digest(holder.state_dict()) != expected
-            put_attributes()
+            put_attributes(coming if self._world.rank else [])
         except Exception:
             self._inexact[0] = True
             if not is_compared:
@@ -346,10 +364,7 @@ class Replica:
         for index, holder in enumerate(also):
             if own[index] is None and given[index] is not None:
                 own[index] = given[index]
-                self._loss = (
-                    f"the state of {type(holder).__name__} is each rank's own, and that of rank "
-                    f"{self._world.rank} was lost: it was too large, or the rank failed in an update"
-                )
+                self._history.loss = _own_is_lost(holder, self._world.rank)
         return own
 
     def _compare(
@@ -402,6 +417,13 @@ class Replica:
 
 def _modules(holders: Sequence[Stateful]) -> list[Module]:
     return [it for it in holders if isinstance(it, Module)]
+
+
+def _own_is_lost(holder: Stateful, rank: int) -> str:
+    return (
+        f"the state of {type(holder).__name__} is each rank's own, and that of rank {rank} was lost: "
+        "it was too large, or it changed in an update or a call that the rank missed"
+    )
 
 
 def _set(holder: Stateful, values: dict[str, Any]) -> None:

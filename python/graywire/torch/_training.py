@@ -46,8 +46,9 @@ def train(
             the rank, faults change no bit of the weights.
         after_step: Runs after the optimizer has stepped, say to step a scheduler. The step can no longer
             be undone, so a rank whose collective call fails here or in the optimizer must take a peer's
-            state. If that befalls them all, they raise.
-        also: Any other state to hand over, such as that scheduler.
+            state. If that befalls them all, they raise. A rank that takes a peer's state does not run
+            it for the steps that it has missed.
+        also: Any other state to hand over, such as that scheduler. Nothing else of the script's is seen.
         wrap: Wraps the model, afresh after each failure: DDP changes its buckets as it runs, and a
             newcomer's would not match.
         most_retries: How often one step may fail before its error is raised.
@@ -80,7 +81,7 @@ def train(
                     break
                 optimizer.step()
                 after_step(step)
-                replica.end_update()
+                replica.end_update(wrapped)
                 retries = 0
             else:
                 label(steps)

@@ -49,8 +49,8 @@ class Packed(pickle.Pickler):
         try:
             self.dump(value)
             self.pickled = file.getvalue()
-        except (ValueError, RecursionError):
-            # It holds itself.
+        except (ValueError, RuntimeError):
+            # It holds itself, or another thread is changing it, or PyTorch refuses to read it.
             self.pickled, self.parts, self.objects = b"", [], [id(value)]
 
     def reducer_override(self, value: Any) -> Any:
@@ -77,7 +77,8 @@ class Packed(pickle.Pickler):
 
     def _is_part(self, value: Any) -> bool:
         if type(value) is np.ndarray or isinstance(value, np.generic):
-            return value.dtype.kind in "biuf"
+            # One that cannot be written to may be a whole file.
+            return value.dtype.kind in "biuf" and (value.flags.writeable or value.size <= _LARGE)
         if type(value) is not Tensor or torch._C._functorch.is_functorch_wrapped_tensor(value):
             return False
         if not is_plain_tensor(value.detach() if value.grad_fn else value):

@@ -11,11 +11,16 @@ from graywire.torch._values import Packed, name_of
 
 Wrap = Callable[[Module], DistributedDataParallel]
 
+#: What DDP carries from one step to the next. A pass without gradients switches the first off.
+_SWITCHES = "require_forward_param_sync", "require_backward_grad_sync"
+
 
 class Wrapping:
     def __init__(self) -> None:
         #: Which parameters required gradients at the first wrap. DDP never sums the others.
         self.trainable: list[bool] | None = None
+        #: As they were when the step began.
+        self.switches: dict[str, bool] = {}
         #: The states of DDP's communication hooks, each with its digest from when it was made.
         self._states: list[tuple[Any, int]] = []
 
@@ -31,7 +36,11 @@ class Wrapping:
                 load_trainable(model, present)
         states = [state for _, state in getattr(wrapped, "_comm_hooks", ())]
         self._states = [(it, _digest(it)) for it in states if not isinstance(it, Module)]
+        vars(wrapped).update(self.switches)
         return wrapped
+
+    def note_step(self, wrapped: DistributedDataParallel) -> None:
+        self.switches = {name: it for name, it in vars(wrapped).items() if name in _SWITCHES}
 
     def discard(self) -> str:
         """Says what is lost with the wrapper, if anything. Such a state is kept by DDP's buckets."""
