@@ -1394,3 +1394,10 @@ It expects what the other case does: the first call fails on all. `test_a_call_t
 The judge dated a verdict by when hosts first heard it. A leaf tells of a link's lesser fault only once its own is over, so a deserved reroute was called false ([X14](bugs/X14-a-link-is-left-after-its-faults.md)).
 Such a verdict may now date from any time among the leaf's own that stood just before it, within its hold-down, and must then be deserved by a fault that is not the switch's.
 All other reroutes are judged as before. The seed's expected failure became an ordinary test.
+
+## Tests of `train` that required an error, or were expected to fail
+
+- Those of X8310, X8311 and X7205 have lost their marks, and are otherwise the same. The first two moved to `test_train_record.py`.
+- Those of X7002 and X7901 required an error, and now require the weights of a run with no fault, as the promise does.
+- X8312 has both kinds of test again, each with a hook, a tensor and a list: one requires the error, and one, which is expected to fail, the same weights. That answers the objection to fb8fe09a above.
+  The list now grows once, in the step that fails, where it grew once in each step.

@@ -114,6 +114,7 @@ The same six runs. The older build's small calls varied by a half between runs, 
 | Fix | Cost, from its bug's file |
 |---|---|
 | [X6101](bugs/X6101-parameters-that-the-forward-pass-moves.md), [X7201](bugs/X7201-a-rollback-leaves-its-flag-behind.md) | `train` keeps a second copy of the weights and of modules' attributes, and renews it at each step |
+| [X8310](bugs/X8310-a-ranks-own-attribute-beside-a-buffer.md), [X9302](bugs/X9302-optimizer-state-that-backward-moves.md) | Each step of `train` makes two to six more collectives, digests every attribute and buffer twice, and copies the state of an optimizer that is not PyTorch's own |
 | [X6002](bugs/X6002-exits-at-once-are-never-seen.md) | Among up to six servers, up to ten liveness connections a rail |
 | [X6701](bugs/X6701-a-first-volley-silences-a-slow-link.md) | In direct mode a dead link is left up to 48 ms later |
 | [X7004](bugs/X7004-a-destroyed-socket-passes-for-an-exit.md) | An exit that shows only as a reset is told 200 ms later |

@@ -40,6 +40,19 @@ Now a recovering rank abandons all its groups, keeps rejoining every one while i
 barrier. The same soak then passed 8 seeds and 609 kills, with weights bit-identical to a calm run's. A shorter
 form is in the tests.
 
+## A rank's own attributes
+
+`train` first guessed, from the survivors, which of a module's attributes a replacement should get. Each round of such rules mended some models
+and broke others ([X8301](bugs/X8301-a-ranks-own-labels.md) to [X8311](bugs/X8311-a-counter-beside-a-statistic.md)), because a counter and a cache of each rank's own look alike on one rank.
+
+Now a replacement gets what its own rank had. Before the two passes and after them, the ranks gather a digest of their changed attributes, and the values too if the digests differ.
+The second exchange commits the step, so whoever has a step's weights has every rank's attributes from that step. What the update has changed since is taken from a peer only if it was alike before, and is alike on the survivors.
+
+What is still unknown is in doubt. A descriptor in the module's class notes whether it is first read or written. If it is read, the try must end with the recorded digest, while no other rank's moves, or all raise.
+That try has run without it for a while, so it is undone, but for what it has made. A flag that changed only when the lost thing was made is withheld for that one try.
+
+Digests alone, with no values, would have ended any job whose module keeps a running loss. A value in place of the lost one that raises when it is used would have slipped through `is None`.
+
 ## Where the store lives
 
 Inside rank 0 it dies with rank 0, just when the survivors need it to agree on what happened. The library's own

@@ -8,8 +8,8 @@
 
 **Cause.** The ranks compared their states only just after a recovery, and so only those of the second call.
 
-**Fix.** Once a rank has skipped a call, every later call begins with a comparison, in which all raise if they differ.
+**Fix.** Once a rank has skipped a call, every later call begins with a comparison. Before that, the rank takes from a peer any optimizer that it has missed. At first all ranks only raised.
 
-**Test.** `python/tests/test_train.py`, `test_all_raise_if_they_come_back_to_an_optimizer_whose_call_was_skipped`.
+**Test.** `python/tests/test_train.py`, `test_they_may_come_back_to_an_optimizer_whose_call_was_skipped`.
 
-**Cost.** A digest of the state at the start of each such call.
+**Cost.** Two digests of the state at the start of each such call. If every rank has skipped that call, the state is gone, and all raise.

@@ -1,6 +1,6 @@
 # X7007: Replacements fail for ever if the script makes a collective call between calls of `train`
 
-**State:** mended.
+**State:** partly mended. The job no longer hangs, but ends with an error.
 
 **Found by.** An independent tester of the Python clients.
 
@@ -10,6 +10,8 @@
 
 **Fix.** The survivors count a rank's replacements that skip calls with no step between. Beyond `most_retries` they raise, and say that such a call belongs in `after_step`, as the documents now do. The script must still be changed.
 
-**Test.** `python/tests/test_train.py`, `test_survivors_say_why_if_replacements_keep_failing_between_the_calls`.
+To do better, every result of such a call would have to be kept for as long as the job runs.
+
+**Test.** `python/tests/test_train.py`, `test_survivors_say_why_if_replacements_keep_failing_between_the_calls`. `python/tests/test_train_known_issues.py`, `test_known_issue_a_script_may_make_a_sum_between_calls_that_a_replacement_skips`, is expected to fail.
 
 **Cost.** None.

@@ -15,4 +15,4 @@ A flag may still lie out of reach, as in a closure. So `train` raises if a retry
 **Test.** `python/tests/test_train_attributes.py`, `test_a_flag_goes_with_the_weights_that_it_tells_of`, `test_a_flag_in_the_optimizers_groups_is_rolled_back` and `test_all_raise_if_such_a_flag_is_out_of_reach`.
 
 **Cost.** Time and memory: each step copies those containers and tensors, a rollback digests every tensor, and a hand-over takes three more small collectives.
-[X8301](X8301-a-ranks-own-labels.md) to [X8308](X8308-a-counter-beside-a-loss.md) refine these rules. An attribute that differs by rank, in a module with tensors, may still become a peer's, as running statistics do.
+[X8301](X8301-a-ranks-own-labels.md) to [X8308](X8308-a-counter-beside-a-loss.md) refine these rules. [X8310](X8310-a-ranks-own-attribute-beside-a-buffer.md) has since replaced those of the hand-over.

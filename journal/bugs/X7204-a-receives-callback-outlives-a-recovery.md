@@ -12,4 +12,4 @@
 
 **Test.** `python/tests/test_torch_recovery.py`, `test_no_callback_outlives_a_recovery_that_no_collectives_failure_began`.
 
-**Cost.** Availability: [X7205](X7205-a-listener-bars-every-recovery.md), which was a race, is now certain.
+**Cost.** Availability: [X7205](X7205-a-listener-bars-every-recovery.md), which was a race, became certain until it was mended.

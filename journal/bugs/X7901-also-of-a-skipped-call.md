@@ -1,6 +1,6 @@
 # X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped
 
-**State:** mended.
+**State:** partly mended. The weights are no longer wrong, but `train` still raises in some cases.
 
 **Found by.** An independent tester of the Python clients.
 
@@ -8,9 +8,10 @@
 
 **Cause.** The comparison of [X7002](X7002-a-skipped-calls-optimizer-is-used-again.md) took any difference in `also` for each rank's own state.
 
-**Fix.** A rank remembers the optimizers and `also` of the calls that it skips. When a later call is given one, all raise unless the other ranks have the same state, or differ among themselves.
-They also raise if a rank that has skipped differs in `also` from two or more that agree, since a new object may wrap old state.
+**Fix.** A rank remembers the optimizers and `also` of the calls that it skips. When a later call is given one, it takes a peer's state.
 
-**Test.** `python/tests/test_train.py`, `test_all_raise_if_they_come_back_to_a_scheduler_whose_call_was_skipped`.
+**What is left.** All raise if that state is each rank's own, or if every rank has skipped the call, since it is gone. They also raise if it is a module's, or if a rank that has skipped differs in `also` from two or more that agree. A new object may wrap old state, which cannot be told from a state of that rank's own.
 
-**Cost.** Availability: such a job ends with an error, also if every rank has skipped that call. A replacement holds those objects until a call is given them again.
+**Test.** `python/tests/test_train.py`, `test_they_may_come_back_to_a_scheduler_whose_call_was_skipped`. `python/tests/test_train_known_issues.py`, `test_known_issue_they_may_come_back_to_a_new_object_around_a_skipped_calls_state`, is expected to fail.
+
+**Cost.** A replacement holds those objects until a call is given them again.

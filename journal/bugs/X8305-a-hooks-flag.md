@@ -12,4 +12,4 @@
 
 **Test.** `python/tests/test_train_attributes.py`, `test_what_a_forward_pass_makes_is_made_once_on_each_rank`.
 
-**Cost.** A counter in such a module is not handed over.
+**Cost.** A counter in such a module is not handed over. That ended with [X8310](X8310-a-ranks-own-attribute-beside-a-buffer.md), whose rule has replaced this one.

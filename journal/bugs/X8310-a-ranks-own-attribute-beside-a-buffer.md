@@ -1,13 +1,16 @@
 # X8310: A rank's own attribute may still become a peer's
 
-**State:** partly mended. It remains where only one rank keeps its state, or if the module's buffers have changed too.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fixes of [X7201](X7201-a-rollback-leaves-its-flag-behind.md) and of what followed it.
 
 **How it showed.** A module with a buffer had an offset that began as -1, and that its first forward pass derived from the rank. A replacement trained with its peer's, and the weights differed with no error. Before attributes were handed over, they were right.
 
-**Cause.** `Attributes._may_go` takes an attribute for one that is made on first use only if it began as `None`, empty or absent. Any other goes with the module's buffers or, if only one rank keeps its state, with its parameters.
+**Cause.** A hand-over guessed, from the survivors alone, whether an attribute was alike on all ranks or each rank's own. With one survivor nothing tells the two apart.
 
-**Why it is open.** A table's length differs by rank too, and must go with its table ([X7203](X7203-a-survivors-own-cache-is-replaced.md)). Where the ranks that keep their state differ, attributes now go only if the module's buffers have changed as well, which mends the case above for three ranks or more. With one such rank, nothing tells this attribute from a counter. Set such an attribute before `train`, or let it begin as `None`.
+**Fix.** Nothing is guessed: the ranks record their attributes with each other while all are alive, and a replacement gets those of its own rank. [The journal](../pytorch.md#a-ranks-own-attributes) has the rule. It takes the place of the hand-over's rules in [X7201](X7201-a-rollback-leaves-its-flag-behind.md), X8301, X8305 and X8308, whose tests remain.
 
-**Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_ranks_own_attribute_beside_a_buffer_stays_its_own`, which is expected to fail with two ranks.
+**Test.** `python/tests/test_train_record.py`, `test_a_ranks_own_attribute_beside_a_buffer_stays_its_own`. `test_train_random.py` draws models and faults at random.
+
+**Cost.** Time: two more small collectives in each step, or six if the ranks' attributes differ, and two passes over all attributes and buffers. With 150 tiny layers on a busy machine a step took about 70 ms, where it took 30 to 50; with one layer, 5 ms for 1. Memory: one more copy of large buffers and attributes, and up to 64 MiB for the record.
+All ranks now meet before and after the update, so a blocking send in `backward` or `after_step` cannot wait for a receive in the other. Availability: [X8702](X8702-what-is-lost-with-a-rank.md).

@@ -172,3 +172,12 @@ def test_all_raise_if_they_come_back_to_a_ranks_own_state_whose_call_was_skipped
             train(model, optimizer, fitting(rank, stumble, 4), start + 3, start=start, also=also)
 
     assert all("Sampler is each rank's own" in str(it) for it in run(script, die, size=2))
+
+
+def test_ordered_sums_on_a_ring_are_the_same_in_a_retry():
+    def script(rank, stumble):
+        model = nn.Sequential(nn.Linear(8, 256), *(nn.Linear(256, 256) for _ in range(7)))
+        train(model, torch.optim.SGD(model.parameters(), 1), fitting(rank, stumble, 2), 3)
+        return [it.detach().view(torch.int32).sum().item() for it in model.parameters()]
+
+    changes_nothing(script, give_up, size=6, GRAYWIRE_SUM="ordered", GRAYWIRE_SCHEDULE="ring")

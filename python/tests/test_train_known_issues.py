@@ -1,5 +1,6 @@
 """Scripts that `graywire.torch.train` still does not bring through a recovery unchanged."""
 
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -50,16 +51,15 @@ def test_known_issue_a_change_that_backward_makes_once_stays_made(kind):
     changes_nothing(changing_once(kind), give_up)
 
 
-@known("X8701: what an object holds is neither rolled back nor handed over")
-def test_known_issue_a_count_inside_another_object_outlives_a_recovery():
+@known("X8701: what such an object holds is neither rolled back nor handed over")
+def test_known_issue_a_count_inside_an_object_that_is_more_than_data_outlives_a_recovery():
     class Counting(nn.Linear):
         def __init__(self):
             super().__init__(8, 1)
-            self.state = SimpleNamespace(calls=0)
+            self.state = itertools.count(1)
 
         def forward(self, x):
-            self.state.calls += 1
-            return super().forward(x) / self.state.calls
+            return super().forward(x) / next(self.state)
 
     changes_nothing(plain_script(Counting))
 

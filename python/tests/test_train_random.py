@@ -28,7 +28,17 @@ MAY_RAISE = {"own_in_update", "in_update", "hook_in_update", "object_chain", "on
 TRAITS = [
     *("counter", "own_counter", "labels", "offset", "cache", "statistic", "average", "history"),
     *("toggle", "hook", "carry", "result", "object", "own_buffer", "table", "stack", "array"),
-    *("alias", "deleted", "norm", "evaluates", "between", "late_hook", *sorted(MAY_RAISE)),
+    *(
+        "alias",
+        "deleted",
+        "norm",
+        "evaluates",
+        "between",
+        "late_hook",
+        "meter",
+        "preset",
+        *sorted(MAY_RAISE),
+    ),
 ]
 
 
@@ -41,6 +51,9 @@ class Layer(nn.Linear):
         self.labels = self.carried = self.helper = None
         self.cache, self.history, self.stack, self.array = {}, deque(maxlen=3), [], np.zeros(2)
         self.average, self.gain, self.shift, self.epoch, self.stages = 0.0, 1.0, 0.0, 0, []
+        self.meter = self.shared = SimpleNamespace(total=0.0, seen=[0])
+        self.presets = [[1], [2], [0]]
+        self.preset = self.presets[0]
         self.is_on = self.is_hooked = False
         self.chain, self.norm = SimpleNamespace(count=0), nn.BatchNorm1d(4)
         self.register_buffer("mean", torch.zeros(4), persistent=False)
@@ -83,6 +96,13 @@ class Layer(nn.Linear):
                 self.handle, self.is_hooked = self.bias.register_hook(lambda it: it / 2), True
             case "late_hook" if not hasattr(self, "late"):
                 self.late = self.register_forward_pre_hook(lambda _, given: (given[0] / 2,))
+            case "meter":
+                self.meter.total += x.mean().item()
+                self.meter.seen[-1] += 1
+                return self.shared.total / self.shared.seen[-1]
+            case "preset":
+                self.preset = self.presets[self.preset[0]]
+                return self.preset[0]
             case "carry":
                 earlier, self.carried = self.carried, x.mean(0)
                 return 0 if earlier is None else earlier.detach()

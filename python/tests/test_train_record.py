@@ -176,3 +176,43 @@ def test_a_view_that_pytorch_refuses_to_read_is_left_alone():
                 self.row = self.weight[0]
 
     changes_nothing(plain_script(Viewing))
+
+
+class Meter:
+    def __init__(self):
+        self.count, self.sums = 0, [torch.zeros(())]
+
+
+def test_an_object_that_holds_only_data_is_rolled_back_and_handed_over():
+    class Metering(nn.Linear):
+        def forward(self, x):
+            self.meters["input"].count += 1
+            self.meters["input"].sums[0] += x.mean()
+            return super().forward(x)
+
+    def script(rank, stumble):
+        model, meter = Metering(8, 1), Meter()
+        model.meters = {"input": meter}
+
+        def backward(wrapped, step):
+            fitting(rank, stumble, 3)(lambda x: wrapped(x) + meter.sums[0] / meter.count, step)
+
+        train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6)
+        return weights(model)
+
+    changes_nothing(script)
+
+
+def test_a_hand_over_does_not_write_to_a_setting_that_an_attribute_has_left():
+    def script(rank, stumble):
+        model, settings = nn.Linear(8, 1), [{"gain": 1}, {"gain": 2}]
+        model.setting = settings[0]
+
+        def backward(wrapped, step):
+            model.setting = settings[step in (2, 3)]
+            fitting(rank, stumble, 3)(lambda x: wrapped(x) * model.setting["gain"], step)
+
+        train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6)
+        return weights(model)
+
+    changes_nothing(script)

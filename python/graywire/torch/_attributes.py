@@ -29,7 +29,7 @@ from graywire.torch._marks import (
 )
 from graywire.torch._record import Record, Table
 from graywire.torch._state import STRUCTURE, Stateful, digest
-from graywire.torch._values import Packed, unpack
+from graywire.torch._values import Packed, Parcel, unpack
 
 _LOST = (
     "was lost with its last process, and its next step needed that: what changes in training must "
@@ -120,8 +120,9 @@ class Attributes:
         tables: dict[int, bytes],
         source: int,
     ) -> Callable[[list[str]], None]:
-        """Comes before the peer's state is loaded, and returns what to call after that, with the names
-        of the buffers that DDP is about to overwrite. The ``tables`` are those of the ranks that keep their state.
+        """Comes before the peer's state is loaded. The ``tables`` are those of the ranks that keep theirs.
+
+        Returns what to call after that, with the names of the buffers that DDP is about to overwrite.
         """
         serial, pages, strangers, peers_values = given
         own, rank = self._scan(roots), dist.get_rank()
@@ -175,6 +176,7 @@ class Attributes:
     ) -> None:
         modules = {(index, path): it for index, path, it in modules_of(roots)}
         now = self._scan(roots)
+        values = {key: it for key, it in values.items() if _fits(it, now.get(key))}
         lost = {
             key
             for key, mark in wanted.items()
@@ -185,8 +187,11 @@ class Attributes:
         lost |= {key for key, it in aliases.items() if it in lost}
         withheld = {key for key in values if _tells_of(key, lost, wanted)}
         withheld |= {key for key, it in aliases.items() if it in withheld}
+        shared = {key for key, it in now.items() if it.alias}
         puts = {
-            key: functools.partial(_put_one, key, values[key], modules, describe(key, roots))
+            key: functools.partial(
+                _put_one, key, values[key], modules, describe(key, roots), key in shared
+            )
             for key in sorted(values, key=aliases.__contains__)
             if key not in lost and values[key] != ()
         }
@@ -200,6 +205,9 @@ class Attributes:
             elif not _can_do_without(key, wanted[key], module, coming):
                 stand_in = now.get(key, Seen(module, Mark(GONE, True)))
                 self.doubts.open[key] = Doubt(wanted[key], stand_in, puts.get(key))
+        for key, it in now.items():
+            if key not in had or it.identities != had[key].identities:
+                now[key] = it._replace(is_kept=False)
         kept = {key: it for key, it in wanted.items() if key not in self.doubts.open}
         self._marks.keep(now | _with_marks(now, kept))
 
@@ -289,17 +297,21 @@ def _own(states: dict[Key, Any]) -> dict[Key, Any]:
     return {key: it for key, it in states.items() if Packed(it, set()).size() <= room}
 
 
-def _put_one(key: Key, value: Any, modules: dict[Any, Module], label: str) -> None:
+def _put_one(key: Key, value: Any, modules: dict[Any, Module], label: str, is_shared: bool) -> None:
     own, name = _namespace(modules[key[:2]], key), key[2]
     if value is None:
         own.pop(name, None)
     elif isinstance(value[0], int):
         own[name] = _namespace(modules[value[:2]], value)[value[2]]
     else:
-        pickled, parts, in_graph, in_place = value
-        own[name] = unpack(
-            (pickled, parts, in_graph, in_place or key[3]), dict(own).get(name), label
-        )
+        parcel, earlier = Parcel(*value), None if is_shared else dict(own).get(name)
+        own[name] = unpack(parcel._replace(keeps_parts=True) if key[3] else parcel, earlier, label)
+
+
+def _fits(value: Any, own: Seen | None) -> bool:
+    """Whether the taker has the bare objects that it tells of."""
+    kinds = Parcel(*value).kinds if value and isinstance(value[0], bytes) else []
+    return not kinds or bool(own and own.packed and own.packed.kinds() == kinds)
 
 
 def _can_do_without(key: Key, mark: Mark, module: Module, coming: list[str]) -> bool:

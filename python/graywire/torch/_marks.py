@@ -1,8 +1,9 @@
 """Follows which of the modules' attributes change in this process, and when."""
 
+import functools
 import weakref
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,10 +12,11 @@ from torch.nn import Module
 from torch.nn.parameter import is_lazy
 
 from graywire.torch._state import STRUCTURE, hooks_of, is_plain_tensor
-from graywire.torch._values import Packed, Parcel, name_of
+from graywire.torch._values import Packed, name_of
 
 #: The last two are a recurrent layer's cache of its weights.
 _PYTORCHS_OWN = set(vars(Module())) - {"training"} | {"_flat_weights", "_flat_weight_refs"}
+_SCALARS = {type(None), bool, int, float, str}
 #: The digest of an attribute that has been deleted.
 GONE = 0
 
@@ -41,31 +43,49 @@ class Seen(NamedTuple):
     packed: Packed | None = None
     #: An earlier attribute that is the very same tensor or container.
     alias: Key | None = None
+    #: Of its container and its bare objects, and whether those are still the ones that the script made.
+    identities: tuple[int, ...] = ()
+    is_kept: bool = True
 
     def is_like(self, other: "Seen") -> bool:
         return (self.mark.digest, self.objects) == (other.mark.digest, other.objects)
 
 
 Scan = dict[Key, Seen]
-_Known = dict[tuple[str, bool], tuple[Mark, tuple[int, ...]]]
+
+
+class _Known(NamedTuple):
+    """What lasts of a `Seen`. It keeps nothing alive."""
+
+    mark: Mark = Mark(GONE, True)
+    objects: tuple[int, ...] = ()
+    identities: tuple[int, ...] = ()
+    is_kept: bool = True
 
 
 class Marks:
     def __init__(self) -> None:
-        self._known = weakref.WeakKeyDictionary[Module, _Known]()
+        self._known = weakref.WeakKeyDictionary[Module, dict[tuple[str, bool], _Known]]()
         #: The tensors and arrays that the attributes began with. The script may hold them too.
         self._first = weakref.WeakValueDictionary[int, Any]()
 
     def scan(self, roots: Sequence[Module], at: int, is_scripts: bool) -> Scan:
         """Marks with ``at`` what has changed since :meth:`keep`. A new module has not changed."""
-        now = _look_at(roots)
+
+        def is_kept(module: Module, key: Key, identities: tuple[int, ...]) -> bool:
+            if module not in self._known:
+                return True
+            known = self._known[module].get(key[2:], _Known())
+            return known.is_kept if known.identities == identities else is_scripts
+
+        now = _look_at(roots, is_kept)
         for index, path, module in modules_of(roots):
             for name, is_buffer in self._known.get(module, ()):
                 now.setdefault((index, path, name, is_buffer), Seen(module, Mark(GONE, True)))
         fresh: Scan = {key: it for key, it in now.items() if it.module not in self._known}
         self.keep(fresh, is_first=True)
         for key, it in now.items():
-            mark, objects = self._known[it.module].get(key[2:], (Mark(GONE, True), ()))
+            mark, objects, *_ = self._known[it.module].get(key[2:], _Known())
             if (mark.digest, objects) != (it.mark.digest, it.objects):
                 mark = Mark(it.mark.digest, it.mark.is_data, mark.changes + 1, at, is_scripts)
             now[key] = Seen(it.module, mark, *it[2:])
@@ -73,14 +93,18 @@ class Marks:
 
     def keep(self, scan: Scan, *, is_first: bool = False) -> None:
         for key, it in scan.items():
-            self._known.setdefault(it.module, {})[key[2:]] = it.mark, it.objects
+            self._known.setdefault(it.module, {})[key[2:]] = _Known(
+                it.mark, it.objects, it.identities, it.is_kept
+            )
             if is_first and it.packed:
                 held = [part for part in it.packed.parts if not isinstance(part, np.generic)]
                 self._first.update({id(part): part for part in held})
 
-    def parcel(self, seen: Seen) -> Parcel | Key | None:
+    def parcel(self, seen: Seen) -> tuple[Any, ...] | None:
         """That of an alias is its key, and that of an attribute that has gone is ``None``."""
-        return seen.alias or (seen.packed.parcel(self._first) if seen.packed else None)
+        return seen.alias or (
+            tuple(seen.packed.parcel(self._first, seen.is_kept)) if seen.packed else None
+        )
 
 
 def table_of(scan: Scan) -> dict[Key, Mark]:
@@ -97,22 +121,41 @@ def modules_of(roots: Sequence[Module]) -> Iterator[tuple[int, str, Module]]:
             yield index, path, module
 
 
-def _look_at(roots: Sequence[Module]) -> Scan:
+def _look_at(
+    roots: Sequence[Module], is_kept: Callable[[Module, Key, tuple[int, ...]], bool]
+) -> Scan:
     modules, scan = list(modules_of(roots)), Scan()
     weights = _memory([it for root in roots for it in root.parameters()])
     reserved = weights | _memory([it for root in roots for it in root.buffers()])
     holders: dict[int, Key] = {}
 
     def see(key: Key, module: Module, value: Any, reserved: set[int]) -> None:
-        is_mutable = isinstance(value, Tensor | np.ndarray | list | dict | set | deque)
-        if is_mutable and (first := holders.setdefault(id(value), key)) != key and not key[3]:
+        if type(value) in _SCALARS or (
+            type(value) is tuple and all(type(it) is int for it in value)
+        ):
+            scan[key] = Seen(
+                module, *_constant(type(value).__name__, value, str(value) if not value else "")
+            )
+            return
+        is_container = isinstance(value, list | dict | set | deque)
+        is_mutable = is_container or isinstance(value, Tensor | np.ndarray)
+        first = holders.get(id(value))
+        if first and not key[3]:
             same = scan[first]
             mark = Mark(Packed((first, same.mark.digest), reserved).digest(), same.mark.is_data)
             scan[key] = Seen(module, mark, same.objects, None, first)
             return
         packed = Packed(value, reserved)
-        mark = Mark(packed.digest(), not packed.objects)
-        scan[key] = Seen(module, mark, tuple(packed.objects), packed)
+        if is_mutable or (packed.bare and packed.bare[0] is value):
+            holders.setdefault(id(value), key)
+        bare = tuple(map(id, packed.bare))
+        identities = (id(value), *bare) if is_container else bare
+        # An object that training has put there may be known by its identity, so no copy will do.
+        kept = is_kept(module, key, identities)
+        objects = (*packed.objects, *(() if kept else bare))
+        scan[key] = Seen(
+            module, Mark(packed.digest(), not objects), objects, packed, None, identities, kept
+        )
 
     for index, path, module in modules:
         for name, buffer in module._buffers.items():
@@ -122,13 +165,20 @@ def _look_at(roots: Sequence[Module]) -> Scan:
         for name, value in [] if "_c" in vars(module) else list(vars(module).items()):
             if name not in _PYTORCHS_OWN:
                 see((index, path, name, False), module, value, reserved)
-        structure = Packed(_structure(module), reserved).digest()
+        structure = _constant("str", repr(_structure(module)), "")[0].digest
         scan[index, path, STRUCTURE, False] = Seen(module, Mark(structure, False))
     return scan
 
 
+@functools.lru_cache(maxsize=1 << 12)
+def _constant(kind: str, value: Any, sign: str) -> tuple[Mark, tuple[()], Packed]:
+    """Most attributes are such. The other arguments part values that are equal, as 0, 0.0 and -0.0 are."""
+    packed = Packed(value, set())
+    return Mark(packed.digest(), True), (), packed
+
+
 def _structure(module: Module) -> list[Any]:
-    parameters = dict(module.named_parameters(recurse=False))
+    parameters = {name: it for name, it in module._parameters.items() if it is not None}
     owners: list[Tensor | Module] = [module, *parameters.values()]
     hooks = [hooks.values() for owner in owners for hooks in hooks_of(owner)]
     return [

@@ -3,7 +3,7 @@
 import logging
 import weakref
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Literal
 
 from torch.nn import Module
@@ -12,10 +12,11 @@ from torch.optim import Optimizer
 
 from graywire import Communicator, GraywireError
 from graywire.torch import _state
+from graywire.torch._comparison import OUT_OF_REACH, Facts, check_weights, compare
 from graywire.torch._history import History, outline
 from graywire.torch._job import communicator
 from graywire.torch._progress import Progress, Standing, decide
-from graywire.torch._record import broadcast_bytes, gather_bytes, gather_numbers
+from graywire.torch._record import broadcast_bytes, gather_numbers
 from graywire.torch._snapshot import Snapshot
 from graywire.torch._state import Stateful, digest
 from graywire.torch._undone import Undone
@@ -23,7 +24,6 @@ from graywire.torch._wrapping import Wrap, Wrapping
 
 _log = logging.getLogger("graywire")
 
-_OUT_OF_REACH = "what a step does to the model must depend only on state that `train` holds"
 #: After a recovery the weights are compared again after so many steps, and when the call ends.
 _CHECKED = (1, 2, 16, 256)
 
@@ -136,8 +136,7 @@ class Replica:
             # DDP may begin by handing out rank 0's buffers, which a run with no fault has once only.
             self._snapshot.restore_buffers()
         self._renew_snapshot()
-        self._undone.watch(wrapped, self._snapshot)
-        self._attributes.doubts.watch()
+        self._watch(wrapped)
         names = set(_state.buffers_of(self._model)) - set(wrapped.parameters_to_ignore)
         self._history.shared_buffers = names if wrapped.broadcast_buffers else written
         self._history.shares_each_step = bool(wrapped.broadcast_buffers)
@@ -145,11 +144,26 @@ class Replica:
         self._has_wrapped = self._history.has_trained = self._is_stepping = True
         return wrapped
 
+    def practise(
+        self, wrapped: DistributedDataParallel, backward: Callable[[Module, int], object]
+    ) -> None:
+        """Where that matters, brings a new wrapper to where the last one was, by a try that is undone."""
+        if self._wrapping.needs_practice() and self.done < self._steps:
+            self._optimizer.zero_grad()
+            backward(wrapped, self.done)
+            self._undone.unwatch()
+            self._undo()
+            if self._standing == Standing.TORN:
+                raise GraywireError("`backward` has stepped the optimizer, which cannot be undone")
+            self._renew_snapshot()
+            vars(wrapped).update(self._wrapping.switches)
+            self._watch(wrapped)
+
     def record(self) -> None:
         """Before a step, and after the last: from here, what an update has done outlives this rank."""
         is_last, also = self.done >= self._steps, self._holders[2:]
         if self._since_compared is not None and (is_last or self._since_compared in _CHECKED):
-            self._check_weights("the steps after a recovery")
+            check_weights(self._model, "the steps after a recovery")
         complaint = "" if is_last else self._loss or self._history.loss
         self._attributes.exchange(self._roots, also, has_run=False, complaint=complaint)
 
@@ -160,10 +174,10 @@ class Replica:
         """
         undone = self._undone.settle(self._snapshot, self._optimizer.param_groups)
         complaint = (
-            undone and f"a failed step changed {undone}, and its retry did not: {_OUT_OF_REACH}"
+            undone and f"a failed step changed {undone}, and its retry did not: {OUT_OF_REACH}"
         )
         if self._has_handed_over:
-            self._check_weights("the step after a hand-over")
+            check_weights(self._model, "the step after a hand-over")
         also = self._holders[2:]
         remade = self._attributes.exchange(self._roots, also, has_run=True, complaint=complaint)
         if remade is not None:
@@ -192,14 +206,8 @@ class Replica:
     def roll_back(self) -> None:
         """The forward pass that is to be run again has already moved running statistics, or weights."""
         self._has_failed = True
-        self._attributes.doubts.roll_back()
         self._loss = self._wrapping.discard() or self._loss
-        if self._is_stepping and not self._snapshot.is_enough():
-            self._standing = Standing.TORN
-        if self._is_stepping:
-            self._undone.undo(self._snapshot)
-        else:
-            self._snapshot.restore()
+        self._undo()
         self._is_stepping = False
 
     def leave(self) -> None:
@@ -212,11 +220,18 @@ class Replica:
             map(id, self._attributes.differing(also))
         )
 
-    def _check_weights(self, when: str) -> None:
-        ignored = getattr(self._model, "_ddp_params_and_buffers_to_ignore", ())
-        shared = [it for name, it in self._model.named_parameters() if name not in ignored]
-        if len(set(gather_bytes(str(digest(shared)).encode()))) > 1:
-            raise GraywireError(f"the ranks' weights have parted in {when}: {_OUT_OF_REACH}")
+    def _undo(self) -> None:
+        self._attributes.doubts.roll_back()
+        if not self._is_stepping:
+            self._snapshot.restore()
+            return
+        if not self._snapshot.is_enough():
+            self._standing = Standing.TORN
+        self._undone.undo(self._snapshot)
+
+    def _watch(self, wrapped: DistributedDataParallel) -> None:
+        self._undone.watch(wrapped, self._snapshot)
+        self._attributes.doubts.watch()
 
     def _make_up(self, keepers: list[int]) -> None:
         """Hands over an optimizer or the like that was last used in a call that some rank skipped."""
@@ -371,42 +386,10 @@ class Replica:
         self, ranks: Sequence[Progress], source: int, keepers: list[int], takers: list[int]
     ) -> None:
         """Raises on every rank if they would now train different models."""
-        has_taken = bool(takers) or any(it.has_taken for it in ranks)
-        has_recovered = has_taken or any(it.has_failed for it in ranks)
-        skippers = [rank for rank in keepers if ranks[rank].has_skipped]
-        model, optimizer, *also = self._holders
-        # What DDP is told to ignore may be each rank's own, so long as no rank has had to take it.
-        own = () if has_taken else getattr(model, "_ddp_params_and_buffers_to_ignore", ())
-        parameters = {name: it for name, it in self._model.named_parameters() if name not in own}
-        loose = _state.loose_parameters(self._holders[:2]) if has_taken else []
-        present = [parameters, None if own else (optimizer.state_dict(), loose)]
-        present += [holder.state_dict() for holder in also]
-        missed = [id(it) in self._history.missed for it in self._holders]
         firsts = [0, 0, *self._first_also]
-        told = zip(map(digest, present), firsts, self._inexact, missed, strict=True)
-        rows = gather_numbers([number for it in told for number in it], "of train's digests")
-        for index, holder in enumerate(self._holders):
-            now, first, inexact, misses = ([row[4 * index + at] for row in rows] for at in range(4))
-            odd = [rank for rank, it in enumerate(inexact) if it]
-            if index == 0 and not has_recovered:
-                # The script may have made new weights, and DDP is about to give all ranks rank 0's.
-                if len(skippers) < len(keepers) and 0 in _strays(now, skippers, keepers):
-                    odd.append(0)
-            elif index < 2:
-                odd += [rank for rank in keepers + takers if now[rank] != now[source]]
-            elif _is_own(now, first, keepers):
-                odd = []
-            if suspects := [rank for rank in keepers if misses[rank]]:
-                odd += _strays(now, suspects, keepers)
-            elif index >= 2 and len(keepers) - len(skippers) > 1:
-                # It may be a new object around an earlier call's state.
-                odd += _strays(now, skippers, keepers)
-            if odd:
-                peer = f"that on rank {source}" if odd[0] != source else "the job's"
-                raise GraywireError(
-                    f"after a recovery, the state of {type(holder).__name__} on rank {odd[0]} is not "
-                    f"{peer}: it must be alike on all ranks, and must load exactly"
-                )
+        missed = [id(it) in self._history.missed for it in self._holders]
+        facts = list(map(Facts, firsts, self._inexact, missed))
+        compare(self._model, self._holders, facts, ranks, source, keepers, takers)
         if self._world.rank in keepers + takers:
             self._has_skipped = False
             for holder in self._holders:
@@ -429,14 +412,3 @@ def _own_is_lost(holder: Stateful, rank: int) -> str:
 def _set(holder: Stateful, values: dict[str, Any]) -> None:
     for name, value in values.items():
         setattr(holder, name, value)
-
-
-def _strays(now: list[int], suspects: list[int], keepers: list[int]) -> list[int]:
-    """The suspects whose state the other keepers do not bear out, unless each of those has its own."""
-    others = {now[rank] for rank in keepers if rank not in suspects}
-    return [rank for rank in suspects if len(others) < 2 and now[rank] not in others]
-
-
-def _is_own(now: list[int], first: list[int], keepers: list[int]) -> bool:
-    """Whether a state differs among the ranks that kept theirs or, if only one did, differed at first."""
-    return len({now[rank] for rank in keepers} if len(keepers) > 1 else set(first)) > 1

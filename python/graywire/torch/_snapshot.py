@@ -12,6 +12,7 @@ from torch.nn import Module
 from torch.nn.modules.lazy import LazyModuleMixin
 from torch.nn.parameter import is_lazy
 
+from graywire.torch._bare import is_bare
 from graywire.torch._state import (
     HOOKS,
     STRUCTURE,
@@ -192,7 +193,7 @@ class Snapshot:
             self._tensors[tensor] = tensor.data, tensor.detach().clone()
 
     def _keep(self, value: Any, *, copies_tensors: bool) -> None:
-        """Looks into containers, but into no other object."""
+        """Looks into containers and bare objects, but into no other."""
         if id(value) in self._contents:
             return
         items: Any = ()
@@ -204,6 +205,8 @@ class Snapshot:
                 items = value.values() if isinstance(value, dict) else value
         elif copies_tensors and is_plain_tensor(value):
             self._keep_tensor(value)
+        elif copies_tensors and is_bare(value):
+            items = [vars(value)]
         elif is_plain_tensor(value):
             self._moments[value] = _version(value)
         elif copies_tensors and type(value) is np.ndarray and value.flags.writeable:

@@ -222,7 +222,7 @@ def _leaves(state: Any, path: str = "") -> Iterator[tuple[str, Any]]:
             yield from _leaves(item, f"{path}/{index}")
     elif isinstance(state, set | frozenset):
         yield from _leaves(sorted(state, key=repr), path)
-    elif repr(state) == object.__repr__(state):
+    elif not isinstance(state, Tensor | np.ndarray) and repr(state) == object.__repr__(state):
         # That shows its address.
         yield from _leaves(getattr(state, "__dict__", {}), f"{path}/{type(state).__name__}")
     else:

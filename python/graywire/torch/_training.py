@@ -69,6 +69,7 @@ def train(
                 break
             label(replica.done)
             wrapped = replica.wrap(wrap)
+            replica.practise(wrapped, backward)
             while (step := replica.done) < steps:
                 label(step)
                 replica.record()

@@ -6,7 +6,7 @@ import pickle
 import weakref
 from collections import Counter, OrderedDict, defaultdict, deque
 from enum import Enum
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
@@ -14,6 +14,7 @@ from torch import Tensor
 from torch.utils.weak import WeakIdKeyDictionary
 
 from graywire import GraywireError
+from graywire.torch._bare import is_bare
 from graywire.torch._state import digest, is_plain_tensor, overwrite, refill
 
 #: Besides Python's own numbers, texts and containers, these are data.
@@ -27,16 +28,32 @@ _NAMED_IDS = set(map(id, _NAMED.values()))
 _LARGE = 1 << 14
 _digested = WeakIdKeyDictionary()
 
-#: The pickle, its tensors and arrays, which of those are in a graph, and whether to write in place.
-Parcel = tuple[bytes, list[Any], list[bool], bool]
+
+class Parcel(NamedTuple):
+    pickled: bytes
+    #: Its tensors and arrays, and which of those are in a graph.
+    parts: list[Any]
+    in_graph: list[bool]
+    #: Whether its tensors, and its containers, are those that the script made, and so may hold.
+    keeps_parts: bool
+    keeps_containers: bool
+    #: The kinds of its bare objects. The taker's are filled, and none is made.
+    kinds: list[str]
 
 
 def _part(index: int) -> Any:
     """Stands in a pickle for a tensor or an array."""
 
 
+def _bare(index: int, kind: str, fields: dict[str, Any]) -> Any:
+    """Stands in a pickle for a bare object."""
+
+
+_MAKERS = {id(_part), id(_bare), id(str)}
+
+
 class Packed(pickle.Pickler):
-    """Looks into containers, but into no other object. One that holds such an object cannot be sent."""
+    """Looks into containers and bare objects. A value that holds any other object cannot be sent."""
 
     def __init__(self, value: Any, reserved: set[int]) -> None:
         """A copy could not take the place of a view of the ``reserved`` memory."""
@@ -44,6 +61,7 @@ class Packed(pickle.Pickler):
         # Without its memo, equal values make equal pickles.
         self.fast, self._reserved = True, reserved
         self.parts: list[Any] = []
+        self.bare: list[Any] = []
         #: The identities of the other objects.
         self.objects: list[int] = []
         try:
@@ -51,14 +69,17 @@ class Packed(pickle.Pickler):
             self.pickled = file.getvalue()
         except (ValueError, RuntimeError):
             # It holds itself, or another thread is changing it, or PyTorch refuses to read it.
-            self.pickled, self.parts, self.objects = b"", [], [id(value)]
+            self.pickled, self.parts, self.bare, self.objects = b"", [], [], [id(value)]
 
     def reducer_override(self, value: Any) -> Any:
-        if type(value) in _KINDS or id(value) in _NAMED_IDS or value is _part or value is str:
+        if type(value) in _KINDS or id(value) in _NAMED_IDS or id(value) in _MAKERS:
             return NotImplemented
         if self._is_part(value):
             self.parts.append(value)
             return _part, (len(self.parts) - 1,)
+        if is_bare(value):
+            self.bare.append(value)
+            return _bare, (len(self.bare) - 1, name_of(value), vars(value))
         self.objects.append(id(value))
         return str, (name_of(value),)
 
@@ -69,11 +90,15 @@ class Packed(pickle.Pickler):
     def size(self) -> int:
         return len(self.pickled) + sum(int(it.nbytes) for it in self.parts)
 
-    def parcel(self, first: weakref.WeakValueDictionary[int, Any]) -> Parcel:
+    def parcel(self, first: weakref.WeakValueDictionary[int, Any], is_kept: bool) -> Parcel:
         """It holds copies, as PyTorch cannot save two views of one memory that differ in type."""
         parts = [it.detach().clone() if isinstance(it, Tensor) else it.copy() for it in self.parts]
         in_graph = [isinstance(it, Tensor) and it.requires_grad for it in self.parts]
-        return self.pickled, parts, in_graph, all(id(it) in first for it in self.parts)
+        are_first = all(id(it) in first for it in self.parts)
+        return Parcel(self.pickled, parts, in_graph, are_first, is_kept, self.kinds())
+
+    def kinds(self) -> list[str]:
+        return list(map(name_of, self.bare))
 
     def _is_part(self, value: Any) -> bool:
         if type(value) is np.ndarray or isinstance(value, np.generic):
@@ -96,16 +121,21 @@ def name_of(value: Any) -> str:
 
 def unpack(parcel: Parcel, own: Any, name: str) -> Any:
     """The value to put in the place of ``own``, which may be that, written to."""
-    pickled, parts, in_graph, in_place = parcel
+    objects = Packed(own, set()).bare if parcel.kinds else []
 
     def part(index: int) -> Any:
-        return _cut_off(parts[index], name) if in_graph[index] else parts[index]
+        given = parcel.parts[index]
+        return _cut_off(given, name) if parcel.in_graph[index] else given
+
+    def bare(index: int, _: str, fields: dict[str, Any]) -> Any:
+        _merged(vars(objects[index]), fields, parcel)
+        return objects[index]
 
     class Loader(pickle.Unpickler):
         def find_class(self, module: str, kind: str) -> Any:
-            return {**_NAMED, "str": str, "_part": part}[kind]
+            return {**_NAMED, "str": str, "_part": part, "_bare": bare}[kind]
 
-    return _merged(own, Loader(io.BytesIO(pickled)).load(), in_place)
+    return _merged(own, Loader(io.BytesIO(parcel.pickled)).load(), parcel)
 
 
 def _cut_off(value: Tensor, name: str) -> Tensor:
@@ -119,8 +149,9 @@ def _cut_off(value: Tensor, name: str) -> Tensor:
         return value.clone()
 
 
-def _merged(own: Any, given: Any, in_place: bool) -> Any:
+def _merged(own: Any, given: Any, parcel: Parcel) -> Any:
     """Keeps containers, and tensors that have only been written to, since the script may hold them."""
+    in_place = parcel.keeps_parts
     if type(own) is not type(given):
         return given
     if isinstance(own, Tensor) and in_place and not (own.requires_grad or given.requires_grad):
@@ -129,11 +160,12 @@ def _merged(own: Any, given: Any, in_place: bool) -> Any:
         return own
     if isinstance(own, dict):
         for key, it in given.items():
-            given[key] = _merged(own.get(key), it, in_place)
+            given[key] = _merged(own.get(key), it, parcel)
     elif isinstance(own, list | tuple) and len(own) == len(given):
-        given = type(own)(_merged(*pair, in_place) for pair in zip(own, given, strict=True))
+        given = type(own)(_merged(*pair, parcel) for pair in zip(own, given, strict=True))
     is_array = in_place and isinstance(own, np.ndarray) and own.flags.writeable
-    if isinstance(own, dict | list | set | deque) or (is_array and own.shape == given.shape):
+    is_container = parcel.keeps_containers and isinstance(own, dict | list | set | deque)
+    if is_container or (is_array and own.shape == given.shape):
         refill(own, given)
         return own
     return given

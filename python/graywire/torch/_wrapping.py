@@ -1,5 +1,6 @@
 """A run with no fault wraps its model once. Each later wrapper must do what that one would have done."""
 
+import os
 from collections.abc import Callable
 from typing import Any
 
@@ -38,6 +39,10 @@ class Wrapping:
         self._states = [(it, _digest(it)) for it in states if not isinstance(it, Module)]
         vars(wrapped).update(self.switches)
         return wrapped
+
+    def needs_practice(self) -> bool:
+        """DDP fills its buckets in another order from its second step on, which `ordered` sums show."""
+        return bool(self.switches) and os.environ.get("GRAYWIRE_SUM") == "ordered"
 
     def note_step(self, wrapped: DistributedDataParallel) -> None:
         self.switches = {name: it for name, it in vars(wrapped).items() if name in _SWITCHES}

@@ -1,0 +1,17 @@
+# X8701: State that `train` cannot see is neither rolled back nor handed over
+
+**State:** partly mended. It cannot be for the script's own variables.
+
+**Found by.** A developer, while mending [X8310](X8310-a-ranks-own-attribute-beside-a-buffer.md).
+
+**How it showed.** A module counted its calls in a field of another object. After a recovery the weights differed, with no error.
+
+**Cause.** `train` looked into containers, but into no other object.
+
+**Fix, in part.** It looks into a small object that holds only data, such as a meter or a configuration (`torch/_bare.py`). After a recovery the ranks also compare their weights again ([X9304](X9304-weights-are-compared-before-the-update.md)), which catches hidden state that parts them.
+
+**Why the rest is open.** A generator, a closure or an object in C cannot be copied or put back. To roll back only the numbers in a data loader or a writer would break it, and to raise whenever one changes would end every job that logs. Hidden state that only changes a rank's gradients leaves all ranks alike, so no comparison shows it.
+
+**Test.** `python/tests/test_train_record.py`, `test_an_object_that_holds_only_data_is_rolled_back_and_handed_over`. `python/tests/test_train_known_issues.py`, `test_known_issue_a_count_inside_an_object_that_is_more_than_data_outlives_a_recovery`, is expected to fail.
+
+**Cost.** Such objects are copied and digested at each step.
