@@ -63,6 +63,10 @@ And a link that lost 90% took 247 ms on one seed of `the_jobs_old_queues_do_not_
 The wait for a dead link's echoes allowed for the longest recent queue, counted from the first answer to a liveness check, though the probes had been on their way since the silence began. In direct mode it now counts from then.
 In a simulated job that keeps 110 ms queued, three onsets went from 187, 141 and 238 ms to 157, 93 and 180. Beside six tenants on such a queue, the same 5 runs of 36 left a healthy link with that change and without it.
 
+A dead link is still late if a job of two NICs a server never pauses and keeps such queues full: 16 simulated onsets took 223 to 390 ms. In the one that was traced, of 316 ms, the liveness checks waited in the other rail's queues,
+which counted as a stall of 136 ms, and that was added to the 119 ms of the link's own queue. To take the longer of the two would save about 80 ms, which is not enough, and was not tried.
+The test is `known_issue_a_dead_link_is_late_if_the_job_keeps_long_queues_full`.
+
 In the other late onsets that were read, ranks woke 20 to 60 ms apart. The first loss was seen after up to 130 ms, and a verdict then takes three or more round trips.
 In one, a test that was already open had counted so many clean probes that it needed twice the losses. To start a test afresh at its first loss, as a CUSUM does, was tried for that. It brought no verdict of the model's into time,
 and left a healthy link in 8 runs of 48 with shallow queues, against 4. It is not kept.

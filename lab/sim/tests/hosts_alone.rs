@@ -57,6 +57,19 @@ fn known_issue_so_is_one_that_loses_on_the_way_that_the_tenant_leaves_free() {
 }
 
 #[test]
+#[should_panic(expected = "still out")]
+fn known_issue_a_mended_link_stays_out_while_a_tenant_fills_it() {
+    let fabric = r#"servers = 4, nics = 2, nic_rate = "40Mbit", queue_frames = 280"#;
+    let events = [
+        r#"target = "s1.n1", kind = "cross", load = 1.05, direction = "down""#,
+        r#"at = "2600ms", for = "600ms", target = "s1.n1", kind = "loss", rate = 1.0"#,
+    ];
+    let report =
+        report(1, fabric, r#"steps = 16, compute = "500ms", buckets = ["f32[64]"]"#, &events);
+    assert!(report.reroutes[0].returned_at_ms.is_some(), "it is still out: {report}");
+}
+
+#[test]
 fn the_jobs_old_queues_do_not_hold_up_the_verdict_on_a_link_that_loses_nearly_everything() {
     let fabric = r#"servers = 3, nics = 2, nic_rate = "200Mbit", queue_frames = 280"#;
     let job = r#"steps = 24, compute = "0ms", buckets = ["f32[131072]"]"#;
@@ -97,6 +110,20 @@ fn assert_none_left_for_a_pause(servers: u32, paused: &str, pause_ms: u32) {
 fn the_echoes_of_a_peer_that_wakes_have_the_whole_queue_ahead_of_them() {
     assert_none_left_for_a_pause(2, "s0", 146);
     assert_none_left_for_a_pause(3, "s0,s2", 146);
+}
+
+/// An echo that took over 120 ms is put down to a paused reflector, so this queue of 140 ms is never measured.
+#[test]
+#[should_panic(expected = "a healthy link was left")]
+fn known_issue_a_pause_beside_a_queue_of_over_120_ms_takes_a_link_out() {
+    let fabric = r#"servers = 2, nics = 2, nic_rate = "40Mbit", queue_frames = 500"#;
+    let events = [
+        r#"target = "s1.n1", kind = "cross", load = 1.05, direction = "down""#,
+        r#"at = "6500ms", for = "160ms", target = "s0", kind = "pause""#,
+    ];
+    let report =
+        report(1, fabric, r#"steps = 20, compute = "400ms", buckets = ["f32[64]"]"#, &events);
+    assert!(report.reroutes.is_empty(), "a healthy link was left: {report}");
 }
 
 /// The queue holds more of the silence's single probes than a session remembers.
@@ -234,6 +261,20 @@ fn a_dead_link_is_left_in_time_in_a_job_that_fills_long_queues() {
     let report =
         report(3, fabric, job, &[r#"at = "500ms", target = "s1.n1", kind = "loss", rate = 1.0"#]);
     assert!(report.faults[0].rerouted_ms.is_some_and(|ms| ms <= 200.0), "{report}");
+}
+
+/// The liveness checks wait in the job's queues too, and that passes for a stall.
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_dead_link_is_late_if_the_job_keeps_long_queues_full() {
+    let fabric = r#"servers = 4, nics = 2, nic_rate = "40Mbit", queue_frames = 280"#;
+    let job = r#"steps = 3, compute = "0ms", buckets = ["f32[524288]"]"#;
+    assert_left(
+        fabric,
+        job,
+        &[r#"at = "474ms", target = "s1.n1", kind = "loss", rate = 1.0"#],
+        200.0,
+    );
 }
 
 #[test]
