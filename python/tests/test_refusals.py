@@ -64,6 +64,26 @@ def test_ranks_that_disagree_on_blocks_or_on_the_true_type_all_fail(job):
     job.run(main)
 
 
+def test_different_collectives_that_travel_alike_all_fail(job):
+    job.size = 2
+
+    def main():
+        rank = init()
+        own, pair, blocks = torch.ones(1), [torch.ones(1)] * 2, list(torch.ones(3).split([1, 2]))
+        for words, calls in {
+            "for scatter": (lambda: dist.gather(own, pair, 0), lambda: dist.scatter(own, pair, 1)),
+            "for reduce_scatter": (
+                lambda: dist.reduce_scatter(own, blocks),
+                lambda: dist.group.WORLD.allreduce_coalesced(blocks).wait(),
+            ),
+        }.items():
+            with pytest.raises(graywire.StepFailed, match=words):
+                calls[rank]()
+            graywire.torch.recover()
+
+    job.run(main)
+
+
 def test_an_init_that_fails_leaves_no_engine_behind(job):
     job.size = 1
 

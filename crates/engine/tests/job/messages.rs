@@ -6,6 +6,7 @@ use graywire_engine::*;
 use graywire_wire::{Rank, Time};
 
 use crate::harness::{DEADLINE, Job, buffers, zeros};
+use crate::probes::processor_ticks;
 
 const WORLD: GroupId = GroupId::WORLD;
 const MOMENT: Duration = Duration::from_millis(50);
@@ -523,4 +524,23 @@ fn a_long_message_starves_no_collective() {
     for ticket in [0, 1, 2].map(|rank| job.all_reduce(rank, 60_000)) {
         job.wait(ticket).result.unwrap();
     }
+}
+
+/// Sending them is the measure of the machine's speed. It takes some fifteen times the processor time.
+#[test]
+fn a_sender_with_many_unread_tags_is_replaced_in_less_time_than_it_took_to_send_them() {
+    let (mut job, began) = (Job::new(2, 1), processor_ticks());
+    for first in (0..60_000).step_by(500) {
+        let send = |tag| Request::Send { to: 1, tag, buffers: buffers(&[0], 0) };
+        let sends = Vec::from_iter((first..first + 500).map(|tag| job.submit(0, WORLD, send(tag))));
+        sends.into_iter().for_each(|it| _ = job.wait(it).result.unwrap());
+    }
+    job.run_for(MOMENT);
+    let sending = processor_ticks() - began;
+    job.kill(0);
+    assert!(has_failed_for(job.receive(1, 0, u32::MAX), 0));
+    job.start(0);
+    job.recover();
+    let replacing = processor_ticks() - began - sending;
+    assert!(replacing <= sending, "it took {replacing} ticks against {sending}");
 }

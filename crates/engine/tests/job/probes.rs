@@ -29,6 +29,13 @@ pub fn allocated_bytes() -> isize {
     BYTES.get()
 }
 
+/// This thread's time in user mode, for work that allocates nothing. Waits for a core do not count.
+pub fn processor_ticks() -> u64 {
+    let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let (_, after_name) = stat.rsplit_once(')').unwrap();
+    after_name.split_whitespace().nth(11).unwrap().parse().unwrap()
+}
+
 struct Counting;
 
 #[global_allocator]

@@ -309,7 +309,9 @@ impl Mailbox {
                 Unread::End { .. } => tags.clear(),
             }
         }
-        tags.into_iter().for_each(|tag| self.unread.insert(index, Unread::EndOfTag { from, tag }));
+        let mut later = self.unread.split_off(index);
+        self.unread.extend(tags.into_iter().map(|tag| Unread::EndOfTag { from, tag }));
+        self.unread.append(&mut later);
     }
 }
 
