@@ -25,9 +25,9 @@ def init() -> int:
     return dist.get_rank()
 
 
-def keep_busy() -> None:
-    """Holds up the current stream for about a tenth of a second."""
-    torch.cuda._sleep(200_000_000)
+def keep_busy(seconds: float = 0.1) -> None:
+    """Holds up the current stream for about so long."""
+    torch.cuda._sleep(int(seconds * 2e9))
 
 
 def test_calls_give_the_bits_that_they_give_on_the_cpu(job):
@@ -100,6 +100,51 @@ def test_a_call_follows_its_stream_and_does_not_hold_up_its_caller(job):
                 assert (output == (16 if dist.get_rank() else -1)).all()
             del works
         assert has_run_ahead
+
+    job.run(main)
+
+
+@pytest.mark.parametrize("kind", ["input", "output"])
+def test_a_stuck_stream_fails_the_call_on_every_rank_before_it_moves_again(job, kind):
+    job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "5"
+
+    def main():
+        rank = init()
+        dist.all_reduce(value := torch.ones(1000, device="cuda"))
+        value += rank
+        torch.cuda.synchronize()
+        dist.barrier()
+        if rank == 1:
+            keep_busy(seconds=15)
+        with pytest.raises(graywire.GraywireError):
+            dist.all_reduce(value) if kind == "input" else dist.broadcast(value, 0)
+        assert torch.cuda.current_stream().query() == (rank == 0)
+        torch.cuda.synchronize()
+        assert (value == 2 + rank).all()
+
+    job.run(main)
+
+
+def test_a_stuck_stream_holds_up_no_other_group(job):
+    job.size = 2
+
+    def main():
+        init()
+        slow, quick = dist.new_group(), dist.new_group()
+        stuck, free = torch.cuda.Stream(), torch.cuda.Stream()
+        first, second = torch.ones(1000, device="cuda"), torch.ones(1000, device="cuda")
+        for seconds in [0, 10]:  # The first round pins memory, which waits for the GPU.
+            torch.cuda.synchronize()
+            with torch.cuda.stream(stuck):
+                keep_busy(seconds)
+                work = dist.all_reduce(first, group=slow, async_op=True)
+            with torch.cuda.stream(free):
+                dist.all_reduce(second, group=quick)
+                free.synchronize()
+            has_overtaken = not stuck.query()
+            work.wait()
+            del work
+        assert has_overtaken and (first == 4).all() and (second == 4).all()
 
     job.run(main)
 
