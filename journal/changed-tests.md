@@ -1401,3 +1401,7 @@ All other reroutes are judged as before. The seed's expected failure became an o
 - Those of X7002 and X7901 required an error, and now require the weights of a run with no fault, as the promise does.
 - X8312 has both kinds of test again, each with a hook, a tensor and a list: one requires the error, and one, which is expected to fail, the same weights. That answers the objection to fb8fe09a above.
   The list now grows once, in the step that fails, where it grew once in each step.
+
+### The collector's finalizers, among the points of an interruption
+
+`interrupt` in `python/tests/test_signals.py` now turns the garbage collector off for the one call ([X15](bugs/X15-an-interruption-falls-in-a-finalizer.md)). Every point of the call itself is still tried, and the assertions are the same.

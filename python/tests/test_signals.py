@@ -1,6 +1,7 @@
 """Exceptions from signal handlers, which can arrive between any two Python calls, and forks."""
 
 import contextlib
+import gc
 import itertools
 import os
 import signal
@@ -93,6 +94,8 @@ def interrupt(call, point):
         if event in ("call", "c_return") and is_ours and next(points) == point:
             raise Interruption
 
+    # So would one inside a finalizer that the collector runs for an earlier test's garbage.
+    gc.disable()
     try:
         sys.setprofile(profile)
         call()
@@ -100,6 +103,7 @@ def interrupt(call, point):
         return True
     finally:
         sys.setprofile(None)
+        gc.enable()
     return next(points) > point
 
 

@@ -134,6 +134,40 @@ def test_sparse_sums_keep_their_order_and_do_not_block(job):
     job.run(main)
 
 
+@pytest.mark.parametrize("label", [None, 7])
+def test_a_sparse_sum_keeps_the_label_that_it_was_made_with(job, label):
+    job.size, has_relabelled = 2, fork.Event()
+
+    def main():
+        rank = init()
+        graywire.torch.label(label)
+        assert rank == 0 or has_relabelled.wait(PATIENCE_S)
+        work = dist.all_reduce(tensor := torch.ones(2).to_sparse(), async_op=True)
+        if rank == 0:
+            graywire.torch.label(8)
+            has_relabelled.set()
+        work.wait()
+        assert (tensor.to_dense() == 2).all()
+
+    job.run(main)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X9307: its future has no C++ type")
+def test_known_issue_ddps_built_in_fp16_hook_works(job):
+    def main():
+        rank = init()
+        model = DistributedDataParallel(nn.Linear(1, 1))
+        model._register_builtin_comm_hook(dist.BuiltinCommHookType.FP16_COMPRESS)
+        try:
+            model(torch.full((1,), 2.0 * rank)).sum().backward()
+        except RuntimeError as error:
+            if "isTensorList" not in str(error):
+                raise
+        return model.module.weight.grad is not None and model.module.weight.grad.item()
+
+    assert job.run(main) == [3] * 4
+
+
 def test_sparse_tensors_of_different_shapes_fail_everywhere_and_are_left_alone(job):
     def main():
         rank = init()
