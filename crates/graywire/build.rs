@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use siphasher::sip::SipHasher13;
 
-const CRATES: [&str; 12] = [
+const CRATES: [&str; 14] = [
     "wire",
     "detect",
     "sum",
@@ -18,17 +18,32 @@ const CRATES: [&str; 12] = [
     "topology",
     "multipath",
     "nic",
+    "ofi",
     "engine",
     "store",
     "graywire",
+    "python",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {
+    let root = Path::new("../..");
+    for folder in folders(root) {
+        println!("cargo::rerun-if-changed={}", folder.display());
+    }
+    println!("cargo::rustc-env=GRAYWIRE_SOURCE_DIGEST={:016x}", digest(root)?);
+    Ok(())
+}
+
+/// The Python package has protocols of its own, such as the hand-over of a model's state.
+pub(crate) fn folders(root: &Path) -> impl Iterator<Item = PathBuf> {
+    let crates = CRATES.iter().map(|name| root.join(format!("crates/{name}/src")));
+    crates.chain([root.join("python/graywire")])
+}
+
+pub(crate) fn digest(root: &Path) -> std::io::Result<u64> {
     let mut files = Vec::new();
-    for name in CRATES {
-        let folder = format!("../{name}/src");
-        println!("cargo::rerun-if-changed={folder}");
-        list(Path::new(&folder), &mut files)?;
+    for folder in folders(root) {
+        list(&folder, &mut files)?;
     }
     files.sort();
     let mut digest = SipHasher13::new();
@@ -36,8 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         // A checkout's line endings are no difference.
         std::fs::read_to_string(file)?.lines().for_each(|line| digest.write(line.as_bytes()));
     }
-    println!("cargo::rustc-env=GRAYWIRE_SOURCE_DIGEST={:016x}", digest.finish());
-    Ok(())
+    Ok(digest.finish())
 }
 
 fn list(folder: &Path, files: &mut Vec<PathBuf>) -> std::io::Result<()> {
@@ -45,7 +59,7 @@ fn list(folder: &Path, files: &mut Vec<PathBuf>) -> std::io::Result<()> {
         let path = entry?.path();
         if path.is_dir() {
             list(&path, files)?;
-        } else if path.is_file() && path.extension().is_some_and(|it| it == "rs") {
+        } else if path.is_file() && path.extension().is_some_and(|it| it == "rs" || it == "py") {
             files.push(path);
         }
     }

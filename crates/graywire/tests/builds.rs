@@ -1,5 +1,9 @@
 //! A process of another build is played by the entries that it would write in the store.
 
+#[path = "../build.rs"]
+#[expect(dead_code, reason = "its `main` is for Cargo")]
+mod script;
+
 use std::time::Duration;
 
 use graywire::control::Job;
@@ -87,4 +91,16 @@ fn a_process_that_was_refused_does_not_hide_its_rank_from_an_operator() {
     assert!(matches!(beyond, Err(Error::Settings(_))));
     client.claim("member/0/2", &foreign_entry(), PATIENCE).unwrap();
     assert_eq!(Job::at(&store, KEY).unwrap().ranks, before);
+}
+
+#[test]
+fn a_change_to_the_python_package_alone_makes_another_build() {
+    let tree = tempfile::tempdir().unwrap();
+    script::folders(tree.path()).try_for_each(std::fs::create_dir_all).unwrap();
+    for file in ["python/graywire/torch/_training.py", "crates/python/src/lib.rs"] {
+        let (before, file) = (script::digest(tree.path()).unwrap(), tree.path().join(file));
+        std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+        std::fs::write(&file, "a change").unwrap();
+        assert_ne!(script::digest(tree.path()).unwrap(), before, "{file:?}");
+    }
 }
