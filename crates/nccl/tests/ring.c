@@ -8,6 +8,7 @@
 // Each step is the messages of an all-reduce of BYTES. If that is 0 they have random sizes instead, and the
 // buffers are checked for late writes and overwritten after use. Handles are exchanged through FOLDER, and the ring
 // ends a few steps after a file called `stop` appears there. It prints when each step ended.
+// While there is one called `hold`, the plugin is started but makes no connection.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <link.h>
@@ -161,6 +162,9 @@ int main(int count, char **words) {
   CALL(net->getProperties(0, properties));
   size_t defined = is_v10 ? 104 : strstr(words[2], "v11") ? 112 : 128;
   if (*words[2] != '0') expect_poison((char *)properties + defined, sizeof properties - defined, "the properties are too long");
+
+  fprintf(stderr, "the plugin has started\n");
+  while (fetch("hold", properties, 0)) usleep(1000);
 
   Side (*sides)[2] = calloc(channels, sizeof *sides);
   for (int channel = 0; channel < channels; channel++) {

@@ -1,6 +1,7 @@
 //! How callers reach the thread.
 
 use std::fs::File;
+use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
@@ -31,6 +32,8 @@ pub struct Commands {
 pub struct DriverState {
     /// Not sent as commands, since a peer may have the handle before the thread has read those.
     pub listeners: Mutex<Connections>,
+    /// Where peers can greet this process now.
+    pub addresses: Mutex<Vec<IpAddr>>,
     pub eventfd: File,
     pub is_asleep: AtomicBool,
     pub has_stopped: AtomicBool,

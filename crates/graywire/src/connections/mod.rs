@@ -50,7 +50,7 @@ pub use stream::{Receiver, Sender};
 pub struct Node {
     commands: Commands,
     heap: ProcessLocal<SharedHeap>,
-    /// Every handle is this one, with another connection's number.
+    /// Every handle is this one, with another connection's number and the addresses of its time.
     handle: Handle,
     /// How many senders it has made.
     senders: AtomicU32,
@@ -68,6 +68,7 @@ impl Node {
             queue,
             shared: Arc::new(ProcessLocal::new(DriverState {
                 listeners: Mutex::default(),
+                addresses: Mutex::default(),
                 eventfd,
                 is_asleep,
                 has_stopped,
@@ -93,7 +94,8 @@ impl Node {
         self.check_process()?;
         let number = fresh_key()?.tag("connection", &[]);
         let connection = Connection::new((number, 0));
-        let handle = Handle { connection: number, ..self.handle.clone() };
+        let addresses = self.commands.shared.addresses.lock().clone();
+        let handle = Handle { connection: number, addresses, ..self.handle.clone() };
         self.commands.shared.listeners.lock().insert(connection.name(), connection.clone());
         Ok((Receiver::new(connection, self.commands.clone()), handle.encode()))
     }

@@ -37,6 +37,12 @@ impl Ring {
 
     /// Each rank uses another version of the API. Steps are of `bytes`, or of random sizes if that is 0.
     fn start(&self, variables: &str, bytes: usize) -> Vec<Process> {
+        let ranks = self.spawn(variables, bytes);
+        step(&ranks, 1);
+        ranks
+    }
+
+    fn spawn(&self, variables: &str, bytes: usize) -> Vec<Process> {
         let plugin = std::env::current_exe().unwrap().with_file_name("libnccl_net_graywire.so");
         let (plugin, folder) = (plugin.display(), self.folder.display());
         let start = |rank: usize| {
@@ -45,9 +51,7 @@ impl Ring {
                 10 + rank
             ))
         };
-        let ranks = Vec::from_iter((0..HOSTS).map(start));
-        step(&ranks, 1);
-        ranks
+        (0..HOSTS).map(start).collect()
     }
 
     fn filter(&self, rules: &str) {
@@ -132,6 +136,21 @@ fn every_byte_arrives_once_and_in_order_under_random_faults() {
         step(&ranks, 2);
         set("up");
     }
+    ring.finish(ranks);
+}
+
+#[test]
+fn a_peer_is_greeted_by_a_nic_that_was_renumbered_before_the_others_died() {
+    let Some(ring) = Ring::new() else { return };
+    let (hold, host) = (ring.folder.join("hold"), &ring.site.hosts[1]);
+    std::fs::write(&hold, "").unwrap();
+    let ranks = ring.spawn("", 2 << 20);
+    eventually("the plugin starts", || ranks[1].log().contains("has started"));
+    host.shell("ip address flush dev nic1; ip address add 10.2.0.99/24 dev nic1");
+    eventually("it listens there", || host.shell("ss -Hunl").contains("10.2.0.99"));
+    ring.filter(&["h1-nic0", "h1-nic2", "h1-nic3"].map(kill_link).join("; "));
+    std::fs::remove_file(hold).unwrap();
+    step(&ranks, 1);
     ring.finish(ranks);
 }
 

@@ -14,6 +14,9 @@ use crate::net::socket::DatagramSocket;
 pub(super) struct Greeter {
     /// A duplicate of `options`, for plain datagrams.
     pub socket: Unshared<UdpSocket>,
+    pub address: IpAddr,
+    /// Its interface's place among the process's.
+    pub index: usize,
     options: DatagramSocket,
     /// The interface that it keeps to, if the process has several.
     interface: Option<String>,
@@ -23,7 +26,9 @@ impl Greeter {
     /// Also returns its port.
     pub fn bind(address: SocketAddr, interfaces: &[Interface]) -> io::Result<(Self, u16)> {
         let options = DatagramSocket::bind(address)?;
-        let own = interfaces.iter().find(|it| it.address == address.ip() && interfaces.len() > 1);
+        let index = interfaces.iter().position(|it| it.address == address.ip());
+        let index = index.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let interface = (interfaces.len() > 1).then(|| interfaces[index].name.clone());
         let (socket, port) = (Unshared::new(options.for_probing()?), options.address()?.port());
         socket.set_nonblocking(true)?;
         // Without this, a peer that has gone is given the whole deadline.
@@ -31,7 +36,7 @@ impl Greeter {
             SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4RecvErr, &true),
             SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvErr, &true),
         };
-        Ok((Self { socket, options, interface: own.map(|it| it.name.clone()) }, port))
+        Ok((Self { socket, address: address.ip(), index, options, interface }, port))
     }
 
     /// If the next error that ICMP has brought says that a port is closed: where, and how much of the datagram it quotes.

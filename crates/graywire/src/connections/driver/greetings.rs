@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use graywire_wire::{Key, Time};
 
-use super::{Driver, Peer};
+use super::greeter::Greeter;
+use super::{Driver, GREETINGS, Peer};
 use crate::connections::connection::Connections;
 use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Terms};
 use crate::connections::session::Session;
@@ -102,6 +103,19 @@ impl Driver {
                 self.handle_greeting(index, from, &datagram[..length]);
             }
         }
+    }
+
+    /// Listens at the present address of the interface of this `index`, and has later handles say so.
+    pub(super) fn move_greeter(&mut self, index: usize) -> io::Result<()> {
+        let address = (self.interfaces[index].address, self.port).into();
+        let (greeter, _) = Greeter::bind(address, &self.interfaces)?;
+        self.watch(greeter.socket.as_fd(), GREETINGS)?;
+        for old in self.greeters.extract_if(.., |it| it.index == index) {
+            let _ = self.poller.delete(old.socket.as_fd());
+        }
+        self.greeters.insert(self.greeters.partition_point(|it| it.index < index), greeter);
+        *self.state.addresses.lock() = self.greeters.iter().map(|it| it.address).collect();
+        Ok(())
     }
 
     /// It must quote the greeting's tag, which only someone on the path has seen.

@@ -58,7 +58,10 @@ struct Driver {
     heap: SharedHeap,
     state: Arc<ProcessLocal<DriverState>>,
     poller: Epoll,
+    /// In the order of the interfaces, but for those that have never had an address.
     greeters: Vec<Greeter>,
+    /// The one that they all have.
+    port: u16,
     /// Connections that wait for a session to end and free its ports.
     deferred: Vec<(Handle, Arc<Connection>)>,
     /// When a session last ended.
@@ -87,6 +90,7 @@ pub(super) fn start(
     let bind = |address| Greeter::bind(address, &interfaces);
     let (greeters, port) =
         ports::bind_all(&addresses, settings.ports.as_ref(), bind).during("listening for peers")?;
+    commands.shared.addresses.lock().clone_from(&addresses);
     let handle = Handle::new(fresh_key()?, port, addresses);
     let driver = Driver {
         settings: settings.clone(),
@@ -95,6 +99,7 @@ pub(super) fn start(
         state: commands.shared.clone(),
         poller: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).during("setting up epoll")?,
         greeters,
+        port,
         deferred: Vec::new(),
         ended_at: Time::ZERO,
         proposals: FxHashMap::default(),
@@ -251,9 +256,11 @@ impl Driver {
         }
     }
 
-    /// Moves every session's socket on the interface of this `index` to its new address.
+    /// Moves the greeter and every session's socket on the interface of this `index` to its new address.
     fn renumber(&mut self, index: usize, ip: IpAddr) {
         self.interfaces[index].address = ip;
+        // If its port is taken at that address, the other NICs must do.
+        let _ = self.move_greeter(index);
         for (&token, peer) in &mut self.peers {
             let _ = self.poller.delete(&peer.sockets);
             if let Ok(address) = peer.sockets.rebind(index, ip) {
