@@ -58,7 +58,10 @@ A repeat at `a3b7ce9` (`sim-healthy-hours.txt`) left none either.
 
 A quarter of an hour of all 8,192 links at `dc44c44` lost 2.1 million frames on wires and 412 million in queues, and left none. Nor did another with the later changes for [R2](bugs/R2-short-outages.md), [X7](bugs/X7-a-healthy-link-is-left-beside-a-pause.md) and
 [X5102](bugs/X5102-a-restart-on-a-link-that-reorders.md), but for X7's last. With those, no case of `false_alarms 0.3` passed 3 for single losses or runs of 5, or 4 for runs of 50, of the threshold's 18. That run also had an attempt that is [not kept](bugs/X2701-sudden-reordering-passes-for-loss.md).
-The detector of `b907c3c` ran for three minutes, and left none in 422,000 losses; a full switch's high-water mark is 31,616 bytes. The full three hours were not run again.
+The detector of `b907c3c` ran for three minutes, and left none in 422,000 losses; a full switch's high-water mark is 31,616 bytes.
+
+At `1ed237b6`, `healthy_hours 1` ran for 96 of the 128 leaves. In that hour their 6,144 links lost 6.3 million frames on wires and 1.2 billion in queues, and none was left.
+In `false_alarms 1 1`, with 7.2e9 single losses, no case passed 3 of the threshold's 18. The other leaves, losses in runs and the full three hours were not run again.
 
 ### How fast
 

@@ -313,6 +313,22 @@ Keeping P4 has a price here, since the false reroute was good for the job. With 
 and 85 with none (10 steps): against a tenant that never yields, probes are what overflows the queue. At a load of 1 neither detector's job meets its deadline.
 Probes should give way to a standing queue. That was not built, because a slow link and a delayed one look the same and must still be probed.
 
+## An hour of congestion
+
+At `7da4d520`, six simulated jobs in direct mode ran for 614 s each. They had four servers of two NICs at 40 Mbit/s, with queues of 80 ms and a wire loss of 1e-5, and summed 64 KiB once a second. A tenant used one link.
+
+| The tenant | Queue drops | False reroutes |
+|---|--:|--:|
+| A steady load of 0.7 | 0 | 0 |
+| Volleys of 4 senders every 50 ms | 1,243,256 | 0 |
+| Of 8 every 200 ms | 662,848 | 0 |
+| Of 16 every 200 ms | 2,358,134 | 0 |
+| A steady 0.95 on the way up | 178,245 | **5** |
+| A steady 1.05 on the way down | 306,096 | **4** |
+
+The last two break P4 ([X9105](bugs/X9105-a-standing-queue-becomes-the-base.md)). With real ranks on that commit, six of the check's direct trials left no healthy link, but had only 32 s of congestion (seed 910901).
+In seeds 91000000 to 91001999 of `campaign --direct`, the changes for [X9101](bugs/X9101-a-peers-pause-beside-a-queue.md) to X9103 altered no result: 28 miss the 200 ms, and 11 leave a healthy link or name a wrong rank.
+
 ## Slow links
 
 Dynamic striping was supposed to make slowness harmless. It does not when the slow direction is down: a link at a quarter of its rate made a step 6.1 times as long, against 0.92 with the switches.
