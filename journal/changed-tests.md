@@ -1405,3 +1405,4 @@ All other reroutes are judged as before. The seed's expected failure became an o
 ### The collector's finalizers, among the points of an interruption
 
 `interrupt` in `python/tests/test_signals.py` now turns the garbage collector off for the one call ([X15](bugs/X15-an-interruption-falls-in-a-finalizer.md)). Every point of the call itself is still tried, and the assertions are the same.
+- X9302's test of a `backward` that steps the optimizer now does so only in the step that fails. If it does so in every step, the job recovers, which X9508's test requires.

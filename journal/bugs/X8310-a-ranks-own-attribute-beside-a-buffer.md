@@ -12,5 +12,5 @@
 
 **Test.** `python/tests/test_train_record.py`, `test_a_ranks_own_attribute_beside_a_buffer_stays_its_own`. `test_train_random.py` draws models and faults at random.
 
-**Cost.** Time: two more small collectives in each step, or six if the ranks' attributes differ, and two passes over all attributes and buffers. With 150 tiny layers on a busy machine a step took about 70 ms, where it took 30 to 50; with one layer, 5 ms for 1. Memory: one more copy of large buffers and attributes, and up to 64 MiB for the record.
+**Cost.** Time: two more small collectives in each step, or six if the ranks' attributes differ, and two passes over all attributes and buffers. With 150 tiny layers on a busy machine a step took about 70 ms, where it took 30 to 50; with one layer, 5 ms for 1. A tester measured 71 ms becoming 173 with 300 layers, and 42 becoming 231 with 16 MB of activations kept in attributes (X9504). Memory: one more copy of large buffers and attributes, and up to 64 MiB for the record.
 All ranks now meet before and after the update, so a blocking send in `backward` or `after_step` cannot wait for a receive in the other. Availability: [X8702](X8702-what-is-lost-with-a-rank.md).

@@ -10,6 +10,6 @@
 
 **Fix.** It copies them, unless they are those of `optimizer` and that is one of PyTorch's own. If one of those has been written to in a failed try, the rank counts as having failed in the update.
 
-**Test.** `python/tests/test_train_holders.py`, `test_an_optimizers_count_and_the_state_that_backward_moves_outlive_a_recovery` and `test_all_raise_if_a_step_fails_after_backward_has_stepped_the_optimizer`.
+**Test.** `python/tests/test_train_holders.py`, `test_an_optimizers_count_and_the_state_that_backward_moves_outlive_a_recovery` and `test_all_raise_if_a_step_fails_after_backward_has_first_stepped_the_optimizer`.
 
 **Cost.** Memory and time: a second copy of the state of any other optimizer, renewed at each step.

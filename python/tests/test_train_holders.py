@@ -6,6 +6,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from test_train import changes_nothing, die, fitting, give_up, plain_script, run, weights
+from test_train_record import Warming
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook as power
 from torch.nn.parallel import DistributedDataParallel
@@ -61,14 +62,15 @@ def test_an_optimizers_count_and_the_state_that_backward_moves_outlive_a_recover
     changes_nothing(script, fault)
 
 
-def test_all_raise_if_a_step_fails_after_backward_has_stepped_the_optimizer():
+def test_all_raise_if_a_step_fails_after_backward_has_first_stepped_the_optimizer():
     def script(rank, stumble):
         model = nn.Linear(8, 1)
         optimizer = torch.optim.Adam(model.parameters())
 
         def backward(wrapped, step):
             fitting(rank, stumble, None)(wrapped, step)
-            optimizer.step()
+            if step == 3:
+                optimizer.step()
             fitting(rank, stumble, 3)(wrapped, step)
 
         train(model, optimizer, backward, 6)
@@ -181,3 +183,58 @@ def test_ordered_sums_on_a_ring_are_the_same_in_a_retry():
         return [it.detach().view(torch.int32).sum().item() for it in model.parameters()]
 
     changes_nothing(script, give_up, size=6, GRAYWIRE_SUM="ordered", GRAYWIRE_SCHEDULE="ring")
+
+
+def test_a_call_that_is_skipped_leaves_the_scripts_settings_and_frozen_layers_alone():
+    def script(rank, stumble):
+        model = nn.Sequential(nn.Linear(8, 8).requires_grad_(False), nn.Linear(8, 1))
+        model.settings = settings = {"gain": 1.0}
+        optimizer = torch.optim.SGD(model[1].parameters(), 0.1)
+        for start in (0, 3):
+
+            def backward(wrapped, step, gain=settings["gain"]):
+                fitting(rank, stumble, 4)(lambda x: wrapped(x) * gain, step)
+
+            train(model, optimizer, backward, start + 3, start=start)
+            settings["gain"] /= 2
+            if frozen := [it for it in model.parameters() if not it.requires_grad]:
+                optimizer.add_param_group({"params": [it.requires_grad_() for it in frozen]})
+        return weights(model)
+
+    changes_nothing(script)
+
+
+def test_backward_may_write_to_the_momentum_of_pytorchs_own_optimizer():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1, 0.9)
+
+        def backward(wrapped, step):
+            for state in optimizer.state.values():
+                state["momentum_buffer"].mul_(0.5)
+            fitting(rank, stumble, 3)(wrapped, step)
+
+        train(model, optimizer, backward, 6)
+        return weights(model)
+
+    changes_nothing(script, give_up)
+
+
+@pytest.mark.parametrize("size", [2, 3])
+def test_all_raise_if_state_first_parts_in_the_update_in_which_a_rank_dies(size):
+    """With two ranks it is a count of passes, and the survivor alone makes one more."""
+
+    def script(rank, stumble):
+        model, sampler = Warming(), Sampler(place=0)
+
+        def after_step(step):
+            stumble(step == 3)
+            if step == 3 and size == 3:
+                sampler["place"] = rank
+            elif step == 3 and rank == 1:
+                model.calls += 1
+
+        options = {"after_step": after_step, "also": [sampler]}
+        return plain_script(lambda: model, None, **options)(rank, stumble)
+
+    assert all("was lost" in it for it in run(script, die, size=size))

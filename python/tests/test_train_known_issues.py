@@ -117,3 +117,26 @@ def test_known_issue_they_may_come_back_to_a_new_object_around_a_skipped_calls_s
         return weights(model)
 
     changes_nothing(script)
+
+
+@known("X9502: it cannot be told from a counter, and so `train` raises")
+def test_known_issue_a_rank_may_die_while_another_grows_a_cache():
+    class Caching(nn.Linear):
+        table = torch.ones(4, 1)
+
+        def forward(self, x):
+            if len(x) > len(self.table):
+                self.table = torch.ones(len(x), 1)
+            return super().forward(x * self.table[: len(x)])
+
+    def script(rank, stumble):
+        model = Caching(8, 1)
+
+        def after_step(step):
+            stumble(step == 3)
+            if (rank, step) == (1, 3):
+                model(torch.ones(9, 8))
+
+        return plain_script(lambda: model, None, after_step=after_step)(rank, stumble)
+
+    changes_nothing(script)

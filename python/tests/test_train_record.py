@@ -216,3 +216,40 @@ def test_a_hand_over_does_not_write_to_a_setting_that_an_attribute_has_left():
         return weights(model)
 
     changes_nothing(script)
+
+
+@pytest.mark.parametrize("is_hook", [False, True])
+def test_a_layer_or_a_hook_that_is_swapped_for_one_of_its_kind_is_noticed(is_hook):
+    def script(rank, stumble):
+        model = nn.Sequential(nn.Linear(8, 4), nn.LeakyReLU(0.1))
+
+        def hook(gain):
+            return model[0].weight.register_hook(lambda it: it * gain)
+
+        def after_step(step):
+            if step == 1 and is_hook:
+                first.remove()
+                hook(2)
+            elif step == 1:
+                model[1] = nn.LeakyReLU(0.5)
+
+        first = hook(1)
+        return plain_script(lambda: model, after_step=after_step)(rank, stumble)
+
+    if is_hook:
+        assert all("hooks or layers of Sequential.0" in it for it in run(script, die))
+    else:
+        changes_nothing(script)
+
+
+def test_a_meter_may_grow_large():
+    class Metering(nn.Linear):
+        def forward(self, x):
+            self.meter.values += [0.0] * 6000
+            return super().forward(x) / len(self.meter.values) * 6000
+
+    def make():
+        (model := Metering(8, 1)).meter = SimpleNamespace(values=[])
+        return model
+
+    changes_nothing(plain_script(make))

@@ -76,7 +76,7 @@ class Attributes:
         A try in which one has made a lost attribute again may have run without it for a while, and so
         must be undone. Nothing is recorded then, and this returns what this rank must keep of that try.
         """
-        now, stand_ins = self._scan(roots), self.doubts.marks()
+        now, stand_ins = self._scan(roots, has_run), self.doubts.marks()
         states = _states(others)
         table = table_of(now) | stand_ins
         real = {key: now[key] for key in table if key not in stand_ins}
@@ -102,9 +102,10 @@ class Attributes:
         self._strangers, self._is_between_calls = set(), False
         return None
 
-    def gather_tables(self, roots: Sequence[Module]) -> list[bytes]:
+    def gather_tables(self, roots: Sequence[Module], others: Sequence[Stateful]) -> list[bytes]:
         """Every rank's attributes as they are now."""
         table = table_of(self._scan(roots)) | {key: it.mark for key, it in self.doubts.open.items()}
+        table |= {key: Mark(digest(it), True) for key, it in _states(others).items()}
         return _record.gather_bytes(_record.write(table))
 
     def give(self, roots: Sequence[Module]) -> tuple[Any, ...]:
@@ -146,15 +147,26 @@ class Attributes:
         return lambda coming: self._put(roots, wanted, values, own, coming)
 
     def own_states(
-        self, others: Sequence[Stateful], given: Sequence[Any], source: int
+        self,
+        others: Sequence[Stateful],
+        given: Sequence[Any],
+        tables: dict[int, bytes],
+        source: int,
     ) -> list[Any]:
         """This rank's states for ``others``, in place of those ``given``. `None` is one that is lost."""
         rank, states = dist.get_rank(), list(given)
-        own, peers = self._record.table(rank), self._record.table(source)
+        if not _states(others):
+            return states
+        own, present = self._recorded(rank), {at: _record.read(it) for at, it in tables.items()}
+        earlier = {at: self._recorded(at) for at in present}
         for index, holder in enumerate(others):
-            if (key := _key(index, holder)) in own and own[key] != peers.get(key):
-                is_present = key in peers and peers[key].digest == digest(given[index])
-                states[index] = self._record.values(rank).get(key) if is_present else None
+            if (key := _key(index, holder)) not in own:
+                continue
+            is_alike = len({it.get(key) for it in present.values()}) == 1
+            if own[key] == earlier[source].get(key) and is_alike:
+                continue
+            is_present = all(it.get(key) == earlier[at].get(key) for at, it in present.items())
+            states[index] = self._record.values(rank).get(key) if is_present else None
         return states
 
     def differing(self, others: Sequence[Stateful]) -> list[Stateful]:
@@ -236,7 +248,7 @@ class Attributes:
             was_alike = len(before) > 1 or _digest_in(recorded, key) in before
             # One rank alone does not show that a first change is the same on all.
             is_made = key in own and own[key].mark.digest == mark.digest
-            is_borne_out = len(present) > 1 or mark.changes != 1 or is_made
+            is_borne_out = len(present) > 1 or mark.updates > 1 or is_made
             if not (len(after) == 1 and was_alike and is_borne_out):
                 since[key] = present[source].get(key, mark)._replace(digest=UNKNOWN)
         # Until the first exchange, the buffers that come with the peer's state are the ones to have.
@@ -275,8 +287,8 @@ class Attributes:
             if self.doubts.open[key].mark.at != it.at
         }
 
-    def _scan(self, roots: Sequence[Module]) -> Scan:
-        return self._marks.scan(roots, self._record.serial + 1, self._is_between_calls)
+    def _scan(self, roots: Sequence[Module], has_run: bool = False) -> Scan:
+        return self._marks.scan(roots, self._record.serial + 1, self._is_between_calls, has_run)
 
 
 def _key(index: int, holder: Stateful) -> Key:
@@ -327,7 +339,8 @@ def _still_has(key: Key, mark: Mark, now: Seen | None, had: Seen | None) -> bool
     """Whether the taker has it though it could not be sent, as one that has only been fenced may."""
     if now is None or had is None or now.mark.digest != mark.digest:
         return False
-    return key[2] == STRUCTURE or mark.is_data or (had.mark == mark and now.is_like(had))
+    is_made = key[2] == STRUCTURE and (mark.is_scripts or not now.objects)
+    return is_made or mark.is_data or (had.mark == mark and now.is_like(had))
 
 
 def _tells_of(key: Key, lost: set[Key], wanted: Table) -> bool:

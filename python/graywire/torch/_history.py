@@ -25,6 +25,8 @@ class History:
         self.own: set[int] = set()
         #: What a recovery could not keep, for which all must raise before they take another step.
         self.loss = ""
+        #: Whether `backward` has been seen to write to the optimizer's state.
+        self.moves_moments = False
         self.calls, self.steps = 0, -1
         self.is_numbered = self.has_one_model = self.has_one_optimizer = True
         self.origin = digest(list(model.parameters()))

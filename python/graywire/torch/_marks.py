@@ -33,6 +33,8 @@ class Mark(NamedTuple):
     at: int = 0
     #: Whether that change was made between two calls of ``train``.
     is_scripts: bool = False
+    #: How many of the changes were made outside the two passes.
+    updates: int = 0
 
 
 class Seen(NamedTuple):
@@ -69,8 +71,8 @@ class Marks:
         #: The tensors and arrays that the attributes began with. The script may hold them too.
         self._first = weakref.WeakValueDictionary[int, Any]()
 
-    def scan(self, roots: Sequence[Module], at: int, is_scripts: bool) -> Scan:
-        """Marks with ``at`` what has changed since :meth:`keep`. A new module has not changed."""
+    def scan(self, roots: Sequence[Module], at: int, is_scripts: bool, has_run: bool) -> Scan:
+        """Marks with ``at`` what has changed since :meth:`keep`, or is in a layer made in training."""
 
         def is_kept(module: Module, key: Key, identities: tuple[int, ...]) -> bool:
             if module not in self._known:
@@ -83,11 +85,15 @@ class Marks:
             for name, is_buffer in self._known.get(module, ()):
                 now.setdefault((index, path, name, is_buffer), Seen(module, Mark(GONE, True)))
         fresh: Scan = {key: it for key, it in now.items() if it.module not in self._known}
+        for key, it in fresh.items():
+            if not is_scripts and key[2] != STRUCTURE:
+                fresh[key] = it._replace(mark=it.mark._replace(changes=1, at=at))
         self.keep(fresh, is_first=True)
         for key, it in now.items():
             mark, objects, *_ = self._known[it.module].get(key[2:], _Known())
             if (mark.digest, objects) != (it.mark.digest, it.objects):
-                mark = Mark(it.mark.digest, it.mark.is_data, mark.changes + 1, at, is_scripts)
+                counts = mark.changes + 1, at, is_scripts, mark.updates + (not has_run)
+                mark = Mark(it.mark.digest, it.mark.is_data, *counts)
             now[key] = Seen(it.module, mark, *it[2:])
         return now
 
@@ -165,8 +171,7 @@ def _look_at(
         for name, value in [] if "_c" in vars(module) else list(vars(module).items()):
             if name not in _PYTORCHS_OWN:
                 see((index, path, name, False), module, value, reserved)
-        structure = _constant("str", repr(_structure(module)), "")[0].digest
-        scan[index, path, STRUCTURE, False] = Seen(module, Mark(structure, False))
+        scan[index, path, STRUCTURE, False] = _structure(module)
     return scan
 
 
@@ -177,15 +182,14 @@ def _constant(kind: str, value: Any, sign: str) -> tuple[Mark, tuple[()], Packed
     return Mark(packed.digest(), True), (), packed
 
 
-def _structure(module: Module) -> list[Any]:
+def _structure(module: Module) -> Seen:
     parameters = {name: it for name, it in module._parameters.items() if it is not None}
     owners: list[Tensor | Module] = [module, *parameters.values()]
-    hooks = [hooks.values() for owner in owners for hooks in hooks_of(owner)]
-    return [
-        [list(map(name_of, kind)) for kind in hooks],
-        sorted((name, it.requires_grad) for name, it in parameters.items()),
-        [(name, name_of(it)) for name, it in module._modules.items()],
-    ]
+    hooks = [hooks for owner in owners for hooks in hooks_of(owner)]
+    names = [list(map(name_of, kind.values())) for kind in hooks], sorted(parameters)
+    children = [(name, name_of(it)) for name, it in module._modules.items()]
+    mark = Mark(_constant("str", repr((names, children)), "")[0].digest, False)
+    return Seen(module, mark, tuple(number for kind in hooks for number in kind))
 
 
 def _memory(tensors: list[Any]) -> set[int]:

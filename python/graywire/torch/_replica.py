@@ -101,7 +101,7 @@ class Replica:
         if not late and any(it.has_skipped for it in ranks):
             self._make_up([at for at in keepers if at not in early])
         if takers:
-            tables = self._attributes.gather_tables(_modules(holders))
+            tables = self._attributes.gather_tables(_modules(holders), holders[2:])
             saved = broadcast_bytes(self._save(holders) if rank == source else b"", source)
             if rank in takers:
                 _log.warning("taking the state after %d steps from rank %d", job.done, source)
@@ -188,6 +188,7 @@ class Replica:
             return False
         self._has_handed_over = self._has_taken = False
         self._undone.clear()
+        self._history.moves_moments |= not self._snapshot.is_enough()
         # From here the step cannot be undone, and so must never be run again on this state.
         self._standing = Standing.TORN
         return True
@@ -274,7 +275,7 @@ class Replica:
     def _renew_snapshot(self) -> None:
         # The last one goes first, or the weights would be held three times.
         self._snapshot = Snapshot([])
-        self._snapshot = Snapshot(self._holders)
+        self._snapshot = Snapshot(self._holders, self._history.moves_moments)
 
     def _progress(self) -> Progress:
         history = self._history
@@ -347,7 +348,9 @@ class Replica:
         try:
             states, buffers, attributes, loose, gradients, flags, wrapping = _state.load(saved)
             self._has_wrapped, self._wrapping.trainable, self._wrapping.switches, coming = wrapping
-            put_attributes = self._attributes.take(_modules(holders), attributes, tables, source)
+            # In a call that it skips, the script must find the attributes as it has left them.
+            if is_compared:
+                put_attributes = self._attributes.take(self._roots, attributes, tables, source)
             for module, (given, constants) in zip(_modules(holders), buffers, strict=True):
                 # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
                 own = self._history.constants(module).intersection(constants)
@@ -358,14 +361,16 @@ class Replica:
             for parameter, gradient in zip(_state.never_zeroed(holders), gradients, strict=True):
                 parameter.grad = gradient
             if is_compared:
-                states[2:] = self._own_states(states[2:], source)
+                states[2:] = self._own_states(states[2:], tables, source)
+                for holder, (trainable, _) in zip(holders, flags, strict=True):
+                    _state.load_trainable(holder, trainable)
             for index, (holder, state) in enumerate(zip(holders, states, strict=True)):
-                _state.load_trainable(holder, flags[index][0])
                 _set(holder, flags[index][1])
                 expected = digest(state)
                 _state.load_exactly(holder, state)
                 self._inexact[index] = digest(holder.state_dict()) != expected
-            put_attributes(coming if self._world.rank else [])
+            if is_compared:
+                put_attributes(coming if self._world.rank else [])
         except Exception:
             self._inexact[0] = True
             if not is_compared:
@@ -373,9 +378,9 @@ class Replica:
             _log.exception("this rank could not load its peer's state")
         self._renew_snapshot()
 
-    def _own_states(self, given: list[Any], source: int) -> list[Any]:
+    def _own_states(self, given: list[Any], tables: dict[int, bytes], source: int) -> list[Any]:
         also = self._holders[2:]
-        own = self._attributes.own_states(also, given, source)
+        own = self._attributes.own_states(also, given, tables, source)
         for index, holder in enumerate(also):
             if own[index] is None and given[index] is not None:
                 own[index] = given[index]

@@ -48,7 +48,7 @@ class Snapshot:
     Every parameter is copied, since nothing tells of a change that is made through ``data``.
     """
 
-    def __init__(self, holders: Sequence[Stateful]) -> None:
+    def __init__(self, holders: Sequence[Stateful], copies_moments: bool = False) -> None:
         roots = [it for it in holders if isinstance(it, Module)]
         modules = [module for root in roots for module in root.modules()]
         parameters = [it for holder in holders for it in parameters_of(holder) if not is_lazy(it)]
@@ -73,7 +73,9 @@ class Snapshot:
                 # Only their step moves those of PyTorch's own optimizers, and `train` makes this one's.
                 is_still = index == 1 and type(holder).__module__.startswith("torch.optim.")
                 for name in ("__dict__", "state"):
-                    self._keep(getattr(holder, name, None), copies_tensors=not is_still)
+                    self._keep(
+                        getattr(holder, name, None), copies_tensors=copies_moments or not is_still
+                    )
         self._versions = {it: _version(it) for it in self._tensors}
         self._gradients = [(it, _copy_of(it.grad)) for it in never_zeroed(holders)]
         self._extra = [

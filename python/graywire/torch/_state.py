@@ -12,7 +12,7 @@ from torch import Tensor
 from torch.nn import Module
 from torch.nn.parameter import is_lazy
 
-#: Stands among a module's attributes for its hooks, its children, and which of its parameters train.
+#: Stands among a module's attributes for its hooks, its children and its parameters' names.
 STRUCTURE = " structure"
 #: The attributes that tell of a module's hooks, such as `_forward_hooks_with_kwargs`.
 HOOKS = [name for name in vars(Module()) if "hook" in name]

@@ -172,6 +172,11 @@ def _merged(own: Any, given: Any, parcel: Parcel) -> Any:
 
 
 def _digest_of(part: Any) -> int:
+    if isinstance(part, np.ndarray) and part.size > _LARGE:
+        kept, flat = _digested.get(part), np.ascontiguousarray(part).reshape(-1).view(np.uint8)
+        if kept is None or kept[0] != (part.shape, part.dtype) or not np.array_equal(kept[1], flat):
+            kept = _digested[part] = (part.shape, part.dtype), flat.copy(), digest(part)
+        return int(kept[2])
     if not isinstance(part, Tensor) or part.numel() <= _LARGE or part.is_quantized:
         return digest(part)
     bits = part.detach().resolve_conj().resolve_neg().contiguous().view(-1).view(torch.uint8)
