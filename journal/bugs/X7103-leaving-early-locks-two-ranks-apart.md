@@ -11,6 +11,6 @@
 **Fix.** It leaves at a quarter of its time in one run of tries, and stays in the next, which is twice as long. No steady difference cancels both.
 Two other forms failed in the model: a random point, which wanders too slowly, and a half and an eighth by turns, which are too alike.
 
-**Test.** `driver/restarts.rs`, `and_if_one_restart_is_steadily_slower`.
+**Test.** `driver/restarts.rs`, `and_if_one_restart_is_steadily_slower`. The tester's real ranks now meet after 111 s, and with restarts of 5.9, 6.1 and 6.4 s after 125, 48 and 69 s, in one run each. The first two are still slower than the 48 and 41 s that they took before any rank left early.
 
 **Cost.** Ranks whose restarts are long and alike draw no nearer during a run in which they stay.

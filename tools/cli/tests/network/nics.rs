@@ -157,6 +157,23 @@ fn a_replacement_tells_of_a_nic_that_has_its_first_address_again() {
     together(|| first.barrier().unwrap(), || second.barrier().unwrap());
 }
 
+#[test]
+fn the_command_does_not_drain_the_last_rail_between_two_servers() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let _job = site.step(1, "");
+    // On a busy machine a rank may be too slow to answer.
+    let drain = |link: &str| site.hosts[0].attempt(&format!("$GRAYWIRE drain {link}"));
+    eventually("the first link is drained", || drain("s1.n1").0 == 0);
+    eventually("the second is refused", || {
+        let (status, said) = drain("s0.n0");
+        assert_ne!(status, 0, "{said}");
+        said.contains("no clean rail in common")
+    });
+}
+
 /// Until the last of them comes, the first is just what a replacement in the wrong place would be.
 #[test]
 fn a_servers_ranks_can_be_moved_one_by_one() {
