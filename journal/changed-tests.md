@@ -1406,3 +1406,7 @@ All other reroutes are judged as before. The seed's expected failure became an o
 
 `interrupt` in `python/tests/test_signals.py` now turns the garbage collector off for the one call ([X15](bugs/X15-an-interruption-falls-in-a-finalizer.md)). Every point of the call itself is still tried, and the assertions are the same.
 - X9302's test of a `backward` that steps the optimizer now does so only in the step that fails. If it does so in every step, the job recovers, which X9508's test requires.
+## Tests that have since been seen to fail without their fixes
+
+The fixes of X6001 (each half by itself), X6002, X6004, X6204 to X6207, X6210, X6213, X6304 with X6305, X7103 and X8001 were disabled, and each of their tests failed.
+That of X6204 calls the check itself, and so would not notice if the command left it out. `the_command_does_not_drain_the_last_rail_between_two_servers` was added for that.

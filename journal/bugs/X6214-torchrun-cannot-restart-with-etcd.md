@@ -13,6 +13,6 @@ Rank 0 lists its attempt under the plain key, so `graywire status --store` finds
 
 **Test.** `python/tests/test_rendezvous.py`: `test_a_restart_by_torchrun_is_a_new_job_though_the_store_and_the_key_are_given`. `crates/graywire/tests/store.rs`: `each_attempt_is_a_new_job_and_an_operator_finds_the_latest`.
 
-**Cost.** Under torchrun a start needs PyTorch's store, as it does with no `GRAYWIRE_STORE`. Rank 0 keeps a second connection to the job's store, and an operator's command asks it one more question. A script that calls `graywire.init` under torchrun has no rendezvous, and must set the variable itself.
+**Cost.** Under torchrun a start needs PyTorch's store, as it does with no `GRAYWIRE_STORE`. Rank 0 keeps a second connection to the job's store, and an operator's command asks it one more question. A script that calls `graywire.init` under torchrun has no rendezvous, and is served by [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md)'s fix.
 
 **Not taken.** A fresh key for each restart would not be let into `graywire store`, and an operator would not know it.

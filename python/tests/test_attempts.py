@@ -1,5 +1,6 @@
 """What an operator sees of jobs that share a key and a store, and differ in their attempts."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -7,6 +8,7 @@ import sys
 import threading
 import time
 
+import numpy as np
 import pytest
 from conftest import PATIENCE_S
 
@@ -160,3 +162,58 @@ def test_but_an_empty_disk_then_brings_it_back(job):
     put_back_an_earlier_run(job)
     job.empty_store()
     await_status(job, "1 of 1 rank")
+
+
+TORCHRUN = {"TORCHELASTIC_ERROR_FILE": "", "ROLE_WORLD_SIZE": "2"}
+SLURM = {"SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2"}
+
+
+@pytest.mark.parametrize(
+    "launcher",
+    [TORCHRUN, SLURM, {**SLURM, "GRAYWIRE_ATTEMPT": "latest"}],
+    ids=["torchrun", "slurm", "latest"],
+)
+def test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers(job, launcher):
+    def main():
+        run, rank = divmod(int(os.environ["RANK"]), 2)
+        os.environ |= {
+            **launcher,
+            "RANK": str(rank),
+            "WORLD_SIZE": "2",
+            "GRAYWIRE_SERVER": str(rank),
+        }
+        if run and launcher is not TORCHRUN:
+            os.environ["SLURM_RESTART_COUNT"] = str(run)
+        time.sleep(rank)
+        communicator = graywire.init()
+
+        def step():
+            values = np.array([1000**run])
+            while True:
+                with contextlib.suppress(graywire.StepFailed):
+                    communicator.all_reduce(values)
+                    return int(values[0])
+
+        def linger():
+            with contextlib.suppress(graywire.GraywireError):
+                step()
+
+        total = step()
+        threading.Timer(0 if rank else PATIENCE_S, linger).start()
+        return total
+
+    for run in range(3):
+        job.start(main, 2 * run, 2 * run + 1)
+        assert job.results(2 * run, 2 * run + 1) == [2 * 1000**run] * 2
+        job.signal(2 * run, signal.SIGKILL)
+        job.await_death(2 * run)
+
+
+def test_a_process_of_torchruns_that_starts_again_stays_in_its_attempt(job):
+    job.size, job.variables = 1, {**job.variables, **TORCHRUN, "ROLE_WORLD_SIZE": "1"}
+
+    def main():
+        graywire.init().close()
+        return graywire.init().is_replacement
+
+    assert job.run(main) == [True]

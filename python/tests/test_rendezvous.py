@@ -94,6 +94,23 @@ def test_a_restart_by_torchrun_is_a_new_job_though_the_store_and_the_key_are_giv
     assert job.results(*range(size)) == [(False, size)] * size
 
 
+X9405 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X9405: it replaces itself")
+
+
+@pytest.mark.parametrize("attempts", ["ab", pytest.param(["", ""], marks=X9405)])
+def test_a_second_default_group_is_a_new_job_though_the_store_is_given(job, attempts):
+    job.size = 1
+
+    def run(attempt):
+        os.environ["GRAYWIRE_ATTEMPT"] = attempt
+        graywire.torch.init_process_group(timeout=TIMEOUT)
+        is_replacement = graywire.torch.communicator().is_replacement
+        dist.destroy_process_group()
+        return is_replacement
+
+    assert job.run(lambda: [run(it) for it in attempts]) == [[False, False]]
+
+
 @pytest.mark.parametrize("way", ["shrink", "replace"])
 def test_a_job_of_torchruns_with_a_store_given_survives_its_head(job, way):
     if way == "shrink" and not _HAS_BACKENDS:

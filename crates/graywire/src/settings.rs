@@ -52,7 +52,7 @@ pub struct Settings {
     /// join each other, even if they share a name or a key.
     pub launch: Option<String>,
     /// Which of a launcher's restarts of all ranks this is. Each is a new job, though they share a key and a store.
-    /// `latest` stands for the last that the store lists.
+    /// `latest` stands for the last that the store lists, and `next` for a new one if that one's ranks have joined.
     pub attempt: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
     pub key: Option<Key>,
@@ -210,7 +210,7 @@ impl Settings {
             master: env.master(base.size)?.unwrap_or(base.master),
             job: JOB_NAMES.iter().find_map(|name| env.text(name)),
             launch: env.launch(base.size),
-            attempt: env.text("GRAYWIRE_ATTEMPT"),
+            attempt: env.attempt(base.size),
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
             key: env.text("GRAYWIRE_KEY").map(|text| read_key(&text)).transpose()?,
             store: env.text("GRAYWIRE_STORE"),

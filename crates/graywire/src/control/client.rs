@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
+use graywire_store::Access;
 use graywire_wire::{Key, Rank};
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{setsockopt, sockopt};
@@ -61,23 +62,23 @@ impl Job {
     /// job, or only one that runs in the current directory.
     pub fn find(wanted: Option<&str>) -> Result<Self, Error> {
         let (name, mut listeners) = choose(ControlListener::all()?, wanted)?;
-        let (key, store) = enter(&listeners).ok_or_else(|| {
+        let (access, store) = enter(&listeners).ok_or_else(|| {
             let pids: Vec<_> = listeners.iter().take(8).map(|listener| listener.pid).collect();
             Error::new(
                 ErrorKind::TimedOut,
                 format!("no process of job {name} on this machine answers: {pids:?}"),
             )
         })?;
-        let attempt = choose_attempt(&listeners, wanted, &store, key)?;
+        let attempt = choose_attempt(&listeners, wanted, &store, &access)?;
         listeners.retain(|it| it.rank.is_none() || it.attempt == attempt);
-        let mut job = Self::new(name, key);
+        let mut job = Self::new(name, access.key);
         if listeners.iter().any(|listener| !listener.address.ip().is_loopback()) {
-            let is_its = |name: &String| Some(attempt_mark(key, name)) == attempt;
+            let is_its = |name: &String| Some(attempt_mark(access.key, name)) == attempt;
             let name = attempt.map(|_| {
-                let name = list_attempts(&store, key)?.into_iter().rfind(is_its);
+                let name = list_attempts(&store, &access)?.into_iter().rfind(is_its);
                 name.ok_or_else(|| unread("the store does not list its attempt"))
             });
-            match name.transpose().and_then(|name| job.consult(&store, name)) {
+            match name.transpose().and_then(|name| job.consult(&store, &access, name)) {
                 Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
                 result => job.store_trouble = result.err().map(|error| error.to_string()),
             }
@@ -93,8 +94,8 @@ impl Job {
 
     /// The latest job with this store and key, from any machine that can reach its ranks.
     pub fn at(store: &str, key: Key) -> Result<Self, Error> {
-        let mut job = Self::new(job_name(None, key), key);
-        job.consult(store, list_attempts(store, key)?.pop()).map(|()| job)
+        let (mut job, access) = (Self::new(job_name(None, key), key), Access::new(key));
+        job.consult(store, &access, list_attempts(store, &access)?.pop()).map(|()| job)
     }
 
     pub(crate) fn new(name: String, key: Key) -> Self {
@@ -102,8 +103,13 @@ impl Job {
         Self { name, ranks, monitors, store_trouble: None, alternates, key }
     }
 
-    fn consult(&mut self, store: &str, attempt: Option<String>) -> Result<(), Error> {
-        let client = visit(store, self.key, attempt)?;
+    fn consult(
+        &mut self,
+        store: &str,
+        access: &Access,
+        attempt: Option<String>,
+    ) -> Result<(), Error> {
+        let client = visit(store, access, attempt)?;
         for (rank, (address, alternates)) in join::control_addresses(&client, SHORT_PATIENCE)? {
             self.ranks.insert(rank, address);
             self.alternates.insert(address, alternates);
@@ -210,8 +216,10 @@ impl<T: DeserializeOwned> Poll<T> {
 
 #[cfg(test)]
 mod tests {
+    use graywire_store::Credentials;
+
     use super::*;
-    use crate::control::ControlSocket;
+    use crate::control::{ControlSocket, listener};
 
     #[test]
     fn a_long_answer_arrives_whole_and_only_for_the_key() {
@@ -227,6 +235,24 @@ mod tests {
 
         let stranger = Job::new(job.name, Key([0; 16]));
         assert!(stranger.ask::<Vec<u8>>(&whom, Question::Vitals, RETRY).unwrap().is_empty());
+    }
+
+    #[test]
+    fn an_operator_is_given_the_jobs_credentials_for_its_store() {
+        let given = Credentials {
+            ca: Some("ca.pem".into()),
+            user: Some("me:a=b".into()),
+            ..Credentials::default()
+        };
+        let (key, store) =
+            (fresh_key().unwrap(), listener::describe_store("etcd://one:1", given.clone()));
+        let post = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "").unwrap();
+        let _endpoint = post.open(None, Some(0), key, store, |_| None);
+        let (_, listeners) =
+            choose(ControlListener::all().unwrap(), Some(&job_name(None, key))).unwrap();
+        let (access, store) = (0..100).find_map(|_| enter(&listeners)).unwrap();
+        let ca = Some(std::env::current_dir().unwrap().join("ca.pem"));
+        assert_eq!((&store[..], access.credentials), ("etcd://one:1", Credentials { ca, ..given }));
     }
 
     #[test]

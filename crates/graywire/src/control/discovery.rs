@@ -6,7 +6,6 @@ use std::io::{Error, ErrorKind};
 use std::time::{Duration, Instant};
 
 use graywire_store::{Access, Client};
-use graywire_wire::Key;
 
 use super::listener::{self, ControlListener, attempt_mark, listed_name};
 use crate::join::attempts;
@@ -51,7 +50,7 @@ pub fn choose(
 }
 
 /// The first welcome from any of the listeners.
-pub fn enter(listeners: &[ControlListener]) -> Option<(Key, String)> {
+pub fn enter(listeners: &[ControlListener]) -> Option<(Access, String)> {
     let spread = listeners.iter().step_by(listeners.len().div_ceil(MAX_KNOCKS).max(1));
     let streams: Vec<_> = spread.filter_map(|listener| listener.connect().ok()).collect();
     let until = Instant::now() + SHORT_PATIENCE;
@@ -66,7 +65,7 @@ pub fn choose_attempt(
     listeners: &[ControlListener],
     wanted: Option<&str>,
     store: &str,
-    key: Key,
+    access: &Access,
 ) -> Result<Option<u16>, Error> {
     let is_wanted = |it: &&ControlListener| wanted == Some(&it.pid.to_string());
     if let Some(rank) = listeners.iter().filter(|it| it.rank.is_some()).find(is_wanted) {
@@ -76,8 +75,9 @@ pub fn choose_attempt(
     if pids.len() < 2 {
         return Ok(pids.into_keys().next());
     }
-    let listed = list_attempts(store, key).unwrap_or_default();
-    let latest = listed.iter().map(|it| attempt_mark(key, it)).rfind(|it| pids.contains_key(it));
+    let listed = list_attempts(store, access).unwrap_or_default();
+    let latest =
+        listed.iter().map(|it| attempt_mark(access.key, it)).rfind(|it| pids.contains_key(it));
     latest.map(Some).ok_or_else(|| {
         let pids = BTreeSet::from_iter(pids.values());
         let problem = "several attempts of the job have ranks here, and the store does not say which is the latest";
@@ -85,13 +85,12 @@ pub fn choose_attempt(
     })
 }
 
-pub fn list_attempts(store: &str, key: Key) -> Result<Vec<String>, Error> {
-    attempts::listed(&visit(store, key, None)?, SHORT_PATIENCE).map_err(unread)
+pub fn list_attempts(store: &str, access: &Access) -> Result<Vec<String>, Error> {
+    attempts::listed(&visit(store, access, None)?, SHORT_PATIENCE).map_err(unread)
 }
 
-pub fn visit(store: &str, key: Key, attempt: Option<String>) -> Result<Client, Error> {
-    attempts::connect(store, Access { attempt, is_visitor: true, ..Access::new(key) })
-        .map_err(unread)
+pub fn visit(store: &str, access: &Access, attempt: Option<String>) -> Result<Client, Error> {
+    attempts::connect(store, Access { attempt, is_visitor: true, ..access.clone() }).map_err(unread)
 }
 
 pub fn unread(why: impl Display) -> Error {

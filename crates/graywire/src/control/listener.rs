@@ -1,6 +1,6 @@
 //! How an operator finds this machine's ranks. A listener is an abstract Unix socket, which leaves no file
 //! behind and which the kernel lists. Its name says where its process listens, even while that is stopped. To
-//! whoever the kernel vouches for as the same user, it hands the job's key and the store's address.
+//! whoever the kernel vouches for as the same user, it hands the job's key, the store's address and any credentials for it.
 
 use std::io::{self, Read};
 use std::net::SocketAddr;
@@ -9,6 +9,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self as unix, UnixListener, UnixStream};
 use std::time::Duration;
 
+use graywire_store::{Access, Credentials};
 use graywire_wire::{Key, Rank};
 use nix::sys::socket::{self};
 use nix::unistd::geteuid;
@@ -111,11 +112,34 @@ impl ControlListener {
     }
 }
 
-/// The key and the store's address, from a listener that has been connected to.
-pub fn welcome(mut stream: &UnixStream, patience: Duration) -> Option<(Key, String)> {
+/// What a welcome says of the store: its address, and the variables that give its credentials, each after a NUL.
+pub fn describe_store(address: &str, mut credentials: Credentials) -> String {
+    if credentials == Credentials::default() {
+        return address.into();
+    }
+    let Credentials { ca, cert, key, .. } = &mut credentials;
+    // The operator may be in another directory.
+    for path in [ca, cert, key].into_iter().flatten() {
+        *path = std::path::absolute(&path).unwrap_or(path.clone());
+    }
+    credentials
+        .to_env()
+        .fold(address.into(), |text, (name, value)| format!("{text}\0{name}={value}"))
+}
+
+/// The store's address and what lets one in, from a listener that has been connected to. The operator's own credentials come first.
+pub fn welcome(mut stream: &UnixStream, patience: Duration) -> Option<(Access, String)> {
     let mut bytes = [0; 4096];
     stream.set_read_timeout(Some(patience)).ok()?;
     let length = stream.read(&mut bytes).ok()?;
     let (key, store) = bytes[..length].split_first_chunk()?;
-    Some((Key(*key), String::from_utf8_lossy(store).into()))
+    let text = String::from_utf8_lossy(store);
+    let given = |name: &str| {
+        text.split('\0').find_map(|it| Some(it.strip_prefix(name)?.strip_prefix('=')?.into()))
+    };
+    let mut access = Access::new(Key(*key));
+    if access.credentials == Credentials::default() {
+        access.credentials = Credentials::from_lookup(given).unwrap_or_default();
+    }
+    Some((access, text.split('\0').next()?.into()))
 }

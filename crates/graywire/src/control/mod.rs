@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 pub use client::{Job, Reply};
 pub use endpoint::{ControlEndpoint, ControlSocket};
+pub(crate) use listener::describe_store;
 
 /// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
 pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";

@@ -8,7 +8,7 @@ use graywire_engine::{Detour, Snapshot};
 use super::{Driver, Identity};
 use crate::control::{
     ControlEndpoint, ControlSocket, EventCounts, MONITOR_VARIABLE, NicPlace, Overview, Question,
-    Vitals,
+    Vitals, describe_store,
 };
 use crate::error::During;
 use crate::join::bootstrap::Bootstrap;
@@ -43,10 +43,11 @@ pub fn open(
         (None, Question::Vitals) => postcard::to_allocvec(&own).ok(),
         (None, _) => None,
     };
+    let store = describe_store(&bootstrap.store, bootstrap.access(settings).credentials);
     let (job, rank) = (settings.job.as_deref(), Some(settings.rank));
     control_socket
         .for_attempt(bootstrap.attempt.clone())
-        .and_then(|it| it.open(job, rank, bootstrap.key, bootstrap.store.clone(), answer))
+        .and_then(|it| it.open(job, rank, bootstrap.key, store, answer))
         .during("listening for an operator")
 }
 

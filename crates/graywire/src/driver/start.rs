@@ -21,7 +21,7 @@ use super::placement::Placement;
 use super::restarts::Restarts;
 use super::ring::{self, Ring};
 use super::slot::Completions;
-use super::store_work::{look_up_in, promote_once_joined};
+use super::store_work::{look_up_in, promote_once_joined, tell_once_joined};
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
 use crate::control::{ControlEndpoint, ControlSocket};
 use crate::error::During;
@@ -153,6 +153,9 @@ impl Driver {
         let run_key = membership.as_ref().map_or(secret, |it| it.run_key(secret));
         let driver = Arc::new(member.assemble(ports, map, ring, control, run_key)?);
         driver_cell.get_or_init(|| Arc::downgrade(&driver));
+        if driver.identity.settings.attempt.as_deref() == Some(join::attempts::NEXT) {
+            driver.observe(tell_once_joined(&store));
+        }
         if let Some(attempt) = outdated {
             let promoter = promote_once_joined(&store, attempt, countdown.whole);
             driver.observe(promoter);

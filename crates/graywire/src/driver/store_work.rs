@@ -1,4 +1,4 @@
-//! What the engine's thread wants of the store, and leaves to another thread since it blocks.
+//! What the engine's thread wants of the store, and cannot wait for.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use graywire_wire::Rank;
 use super::core::Observer;
 use super::{DriverInbox, DriverInput};
 use crate::background::Background;
+use crate::join::attempts::JOINED;
 use crate::join::{self, Countdown, Process};
 
 /// The emulated fabric has no list of the job's first processes, so there each is looked up when it is to be watched.
@@ -46,5 +47,16 @@ pub fn promote_once_joined(store: &Arc<Client>, attempt: String, timeout: Durati
             join::attempts::promote(&store, &attempt, Countdown::start(timeout))
         };
         Background::new("graywire-lookup", 1).add(|| move || drop(store.upgrade().map(promote)));
+    })
+}
+
+/// Tells the ranks of the launcher's [next](join::attempts::NEXT) start that this attempt is not theirs.
+pub fn tell_once_joined(store: &Arc<Client>) -> Observer {
+    let mut store = Some(Arc::downgrade(store));
+    Box::new(move |_, event| {
+        let store = store.take_if(|_| matches!(event, Event::Joined { .. }));
+        if let Some(store) = store.and_then(|it| it.upgrade()) {
+            store.append(JOINED.into(), JOINED.into());
+        }
     })
 }

@@ -4,17 +4,28 @@
 //! common to them all, so that an operator or a replacement finds the latest. That is a claim like the rank's others,
 //! so whoever is left gives it back to a store that has lost it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_store::{Access, Client, Error};
+use parking_lot::Mutex;
 
 use super::Countdown;
+use super::host::digest;
 
 /// The names go on with a count, so that the latest comes last.
 const LIST: &str = "attempt/";
 /// Stands for the latest attempt that is listed, or for none if none is.
 pub const LATEST: &str = "latest";
+/// Stands for the same until its ranks have joined, and then for a new one. No attempt joins without all of its ranks, so
+/// those of one start agree on it.
+pub const NEXT: &str = "next";
+/// The name and the text of the log's entry that says that they have.
+pub const JOINED: &str = "graywire joined";
+
+/// For each key, what [`NEXT`] has stood for in this process. If that starts again, its launcher has not.
+pub static SETTLED: Mutex<BTreeMap<[u8; 16], Option<String>>> = Mutex::new(BTreeMap::new());
 
 /// Lists the attempt, and says whether it is the latest. One that is listed already keeps its place, since this
 /// process may be a straggler.
@@ -64,6 +75,16 @@ pub fn latest(client: &Client, patience: Duration) -> Result<Option<String>, Err
         client.rely_on_no_common(LIST);
     }
     Ok(latest)
+}
+
+/// The attempt that is to follow the client's `own`, if that has joined.
+pub fn next(
+    client: &Client,
+    own: Option<&str>,
+    patience: Duration,
+) -> Result<Option<String>, Error> {
+    let name = format!("after {:016x}", digest(own.unwrap_or_default().as_bytes()));
+    Ok(client.logged(JOINED, patience)?.pop().map(|_| name))
 }
 
 pub fn connect(store: &str, access: Access) -> Result<Client, Error> {

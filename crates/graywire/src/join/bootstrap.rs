@@ -27,13 +27,16 @@ pub struct Bootstrap {
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
     lease: Option<Lease>,
-    /// The job's, as far as it is known: one that stands for the [latest](attempts::LATEST) has yet to be looked up.
+    /// The job's, as far as it is known: one that stands for the [latest](attempts::LATEST) or the next has yet to be looked up.
     pub attempt: Option<String>,
 }
 
 impl Bootstrap {
     pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
-        let attempt = settings.attempt.clone().filter(|it| it != attempts::LATEST);
+        let attempt = settings
+            .attempt
+            .clone()
+            .filter(|it| ![attempts::LATEST, attempts::NEXT].contains(&&it[..]));
         Ok(Self { attempt, ..Self::locate(settings, countdown)? })
     }
 

@@ -66,6 +66,12 @@ impl Place {
         let sources = Arc::new(move |store| {
             rails.iter().filter(|rail| rail.is_near(store)).map(|rail| rail.address).collect()
         });
+        let mut wanted = settings.attempt.as_deref();
+        if wanted == Some(attempts::NEXT)
+            && let Some(settled) = attempts::SETTLED.lock().get(&bootstrap.key.0)
+        {
+            (wanted, bootstrap.attempt) = (None, settled.clone());
+        }
         loop {
             countdown.check().during("coming to the store")?;
             let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
@@ -77,7 +83,7 @@ impl Place {
                 Box::new(on_entry),
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
-            if bootstrap.attempt.is_none() && settings.attempt.is_some() {
+            if bootstrap.attempt.is_none() && wanted.is_some() {
                 let latest =
                     attempts::latest(&store, countdown.rest()).during("finding the latest attempt");
                 bootstrap.attempt = latest.map_err(|error| bootstrap.explain(error))?;
@@ -85,8 +91,20 @@ impl Place {
                     continue;
                 }
             }
+            if wanted == Some(attempts::NEXT) {
+                let next = attempts::next(&store, bootstrap.attempt.as_deref(), countdown.rest());
+                if let Some(next) = next.during("finding the latest attempt")? {
+                    bootstrap.attempt = Some(next);
+                    continue;
+                }
+            }
             match Self::enter(&store, settings, bootstrap, rank_info, inbox, countdown) {
-                Ok(place) => return Ok(place),
+                Ok(place) => {
+                    if wanted == Some(attempts::NEXT) {
+                        attempts::SETTLED.lock().insert(bootstrap.key.0, bootstrap.attempt.clone());
+                    }
+                    return Ok(place);
+                }
                 Err(_) if store.has_lapsed() => {}
                 Err(error) => return Err(error),
             }
@@ -248,6 +266,9 @@ fn claims_after(
 /// Posts the log's entries.
 fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
     move |entry| {
+        if entry == attempts::JOINED.as_bytes() {
+            return;
+        }
         let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
         inbox.post(match (arrival(&entry), moved, gave_up) {
