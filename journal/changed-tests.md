@@ -1410,3 +1410,7 @@ All other reroutes are judged as before. The seed's expected failure became an o
 
 The fixes of X6001 (each half by itself), X6002, X6004, X6204 to X6207, X6210, X6213, X6304 with X6305, X7103 and X8001 were disabled, and each of their tests failed.
 That of X6204 calls the check itself, and so would not notice if the command left it out. `the_command_does_not_drain_the_last_rail_between_two_servers` was added for that.
+
+## A test that did not wait for the whole refill
+
+`a_replacement_does_not_take_a_gap_below_the_latest_incarnation` ended its rank once the log was back, and failed once under load, presumably because the list of ranks was not. It now waits for that too. Its assertion is the same.

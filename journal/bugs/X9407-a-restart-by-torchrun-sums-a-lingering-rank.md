@@ -11,7 +11,7 @@
 **Fix.** Its workers take the attempt `next`, which the store settles. Ranks note in the log that their attempt has joined. A new process that finds that note goes on to an attempt whose name follows from that one's.
 An attempt joins only with all of its ranks, so those of one start all find the same (`join/attempts.rs`). A process that calls `init` again stays in its attempt.
 
-An attempt that never joined is taken over rank by rank, as before. A rank that lingers in it is still in its first `init`, and has summed nothing.
+An attempt that never joined is taken over rank by rank, as before. For a rank that lingers in it, see [X9706](X9706-a-rank-that-lingers-in-init.md).
 To move on from a rank that is merely taken, or from a complete list of ranks, was rejected: dead claims would then split each later start between two attempts.
 
 **Test.** `python/tests/test_attempts.py`: `test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers`, and `test_a_process_of_torchruns_that_starts_again_stays_in_its_attempt`.

@@ -217,3 +217,66 @@ def test_a_process_of_torchruns_that_starts_again_stays_in_its_attempt(job):
         return graywire.init().is_replacement
 
     assert job.run(main) == [True]
+
+
+X9706 = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="X9706: nothing tells them apart"
+)
+
+
+@pytest.mark.parametrize("lends_store", ["False", pytest.param("True", marks=X9706)])
+def test_nor_does_torchruns_restart_join_a_rank_that_lingers_in_init(job, lends_store):
+    job.size = 2
+    job.variables |= {**TORCHRUN, "TORCHELASTIC_USE_AGENT_STORE": lends_store, "MASTER_PORT": "1"}
+    job.start(lambda: graywire.init().size, 1)
+
+    def alone():
+        with pytest.raises(graywire.GraywireError):
+            graywire.init(variables={"GRAYWIRE_JOIN_TIMEOUT": "2"})
+
+    if lends_store == "False":
+        job.variables["MASTER_PORT"] = "2"
+    job.start(alone, 0)
+    job.results(0)
+
+
+def test_a_lingering_rank_does_not_make_its_attempt_the_latest_in_a_new_store(job):
+    kept = []
+
+    def run(attempt, *places):
+        def main():
+            rank = str(places.index(int(os.environ["RANK"])))
+            given = {"GRAYWIRE_ATTEMPT": attempt, "RANK": rank, "WORLD_SIZE": str(len(places))}
+            kept.append(graywire.init(variables=given))
+
+        job.start(main, *places)
+        job.results(*places)
+
+    run("a", 0)
+    run("b", 1)
+    job.signal(0, signal.SIGKILL)
+    job.signal(1, signal.SIGSTOP)
+    time.sleep(2)
+    job.empty_store()
+    run("c", 2, 3)
+    job.signal(1, signal.SIGCONT)
+    time.sleep(2)
+    await_status(job, "2 of 2 ranks")
+
+
+def test_a_start_with_no_launch_does_not_take_an_empty_store_from_the_job(job):
+    job.size, job.variables["GRAYWIRE_LAUNCH"], kept = 2, "7", []
+    job.run(lambda: kept.append(graywire.init()))
+    job.signal(1, signal.SIGSTOP)
+    job.signal(0, signal.SIGKILL)
+    job.await_death(0)
+    job.empty_store()
+
+    def stranger():
+        with pytest.raises(ValueError, match="needs GRAYWIRE_LAUNCH=7"):
+            graywire.init(variables={"GRAYWIRE_LAUNCH": "", "GRAYWIRE_JOIN_TIMEOUT": "30"})
+
+    job.start(stranger, 0)
+    time.sleep(1)
+    job.signal(1, signal.SIGCONT)
+    job.results(0)

@@ -408,6 +408,9 @@ fn a_replacement_does_not_take_a_gap_below_the_latest_incarnation() {
     while TcpStream::connect(address).is_ok() {}
     let _empty = serve(address.port()).unwrap();
     await_announcement();
+    // The log is given back first, and a store that had only that would begin a new job.
+    let observer = Client::connect(&address.to_string(), key, Box::new(drop)).unwrap();
+    observer.wait("roster", patience).unwrap();
     drop(latest);
     assert_eq!(connect(1).unwrap().incarnation(), 3);
 }

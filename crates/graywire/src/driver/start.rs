@@ -268,6 +268,7 @@ impl Ports {
             size: settings.size,
             libfabric: settings.libfabric.clone(),
             policy,
+            launch: String::new(),
         };
         let (here, rails) = (interface::all(), interface::rails(settings));
         let ports = Self {

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use graywire_store::{Access, Client, Error};
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::Countdown;
 use super::host::digest;
 
-/// The names go on with a count, so that the latest comes last.
+/// The names go on with a number that only rises, so that the latest comes last.
 const LIST: &str = "attempt/";
 /// Stands for the latest attempt that is listed, or for none if none is.
 pub const LATEST: &str = "latest";
@@ -36,7 +36,8 @@ pub fn list(client: &Client, attempt: &str, countdown: Countdown) -> Result<bool
         let name = place.map_or_else(|| next_name(&entries), |it| entries[it].0.clone());
         // The one before is kept too, so that its stragglers find it in a store that has been refilled. The later
         // claim is given back first, so nobody takes that one for the latest meanwhile.
-        if let Some((name, before)) = entries[..place.unwrap_or(entries.len())].last() {
+        let earlier = &entries[..place.unwrap_or(entries.len())];
+        if let Some((name, before)) = earlier.iter().rfind(|(_, it)| it != attempt.as_bytes()) {
             client.claim_common(name, before, countdown.rest())?;
         }
         if client.claim_common(&name, attempt.as_bytes(), countdown.rest())? == attempt.as_bytes() {
@@ -57,9 +58,11 @@ pub fn promote(client: &Client, attempt: &str, countdown: Countdown) -> Result<(
     }
 }
 
+/// The time keeps it after any entry that the store has lost, and that a rank which lingers may yet give back.
 fn next_name(entries: &[(String, Vec<u8>)]) -> String {
-    let last = entries.last().and_then(|(name, _)| name[LIST.len()..].parse::<u32>().ok());
-    format!("{LIST}{:010}", last.map_or(0, |it| u64::from(it) + 1))
+    let last = entries.last().and_then(|(name, _)| name[LIST.len()..].parse::<u64>().ok());
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    format!("{LIST}{:020}", last.map_or(0, |it| it.saturating_add(1)).max(now))
 }
 
 /// The attempts' names, of which the latest is last.

@@ -56,15 +56,21 @@ pub fn launch_of<'a>(settings: &'a Settings, attempt: Option<&str>) -> &'a str {
     settings.launch.as_deref().or(name).unwrap_or("none")
 }
 
-/// Refuses a job that has this process's key, but came of another launch than its `own`.
-pub fn check_launch(store: &Client, own: &str, timeout: Duration) -> Result<(), Error> {
-    let first = store.claim(LAUNCH, own.as_bytes(), timeout);
-    match String::from_utf8_lossy(&first.during("claiming a rank")?) {
-        first if first == own => Ok(()),
-        first => Err(Error::Settings(format!(
+/// Refuses a job of another launch before anything is claimed, if both have one. The membership compares the rest,
+/// since a process that had claimed to have none could take an empty store from the job that is to refill it.
+pub fn check_launch(store: &Client, settings: &Settings, timeout: Duration) -> Result<(), Error> {
+    let Some(own) = &settings.launch else { return Ok(()) };
+    let first = store.claim(LAUNCH, own.as_bytes(), timeout).during("claiming a rank")?;
+    compare_launches(&String::from_utf8_lossy(&first), own).map_err(Error::Settings)
+}
+
+pub fn compare_launches(first: &str, own: &str) -> Result<(), String> {
+    match first == own {
+        true => Ok(()),
+        false => Err(format!(
             "this key's job is the launch {first}, and this process is of {own}; every job needs a \
              fresh key, and a replacement for a rank of that one needs GRAYWIRE_LAUNCH={first}"
-        ))),
+        )),
     }
 }
 

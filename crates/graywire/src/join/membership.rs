@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::absence::{self, Absence};
 use super::host::{digest, network_namespace};
+use super::identity::compare_launches;
 use super::origin::Origin;
 use super::{Countdown, decode, encode};
 use crate::error::During;
@@ -51,6 +52,8 @@ pub struct RankInfo {
     pub size: u32,
     pub libfabric: Option<String>,
     pub policy: Policy,
+    /// Its [launch](super::identity::launch_of), which is known only once its attempt is.
+    pub launch: String,
 }
 
 impl RankInfo {
@@ -71,6 +74,7 @@ pub struct JobMembership {
     cross_rail: bool,
     libfabric: Option<String>,
     policy: Policy,
+    launch: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -164,6 +168,12 @@ impl JobMembership {
         if let Some(odd) = rank_infos.iter().position(|it| it.libfabric != first.libfabric) {
             return Err(format!("ranks 0 and {odd} differ in GRAYWIRE_LIBFABRIC"));
         }
+        if let Some(odd) = rank_infos.iter().position(|it| it.launch != first.launch) {
+            let (ours, theirs) = (&first.launch, &rank_infos[odd].launch);
+            return Err(format!(
+                "rank 0 is of the launch {ours}, and rank {odd} of {theirs}; every job needs a fresh key"
+            ));
+        }
         let (mut machines, mut servers) = (BTreeMap::new(), BTreeMap::new());
         let slots = rank_infos.iter().map(|rank_info| RankSlot {
             mark: rank_info.mark(),
@@ -197,10 +207,12 @@ impl JobMembership {
             cross_rail: rank_infos.iter().all(is_near),
             libfabric: first.libfabric.clone(),
             policy: first.policy,
+            launch: first.launch.clone(),
         })
     }
 
     fn admit(self, rank: Rank, rank_info: &RankInfo) -> Result<Self, String> {
+        compare_launches(&self.launch, &rank_info.launch)?;
         if (self.slots.len(), self.policy) != (rank_info.size as usize, rank_info.policy) {
             Err("this key's job has another size or policy; every job needs a fresh key".into())
         } else if self.slots[rank as usize].contact.nics.len() != rank_info.contact.nics.len() {
@@ -334,6 +346,7 @@ mod tests {
             queue_bytes: 1 << 20,
             size: 2,
             policy: Policy::default(),
+            launch: String::new(),
         }
     }
 

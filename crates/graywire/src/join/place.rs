@@ -120,7 +120,9 @@ impl Place {
         countdown: Countdown,
     ) -> Result<Self, Error> {
         let Settings { rank, size, .. } = *settings;
-        let (began, launch) = (Instant::now(), launch_of(settings, bootstrap.attempt.as_deref()));
+        let began = Instant::now();
+        let launch = launch_of(settings, bootstrap.attempt.as_deref()).into();
+        let rank_info = &RankInfo { launch, ..rank_info.clone() };
         let listed =
             bootstrap.attempt.as_ref().map_or(Ok(true), |it| attempts::list(store, it, countdown));
         let is_outdated = !listed
@@ -130,8 +132,8 @@ impl Place {
         let claim = |incarnation, rivals| {
             claim(store, Process { rank, incarnation }, rank_info, rivals, countdown)
         };
-        let own =
-            check_launch(store, launch, countdown.rest()).and_then(|()| claim(0, rivals.as_ref()));
+        let own = check_launch(store, settings, countdown.rest())
+            .and_then(|()| claim(0, rivals.as_ref()));
         let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
         let mut ended = Ended::default();
         let roster = match settings.fabric {
@@ -176,7 +178,8 @@ impl Place {
             ended.unannounced.retain(|&it| it >= ended.first);
         }
         let roster = roster.as_deref().map(|it| (ROSTER, it));
-        let charter = Vec::from_iter([(LAUNCH, launch.as_bytes())].into_iter().chain(roster));
+        let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
+        let charter = Vec::from_iter(launch.into_iter().chain(roster));
         let notices = inbox.clone();
         let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
         let info = rank_info.clone();

@@ -1,5 +1,6 @@
 //! What launchers say that tells one start of a job from the next.
 
+use std::os::unix::process::parent_id;
 use std::path::Path;
 
 use super::variables::Variables;
@@ -21,9 +22,12 @@ impl Variables<'_> {
         let started_all = |name| self.text(name) == Some(size.to_string());
         let step = self.text("SLURM_JOB_ID").zip(self.text("SLURM_STEP_ID"));
         let step = step.filter(|_| started_all("SLURM_NTASKS"));
+        // torchrun's agents are not its ranks, and a spare one may come of another step.
+        let is_elastic = self.restarts_all_with_key();
         let mut words = vec![
-            step.map(|(job, step)| format!("{job}.{step}")),
-            self.text("PMIX_NAMESPACE").filter(|_| started_all("OMPI_COMM_WORLD_SIZE")),
+            step.map(|(job, step)| format!("{job}.{step}")).filter(|_| !is_elastic),
+            self.text("PMIX_NAMESPACE")
+                .filter(|_| started_all("OMPI_COMM_WORLD_SIZE") && !is_elastic),
             name,
         ];
         // A key may outlive torchrun's restarts, which are then attempts.
@@ -43,11 +47,16 @@ impl Variables<'_> {
         if has("GRAYWIRE_FABRIC") || given.as_ref().is_some_and(|it| it != LATEST) {
             return given;
         }
-        // Its agents count their restarts apart, so only the store can say which attempt this is.
-        let is_torchruns =
-            self.raw("TORCHELASTIC_ERROR_FILE").is_some() && started_all("ROLE_WORLD_SIZE");
-        if is_torchruns && has("GRAYWIRE_KEY") && !has("GRAYWIRE_LAUNCH") && given.is_none() {
-            return Some(NEXT.into());
+        if given.is_none()
+            && !has("GRAYWIRE_LAUNCH")
+            && started_all("ROLE_WORLD_SIZE")
+            && self.restarts_all_with_key()
+        {
+            // Its agents count their restarts apart. Unless they lend their store, each start has a fresh port.
+            let is_fresh =
+                self.text("TORCHELASTIC_USE_AGENT_STORE").is_some_and(|it| it == "False");
+            let port = self.text("MASTER_PORT").filter(|_| is_fresh);
+            return Some(port.map_or(NEXT.into(), |port| format!("port {port}")));
         }
         // A job that Slurm has requeued keeps its id, and numbers its steps afresh.
         let count = self.text("SLURM_RESTART_COUNT").filter(|it| it != "0");
@@ -58,9 +67,50 @@ impl Variables<'_> {
         Some(if is_whole { format!("requeue {count} of {job}") } else { LATEST.into() })
     }
 
+    /// Whether this is a worker of torchrun's, with a key. An agent with a static rendezvous restarts only its own.
+    fn restarts_all_with_key(&self) -> bool {
+        let agent = || std::fs::read(format!("/proc/{}/cmdline", parent_id())).unwrap_or_default();
+        self.raw("TORCHELASTIC_ERROR_FILE").is_some()
+            && self.text("GRAYWIRE_KEY").is_some()
+            && (self.text("PET_RDZV_BACKEND").is_some() || !is_static(&agent()))
+    }
+
     /// torchrun's run id is `none` unless it is given one, but each attempt has a directory of its own.
     fn torchrun_attempt(&self) -> Option<String> {
         let error_file = self.text("TORCHELASTIC_ERROR_FILE")?;
         Some(Path::new(&error_file).parent()?.parent()?.display().to_string())
     }
+}
+
+/// Whether torchrun's `command` is seen to ask for a static rendezvous, which none of its workers' variables tells.
+fn is_static(command: &[u8]) -> bool {
+    let command = String::from_utf8_lossy(command).replace('_', "-").replace('=', "\0");
+    let has = |words| command.contains(words);
+    has("\0--rdzv-backend\0static\0")
+        || has("\0--node-rank\0") && !has("\0--rdzv-b") && !has("\0--standalone")
+}
+
+#[test]
+fn a_static_rendezvous_is_known_by_its_command() {
+    let is_static =
+        |text: &str| is_static(format!("torchrun {text} t.py").replace(' ', "\0").as_bytes());
+    assert!(
+        ["--nnodes 2 --node-rank 1", "--node_rank=1", "--rdzv-backend=static"]
+            .into_iter()
+            .all(is_static)
+    );
+    assert!(!["--nnodes 2:3", "--node-rank 1 --rdzv_backend c10d"].into_iter().any(is_static));
+}
+
+#[test]
+fn a_step_of_torchruns_agents_is_no_launch() {
+    let launch = |error_file: Option<&str>| {
+        let lookup = |name: &str| match name {
+            "SLURM_JOB_ID" | "SLURM_STEP_ID" | "SLURM_NTASKS" | "GRAYWIRE_KEY" => Some("2".into()),
+            "TORCHELASTIC_ERROR_FILE" => error_file.map(String::from),
+            _ => None,
+        };
+        Variables::new(&lookup).launch(2)
+    };
+    assert_eq!([launch(None), launch(Some(""))], [Some("2.2".into()), None]);
 }
