@@ -78,6 +78,7 @@ impl Engine {
                 self.has_work = true;
             }
             (Some(_), Request::Join | Request::Resync) if self.shrinks.is_retired(group) => {
+                self.release_messages(group);
                 self.effects.complete(ticket, Err(Error::LeftOut), None);
             }
             (Some(group), request) => {
@@ -176,6 +177,13 @@ impl Engine {
         self.effects.now = now;
         if let Some(group) = self.groups.get_mut(group) {
             group.break_stream(stream, &mut self.effects);
+        }
+    }
+
+    /// Makes every message that has arrived receivable, in a communicator that may never recover.
+    pub(super) fn release_messages(&mut self, id: GroupId) {
+        if let Some(group) = self.groups.fetch(id, &mut self.effects) {
+            group.release_messages(&mut self.effects);
         }
     }
 

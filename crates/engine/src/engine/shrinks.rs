@@ -23,6 +23,7 @@ use graywire_wire::{Rank, Time};
 
 use self::detours::Stay;
 use self::election::Candidacy;
+use self::succession::is_rival;
 use super::Engine;
 use crate::entry::{Ancestor, Claim, Runs};
 use crate::outcome::Intent;
@@ -39,6 +40,8 @@ pub(super) struct Shrinks {
     /// By their first communicators.
     lineages: BTreeMap<GroupId, Lineage>,
     requests: Vec<Shrink>,
+    /// For each of those, the latest claim that has been [set aside](Engine::set_aside).
+    set_aside: BTreeMap<GroupId, Claim>,
     /// Winners that have had a successor, and cannot be joined again.
     retired: BTreeSet<GroupId>,
     /// By the origins of the lineages in which the caller has asked for a shrink.
@@ -64,9 +67,11 @@ struct Lineage {
     asked_at: Option<Time>,
     /// The ranks that have answered this process's enquiries, each with whether it has vouched for the last winner.
     replies: BTreeMap<Rank, bool>,
+    /// The communicator in which a member has last replied that it [waits](Engine::awaited_in).
+    awaited_in: Option<GroupId>,
     /// Whether this process had sealed another claim when it heard of the last winner.
     is_disowned: bool,
-    /// Another claim to the last generation, which may have been chosen by processes that had not heard of the first.
+    /// Another claim, which may have been chosen by processes that had not heard of the last.
     rival: Option<Claim>,
     /// The epoch of this process's last join of the last winner, and the incarnations of the ranks replaced by then.
     joined_with: Option<(u32, BTreeMap<Rank, u32>)>,
@@ -186,15 +191,15 @@ impl Engine {
 
     /// Takes a claim that has been chosen, and says whether it is news.
     pub(super) fn read_claim(&mut self, claim: Claim) -> bool {
+        if self.set_aside(&claim) {
+            return false;
+        }
         let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
         let is_news = claim.generation > lineage.generation();
         let is_other = |it: &&Claim| it.generation == claim.generation && it.child != claim.child;
         let sealed = lineage.acceptor.sealed().filter(is_other).cloned();
-        let held = [lineage.latest.as_ref(), lineage.acceptor.accepted()];
-        let held = held
-            .into_iter()
-            .flatten()
-            .find(|it| it.generation == claim.generation && **it != claim);
+        let held = [lineage.latest.as_ref(), lineage.acceptor.accepted(), lineage.rival.as_ref()];
+        let held = held.into_iter().flatten().find(|it| is_rival(it, &claim));
         let rival = held.cloned().filter(|_| self.is_outgrown(&claim));
         if is_news {
             self.retire_before(&claim);
@@ -214,6 +219,7 @@ impl Engine {
     }
 
     pub(super) fn advance_shrinks(&mut self) {
+        self.review_set_aside();
         self.advance_doubles();
         self.follow_winners();
         self.follow_origins();
@@ -272,6 +278,11 @@ impl Engine {
             self.stand_down(shrink);
             let has_joined = self.may_reopen(shrink)
                 && self.join_child(shrink, generation, last_parent)?.is_some();
+            return Ok(has_joined.then_some(Done::Shrunk { generation }));
+        }
+        if let Some(generation) = self.follow_back(shrink) {
+            self.stand_down(shrink);
+            let has_joined = self.join_child(shrink, generation, None)?.is_some();
             return Ok(has_joined.then_some(Done::Shrunk { generation }));
         }
         let is_current = |id| {
@@ -377,6 +388,11 @@ impl Engine {
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
         if let Some(child) = shrink.child.filter(|_| result.is_ok()) {
             self.arrive(child, false);
+            self.shrinks.lineages.entry(shrink.origin).or_default().awaited_in = None;
+        }
+        let chain = self.shrinks.lineages.entry(shrink.origin).or_default().chain(shrink.origin);
+        for id in chain.into_iter().chain([shrink.parent]) {
+            self.release_messages(id);
         }
         self.stop_enquiring(&mut shrink);
         self.drop_child(&mut shrink);

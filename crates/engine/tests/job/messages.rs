@@ -7,6 +7,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::harness::{DEADLINE, Job, buffers, zeros};
 use crate::probes::processor_ticks;
+use crate::shrinks::shrink;
 
 const WORLD: GroupId = GroupId::WORLD;
 const MOMENT: Duration = Duration::from_millis(50);
@@ -166,6 +167,26 @@ fn a_receive_of_the_wrong_size_leaves_its_message() {
         assert!(matches!(job.value(refused), Err(Error::Invalid(_))));
     }
     (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+}
+
+#[test]
+fn a_refused_receives_message_can_be_received_after_a_shrink() {
+    for ranks in [&[0, 1][..], &[0]] {
+        let mut job = Job::new(3, 1);
+        job.deaf.insert(1);
+        let refused = job.post(1, Some(0), 0);
+        job.send_all(0, 1, 0..2);
+        job.kill_in_sight_of_all(2);
+        assert!(job.value(refused).is_err());
+        job.deaf.clear();
+        job.run_for(DEADLINE / 4);
+        assert!(job.receive(1, 0, 0).is_err());
+        shrink(&mut job, WORLD, ranks).unwrap();
+        if ranks == [0] {
+            assert_eq!(shrink(&mut job, WORLD, &[1]), Err(Error::LeftOut));
+        }
+        (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+    }
 }
 
 #[test]

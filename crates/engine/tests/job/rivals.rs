@@ -456,7 +456,7 @@ pub fn seeds() -> Range<u64> {
 #[test]
 fn callers_never_go_on_as_two_jobs() {
     // These once ended with two, or with an old state.
-    [46, 115, 153, 2885, 600_165]
+    [46, 115, 153, 2885, 600_165, 894_163]
         .into_iter()
         .chain(seeds())
         .for_each(|it| _ = run(it, 40, false, false));

@@ -53,6 +53,7 @@ pub(super) enum Step {
         vouches: bool,
         /// Whether the sender is in that winner itself, and would vouch if it were a founder.
         is_in: bool,
+        awaited_in: Option<GroupId>,
     },
 }
 
@@ -138,6 +139,7 @@ impl Engine {
         let winner = latest.as_ref().map_or(origin, |it| it.child);
         match latest {
             Some(claim) if !claim.fits(self.config.layout().size()) => return,
+            Some(claim) if self.set_aside(&claim) => return,
             Some(claim) if matches!(step, Step::Learn) => self.pass_on(claim),
             Some(claim) => _ = self.learn(claim),
             None => {}
@@ -170,7 +172,15 @@ impl Engine {
             // The sender goes by another winner of this generation.
             _ if winner != lineage.winner(origin) => {}
             Step::Enquire(incarnation) => self.handle_enquiry(origin, from, incarnation),
-            Step::Reply { vouches, is_in } => {
+            Step::Reply { vouches, is_in, awaited_in } => {
+                if self
+                    .shrinks
+                    .requests
+                    .iter()
+                    .any(|it| it.origin == origin && it.ranks.contains(&from))
+                {
+                    lineage.awaited_in = awaited_in.or(lineage.awaited_in);
+                }
                 *lineage.replies.entry(from).or_default() |= vouches;
                 if is_in && self.has_joined(winner) {
                     self.shrinks.unvouched.remove(&winner);

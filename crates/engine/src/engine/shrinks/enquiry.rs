@@ -6,12 +6,14 @@
 //!
 //! So a replacement opens the last winner only once a founder among its members has *vouched* that it is still the job,
 //! or else all the ranks outside it that have not exited. And only a founder claims before those ranks have replied.
+//!
+//! The job may also have gone back to an earlier winner. A replacement enters that only if a founder waits for it there.
 
 use graywire_wire::Rank;
 
 use super::election::{Step, TURN};
 use super::{Shrink, shrunk_name};
-use crate::entry::Claim;
+use crate::entry::{Ancestor, Claim, Runs};
 use crate::{Engine, GroupId};
 
 impl Engine {
@@ -53,6 +55,9 @@ impl Engine {
         let mut awaited = if must_ask { self.outsiders(shrink.origin) } else { Vec::new() };
         let lineage = self.shrinks.lineages.entry(shrink.origin).or_default();
         awaited.retain(|it| !lineage.replies.contains_key(it));
+        if !is_known && self.earlier_winner(shrink).is_some() {
+            awaited.clone_from(&shrink.ranks);
+        }
         self.enquire(shrink, &awaited);
         is_known && awaited.is_empty()
     }
@@ -65,8 +70,51 @@ impl Engine {
             let is_job = self.is_still_the_job(&winner);
             let is_heeded = !winner.runs.contains(self.config.rank) || self.is_founder(origin);
             let (vouches, is_in) = (is_job && is_heeded, is_job && self.has_entered(winner.child));
-            self.send_step(origin, from, Step::Reply { vouches, is_in });
+            let awaited_in = self.awaited_in(&winner);
+            self.send_step(origin, from, Step::Reply { vouches, is_in, awaited_in });
         }
+    }
+
+    /// The generation of the earlier winner that this request is to open, if a founder waits there. It goes on asking,
+    /// since the others may yet shrink to the same ranks anew.
+    pub(super) fn follow_back(&mut self, shrink: &mut Shrink) -> Option<u32> {
+        let awaited_in = self.shrinks.lineages.get(&shrink.origin)?.awaited_in?;
+        let (id, generation) = self.earlier_winner(shrink).filter(|it| it.0 == awaited_in)?;
+        self.shrinks.unvouched.remove(&id);
+        self.enquire(shrink, &shrink.ranks.clone());
+        Some(generation)
+    }
+
+    /// The latest with this request's ranks among those that the last winner comes from, and its generation.
+    fn earlier_winner(&self, shrink: &Shrink) -> Option<(GroupId, u32)> {
+        let winner = self.shrinks.lineages.get(&shrink.origin)?.latest.as_ref()?;
+        let runs = Runs::of(shrink.ranks.iter().copied());
+        let id = winner.ancestors.iter().skip(1).rfind(|it| it.runs == runs)?.id;
+        let is_named = |&it: &u32| self.id_of(&shrunk_name(shrink.origin, it), &shrink.ranks) == id;
+        Some((id, (1..winner.generation).rfind(is_named)?))
+    }
+
+    /// The communicator that this process is joining for a new shrink. Or, if it is a founder, one that the last `winner`
+    /// comes from, to which the job has gone back or is going with its state, and which nobody may have left since.
+    fn awaited_in(&mut self, winner: &Claim) -> Option<GroupId> {
+        let origin = winner.origin;
+        if let Some(shrink) = self.shrinks.requests.iter().find(|it| it.origin == origin) {
+            return shrink.child.filter(|&id| winner.ancestors.iter().all(|it| it.id != id));
+        }
+        let is_joining = |it: &Ancestor| self.groups.get(it.id).is_some_and(|it| it.is_joining());
+        let (larger, [ancestor, ..]) =
+            winner.ancestors.split_at(winner.ancestors.iter().rposition(is_joining)?)
+        else {
+            return None;
+        };
+        let contest = self.contest(origin);
+        let may_be_left = self.shrinks.is_retired(ancestor.id)
+            || self.may_have_regrown(larger)
+            || self.shrinks.lineages[&origin].acceptor.accepted().is_some()
+            || ancestor.runs.ranks().any(|it| self.processes.has_voted(it, 0, contest));
+        let has_state = self.depth_of_stay(origin) == winner.ancestors.len()
+            || self.groups.get(ancestor.id)?.was_used_since(ancestor.since);
+        (self.is_founder(origin) && has_state && !may_be_left).then_some(ancestor.id)
     }
 
     pub(super) fn stop_enquiring(&mut self, shrink: &mut Shrink) {
@@ -93,11 +141,14 @@ impl Engine {
 
     /// The job cannot have grown whole without this rank's vote.
     fn is_still_the_job(&mut self, winner: &Claim) -> bool {
-        let may_be_outgrown = winner.ancestors.iter().any(|it| {
+        !self.may_have_regrown(&winner.ancestors) && !self.shrinks.is_retired(winner.child)
+    }
+
+    fn may_have_regrown(&mut self, ancestors: &[Ancestor]) -> bool {
+        ancestors.iter().any(|it| {
             let group = self.groups.fetch(it.id, &mut self.effects);
             group.is_some_and(|group| group.may_have_been_whole_since(it.since))
-        });
-        !may_be_outgrown && !self.shrinks.is_retired(winner.child)
+        })
     }
 
     fn is_founder(&mut self, origin: GroupId) -> bool {

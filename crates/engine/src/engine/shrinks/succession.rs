@@ -9,7 +9,36 @@ use crate::group::Position;
 use crate::outcome::paxos::Support;
 use crate::{Engine, GroupId};
 
+/// Whether the `held` claim has the generation of another, or has an earlier one and yet was made after it.
+pub(super) fn is_rival(held: &Claim, other: &Claim) -> bool {
+    let left_in = |it: &Claim| it.ancestors.first().map(|it| it.since);
+    held.generation == other.generation && held != other
+        || held.generation < other.generation && left_in(held) > left_in(other)
+}
+
 impl Engine {
+    /// Sets a `claim` aside, and says so, if the last winner came after it and its voters had not heard of it. Whoever
+    /// goes by that claim lacks the job's state, and must not take the winner's place.
+    pub(super) fn set_aside(&mut self, claim: &Claim) -> bool {
+        let winner = self.shrinks.lineages.get(&claim.origin).and_then(|it| it.latest.as_ref());
+        let winner = winner.filter(|it| is_rival(it, claim)).cloned();
+        if winner.is_none_or(|it| !self.is_outgrown(claim) || self.is_outgrown(&it)) {
+            return false;
+        }
+        let kept = self.shrinks.set_aside.entry(claim.origin).or_insert_with(|| claim.clone());
+        if kept.generation < claim.generation {
+            kept.clone_from(claim);
+        }
+        true
+    }
+
+    /// Takes those claims once the job has been whole again, so that all ranks count the same generations.
+    pub(super) fn review_set_aside(&mut self) {
+        for claim in std::mem::take(&mut self.shrinks.set_aside).into_values() {
+            self.read_claim(claim);
+        }
+    }
+
     /// Ends for good the communicators that a `claim` passes over. It spares those that the caller has given up itself,
     /// by going back to one that they come from.
     pub(super) fn retire_before(&mut self, claim: &Claim) {

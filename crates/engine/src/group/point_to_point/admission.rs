@@ -182,6 +182,12 @@ impl Group {
         }
     }
 
+    /// Lets receives take the messages that refused ones had left, as a recovery would. The caller has turned to a shrink.
+    pub fn release_messages(&mut self, effects: &mut Effects) {
+        self.follow_state(effects);
+        self.point_to_point.mailbox.resume();
+    }
+
     /// Ends every transfer. This member must no longer be joined.
     pub(in crate::group) fn abandon_transfers(&mut self, effects: &mut Effects) {
         self.point_to_point.is_disturbed = true;

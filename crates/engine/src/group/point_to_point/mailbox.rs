@@ -162,7 +162,7 @@ impl Mailbox {
         any
     }
 
-    /// Notes that the communicator is whole.
+    /// Notes that the communicator is whole, or that the caller has left it.
     pub fn resume(&mut self) {
         self.refused.0.clear();
     }

@@ -1,0 +1,100 @@
+//! A job that has shrunk twice takes replacements after it has gone back a step, and as it does.
+
+use graywire_engine::{Done, Error, GroupId, Request, shrunk_name};
+use graywire_wire::Rank;
+
+use crate::counting::{MOMENT, WORLD};
+use crate::harness::Job;
+use crate::shrinks::{assert_sums, outcome, resync, shrink};
+
+const FOUR: [Rank; 4] = [0, 1, 2, 3];
+
+/// It returns the communicator of four.
+fn job_of_three() -> (Job, GroupId) {
+    let mut job = Job::new(5, 1);
+    job.power_off(4);
+    let four = shrink(&mut job, WORLD, &FOUR).unwrap();
+    let three = shrink(&mut job, four, &[0, 1, 2]).unwrap();
+    assert_sums(&mut job, three, &[0, 1, 2]);
+    (job, four)
+}
+
+fn job_that_has_gone_back() -> (Job, GroupId) {
+    let (mut job, four) = job_of_three();
+    resync(&mut job, four, &FOUR);
+    assert_sums(&mut job, four, &FOUR);
+    (job, four)
+}
+
+fn ask_for_four() -> Request {
+    Request::Shrink { origin: WORLD, ranks: FOUR.to_vec() }
+}
+
+/// Replaces these ranks, while the others resync the communicator of `four`.
+fn replace(job: &mut Job, four: GroupId, new: &[Rank]) -> Result<GroupId, Error> {
+    new.iter().for_each(|&rank| job.kill_in_sight_of_all(rank));
+    new.iter().for_each(|&rank| job.start(rank));
+    job.run_for(MOMENT);
+    let tickets = FOUR.map(|rank| match new.contains(&rank) {
+        true => job.submit(rank, WORLD, ask_for_four()),
+        false => job.submit(rank, four, Request::Resync),
+    });
+    let mut group = four;
+    for ticket in tickets {
+        if let Done::Shrunk { generation } = job.wait(ticket).result? {
+            let now = job.now;
+            group = job.engine(ticket.0).open(now, &shrunk_name(WORLD, generation), &FOUR)?;
+        }
+    }
+    Ok(group)
+}
+
+#[test]
+fn a_job_that_has_gone_back_takes_replacements_and_shrinks_again() {
+    let (mut job, four) = job_that_has_gone_back();
+    for new in [&[1][..], &[3], &[0, 1]] {
+        assert_eq!(replace(&mut job, four, new), Ok(four));
+        assert_sums(&mut job, four, &FOUR);
+    }
+    let two = shrink(&mut job, four, &[1, 2]).unwrap();
+    assert_sums(&mut job, two, &[1, 2]);
+}
+
+#[test]
+fn a_job_goes_back_with_a_new_process_for_the_rank_that_it_had_left_out() {
+    let (mut job, four) = job_of_three();
+    assert_eq!(replace(&mut job, four, &[3]), Ok(four));
+    assert_sums(&mut job, four, &FOUR);
+}
+
+#[test]
+fn a_replacement_follows_members_that_turn_to_a_new_shrink() {
+    let (mut job, four) = job_that_has_gone_back();
+    job.kill_in_sight_of_all(1);
+    job.start(1);
+    job.run_for(MOMENT);
+    let mut tickets = vec![job.submit(1, WORLD, ask_for_four())];
+    job.submit(0, four, Request::Join);
+    job.run_for(4 * MOMENT);
+    tickets.extend([0, 2, 3].map(|rank| job.submit(rank, four, ask_for_four())));
+    tickets.sort_unstable();
+    let next = outcome(&mut job, tickets).unwrap();
+    assert_sums(&mut job, next, &FOUR);
+}
+
+#[test]
+fn replacements_do_not_go_back_with_a_rank_that_was_left_out() {
+    let (mut job, four) = job_of_three();
+    assert!(replace(&mut job, four, &[0, 1, 2]).is_err());
+
+    // Nor if that was after a return, and it has not heard of it.
+    let (mut job, four) = job_that_has_gone_back();
+    job.store_is_down = true;
+    job.dead_links.insert(3);
+    let three = shrink(&mut job, four, &[0, 1, 2]).unwrap();
+    assert_sums(&mut job, three, &[0, 1, 2]);
+    (0..3).for_each(|rank| job.power_off(rank));
+    job.store_is_down = false;
+    job.dead_links.clear();
+    assert!(replace(&mut job, four, &[0, 1, 2]).is_err());
+}
