@@ -224,6 +224,7 @@ impl Engine {
         self.follow_winners();
         self.follow_origins();
         self.follow_joins();
+        self.retire_outgrown();
         for id in std::mem::take(&mut self.effects.missed_joins) {
             self.retire_after(id);
         }

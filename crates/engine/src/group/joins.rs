@@ -164,6 +164,12 @@ impl Group {
         self.participant.present_start().map(|it| self.participant.was_used_since(it.epoch))
     }
 
+    /// Whether a collective may have committed since a join in this `epoch` or a later one.
+    pub fn may_be_used_since(&self, epoch: u32) -> bool {
+        self.was_used_since(epoch)
+            || self.epoch.number >= epoch && self.participant.has_voted_for_a_call()
+    }
+
     /// The incarnation with which a member began the present epoch.
     pub fn began_with(&self, rank: Rank) -> Option<u32> {
         Some(self.participant.ledger().began_with(self.membership.member_of(rank)?))

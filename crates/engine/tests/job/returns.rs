@@ -1,11 +1,11 @@
-//! A job that has shrunk twice takes replacements after it has gone back a step, and as it does.
+//! A job that has shrunk twice takes replacements after it has gone back a step, and as it does. No step back makes a second job.
 
 use graywire_engine::{Done, Error, GroupId, Request, shrunk_name};
 use graywire_wire::Rank;
 
-use crate::counting::{MOMENT, WORLD};
-use crate::harness::Job;
-use crate::shrinks::{assert_sums, outcome, resync, shrink};
+use crate::counting::{MOMENT, WORLD, add};
+use crate::harness::{DEADLINE, Job};
+use crate::shrinks::{assert_sums, cut_apart, outcome, resync, shrink};
 
 const FOUR: [Rank; 4] = [0, 1, 2, 3];
 
@@ -97,4 +97,40 @@ fn replacements_do_not_go_back_with_a_rank_that_was_left_out() {
     job.store_is_down = false;
     job.dead_links.clear();
     assert!(replace(&mut job, four, &[0, 1, 2]).is_err());
+}
+
+/// The others may be shrinking behind a cut, and need no word from its members.
+#[test]
+fn nobody_goes_back_to_a_smaller_communicator_once_a_larger_has_made_a_call() {
+    for is_cut in [false, true] {
+        let (mut job, all) = (Job::new(5, 1), [0, 1, 2, 3, 4]);
+        let three = shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
+        let two = shrink(&mut job, three, &[0, 1]).unwrap();
+        resync(&mut job, WORLD, &all);
+        assert_sums(&mut job, WORLD, &all);
+        if is_cut {
+            cut_apart(&mut job, &[0, 1], &[2, 3, 4]);
+            job.lagging.extend([0, 1].map(|rank| (rank, 100 * DEADLINE)));
+        }
+        let winner = shrink(&mut job, WORLD, &[2, 3, 4]).unwrap();
+        assert_sums(&mut job, winner, &[2, 3, 4]);
+        for ticket in [0, 1].map(|rank| add(&mut job, rank, two, 1)) {
+            assert!(job.wait(ticket).result.is_err(), "both go on");
+        }
+        for ticket in [0, 1].map(|rank| job.submit(rank, two, Request::Resync)) {
+            assert_eq!(job.wait(ticket).result, Err(Error::LeftOut));
+        }
+    }
+}
+
+#[test]
+fn its_members_may_if_the_larger_ones_first_call_had_no_result() {
+    let mut job = Job::new(3, 1);
+    let one = shrink(&mut job, WORLD, &[2]).unwrap();
+    resync(&mut job, WORLD, &[0, 1, 2]);
+    (0..2).for_each(|rank| job.power_off(rank));
+    let ticket = add(&mut job, 2, WORLD, 1);
+    assert!(job.wait(ticket).result.is_err());
+    resync(&mut job, one, &[2]);
+    assert_sums(&mut job, one, &[2]);
 }

@@ -1,7 +1,7 @@
 //! Keeps a winner from going on beside its successor, once the job has grown whole again.
 //!
 //! Its members may have missed that join. The next claim then needs a quorum of them, and those that accept it *retire*
-//! their communicator, as do those that hear of the join late.
+//! their communicator, as do those that hear of the join late, and those that go on in the larger one.
 
 use super::Lineage;
 use crate::entry::Claim;
@@ -39,23 +39,35 @@ impl Engine {
         }
     }
 
-    /// Ends for good the communicators that a `claim` passes over. It spares those that the caller has given up itself,
-    /// by going back to one that they come from.
+    /// Ends for good the communicators that a `claim` passes over.
     pub(super) fn retire_before(&mut self, claim: &Claim) {
         let lineage = self.shrinks.lineages.entry(claim.origin).or_default();
         let Some(Claim { child, ancestors, .. }) = lineage.latest.clone() else { return };
-        let earlier = ancestors.iter().map(|it| (it.id, Some(it.since)));
-        for (id, since) in earlier.chain([(child, None)]) {
-            let group = self.groups.fetch(id, &mut self.effects);
-            if claim.ancestors.iter().all(|it| it.id != id) {
+        for id in ancestors.iter().map(|it| it.id).chain([child]) {
+            if claim.ancestors.iter().all(|it| it.id != id) && !self.shrinks.is_retired(id) {
                 self.retire(id);
-            } else if group.zip(since).is_some_and(|(it, since)| it.was_used_since(since)) {
-                return;
             }
         }
     }
 
-    /// Ends for good those that were shrunk from `regrown`, if it has been whole since. The caller has missed that.
+    /// Ends for good those that were shrunk from one in which this process has since voted for a collective. Once that
+    /// has committed, the next claim needs no quorum of them, so to go back would be a shrink with no election.
+    pub(super) fn retire_outgrown(&mut self) {
+        let winners = self.shrinks.lineages.values().filter_map(|it| it.latest.as_ref());
+        let regrown = winners.filter_map(|Claim { child, ancestors, .. }| {
+            let smaller = ancestors.iter().skip(1).map(|it| it.id).chain([*child]);
+            let mut live =
+                ancestors.iter().zip(smaller).filter(|it| !self.shrinks.is_retired(it.1));
+            live.find(|(it, _)| {
+                self.groups.get(it.id).is_some_and(|group| group.may_be_used_since(it.since))
+            })
+        });
+        for id in Vec::from_iter(regrown.map(|it| it.0.id)) {
+            self.retire_after(id);
+        }
+    }
+
+    /// Ends for good those that were shrunk from `regrown`, if it has been whole since.
     pub(super) fn retire_after(&mut self, regrown: GroupId) {
         let winners = self.shrinks.lineages.values().filter_map(|it| it.latest.clone());
         for Claim { child, ancestors, .. } in Vec::from_iter(winners) {

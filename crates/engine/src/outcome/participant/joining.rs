@@ -104,6 +104,11 @@ impl Participant {
         self.voter.voted > 0
     }
 
+    /// Whether it has voted for a collective of the present epoch too.
+    pub fn has_voted_for_a_call(&self) -> bool {
+        self.voter.voted > 1
+    }
+
     /// Counts a call, unless this member has never joined, and says what becomes of it.
     pub fn call(&mut self) -> Admission {
         if self.member_state == MemberState::New {
