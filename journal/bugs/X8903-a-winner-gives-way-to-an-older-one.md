@@ -11,6 +11,7 @@ If two shrinks or more had been lost, and the winners were cut off, both went on
 
 **Fix.** A rank that knows of a winner which the job has not outgrown sets aside any claim that it has outgrown, and answers nobody who goes by one (`set_aside` in `succession.rs`). It takes the claim up once the job has been whole again.
 A voter's claim is a rival too of one that has a later generation, but had left the job in an earlier epoch.
+For that to hold, a claim never gives an earlier epoch than the winner that it follows. A replacement that was behind in the log could, and the first form of this fix then set a true claim aside (seed 895997).
 
 **Test.** `crates/engine/tests/job/unheard.rs`, and that seed.
 

@@ -314,7 +314,9 @@ impl Engine {
             ancestors.truncate(ancestors.iter().take_while(|it| it.id != parent).count());
             ancestors.push(Ancestor { id: parent, runs: Runs::of(group.ranks()), since: 0 });
             for Ancestor { id, since, .. } in &mut ancestors {
-                *since = self.groups.fetch(*id, &mut self.effects).map_or(*since, |it| it.epoch());
+                // A replacement may have read fewer of its closes than the last claimant had.
+                let group = self.groups.fetch(*id, &mut self.effects);
+                *since = group.map_or(*since, |it| it.epoch().max(*since));
             }
             let (origin, generation) = (shrink.origin, generation + 1);
             let runs = Runs::of(shrink.ranks.iter().copied());

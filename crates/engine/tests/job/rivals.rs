@@ -469,8 +469,9 @@ fn nor_do_they_while_the_winners_are_replaced_and_the_store_goes_back() {
 
 #[test]
 fn nor_with_other_servers_and_stores() {
-    // In these, replacements once brought back a shrunk job that their predecessors had left.
-    [993, 201_923, 804_524]
+    // In these, replacements once brought back a shrunk job that their predecessors had left. In the last, one dated
+    // its claim before the winner's that it followed.
+    [993, 201_923, 804_524, 895_997]
         .into_iter()
         .chain(seeds())
         .for_each(|seed| _ = run(seed, 40, true, true));

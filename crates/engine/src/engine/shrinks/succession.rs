@@ -13,7 +13,9 @@ use crate::{Engine, GroupId};
 pub(super) fn is_rival(held: &Claim, other: &Claim) -> bool {
     let left_in = |it: &Claim| it.ancestors.first().map(|it| it.since);
     held.generation == other.generation && held != other
-        || held.generation < other.generation && left_in(held) > left_in(other)
+        || held.generation < other.generation
+            && left_in(held) > left_in(other)
+            && other.ancestors.iter().all(|it| it.id != held.child)
 }
 
 impl Engine {
