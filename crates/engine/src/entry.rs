@@ -121,6 +121,8 @@ pub(crate) struct Close {
     /// The epoch's join, if anyone is known to have seen it commit.
     pub start: Option<Start>,
     pub cause: Cause,
+    /// Whether its writer knew of nothing wrong but members that had closed in good order.
+    pub is_orderly: bool,
 }
 
 /// What a rank knows of why the epoch has to end.

@@ -156,6 +156,7 @@ impl Group {
             start: self.start(),
             cause: (self.epoch.bypass.cause.clone())
                 .unwrap_or_else(|| self.epoch.diagnosis.cause(&self.membership)),
+            is_orderly: self.point_to_point.goes_on(),
         }
     }
 

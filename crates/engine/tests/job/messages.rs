@@ -298,6 +298,22 @@ fn an_orderly_exit_fails_only_the_transfers_with_that_member() {
     assert!(has_failed_for(job.value(waiting), 1));
 }
 
+/// Rank 1 is told of the close by another decider, and is slow to read of the exit.
+#[test]
+fn nor_does_it_fail_others_where_the_close_comes_first() {
+    let mut job = Job::new(4, 1);
+    job.lagging.insert(1, DEADLINE / 2);
+    let waiting = job.post(1, Some(0), 0);
+    job.close(2);
+    job.run_for(8 * MOMENT);
+    job.send(0, 1, 0, 5).unwrap();
+    assert_eq!(job.value(waiting), Ok(5));
+    assert!(has_failed_for(job.receive(1, 2, 0), 2));
+    job.run_for(DEADLINE);
+    job.send(1, 0, 0, 6).unwrap();
+    assert_eq!(job.receive(0, 1, 0), Ok(6));
+}
+
 #[test]
 fn a_crash_after_an_orderly_exit_fails_every_transfer() {
     let mut job = Job::new(4, 1);

@@ -8,7 +8,7 @@ use graywire_wire::{Rank, Time};
 use super::PointToPoint;
 use super::transfer::{Departure, Transfer};
 use crate::effects::Effects;
-use crate::entry::{FaultReport, LogEntry, LogRecord};
+use crate::entry::{Close, FaultReport, LogEntry, LogRecord};
 use crate::group::Group;
 use crate::group::membership::SendContext;
 use crate::message::{Message, MessageKind};
@@ -149,6 +149,24 @@ impl Group {
                 ..
             } if !matches!(report, FaultReport::Exited | FaultReport::Restarted) => {
                 return self.point_to_point.is_disturbed = true;
+            }
+            // A peer's close may come before the log's word of the exit.
+            LogEntry::LogRecord {
+                log_record:
+                    LogRecord::Close(Close {
+                        cause: Cause::Exited(who),
+                        is_orderly: true,
+                        start: Some(start),
+                        ..
+                    }),
+                ..
+            } if self.participant.present_start() == Some(start)
+                && self
+                    .membership
+                    .member_of(who.rank)
+                    .is_some_and(|it| !self.point_to_point.departures.contains_key(&it)) =>
+            {
+                (who.rank, Cause::Exited(who), true, None)
             }
             LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
         };

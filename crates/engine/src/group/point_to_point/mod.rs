@@ -143,7 +143,7 @@ impl PointToPoint {
     }
 
     /// Whether the communicator has failed only because members have closed in good order.
-    fn goes_on(&self) -> bool {
+    pub fn goes_on(&self) -> bool {
         let mut departures = self.departures.values();
         !self.is_disturbed && departures.len() > 0 && departures.all(|it| it.is_orderly)
     }
