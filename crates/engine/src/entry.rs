@@ -84,6 +84,15 @@ impl Runs {
 }
 
 impl Claim {
+    /// Whether it has the generation of the `other`, or has an earlier one and yet was made after it.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        let left_in = |it: &Self| it.ancestors.first().map(|it| it.since);
+        let is_later =
+            left_in(self) > left_in(other) && other.ancestors.iter().all(|it| it.id != self.child);
+        self.generation == other.generation && self != other
+            || self.generation < other.generation && is_later
+    }
+
     /// Whether it makes sense in a job of `ranks`.
     pub fn fits(&self, ranks: u32) -> bool {
         let all = self.ancestors.iter().map(|it| &it.runs).chain([&self.runs]);

@@ -23,7 +23,6 @@ use graywire_wire::{Rank, Time};
 
 use self::detours::Stay;
 use self::election::Candidacy;
-use self::succession::is_rival;
 use super::Engine;
 use crate::entry::{Ancestor, Claim, Runs};
 use crate::outcome::Intent;
@@ -199,7 +198,7 @@ impl Engine {
         let is_other = |it: &&Claim| it.generation == claim.generation && it.child != claim.child;
         let sealed = lineage.acceptor.sealed().filter(is_other).cloned();
         let held = [lineage.latest.as_ref(), lineage.acceptor.accepted(), lineage.rival.as_ref()];
-        let held = held.into_iter().flatten().find(|it| is_rival(it, &claim));
+        let held = held.into_iter().flatten().find(|it| it.is_rival_of(&claim));
         let rival = held.cloned().filter(|_| self.is_outgrown(&claim));
         if is_news {
             self.retire_before(&claim);

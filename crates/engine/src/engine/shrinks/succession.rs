@@ -9,21 +9,12 @@ use crate::group::Position;
 use crate::outcome::paxos::Support;
 use crate::{Engine, GroupId};
 
-/// Whether the `held` claim has the generation of another, or has an earlier one and yet was made after it.
-pub(super) fn is_rival(held: &Claim, other: &Claim) -> bool {
-    let left_in = |it: &Claim| it.ancestors.first().map(|it| it.since);
-    held.generation == other.generation && held != other
-        || held.generation < other.generation
-            && left_in(held) > left_in(other)
-            && other.ancestors.iter().all(|it| it.id != held.child)
-}
-
 impl Engine {
     /// Sets a `claim` aside, and says so, if the last winner came after it and its voters had not heard of it. Whoever
     /// goes by that claim lacks the job's state, and must not take the winner's place.
     pub(super) fn set_aside(&mut self, claim: &Claim) -> bool {
         let winner = self.shrinks.lineages.get(&claim.origin).and_then(|it| it.latest.as_ref());
-        let winner = winner.filter(|it| is_rival(it, claim)).cloned();
+        let winner = winner.filter(|it| it.is_rival_of(claim)).cloned();
         if winner.is_none_or(|it| !self.is_outgrown(claim) || self.is_outgrown(&it)) {
             return false;
         }
