@@ -19,7 +19,7 @@ on the servers either side of its own (`group/orphans.rs`, `engine/failures.rs`)
 where `a_deciders_server_that_answers_nobody_is_not_flooded` allows 150,000. They also needed a timer, or they would have held up an exit. They now go as pings do: by one path, repeated by the transport alone.
 
 *What is left.* The count is still lost if no member on the dead process's server lives on, and neither keeper has read its notice and lives to vote. That takes a cut, a dead link that has no verdict yet, or keepers that are paused or die too.
-A call that fails in its deadline's margin is handed over one turn before its notices leave, so a process that dies within that turn loses it too. Two ways to reach a process that was cut off were worked out, and neither was built, since each brings back a worse bug.
+A call that fails in the last quarter of its deadline's margin, or on a starved rank, is handed over one turn before its notices leave, so a process that exits at once loses it too ([X9604](X9604-a-timeout-then-an-exit-loses-the-count.md)). Two ways to reach a process that was cut off were worked out, and neither was built, since each brings back a worse bug.
 
 - A file that the successor reads would be written before each failed call returns. A stalled directory would then hold the call past its deadline ([H1](H1-a-log-line-blocks-the-engine.md)), and shared memory may have no name. A new container would not find it either.
 - The liveness connections could carry it, as they do votes. But a process that dies with a status unread resets its connections, and its votes are then unknown. Every failure would write such a status to ranks that often exit just then, and their survivors could [not shrink](X2404-every-witness-of-a-shrink-is-lost.md).
@@ -37,4 +37,5 @@ It also mixes steps without this bug, if the process dies between a call and sav
 and `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count`. The last test of `count_fuzz.rs` has random callers that can read each other's counts, and excuses no call; 3,000 seeds pass.
 `crates/engine/tests/job/orphans.rs` has the keepers, and `known_issue_a_call_that_failed_on_a_process_that_died_cut_off_succeeds`.
 
-**Cost.** A join's votes and its commit have one more number each, and the shared header has changed. There is a new kind of message, of which each rank sends two in each turn that fails a call, and a keeper remembers one number for each sender and communicator. After a process that was told of more failures than the others has died, they and its replacement fail as many calls, as they would had it lived.
+**Cost.** A join's votes and its commit have one more number each, and the shared header has changed. There is a new kind of message, of which each rank sends two in each turn that fails a call, and a keeper remembers one number for each sender and communicator.
+In 4,000 seeds of direct mode, 27 left a healthy link or named the wrong rank, against 26 before, and 69 missed the 200 ms, against 68. After a process that was told of more failures than the others has died, they and its replacement fail as many calls, as they would had it lived.

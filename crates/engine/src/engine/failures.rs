@@ -4,12 +4,18 @@
 //! search for another, since a member that is silent is often why the call has failed.
 
 use super::Engine;
+use crate::Error;
 use crate::message::Message;
 
 /// A caller that ignores its errors must not fill the queues, so it has notices under way for only so many calls.
 const MOST_NOTICES: u64 = 16;
 
 impl Engine {
+    /// Whether a request that it has yet to hand over has failed. A driver should then send its frames first, if there is time.
+    pub fn has_failures(&self) -> bool {
+        self.effects.completions.iter().any(|it| matches!(it.result, Err(Error::Failed { .. })))
+    }
+
     pub(super) fn send_failure_notices(&mut self) {
         for (id, calls) in std::mem::take(&mut self.effects.failures) {
             let Some(group) = self.groups.get(id) else { continue };

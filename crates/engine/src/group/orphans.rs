@@ -60,7 +60,9 @@ impl Group {
     /// Has this member's vote for a join allow for all such calls that it knows of.
     pub(super) fn recall_failures(&mut self, effects: &Effects) {
         if self.is_joining() {
-            let parent = self.parent.filter(|_| self.is_joining_for_shrink());
+            // A replacement has no count, and may be entering a communicator that left its parent long ago.
+            let has_count = self.participant.count().is_some();
+            let parent = self.parent.filter(|_| has_count && self.is_joining_for_shrink());
             let inherited = parent.map_or(0, |it| self.failed_calls(it, effects));
             // Whoever brought these to the last join may have died since.
             let agreed = self.latest_start().map_or(0, |it| it.calls);

@@ -225,3 +225,34 @@ fn they_are_not_if_its_rank_is_shrunk_away() {
     let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
     assert_sums(&mut job, group, &[0, 1]);
 }
+
+#[test]
+fn nor_when_the_job_grows_whole_by_a_recovery_though_that_call_then_fails() {
+    let mut job = job_of_neighbours();
+    orphan_a_call(&mut job);
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    assert_sums(&mut job, group, &[0, 1]);
+    job.start(2);
+    job.run_for(MOMENT);
+    job.join(WORLD, &[0, 1, 2]);
+    (0..3).for_each(|rank| _ = assert_fails(&mut job, rank, WORLD));
+    job.join(WORLD, &[0, 1, 2]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2]);
+}
+
+#[test]
+fn a_replacement_brings_no_failures_that_the_parent_had_after_the_shrink() {
+    let mut job = job_of_neighbours();
+    let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    (0..3).for_each(|_| _ = assert_fails(&mut job, 0, WORLD));
+    job.kill(1);
+    job.start(1);
+    job.run_for(MOMENT);
+    let recovery = job.submit(0, group, Request::Join);
+    let entry = job.submit(1, WORLD, Request::Shrink { origin: WORLD, ranks: vec![0, 1] });
+    job.wait(entry).result.unwrap();
+    let (now, name) = (job.now, graywire_engine::shrunk_name(WORLD, 1));
+    job.engine(1).open(now, &name, &[0, 1]).unwrap();
+    job.wait(recovery).result.unwrap();
+    assert_sums(&mut job, group, &[0, 1]);
+}

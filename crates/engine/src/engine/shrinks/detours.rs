@@ -120,7 +120,7 @@ impl Engine {
         };
         is_in_step
             && self.groups.fetch(id, &mut self.effects).is_some_and(|group| {
-                group.latest_start().is_some_and(|it| it.calls == group.calls())
+                group.latest_start().is_some_and(|it| it.resumed_at() == group.calls())
                     && group.ranks().all(|it| fellows.contains(&it) || is_replaced(it))
             })
     }
