@@ -108,16 +108,17 @@ def test_nor_does_it_succeed_after_a_shrink(job):
         return call(comm.shrink([1])) if comm.rank == 0 else comm.rank
 
     def call(comm):
-        try:
+        # The survivor is behind, and its resync fails the replacement's call.
+        with pytest.raises(graywire.StepFailed if comm.is_replacement else graywire.Fenced):
             comm.barrier()
-        except (graywire.StepFailed, graywire.Fenced):
-            return None
+        comm.resync()
+        comm.barrier()
         return comm.calls - 1
 
     job.start(first)
     job.await_death(1)
     job.start(lambda: call(graywire.init(without_servers=[1])), 1)
-    assert job.results(0, 1) == [None] * 2, "call 1 is OK"
+    assert job.results(0, 1) == [3] * 2
 
 
 @pytest.mark.parametrize("is_alone", [False, True])
