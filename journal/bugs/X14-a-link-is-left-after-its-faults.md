@@ -12,9 +12,9 @@ and tells only of the worse fault. So all links were equally bad, and hosts went
 That is as it should be: without the leaf's fault, the link would have been out for all that time. The judge dates a reroute by its verdict for just this reason, but took the telling for the finding.
 The switch could have passed only by forgiving a relapse whenever its leaf had failed too.
 
-**Fix.** A verdict that directly follows its leaf's own may date from any time among those, within its hold-down. Only a fault that is not the switch's can justify it from then (`lab/judge/src/outages.rs`).
+**Fix.** A verdict that directly follows its leaf's own may date from any time among those, within its hold-down. Only a fault of the link itself, and not of its switch or of the ways up, can justify it from then (`lab/judge/src/outages.rs`).
 
-**Test.** `lab/judge/tests/reports.rs`: `a_verdict_that_its_leafs_fault_hid_needs_a_fault_of_the_link_within_its_hold_down`, which also has five reroutes that must still count as false.
+**Test.** `lab/judge/tests/reports.rs`: `a_verdict_that_its_leafs_fault_hid_needs_a_fault_of_the_link_within_its_hold_down`, which also has six reroutes that must still count as false.
 `lab/sim/tests/known_failures.rs`: `a_verdict_that_its_leafs_fault_hid_is_not_false` replays the seed.
 
 **Cost.** None. The change to the judge is [recorded](../changed-tests.md#a-verdict-that-its-leafs-fault-hid).

@@ -219,18 +219,20 @@ fn of_uplinks(recording: &Recording) -> Vec<Outage> {
 }
 
 impl Outage {
-    /// The events that were in force from [`AFTERMATH`] before the verdict until the reroute. A switch's fault
-    /// is no reason for a verdict that it only hid.
+    /// The events that were in force from [`AFTERMATH`] before the verdict until the reroute. A fault of a switch,
+    /// or of its ways up, is no reason for a verdict that it only hid.
     fn suspects<'a>(
         &self,
+        topology: &Topology,
         active_intervals: &[ActiveInterval<'a>],
         slack: Duration,
     ) -> Vec<&'a Event> {
-        let (from, until) = (self.judged - AFTERMATH, self.from + slack);
         let is_suspect = |it: &&ActiveInterval<'a>| {
             let is_of_switch = it.event.targets.iter().any(|it| matches!(it, Target::Switch(_)));
-            let hidden_from = self.hidden_from.filter(|_| !is_of_switch);
-            it.overlaps(hidden_from.map_or(from, |at| at - AFTERMATH), until)
+            let hidden_from = self
+                .hidden_from
+                .filter(|_| !is_of_switch && faulted(it.event, topology).contains(&self.link));
+            it.overlaps(hidden_from.unwrap_or(self.judged) - AFTERMATH, self.from + slack)
         };
         active_intervals.iter().filter(is_suspect).map(|it| it.event).collect()
     }
@@ -243,7 +245,7 @@ impl Outage {
         active_intervals: &[ActiveInterval<'_>],
         slack: Duration,
     ) -> bool {
-        let suspects = self.suspects(active_intervals, slack).into_iter();
+        let suspects = self.suspects(topology, active_intervals, slack).into_iter();
         let suspects = suspects.filter(|event| match event.kind {
             Kind::Wire(Effect::Duplicate { .. }) => false,
             Kind::Wire(Effect::Reorder { rate, by }) => by > HARMLESS_LATENESS || rate >= 1.0,

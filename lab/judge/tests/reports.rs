@@ -229,6 +229,7 @@ fn a_verdict_that_its_leafs_fault_hid_needs_a_fault_of_the_link_within_its_hold_
     assert_eq!(false_reroutes(GRAY, LINK, leafs, 4000), 0);
     assert_eq!(false_reroutes(GRAY, LINK + 1, leafs, 4000), 1);
     assert_eq!(false_reroutes(&GRAY.replace("s1.n2", "leaf2"), LINK, leafs, 4000), 1);
+    assert_eq!(false_reroutes(&GRAY.replace("s1.n2", "uplinks"), LINK, leafs, 4000), 1);
     assert_eq!(false_reroutes(GRAY, LINK, leafs, 400), 1);
     assert_eq!(false_reroutes(GRAY, LINK, Some(Symptom::Silent), 4000), 1);
     assert_eq!(false_reroutes(GRAY, LINK, None, 4000), 1);
