@@ -8,7 +8,7 @@
 
 **Cause.** A recovery waits for the failed step's callbacks, and for theirs, since otherwise sums are wrong ([X7204](X7204-a-receives-callback-outlives-a-recovery.md)). Each new receive fails at once, so this chain never ended.
 
-**Fix.** While a recovery waits, if callbacks post a receive for the same source and tag a second time, its `get_future` raises the receive's error. Nothing can be chained to it, so the chain ends. Start the listener again after `recover`.
+**Fix.** While a recovery waits, if callbacks post a receive from the same source a second time, its `get_future` raises the receive's error. Nothing can be chained to it, so the chain ends. Start the listener again after `recover`. At first the tag had to be the same too, which a tester's listener evaded by counting its tags up (X9513).
 
 To hold the receive until the recovery is over was rejected: the callback of a header that posts a receive for its payload would then take a message of the retry.
 

@@ -1,6 +1,7 @@
 """Making and recovering process groups hides no failure, and needs no common step."""
 
 import contextlib
+import itertools
 import math
 import os
 import signal
@@ -184,16 +185,17 @@ def test_no_callback_outlives_a_recovery_that_no_collectives_failure_began(job, 
     assert job.run(main) == [(True, 20)] * 2
 
 
-def test_a_listener_that_posts_again_after_an_error_lets_a_recovery_begin(job):
+@pytest.mark.parametrize("stride", [0, 1])
+def test_a_listener_that_posts_again_after_an_error_lets_a_recovery_begin(job, stride):
     job.size = 2
 
     def main():
         graywire.torch.init_process_group()
-        has_given_up = threading.Event()
+        has_given_up, tags = threading.Event(), itertools.count(0, stride)
 
         def listen(_=None):
             if not has_given_up.wait(0.1):
-                post_receive().get_future().then(listen)
+                dist.irecv(torch.ones(1), 1, tag=next(tags)).get_future().then(listen)
 
         if dist.get_rank() == 0:
             listen()

@@ -1,6 +1,7 @@
 """Scripts that `graywire.torch.train` still does not bring through a recovery unchanged."""
 
 import itertools
+import os
 from types import SimpleNamespace
 
 import pytest
@@ -140,3 +141,15 @@ def test_known_issue_a_rank_may_die_while_another_grows_a_cache():
         return plain_script(lambda: model, None, after_step=after_step)(rank, stumble)
 
     changes_nothing(script)
+
+
+@known("X9512: the whole object is filled from the record")
+def test_known_issue_a_replacement_keeps_its_own_process_id_in_settings_that_change():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        model.settings = settings = SimpleNamespace(step=0, process=os.getpid())
+        options = {"after_step": lambda step: setattr(settings, "step", step)}
+        plain_script(lambda: model, **options)(rank, stumble)
+        return settings.process == os.getpid()
+
+    assert run(script, die) == [True] * 3

@@ -253,3 +253,21 @@ def test_a_meter_may_grow_large():
         return model
 
     changes_nothing(plain_script(make))
+
+
+def test_a_tensor_that_the_script_trains_by_hand_outlives_a_recovery():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        model.gain = gain = torch.ones((), requires_grad=True)
+
+        def backward(wrapped, step):
+            fitting(rank, stumble, 3)(lambda x: wrapped(x) * gain, step)
+
+        def after_step(_):
+            gain.data -= gain.grad / 10
+            gain.grad = None
+
+        train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6, after_step=after_step)
+        return weights(model)
+
+    changes_nothing(script)

@@ -19,7 +19,7 @@ class MessageWork(Work):
     def __init__(self, stream: MessageStream, operation: Operation, tensors: list[Tensor]) -> None:
         super().__init__(stream, [operation], tensors, None)
         self._native = operation.handle._native
-        #: For a receive, its group, its source and its tag.
+        #: For a receive, its group and its source.
         self.place: Hashable = None
 
     def post_ahead(self) -> None:

@@ -19,6 +19,7 @@ from graywire.torch._state import (
     Stateful,
     digest,
     hooks_of,
+    is_leaf_tensor,
     is_plain_tensor,
     never_zeroed,
     overwrite,
@@ -77,7 +78,8 @@ class Snapshot:
                         getattr(holder, name, None), copies_tensors=copies_moments or not is_still
                     )
         self._versions = {it: _version(it) for it in self._tensors}
-        self._gradients = [(it, _copy_of(it.grad)) for it in never_zeroed(holders)]
+        leaves = [it for it in self._tensors if is_leaf_tensor(it) and it not in self._trains]
+        self._gradients = [(it, _copy_of(it.grad)) for it in [*never_zeroed(holders), *leaves]]
         self._extra = [
             (it, copy.deepcopy(it.get_extra_state()))
             for it in modules
@@ -205,7 +207,7 @@ class Snapshot:
             if isinstance(value, dict | list | set | deque):
                 self._contents[id(value)] = value, value.copy()
                 items = value.values() if isinstance(value, dict) else value
-        elif copies_tensors and is_plain_tensor(value):
+        elif copies_tensors and (is_plain_tensor(value) or is_leaf_tensor(value)):
             self._keep_tensor(value)
         elif copies_tensors and is_bare(value):
             items = [vars(value)]

@@ -74,6 +74,15 @@ def is_plain_tensor(value: Any) -> bool:
     return value.layout == torch.strided and not is_wrapped
 
 
+def is_leaf_tensor(value: Any) -> bool:
+    """Whether it is no parameter, but is given a gradient as one is."""
+    if type(value) is not Tensor or torch._C._functorch.is_functorch_wrapped_tensor(value):
+        return False
+    # PyTorch refuses to say of some views whether they are leaves.
+    is_leaf = value.requires_grad and not value._is_view() and value.is_leaf
+    return is_leaf and is_plain_tensor(value.detach())
+
+
 def hooks_of(owner: Tensor | Module) -> list[dict[int, Any]]:
     if isinstance(owner, Tensor):
         hooks = [owner._backward_hooks, owner._post_accumulate_grad_hooks]

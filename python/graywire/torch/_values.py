@@ -15,7 +15,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from graywire import GraywireError
 from graywire.torch._bare import is_bare
-from graywire.torch._state import digest, is_plain_tensor, overwrite, refill
+from graywire.torch._state import digest, is_leaf_tensor, is_plain_tensor, overwrite, refill
 
 #: Besides Python's own numbers, texts and containers, these are data.
 _KINDS: tuple[Any, ...] = (OrderedDict, defaultdict, Counter, deque, complex, range, slice)
@@ -93,8 +93,11 @@ class Packed(pickle.Pickler):
     def parcel(self, first: weakref.WeakValueDictionary[int, Any], is_kept: bool) -> Parcel:
         """It holds copies, as PyTorch cannot save two views of one memory that differ in type."""
         parts = [it.detach().clone() if isinstance(it, Tensor) else it.copy() for it in self.parts]
-        in_graph = [isinstance(it, Tensor) and it.requires_grad for it in self.parts]
         are_first = all(id(it) in first for it in self.parts)
+        in_graph = [
+            isinstance(it, Tensor) and it.requires_grad and not (are_first and it.is_leaf)
+            for it in self.parts
+        ]
         return Parcel(self.pickled, parts, in_graph, are_first, is_kept, self.kinds())
 
     def kinds(self) -> list[str]:
@@ -106,7 +109,7 @@ class Packed(pickle.Pickler):
             return value.dtype.kind in "biuf" and (value.flags.writeable or value.size <= _LARGE)
         if type(value) is not Tensor or torch._C._functorch.is_functorch_wrapped_tensor(value):
             return False
-        if not is_plain_tensor(value.detach() if value.grad_fn else value):
+        if not is_plain_tensor(value.detach() if value.grad_fn or is_leaf_tensor(value) else value):
             return False
         return not value.numel() or value.untyped_storage().data_ptr() not in self._reserved
 
@@ -154,7 +157,7 @@ def _merged(own: Any, given: Any, parcel: Parcel) -> Any:
     in_place = parcel.keeps_parts
     if type(own) is not type(given):
         return given
-    if isinstance(own, Tensor) and in_place and not (own.requires_grad or given.requires_grad):
+    if isinstance(own, Tensor) and in_place and own.is_leaf and not given.requires_grad:
         if digest(own) != digest(given):
             overwrite(own, given)
         return own
