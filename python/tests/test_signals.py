@@ -126,6 +126,24 @@ def test_an_acknowledge_that_is_interrupted_at_any_point_loses_no_call(job):
     assert job.run(main)[0] > 0
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="X9602: it fences, in some versions of Python")
+def test_a_profiler_does_not_turn_a_failure_into_a_fence(job):
+    job.size = 2
+
+    def step(comm):
+        comm.all_reduce(np.ones(1 + comm.rank))
+
+    def main():
+        comm = graywire.init()
+        sys.setprofile(lambda *_: None)
+        with contextlib.suppress(graywire.StepFailed):
+            step(comm)
+        sys.setprofile(None)
+        return type(comm.failure)
+
+    assert job.run(main) == [graywire.StepFailed] * 2
+
+
 def assert_missed_resync(comm):
     assert isinstance(comm.failure, graywire.Fenced)
     with pytest.raises(graywire.StreamBroken):

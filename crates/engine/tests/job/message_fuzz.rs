@@ -349,6 +349,12 @@ fn no_message_comes_out_of_its_place_without_an_error_first() {
     assert!(received > 100 * seeds().count() as u64, "only {received} were received");
 }
 
+/// A deaf rank learns late of its joins with two processes in turn, whose messages to it are lost.
+#[test]
+fn nor_after_joins_that_were_learnt_of_late() {
+    run(264, false);
+}
+
 #[test]
 fn nor_does_one_beside_collectives_and_sends_that_are_confirmed() {
     let received: u64 = seeds().map(|it| run(it, true)).sum();

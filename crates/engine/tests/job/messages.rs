@@ -581,3 +581,21 @@ fn a_sender_with_many_unread_tags_is_replaced_in_less_time_than_it_took_to_send_
     let replacing = processor_ticks() - began - sending;
     assert!(replacing <= sending, "it took {replacing} ticks against {sending}");
 }
+
+/// Each peer has two windows of messages in flight, and the collective one in all.
+#[test]
+#[should_panic = "starved"]
+fn known_issue_messages_to_many_peers_starve_a_collective() {
+    let mut job = Job::with(14, 1, |network| network.rate = Some(graywire_wire::Rate(40_000_000)));
+    let sum = |job: &mut Job| {
+        let tickets = Vec::from_iter((0..14).map(|rank| job.all_reduce(rank, 250_000)));
+        tickets.into_iter().all(|it| job.wait(it).result.is_ok())
+    };
+    assert!(sum(&mut job), "it is too large for the links");
+    for to in 1..14 {
+        let (now, send) = (job.now, Request::Send { to, tag: 0, buffers: zeros(2 << 20) });
+        job.engine(0).submit(now, WORLD, send, 10 * DEADLINE);
+    }
+    job.run_for(DEADLINE / 4);
+    assert!(sum(&mut job), "it was starved");
+}

@@ -171,7 +171,8 @@ impl Group {
             LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
         };
         if let Some(member) = self.membership.member_of(rank) {
-            let departure = Departure { cause, is_orderly, successor_from };
+            let departure =
+                Departure { cause, is_orderly, successor_from, is_successor_met: false };
             let has_joined = self.participant.member_state() != MemberState::New;
             self.point_to_point.depart(member, departure, has_joined, &mut effects.garbage);
         }

@@ -173,6 +173,16 @@ impl Mailbox {
         self.read_since.entry(member).or_default();
     }
 
+    /// Has a warning of this member's end ready, though the caller may have had one.
+    pub fn warn_again(&mut self, member: Member, is_replaced: bool) {
+        let is_ready = |it: &Unread| matches!(*it, Unread::End { from, .. } if from == member);
+        if !is_replaced {
+            self.warnings.entry(member).or_insert(Warning::Any);
+        } else if !self.unread.iter().any(is_ready) {
+            self.unread.push_back(Unread::End { from: member, warning: Warning::Any });
+        }
+    }
+
     /// Marks the end of the last process's messages. The new one's streams are whole.
     pub fn handle_replacement(&mut self, member: Member, garbage: &mut Garbage) {
         self.requests.retain(|&(_, from), _| from != member);

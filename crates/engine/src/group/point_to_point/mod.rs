@@ -158,7 +158,7 @@ impl PointToPoint {
     ) {
         let (earlier, successor_from) = (self.departures.get(&member), departure.successor_from);
         let has_come = self.streams.get(member).is_some_and(|it| it.heard_in.is_some());
-        if earlier.is_none() && has_joined
+        if earlier.is_none_or(|it| it.is_successor_met) && has_joined
             || has_come && earlier.is_none_or(|it| it.successor_from.is_some())
         {
             self.mailbox.handle_exit(member, has_come);
@@ -170,6 +170,17 @@ impl PointToPoint {
                 self.outbox.handle_replacement(member);
                 self.streams.handle_replacement(member, epoch, garbage);
                 self.mailbox.handle_replacement(member, garbage);
+            }
+        }
+    }
+
+    /// Follows a join of `epoch`, whose processes may have ended by the time that it is learnt of. They may have sent
+    /// messages that never came, so a warning of their predecessors' ends does not do for theirs.
+    pub fn renew_warnings(&mut self, epoch: u32) {
+        for (&member, departure) in &mut self.departures {
+            match departure.successor_from {
+                Some(first) if first <= epoch => departure.is_successor_met = true,
+                successor_from => self.mailbox.warn_again(member, successor_from.is_some()),
             }
         }
     }

@@ -1,0 +1,13 @@
+# X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank
+
+**State:** open.
+
+**Found by.** An independent tester of the fixes of counts, with real processes.
+
+**How it showed.** Under `sys.setprofile`, a call raised `StepFailed`, which was caught one function above its caller. The retry raised `Fenced`. `acknowledge` rightly listed the call as not committed.
+
+**Cause.** `Watcher._has_told_caller` looks for the watched frame in the error's traceback, which the interpreter brings up to date only when a handler catches the error. The watch is settled inside the profiler's function, before that, and so takes the call's own error for another.
+
+**What a fix needs.** A way to tell which exception is passing that does not rest on its traceback. It has not been tried.
+
+**Test.** `python/tests/test_signals.py`, `test_a_profiler_does_not_turn_a_failure_into_a_fence`, which is expected to fail.
