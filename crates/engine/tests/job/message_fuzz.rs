@@ -362,6 +362,12 @@ fn nor_does_one_beside_collectives_and_sends_that_are_confirmed() {
 }
 
 #[test]
+#[should_panic = "TimedOut"]
+fn known_issue_the_last_recovery_of_one_seed_times_out() {
+    run(230, true);
+}
+
+#[test]
 fn nor_without_an_arbiter() {
     assert!(like_etcd(|| (100..120).map(|it| run(it, false)).sum::<u64>()) > 2000);
 }
