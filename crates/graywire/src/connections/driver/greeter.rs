@@ -25,7 +25,8 @@ pub(super) struct Greeter {
 impl Greeter {
     /// Also returns its port.
     pub fn bind(address: SocketAddr, interfaces: &[Interface]) -> io::Result<(Self, u16)> {
-        let options = DatagramSocket::bind(address)?;
+        // A new address of IPv6 is tentative for a second.
+        let options = DatagramSocket::bind_freely(address)?;
         let index = interfaces.iter().position(|it| it.address == address.ip());
         let index = index.ok_or(io::ErrorKind::AddrNotAvailable)?;
         let interface = (interfaces.len() > 1).then(|| interfaces[index].name.clone());
@@ -58,5 +59,18 @@ impl Greeter {
         self.options.leave_by(self.interface.as_deref().filter(|_| !is_here));
         // The first try may only report an earlier datagram's error. It is sent again later if it is lost.
         let _ = self.socket.send_to(datagram, to).or_else(|_| self.socket.send_to(datagram, to));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::net::interface;
+
+    #[test]
+    fn it_is_bound_to_an_address_that_cannot_be_used_yet() {
+        let address = IpAddr::from([192, 0, 2, 77]);
+        let interfaces = [Interface { address, ..interface::all().remove(0) }];
+        assert_eq!(Greeter::bind((address, 0).into(), &interfaces).unwrap().0.address, address);
     }
 }
