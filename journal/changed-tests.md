@@ -1416,3 +1416,7 @@ That of X6204 calls the check itself, and so would not notice if the command lef
 `a_replacement_does_not_take_a_gap_below_the_latest_incarnation` ended its rank once the log was back, and failed once under load, presumably because the list of ranks was not. It now waits for that too. Its assertion is the same.
 
 `test_nor_does_it_succeed_after_a_shrink` passed only at the deadline of the replacement's call, and would have passed had both ranks hung. It now says which error each must get, and that the call after a resync is OK in place 3.
+
+## A static rendezvous is torchrun's default
+
+`a_static_rendezvous_is_known_by_its_command` took `--nnodes 2:3` alone for an elastic rendezvous, which was [X9709](bugs/X9709-static-agents-disagree.md) itself. That case now names its backend, and one with no flag must count as static.

@@ -8,7 +8,7 @@
 
 **Cause.** The launch is the job's id and the step's, and a requeued job has both again.
 
-**Fix.** `SLURM_RESTART_COUNT` names an attempt (`settings/launch.rs`), also in place of PyTorch's `latest` if the step started all ranks. A process of a smaller step that has `GRAYWIRE_LAUNCH` or `GRAYWIRE_JOB` may be a replacement, or have been requeued alone, so it takes `latest`.
+**Fix.** `SLURM_RESTART_COUNT` names an attempt (`settings/launch.rs`), also in place of PyTorch's `latest` if the step started all ranks. A process of a smaller step that has `GRAYWIRE_LAUNCH` may be a replacement, or have been requeued alone, so it takes `latest`.
 A job that starts all of its ranks in that way must set `GRAYWIRE_ATTEMPT` itself.
 
 **Test.** `python/tests/test_attempts.py`, `test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers`.

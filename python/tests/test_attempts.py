@@ -164,6 +164,8 @@ def test_but_an_empty_disk_then_brings_it_back(job):
     await_status(job, "1 of 1 rank")
 
 
+#: A restart takes this long, in which the store hears that the last attempt has joined.
+RESTART_S = 2
 TORCHRUN = {"TORCHELASTIC_ERROR_FILE": "", "ROLE_WORLD_SIZE": "2"}
 SLURM = {"SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2"}
 
@@ -205,6 +207,7 @@ def test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers(job, launcher):
     for run in range(3):
         job.start(main, 2 * run, 2 * run + 1)
         assert job.results(2 * run, 2 * run + 1) == [2 * 1000**run] * 2
+        time.sleep(RESTART_S if launcher is TORCHRUN else 0)
         job.signal(2 * run, signal.SIGKILL)
         job.await_death(2 * run)
 
@@ -280,3 +283,37 @@ def test_a_start_with_no_launch_does_not_take_an_empty_store_from_the_job(job):
     time.sleep(1)
     job.signal(1, signal.SIGCONT)
     job.results(0)
+
+
+def refuse_a_stranger(job, theirs):
+    """It comes while the job's first rank waits. Returns what a true rank would run."""
+    kept = []
+
+    def stranger():
+        with pytest.raises(ValueError, match="every job needs a fresh key"):
+            graywire.init(variables={**theirs, "GRAYWIRE_JOIN_TIMEOUT": "30"})
+
+    job.start(lambda: kept.append(graywire.init()), 0)
+    await_status(job, "1 of 2 rank")
+    job.start(stranger, 1)
+    job.results(1)
+    job.signal(1, signal.SIGKILL)
+    return lambda: kept.append(graywire.init())
+
+
+def test_a_stranger_with_no_name_leaves_no_trace_in_a_job_that_gathers(job):
+    job.size, job.variables["GRAYWIRE_JOB"] = 2, "a"
+    job.start(refuse_a_stranger(job, {"GRAYWIRE_JOB": ""}), 1)
+    job.results()
+
+
+def test_two_runs_of_torchruns_do_not_share_the_next_attempt(job):
+    job.size, job.variables = 2, {**job.variables, **TORCHRUN}
+    kept = []
+    job.run(lambda: kept.append(graywire.init()))
+    time.sleep(RESTART_S)
+    for rank in range(2):
+        job.signal(rank, signal.SIGKILL)
+        job.await_death(rank)
+    job.variables["TORCHELASTIC_RUN_ID"] = "7"
+    refuse_a_stranger(job, {"TORCHELASTIC_RUN_ID": "8"})

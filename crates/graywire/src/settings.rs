@@ -26,7 +26,7 @@ use crate::error::During;
 use crate::tuning::LEAST_MTU;
 
 pub(crate) const RANK_NAMES: [&str; 3] = ["RANK", "SLURM_PROCID", "OMPI_COMM_WORLD_RANK"];
-const JOB_NAMES: [&str; 3] = ["GRAYWIRE_JOB", "SLURM_JOB_ID", "PMIX_NAMESPACE"];
+const JOB_NAMES: [&str; 2] = ["SLURM_JOB_ID", "PMIX_NAMESPACE"];
 /// A key of fewer characters, or of fewer different ones, can be guessed from one recorded frame.
 const KEY_CHARACTERS: usize = 16;
 const KEY_DIFFERENT_CHARACTERS: usize = 5;
@@ -208,7 +208,8 @@ impl Settings {
                 "OMPI_COMM_WORLD_LOCAL_RANK",
             ])?,
             master: env.master(base.size)?.unwrap_or(base.master),
-            job: JOB_NAMES.iter().find_map(|name| env.text(name)),
+            job: (env.text("GRAYWIRE_JOB").or_else(|| env.run_id(base.size)))
+                .or_else(|| JOB_NAMES.iter().find_map(|name| env.text(name))),
             launch: env.launch(base.size),
             attempt: env.attempt(base.size),
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),

@@ -12,13 +12,15 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 use graywire_store::Client;
 use graywire_wire::Rank;
 use parking_lot::Mutex;
 
+use super::Countdown;
+use super::attempts::NEXT;
 use super::host::{digest, network_namespace};
+use super::membership::{JobMembership, ROSTER, compare_launches};
 use super::origin::Origin;
 use super::runtime_dir::RuntimeDir;
 use crate::error::During;
@@ -50,28 +52,36 @@ pub fn job_name(settings: &Settings) -> u64 {
 
 /// What all processes of a job must agree on. One that has no launch says so, or it would pass for any.
 ///
-/// The name that Slurm gave stands in for a launch, but not in an `attempt`, whose nodes may come from several allocations.
+/// The name that Slurm gave stands in for a launch, but not in an `attempt`, whose nodes may come from several
+/// allocations. Two jobs may take the same next one, though, so there the name counts.
 pub fn launch_of<'a>(settings: &'a Settings, attempt: Option<&str>) -> &'a str {
-    let name = settings.job.as_deref().filter(|_| attempt.is_none());
+    let name = settings
+        .job
+        .as_deref()
+        .filter(|_| attempt.is_none() || settings.attempt.as_deref() == Some(NEXT));
     settings.launch.as_deref().or(name).unwrap_or("none")
 }
 
-/// Refuses a job of another launch before anything is claimed, if both have one. The membership compares the rest,
-/// since a process that had claimed to have none could take an empty store from the job that is to refill it.
-pub fn check_launch(store: &Client, settings: &Settings, timeout: Duration) -> Result<(), Error> {
-    let Some(own) = &settings.launch else { return Ok(()) };
-    let first = store.claim(LAUNCH, own.as_bytes(), timeout).during("claiming a rank")?;
-    compare_launches(&String::from_utf8_lossy(&first), own).map_err(Error::Settings)
-}
-
-pub fn compare_launches(first: &str, own: &str) -> Result<(), String> {
-    match first == own {
-        true => Ok(()),
-        false => Err(format!(
-            "this key's job is the launch {first}, and this process is of {own}; every job needs a \
-             fresh key, and a replacement for a rank of that one needs GRAYWIRE_LAUNCH={first}"
-        )),
+/// Refuses a job of another launch than its `own` before anything is claimed. A process that was given none does not
+/// claim to have none, or it could take an empty store from the job that is to refill it.
+pub fn check_launch(
+    store: &Client,
+    settings: &Settings,
+    own: &str,
+    countdown: Countdown,
+) -> Result<(), Error> {
+    let found = store
+        .read_each([ROSTER, LAUNCH].map(String::from), countdown.rest())
+        .during("claiming a rank")?;
+    let text = |bytes: &Vec<u8>| String::from_utf8_lossy(bytes).into_owned();
+    let first =
+        found[0].as_deref().and_then(JobMembership::launch_in).or(found[1].as_ref().map(text));
+    first.map_or(Ok(()), |first| compare_launches(&first, own)).map_err(Error::Settings)?;
+    if settings.launch.is_none() {
+        return Ok(());
     }
+    let first = store.claim(LAUNCH, own.as_bytes(), countdown.rest()).during("claiming a rank")?;
+    compare_launches(&text(&first), own).map_err(Error::Settings)
 }
 
 /// In a job that nothing identifies, a lock on this rank. Call it inside the gate. `is_first` says that

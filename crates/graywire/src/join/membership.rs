@@ -16,7 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use super::absence::{self, Absence};
 use super::host::{digest, network_namespace};
-use super::identity::compare_launches;
 use super::origin::Origin;
 use super::{Countdown, decode, encode};
 use crate::error::During;
@@ -133,6 +132,11 @@ impl JobMembership {
         membership
             .and_then(|membership| membership?.admit(rank, rank_info))
             .map_err(Error::Settings)
+    }
+
+    /// The launch that the job's entry names, if it can be read.
+    pub fn launch_in(roster: &[u8]) -> Option<String> {
+        Some(decode::<Result<Self, String>>(roster, "", "").ok()?.ok()?.launch)
     }
 
     /// Whether the job began with this very process as `rank`.
@@ -294,6 +298,16 @@ impl JobMembership {
     pub fn ranks_beside(&self, rank: Rank) -> usize {
         let machine = self.slots[rank as usize].machine;
         self.slots.iter().filter(|slot| slot.machine == machine).count()
+    }
+}
+
+pub fn compare_launches(first: &str, own: &str) -> Result<(), String> {
+    match first == own {
+        true => Ok(()),
+        false => Err(format!(
+            "this key's job is the launch {first}, and this process is of {own}; every job needs a \
+             fresh key, and a replacement for a rank of that one needs GRAYWIRE_LAUNCH={first}"
+        )),
     }
 }
 

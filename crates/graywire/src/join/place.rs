@@ -132,7 +132,7 @@ impl Place {
         let claim = |incarnation, rivals| {
             claim(store, Process { rank, incarnation }, rank_info, rivals, countdown)
         };
-        let own = check_launch(store, settings, countdown.rest())
+        let own = check_launch(store, settings, &rank_info.launch, countdown)
             .and_then(|()| claim(0, rivals.as_ref()));
         let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
         let mut ended = Ended::default();

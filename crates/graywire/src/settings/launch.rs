@@ -61,18 +61,25 @@ impl Variables<'_> {
         // A job that Slurm has requeued keeps its id, and numbers its steps afresh.
         let count = self.text("SLURM_RESTART_COUNT").filter(|it| it != "0");
         let Some((job, count)) = self.text("SLURM_JOB_ID").zip(count) else { return given };
-        // Otherwise it may be a replacement, or have been requeued without the rest of its job.
-        let is_whole = started_all("SLURM_NTASKS")
-            || given.is_none() && !has("GRAYWIRE_LAUNCH") && !has("GRAYWIRE_JOB");
+        // One that names its launch may be a replacement, or have been requeued without the rest of its job.
+        let is_whole = started_all("SLURM_NTASKS") || !has("GRAYWIRE_LAUNCH");
         Some(if is_whole { format!("requeue {count} of {job}") } else { LATEST.into() })
     }
 
     /// Whether this is a worker of torchrun's, with a key. An agent with a static rendezvous restarts only its own.
     fn restarts_all_with_key(&self) -> bool {
         let agent = || std::fs::read(format!("/proc/{}/cmdline", parent_id())).unwrap_or_default();
+        let has_backend = self.text("PET_RDZV_BACKEND").is_some_and(|it| it != "static");
+        let has_nodes = self.text("GROUP_WORLD_SIZE").is_some_and(|it| it != "1");
         self.raw("TORCHELASTIC_ERROR_FILE").is_some()
             && self.text("GRAYWIRE_KEY").is_some()
-            && (self.text("PET_RDZV_BACKEND").is_some() || !is_static(&agent()))
+            && (has_backend || !has_nodes || !is_static(&agent()))
+    }
+
+    /// torchrun's name for a job that takes the next attempt. Unlike Slurm's, it is the same on a spare from elsewhere.
+    pub(super) fn run_id(&self, size: u32) -> Option<String> {
+        let is_next = self.attempt(size).is_some_and(|it| it == NEXT);
+        self.text("TORCHELASTIC_RUN_ID").filter(|it| is_next && it != "none")
     }
 
     /// torchrun's run id is `none` unless it is given one, but each attempt has a directory of its own.
@@ -82,12 +89,13 @@ impl Variables<'_> {
     }
 }
 
-/// Whether torchrun's `command` is seen to ask for a static rendezvous, which none of its workers' variables tells.
+/// Whether `command` is seen to be torchrun's, with its default of a static rendezvous. No variable tells that.
 fn is_static(command: &[u8]) -> bool {
     let command = String::from_utf8_lossy(command).replace('_', "-").replace('=', "\0");
     let has = |words| command.contains(words);
-    has("\0--rdzv-backend\0static\0")
-        || has("\0--node-rank\0") && !has("\0--rdzv-b") && !has("\0--standalone")
+    let is_torchrun =
+        ["torchrun\0", "\0torch.distributed.", "\0--node-rank\0"].into_iter().any(has);
+    has("\0--rdzv-backend\0static\0") || is_torchrun && !has("\0--rdzv-b") && !has("\0--standalone")
 }
 
 #[test]
@@ -95,11 +103,15 @@ fn a_static_rendezvous_is_known_by_its_command() {
     let is_static =
         |text: &str| is_static(format!("torchrun {text} t.py").replace(' ', "\0").as_bytes());
     assert!(
-        ["--nnodes 2 --node-rank 1", "--node_rank=1", "--rdzv-backend=static"]
+        ["--nnodes 2", "--nnodes 2 --node-rank 1", "--node_rank=1", "--rdzv-backend=static"]
             .into_iter()
             .all(is_static)
     );
-    assert!(!["--nnodes 2:3", "--node-rank 1 --rdzv_backend c10d"].into_iter().any(is_static));
+    assert!(
+        !["--nnodes 2:3 --rdzv-backend c10d", "--node-rank 1 --rdzv_backend c10d"]
+            .into_iter()
+            .any(is_static)
+    );
 }
 
 #[test]
@@ -113,4 +125,18 @@ fn a_step_of_torchruns_agents_is_no_launch() {
         Variables::new(&lookup).launch(2)
     };
     assert_eq!([launch(None), launch(Some(""))], [Some("2.2".into()), None]);
+}
+
+#[test]
+fn only_a_given_launch_keeps_a_requeued_process_in_the_latest_attempt() {
+    let attempt = |given: (&str, &str)| {
+        let pairs = [("SLURM_JOB_ID", "7"), ("SLURM_RESTART_COUNT", "1"), given];
+        let lookup = |name: &str| pairs.iter().find(|it| it.0 == name).map(|it| it.1.into());
+        Variables::new(&lookup).attempt(2).unwrap()
+    };
+    assert_eq!(
+        [("GRAYWIRE_ATTEMPT", LATEST), ("GRAYWIRE_JOB", "a")].map(attempt),
+        ["requeue 1 of 7"; 2]
+    );
+    assert_eq!(attempt(("GRAYWIRE_LAUNCH", "7.0")), LATEST);
 }
