@@ -1,6 +1,6 @@
 # X9508: A `backward` that writes to the momentum makes every fault fatal
 
-**State:** mended.
+**State:** partly mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X8310](X8310-a-ranks-own-attribute-beside-a-buffer.md) and what followed it.
 
@@ -10,6 +10,8 @@
 
 **Fix.** It is, once a step has been seen to write to it.
 
-**Test.** `python/tests/test_train_holders.py`, `test_backward_may_write_to_the_momentum_of_pytorchs_own_optimizer`.
+**Test.** `python/tests/test_train_holders.py`, `test_backward_may_write_to_the_momentum_of_pytorchs_own_optimizer`. `python/tests/test_train_known_issues.py`, `test_known_issue_the_first_step_whose_backward_writes_to_the_momentum_may_fail`, is expected to fail.
 
-**Cost.** All still raise if the very first such step fails.
+**What is left.** All still raise if the very first such step fails. Only a copy of that state at every step, in every job, would mend that.
+
+**Cost.** A second copy of the state, in jobs that write to it.

@@ -65,6 +65,42 @@ def test_known_issue_a_count_inside_an_object_that_is_more_than_data_outlives_a_
     changes_nothing(plain_script(Counting))
 
 
+@known("X8701: the others know nothing of it")
+def test_known_issue_what_only_a_lost_rank_would_have_done_in_its_update_is_done():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        model.shift = 0
+
+        def backward(wrapped, step):
+            fitting(rank, stumble, None)(lambda x: wrapped(x) + model.shift, step)
+
+        def after_step(step):
+            stumble(step == 3)
+            model.shift += (rank, step) == (0, 3)
+
+        train(model, torch.optim.SGD(model.parameters(), 0.01), backward, 6, after_step=after_step)
+        return weights(model)
+
+    changes_nothing(script)
+
+
+@known("X9508: that state has no copy yet, and so `train` raises")
+def test_known_issue_the_first_step_whose_backward_writes_to_the_momentum_may_fail():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.1, 0.9)
+
+        def backward(wrapped, step):
+            if step >= 3:
+                optimizer.state[model.bias]["momentum_buffer"].mul_(0.5)
+            fitting(rank, stumble, 3)(wrapped, step)
+
+        train(model, optimizer, backward, 6)
+        return weights(model)
+
+    changes_nothing(script, give_up)
+
+
 @known("X8702: the object cannot be sent, and so `train` raises")
 def test_known_issue_an_object_that_each_step_makes_from_the_last_is_handed_over():
     changes_nothing(plain_script(lambda: Chaining(8, 1)))

@@ -265,9 +265,10 @@ def judge(seed):
     return harmed[0]
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_a_random_model_ends_with_the_same_weights_or_a_clear_error(seed):
-    judge(seed)
+@pytest.mark.parametrize(("seed", "may_raise"), [(0, False), (1, False), (2, True)])
+def test_a_random_model_ends_with_the_same_weights_or_a_clear_error(seed, may_raise):
+    error = judge(seed)
+    assert may_raise or error is None, error
 
 
 if __name__ == "__main__":
