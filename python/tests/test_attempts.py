@@ -317,3 +317,16 @@ def test_two_runs_of_torchruns_do_not_share_the_next_attempt(job):
         job.await_death(rank)
     job.variables["TORCHELASTIC_RUN_ID"] = "7"
     refuse_a_stranger(job, {"TORCHELASTIC_RUN_ID": "8"})
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="X9711: its claim stands")
+def test_a_start_with_a_wrong_launch_does_not_keep_the_right_one_out_of_an_empty_store(job):
+    job.size = 2
+
+    def main():
+        for launch in ("wrong", "right"):
+            with pytest.raises(graywire.GraywireError):
+                graywire.init(variables={"GRAYWIRE_LAUNCH": launch, "GRAYWIRE_JOIN_TIMEOUT": "1"})
+
+    job.start(main, 0)
+    job.results(0)
