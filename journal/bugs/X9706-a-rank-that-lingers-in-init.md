@@ -12,6 +12,8 @@
 
 **What is left.** If its agents lend their store, as is the default, an old worker and a new one of a rank can have the same variables, and neither has joined anything. Only torchrun's store tells them apart, which `graywire.init` does not speak to. PyTorch's backend does, and is not affected.
 
-**Test.** `python/tests/test_attempts.py`, `test_nor_does_torchruns_restart_join_a_rank_that_lingers_in_init`, whose second case is expected to fail.
+The same befalls an attempt that has joined, if the store does not know it. A reader of the tests emptied the store while the lingering rank was paused, and the new rank 0 summed its input. No fix has been tried for that case.
+
+**Test.** `python/tests/test_attempts.py`, `test_nor_does_torchruns_restart_join_a_rank_that_lingers_in_init`, whose second case is expected to fail, as is `test_nor_one_whose_join_the_store_does_not_know_of`.
 
 **Cost.** With such ports, a replacement that torchrun did not start needs `GRAYWIRE_ATTEMPT=latest` from the first start on.

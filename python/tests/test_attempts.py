@@ -243,6 +243,35 @@ def test_nor_does_torchruns_restart_join_a_rank_that_lingers_in_init(job, lends_
     job.results(0)
 
 
+@X9706
+def test_nor_one_whose_join_the_store_does_not_know_of(job):
+    job.size = 2
+    job.variables |= {**TORCHRUN, "GRAYWIRE_JOIN_TIMEOUT": "30"}
+
+    def total(communicator, value):
+        values = np.array([value])
+        with contextlib.suppress(graywire.GraywireError):
+            while True:
+                with contextlib.suppress(graywire.StepFailed):
+                    communicator.all_reduce(values)
+                    return int(values[0])
+        return None
+
+    def first():
+        communicator = graywire.init()
+        threading.Timer(0 if communicator.rank else PATIENCE_S, total, [communicator, 1]).start()
+
+    job.run(first)
+    job.signal(1, signal.SIGSTOP)
+    job.signal(0, signal.SIGKILL)
+    job.await_death(0)
+    job.empty_store()
+    job.start(lambda: total(graywire.init(), 1000), 0)
+    time.sleep(2)
+    job.signal(1, signal.SIGCONT)
+    assert job.results(0) != [1001]
+
+
 def test_a_lingering_rank_does_not_make_its_attempt_the_latest_in_a_new_store(job):
     kept = []
 
