@@ -8,7 +8,7 @@
 
 **Cause.** It was taken for an object, of which only the identity is known.
 
-**Fix.** It is recorded as any tensor is, and rolled back with its gradient. A gradient that it keeps from step to step is not handed over.
+**Fix.** It is recorded as any tensor is, and rolled back with its gradient. [X9518](X9518-a-leaf-made-in-training.md) hands that over too.
 
 **Test.** `python/tests/test_train_record.py`, `test_a_tensor_that_the_script_trains_by_hand_outlives_a_recovery`.
 

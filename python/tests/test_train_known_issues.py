@@ -1,7 +1,6 @@
 """Scripts that `graywire.torch.train` still does not bring through a recovery unchanged."""
 
 import itertools
-import os
 from types import SimpleNamespace
 
 import pytest
@@ -179,13 +178,14 @@ def test_known_issue_a_rank_may_die_while_another_grows_a_cache():
     changes_nothing(script)
 
 
-@known("X9512: the whole object is filled from the record")
-def test_known_issue_a_replacement_keeps_its_own_process_id_in_settings_that_change():
+@known("X9519: the replacement's optimizer lacks that layer, and so `train` raises")
+def test_known_issue_a_calls_optimizer_may_be_made_for_what_an_earlier_update_unfroze():
     def script(rank, stumble):
-        model = nn.Linear(8, 1)
-        model.settings = settings = SimpleNamespace(step=0, process=os.getpid())
-        options = {"after_step": lambda step: setattr(settings, "step", step)}
-        plain_script(lambda: model, **options)(rank, stumble)
-        return settings.process == os.getpid()
+        model = nn.Sequential(nn.Linear(8, 4).requires_grad_(False), nn.Linear(4, 1))
+        for start in (0, 2):
+            optimizer = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.1)
+            options = {"start": start, "after_step": lambda _: model.requires_grad_()}
+            train(model, optimizer, fitting(rank, stumble, 3), start + 2, **options)
+        return weights(model)
 
-    assert run(script, die) == [True] * 3
+    changes_nothing(script)

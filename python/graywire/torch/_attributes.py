@@ -46,13 +46,17 @@ class Attributes:
         #: The holders that are not those of which the record tells.
         self._strangers: set[int] = set()
         self._is_between_calls = True
+        #: Whether the record was made in this call, and so tells of all that the script did before it.
+        self._is_recent = False
+        #: What had changed when the last call began, and when this one did.
+        self._changed: tuple[set[Key], set[Key]] = set(), set()
 
     def begin_call(self, roots: Sequence[Module]) -> None:
         same = {at for at, it in enumerate(self._roots[: len(roots)]) if it() is roots[at]}
         self._strangers |= set(range(len(self._roots))) - same
         self.doubts.open = {key: it for key, it in self.doubts.open.items() if key[0] in same}
         self._roots, self._is_between_calls = list(map(weakref.ref, roots)), True
-        self._scan(roots)
+        self._is_recent, self._changed = False, (self._changed[1], set(table_of(self._scan(roots))))
 
     @contextlib.contextmanager
     def wrapping(self, roots: Sequence[Module]) -> Iterator[None]:
@@ -99,7 +103,7 @@ class Attributes:
         self.doubts.close(remade + overwritten)
         self._record = record
         self._marks.keep(now | _with_marks(now, stand_ins))
-        self._strangers, self._is_between_calls = set(), False
+        self._strangers, self._is_between_calls, self._is_recent = set(), False, True
         return None
 
     def gather_tables(self, roots: Sequence[Module], others: Sequence[Stateful]) -> list[bytes]:
@@ -111,8 +115,14 @@ class Attributes:
     def give(self, roots: Sequence[Module]) -> tuple[Any, ...]:
         now = self._scan(roots)
         real = [key for key in table_of(now) if not key[3] and key not in self.doubts.open]
-        values = {key: self._marks.parcel(now[key]) for key in real if now[key].mark.is_data}
-        return self._record.serial, self._record.pages, list(self._strangers), values
+        values = {key: self._marks.parcel(key, now[key]) for key in real if now[key].mark.is_data}
+        return (
+            self._record.serial,
+            self._record.pages,
+            list(self._strangers),
+            self._is_recent,
+            values,
+        )
 
     def take(
         self,
@@ -125,7 +135,7 @@ class Attributes:
 
         Returns what to call after that, with the names of the buffers that DDP is about to overwrite.
         """
-        serial, pages, strangers, peers_values = given
+        serial, pages, strangers, self._is_recent, peers_values = given
         own, rank = self._scan(roots), dist.get_rank()
         self._record, self._strangers = Record(serial, pages), set(strangers)
         present = {at: _record.read(it) for at, it in tables.items()}
@@ -143,8 +153,22 @@ class Attributes:
                 # A buffer comes with the peer's state.
                 values[key] = peers_values.get(key, ())
             elif key in own and own[key].mark.digest == mark.digest:
-                values[key] = self._marks.parcel(own[key])
+                values[key] = self._marks.parcel(key, own[key])
+        # A script that skips calls sees later weights than the job did, and may have acted on them.
+        for key, it in own.items():
+            if key in wanted or key[3] or not it.mark.is_scripts:
+                continue
+            if self._is_recent:
+                wanted[key], first = self._marks.undoing(key, it)
+                values.update((key, value) for value in first)
+            elif key in self._changed[0] and key[0] not in self._strangers:
+                wanted[key] = it.mark._replace(digest=UNKNOWN)
         return lambda coming: self._put(roots, wanted, values, own, coming)
+
+    @staticmethod
+    def changed_modules(given: tuple[Any, ...], index: int) -> set[str]:
+        """The paths, in one of the peer's modules, at which more than the mode has changed."""
+        return {key[1] for key in given[-1] if key[0] == index and key[2] != "training"}
 
     def own_states(
         self,
@@ -189,6 +213,7 @@ class Attributes:
         modules = {(index, path): it for index, path, it in modules_of(roots)}
         now = self._scan(roots)
         values = {key: it for key, it in values.items() if _fits(it, now.get(key))}
+        values = {key: self._marks.fitted(key, it, now.get(key)) for key, it in values.items()}
         lost = {
             key
             for key, mark in wanted.items()
@@ -272,7 +297,7 @@ class Attributes:
                 and real[key].mark.changes
                 and (room := room - sizes[key]) >= 0
             ):
-                values[key] = self._marks.parcel(real[key])
+                values[key] = self._marks.parcel(key, real[key])
         return values
 
     def _moving(self, record: Record) -> set[Key]:
@@ -284,7 +309,7 @@ class Attributes:
             for table in tables
             for key, it in table.items()
             if it.at == record.serial and key in self.doubts.open
-            if self.doubts.open[key].mark.at != it.at
+            if self.doubts.open[key].mark.at != it.at and not self.doubts.open[key].is_anew(it)
         }
 
     def _scan(self, roots: Sequence[Module], has_run: bool = False) -> Scan:
@@ -339,7 +364,7 @@ def _still_has(key: Key, mark: Mark, now: Seen | None, had: Seen | None) -> bool
     """Whether the taker has it though it could not be sent, as one that has only been fenced may."""
     if now is None or had is None or now.mark.digest != mark.digest:
         return False
-    is_made = key[2] == STRUCTURE and (mark.is_scripts or not now.objects)
+    is_made = (key[2] == STRUCTURE and mark.is_scripts) or not now.objects
     return is_made or mark.is_data or (had.mark == mark and now.is_like(had))
 
 

@@ -29,6 +29,11 @@ class Doubt:
     is_read: bool = False
     is_written: bool = False
 
+    def is_anew(self, other: Mark) -> bool:
+        """Whether the taker had no such layer, and another rank has just made one with the same value."""
+        is_same = other.is_data and other.digest == self.mark.digest
+        return self.had is None and other.changes == 1 and is_same
+
 
 class Findings(NamedTuple):
     harmful: list[Key]

@@ -1,5 +1,6 @@
 """Follows which of the modules' attributes change in this process, and when."""
 
+import contextlib
 import functools
 import weakref
 from collections import deque
@@ -10,15 +11,20 @@ import numpy as np
 from torch import Tensor
 from torch.nn import Module
 from torch.nn.parameter import is_lazy
+from torch.utils.weak import WeakIdKeyDictionary
 
 from graywire.torch._state import STRUCTURE, hooks_of, is_plain_tensor
-from graywire.torch._values import Packed, name_of
+from graywire.torch._values import Packed, Parcel, name_of
 
 #: The last two are a recurrent layer's cache of its weights.
 _PYTORCHS_OWN = set(vars(Module())) - {"training"} | {"_flat_weights", "_flat_weight_refs"}
 _SCALARS = {type(None), bool, int, float, str}
 #: The digest of an attribute that has been deleted.
 GONE = 0
+#: An attribute's first value is kept if it takes no more bytes than this.
+_SMALL = 1 << 16
+#: For each hook, the number of its first handle. Its identity could pass to another.
+_hook_numbers = WeakIdKeyDictionary()
 
 #: The module's place among the holders, its path there, the attribute's name, and whether it is a buffer.
 Key = tuple[int, str, str, bool]
@@ -63,6 +69,16 @@ class _Known(NamedTuple):
     objects: tuple[int, ...] = ()
     identities: tuple[int, ...] = ()
     is_kept: bool = True
+    #: For each bare object, the numbers and texts in it that have never changed.
+    settled: Sequence[dict[str, Any]] = ()
+
+
+class _Origin(NamedTuple):
+    """An attribute as the script first made it. It has a parcel if it was small and held no tensor."""
+
+    mark: Mark
+    identities: tuple[int, ...]
+    parcel: Parcel | None
 
 
 class Marks:
@@ -70,9 +86,18 @@ class Marks:
         self._known = weakref.WeakKeyDictionary[Module, dict[tuple[str, bool], _Known]]()
         #: The tensors and arrays that the attributes began with. The script may hold them too.
         self._first = weakref.WeakValueDictionary[int, Any]()
+        self._origins = weakref.WeakKeyDictionary[Module, dict[str, _Origin]]()
+        #: For each root, those of the first layer that was at each path.
+        self._places = weakref.WeakKeyDictionary[Module, dict[tuple[str, str], _Origin]]()
+        #: The names that have changed in some module of each class.
+        self._changed = weakref.WeakKeyDictionary[type, set[str]]()
 
     def scan(self, roots: Sequence[Module], at: int, is_scripts: bool, has_run: bool) -> Scan:
-        """Marks with ``at`` what has changed since :meth:`keep`, or is in a layer made in training."""
+        """Marks with ``at`` what has changed since :meth:`keep`, or is in a layer made in training.
+
+        A module that the script makes between calls may be a copy of one that training has changed,
+        or differ from the layer whose place it takes.
+        """
 
         def is_kept(module: Module, key: Key, identities: tuple[int, ...]) -> bool:
             if module not in self._known:
@@ -85,10 +110,22 @@ class Marks:
             for name, is_buffer in self._known.get(module, ()):
                 now.setdefault((index, path, name, is_buffer), Seen(module, Mark(GONE, True)))
         fresh: Scan = {key: it for key, it in now.items() if it.module not in self._known}
+        origins = {
+            key: self._places.setdefault(roots[key[0]], {}).setdefault(key[1:3], self._origin(it))
+            for key, it in fresh.items()
+            if it.mark.is_data and not key[3]
+        }
         for key, it in fresh.items():
             if not is_scripts and key[2] != STRUCTURE:
                 fresh[key] = it._replace(mark=it.mark._replace(changes=1, at=at))
+            elif key in origins and (
+                origins[key].mark.digest != it.mark.digest
+                or key[2] in self._changed.get(type(it.module), ())
+            ):
+                fresh[key] = it._replace(mark=it.mark._replace(changes=1, at=at, is_scripts=True))
         self.keep(fresh, is_first=True)
+        for key, origin in origins.items():
+            self._origins[fresh[key].module][key[2]] = origin
         for key, it in now.items():
             mark, objects, *_ = self._known[it.module].get(key[2:], _Known())
             if (mark.digest, objects) != (it.mark.digest, it.objects):
@@ -100,17 +137,62 @@ class Marks:
     def keep(self, scan: Scan, *, is_first: bool = False) -> None:
         for key, it in scan.items():
             self._known.setdefault(it.module, {})[key[2:]] = _Known(
-                it.mark, it.objects, it.identities, it.is_kept
+                it.mark, it.objects, it.identities, it.is_kept, self.settled(key, it)
             )
+            if it.mark.changes and not key[3]:
+                self._changed.setdefault(type(it.module), set()).add(key[2])
+            if is_first and not key[3]:
+                self._origins.setdefault(it.module, {})[key[2]] = self._origin(it)
             if is_first and it.packed:
                 held = [part for part in it.packed.parts if not isinstance(part, np.generic)]
                 self._first.update({id(part): part for part in held})
 
-    def parcel(self, seen: Seen) -> tuple[Any, ...] | None:
+    def parcel(self, key: Key, seen: Seen) -> tuple[Any, ...] | None:
         """That of an alias is its key, and that of an attribute that has gone is ``None``."""
-        return seen.alias or (
-            tuple(seen.packed.parcel(self._first, seen.is_kept)) if seen.packed else None
-        )
+        if seen.packed is None:
+            return seen.alias
+        parcel = seen.packed.parcel(self._first, seen.is_kept)
+        return tuple(parcel._replace(settled=list(map(list, self.settled(key, seen)))))
+
+    def fitted(self, key: Key, value: Any, own: Seen | None) -> Any:
+        """A peer's ``value``, with what this process must keep of its ``own``."""
+        if not (value and isinstance(value[0], bytes) and own and own.packed):
+            return value
+        parcel = Parcel(*value)
+        pairs = zip(parcel.settled, self.settled(key, own), strict=False)
+        settled = [[name for name in given if name in kept] for given, kept in pairs]
+        return parcel._replace(settled=settled, keeps_leaves=not own.packed.is_among(self._first))
+
+    def settled(self, key: Key, seen: Seen) -> list[dict[str, Any]]:
+        if not (seen.packed and seen.packed.bare):
+            return []
+        fields = list(map(vars, seen.packed.bare))
+        if not seen.mark.changes:
+            return [
+                {name: it for name, it in now.items() if type(it) in _SCALARS} for now in fields
+            ]
+        known = self._known.get(seen.module, {}).get(key[2:], _Known())
+        if known.identities != seen.identities:
+            return []
+        return [
+            {name: it for name, it in was.items() if name in now and now[name] is it}
+            for was, now in zip(known.settled, fields, strict=False)
+        ]
+
+    def undoing(self, key: Key, seen: Seen) -> tuple[Mark, list[Any]]:
+        """The attribute's first mark, and its first value if that can be put back."""
+        if (origin := self._origins.get(seen.module, {}).get(key[2])) is None:
+            return Mark(GONE, True), [None]
+        is_same = origin.identities == seen.identities
+        if origin.parcel is None or (origin.parcel.kinds and not is_same):
+            return origin.mark, []
+        return origin.mark, [origin.parcel._replace(keeps_containers=is_same)]
+
+    def _origin(self, seen: Seen) -> _Origin:
+        packed, parcel = seen.packed, None
+        if packed and seen.mark.is_data and not packed.parts and packed.size() <= _SMALL:
+            parcel = packed.parcel(self._first, True)
+        return _Origin(seen.mark, seen.identities, parcel)
 
 
 def table_of(scan: Scan) -> dict[Key, Mark]:
@@ -159,9 +241,8 @@ def _look_at(
         # An object that training has put there may be known by its identity, so no copy will do.
         kept = is_kept(module, key, identities)
         objects = (*packed.objects, *(() if kept else bare))
-        scan[key] = Seen(
-            module, Mark(packed.digest(), not objects), objects, packed, None, identities, kept
-        )
+        mark = Mark(packed.digest(), not (objects or packed.has_names))
+        scan[key] = Seen(module, mark, objects, packed, None, identities, kept)
 
     for index, path, module in modules:
         for name, buffer in module._buffers.items():
@@ -189,7 +270,13 @@ def _structure(module: Module) -> Seen:
     names = [list(map(name_of, kind.values())) for kind in hooks], sorted(parameters)
     children = [(name, name_of(it)) for name, it in module._modules.items()]
     mark = Mark(_constant("str", repr((names, children)), "")[0].digest, False)
-    return Seen(module, mark, tuple(number for kind in hooks for number in kind))
+    return Seen(module, mark, tuple(_number(*it) for kind in hooks for it in kind.items()))
+
+
+def _number(handle: int, hook: Any) -> int:
+    with contextlib.suppress(TypeError):
+        return int(_hook_numbers.setdefault(hook, handle))
+    return handle
 
 
 def _memory(tensors: list[Any]) -> set[int]:

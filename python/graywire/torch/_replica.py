@@ -351,9 +351,13 @@ class Replica:
             # In a call that it skips, the script must find the attributes as it has left them.
             if is_compared:
                 put_attributes = self._attributes.take(self._roots, attributes, tables, source)
-            for module, (given, constants) in zip(_modules(holders), buffers, strict=True):
+            for index, module in enumerate(_modules(holders)):
+                given, constants = buffers[index]
                 # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
                 own = self._history.constants(module).intersection(constants)
+                if not is_compared:
+                    paths = self._attributes.changed_modules(attributes, index)
+                    own |= _state.resized_caches(module, given, paths)
                 _state.load_buffers(
                     module, {name: given[name] for name in given if name not in own}
                 )

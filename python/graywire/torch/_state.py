@@ -146,6 +146,18 @@ def load_buffers(model: Module, buffers: Mapping[str, tuple[Tensor | None, bool]
             module.register_buffer(name, value, is_persistent)
 
 
+def resized_caches(
+    model: Module, buffers: Mapping[str, tuple[Tensor | None, bool]], paths: set[str]
+) -> set[str]:
+    """Those at ``paths`` that are in no checkpoint and have another shape, of which attributes may tell."""
+    return {
+        key
+        for key, (own, is_persistent) in buffers_of(model).items()
+        if key in buffers and not is_persistent and key.rpartition(".")[0] in paths
+        if own is not None and own.shape != getattr(buffers[key][0], "shape", None)
+    }
+
+
 def load_exactly(holder: Stateful, state: Any) -> None:
     """An optimizer's ``load_state_dict`` casts its state, and copies its groups. This undoes both."""
     given, earlier = dict(_leaves(state)), list(getattr(holder, "param_groups", ()))

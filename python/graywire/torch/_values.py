@@ -3,9 +3,12 @@
 import hashlib
 import io
 import pickle
+import sys
 import weakref
 from collections import Counter, OrderedDict, defaultdict, deque
+from collections.abc import Sequence
 from enum import Enum
+from types import BuiltinFunctionType, FunctionType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -39,17 +42,25 @@ class Parcel(NamedTuple):
     keeps_containers: bool
     #: The kinds of its bare objects. The taker's are filled, and none is made.
     kinds: list[str]
+    #: For each of those, the fields that have never changed, and so may be each process's own.
+    settled: Sequence[list[str]] = ()
+    #: Whether the taker's tensors that are given gradients stay, since an optimizer may hold them.
+    keeps_leaves: bool = False
 
 
 def _part(index: int) -> Any:
     """Stands in a pickle for a tensor or an array."""
 
 
+def _leaf(index: int, gradient: Any) -> Any:
+    """Stands in a pickle for a tensor that is given a gradient."""
+
+
 def _bare(index: int, kind: str, fields: dict[str, Any]) -> Any:
     """Stands in a pickle for a bare object."""
 
 
-_MAKERS = {id(_part), id(_bare), id(str)}
+_MAKERS = {id(_part), id(_leaf), id(_bare), id(str)}
 
 
 class Packed(pickle.Pickler):
@@ -64,6 +75,8 @@ class Packed(pickle.Pickler):
         self.bare: list[Any] = []
         #: The identities of the other objects.
         self.objects: list[int] = []
+        #: Whether it holds a library's function or class, which its name tells from any other.
+        self.has_names = False
         try:
             self.dump(value)
             self.pickled = file.getvalue()
@@ -76,10 +89,15 @@ class Packed(pickle.Pickler):
             return NotImplemented
         if self._is_part(value):
             self.parts.append(value)
+            if is_leaf_tensor(value):
+                return _leaf, (len(self.parts) - 1, value.grad)
             return _part, (len(self.parts) - 1,)
         if is_bare(value):
             self.bare.append(value)
             return _bare, (len(self.bare) - 1, name_of(value), vars(value))
+        if name := _library_name(value):
+            self.has_names = True
+            return str, (name,)
         self.objects.append(id(value))
         return str, (name_of(value),)
 
@@ -93,12 +111,12 @@ class Packed(pickle.Pickler):
     def parcel(self, first: weakref.WeakValueDictionary[int, Any], is_kept: bool) -> Parcel:
         """It holds copies, as PyTorch cannot save two views of one memory that differ in type."""
         parts = [it.detach().clone() if isinstance(it, Tensor) else it.copy() for it in self.parts]
-        are_first = all(id(it) in first for it in self.parts)
-        in_graph = [
-            isinstance(it, Tensor) and it.requires_grad and not (are_first and it.is_leaf)
-            for it in self.parts
-        ]
-        return Parcel(self.pickled, parts, in_graph, are_first, is_kept, self.kinds())
+        in_graph = [isinstance(it, Tensor) and it.grad_fn is not None for it in self.parts]
+        return Parcel(self.pickled, parts, in_graph, self.is_among(first), is_kept, self.kinds())
+
+    def is_among(self, first: weakref.WeakValueDictionary[int, Any]) -> bool:
+        gradients = {id(it.grad) for it in self.parts if is_leaf_tensor(it)}
+        return all(id(it) in first or id(it) in gradients for it in self.parts)
 
     def kinds(self) -> list[str]:
         return list(map(name_of, self.bare))
@@ -122,6 +140,15 @@ def name_of(value: Any) -> str:
     return str(getattr(value, "__qualname__", "") if is_named else type(value).__qualname__)
 
 
+def _library_name(value: Any) -> str:
+    """The script's own are left out, as a loop may define one again under the same name."""
+    if not isinstance(value, type | FunctionType | BuiltinFunctionType):
+        return ""
+    module, name = value.__module__, value.__name__
+    is_found = getattr(sys.modules.get(module), "__dict__", {}).get(name) is value
+    return f"{module} {name}" if is_found and module not in ("__main__", "__mp_main__") else ""
+
+
 def unpack(parcel: Parcel, own: Any, name: str) -> Any:
     """The value to put in the place of ``own``, which may be that, written to."""
     objects = Packed(own, set()).bare if parcel.kinds else []
@@ -130,13 +157,20 @@ def unpack(parcel: Parcel, own: Any, name: str) -> Any:
         given = parcel.parts[index]
         return _cut_off(given, name) if parcel.in_graph[index] else given
 
+    def leaf(index: int, gradient: Any) -> Any:
+        given = parcel.parts[index].requires_grad_()
+        given.grad = gradient
+        return given
+
     def bare(index: int, _: str, fields: dict[str, Any]) -> Any:
+        for field in parcel.settled[index] if parcel.settled else ():
+            fields[field] = vars(objects[index])[field]
         _merged(vars(objects[index]), fields, parcel)
         return objects[index]
 
     class Loader(pickle.Unpickler):
         def find_class(self, module: str, kind: str) -> Any:
-            return {**_NAMED, "str": str, "_part": part, "_bare": bare}[kind]
+            return {**_NAMED, "str": str, "_part": part, "_leaf": leaf, "_bare": bare}[kind]
 
     return _merged(own, Loader(io.BytesIO(parcel.pickled)).load(), parcel)
 
@@ -157,6 +191,12 @@ def _merged(own: Any, given: Any, parcel: Parcel) -> Any:
     in_place = parcel.keeps_parts
     if type(own) is not type(given):
         return given
+    if is_leaf_tensor(given) and is_leaf_tensor(own) and (in_place or parcel.keeps_leaves):
+        overwrite(own, given.detach())
+        own.grad = given.grad
+        return own
+    if is_leaf_tensor(given) and in_place and is_plain_tensor(own) and not own._is_view():
+        return _merged(own.requires_grad_(), given, parcel)
     if isinstance(own, Tensor) and in_place and own.is_leaf and not given.requires_grad:
         if digest(own) != digest(given):
             overwrite(own, given)
