@@ -13,4 +13,4 @@ That founder must know of no later vote by a member, and of no regrowth that may
 
 **Test.** `crates/engine/tests/job/returns.rs`.
 
-**Cost.** The enquiry's reply has changed. Such a replacement waits up to 100 ms longer. Where no founder can give its word, the members have to shrink to the same ranks anew.
+**Cost.** The enquiry's reply has changed. Such a replacement waits up to 100 ms longer. Where no founder can give its word, the members have to shrink to the same ranks anew, as just after the step back ([X9902](X9902-no-replacement-just-after-a-step-back.md)).

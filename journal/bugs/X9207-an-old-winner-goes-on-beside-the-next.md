@@ -14,3 +14,4 @@ A claim now retires every communicator that it passes over.
 **Test.** `crates/engine/tests/job/returns.rs`, `nobody_goes_back_to_a_smaller_communicator_once_a_larger_has_made_a_call` and the one after it.
 
 **Cost.** A caller can no longer keep a shrunk communicator through a regrowth, to go back to it or to use it as a subgroup. It gets `LeftOut`, and must `shrink` again. The job's log of events tells of the old communicator as abandoned.
+A receive there no longer waits for a message that is on its way ([X9903](X9903-a-receive-does-not-wait-after-a-regrowth.md)).

@@ -1,10 +1,12 @@
 //! A job that has shrunk twice takes replacements after it has gone back a step, and as it does. No step back makes a second job.
 
+use std::time::Duration;
+
 use graywire_engine::{Done, Error, GroupId, Request, shrunk_name};
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Rate};
 
 use crate::counting::{MOMENT, WORLD, add};
-use crate::harness::{DEADLINE, Job};
+use crate::harness::{DEADLINE, Job, buffers};
 use crate::shrinks::{assert_sums, cut_apart, outcome, resync, shrink};
 
 const FOUR: [Rank; 4] = [0, 1, 2, 3];
@@ -133,4 +135,54 @@ fn its_members_may_if_the_larger_ones_first_call_had_no_result() {
     assert!(job.wait(ticket).result.is_err());
     resync(&mut job, one, &[2]);
     assert_sums(&mut job, one, &[2]);
+}
+
+#[test]
+fn replacements_that_came_after_a_step_back_shrink_by_themselves() {
+    let mut job = Job::new(5, 1);
+    job.kill_in_sight_of_all(4);
+    let four = shrink(&mut job, WORLD, &FOUR).unwrap();
+    let two = shrink(&mut job, four, &[2, 3]).unwrap();
+    assert_sums(&mut job, two, &[2, 3]);
+    assert_eq!(replace(&mut job, four, &[0, 1]), Ok(four));
+    assert_sums(&mut job, four, &FOUR);
+    (2..4).for_each(|rank| job.kill_in_sight_of_all(rank));
+    let last = shrink(&mut job, four, &[0, 1]).unwrap();
+    assert_sums(&mut job, last, &[0, 1]);
+}
+
+#[test]
+#[should_panic = "TimedOut"]
+fn known_issue_no_replacement_enters_between_a_step_back_and_its_first_call() {
+    let (mut job, four) = job_of_three();
+    resync(&mut job, four, &FOUR);
+    replace(&mut job, four, &[1]).unwrap();
+}
+
+/// Receives, after a `pause`, a long message that was sent in a shrunk communicator just before the job grew whole.
+fn receive_after_a_regrowth(pause: Duration) {
+    let mut job = Job::with(4, 1, |network| network.rate = Some(Rate(40_000_000)));
+    let three = shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
+    let values = Vec::from_iter(0..500_000);
+    let send = job.submit(0, three, Request::Send { to: 1, tag: 0, buffers: buffers(&values, 0) });
+    job.wait(send).result.unwrap();
+    resync(&mut job, WORLD, &FOUR);
+    assert_sums(&mut job, WORLD, &FOUR);
+    job.run_for(pause);
+    let buffers = buffers(&[], values.len());
+    let receive = job.submit(1, three, Request::Receive { from: Some(0), tag: 0, buffers });
+    let ended = job.wait(receive);
+    ended.result.expect("the receive is refused");
+    assert!(ended.output == values);
+}
+
+#[test]
+fn a_message_that_is_on_its_way_outlasts_a_regrowth() {
+    receive_after_a_regrowth(DEADLINE);
+}
+
+#[test]
+#[should_panic = "the receive is refused"]
+fn known_issue_a_receive_does_not_wait_for_a_message_from_before_a_regrowth() {
+    receive_after_a_regrowth(Duration::ZERO);
 }

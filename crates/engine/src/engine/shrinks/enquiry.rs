@@ -54,7 +54,8 @@ impl Engine {
         let must_ask = is_known && !self.is_founder(shrink.origin);
         let mut awaited = if must_ask { self.outsiders(shrink.origin) } else { Vec::new() };
         let lineage = self.shrinks.lineages.entry(shrink.origin).or_default();
-        awaited.retain(|it| !lineage.replies.contains_key(it));
+        // After a step back, this rank may itself be outside the last winner.
+        awaited.retain(|it| *it != self.config.rank && !lineage.replies.contains_key(it));
         if !is_known && self.earlier_winner(shrink).is_some() {
             awaited.clone_from(&shrink.ranks);
         }
