@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use graywire_ofi::Endpoint;
 use graywire_wire::Key;
+use parking_lot::Mutex;
 
 use super::{DriverInbox, DriverInput};
 use crate::error::During;
@@ -32,6 +33,8 @@ pub struct Provider {
     ports: Option<RangeInclusive<u16>>,
     /// What a peer must sign its connections with.
     secret: Option<[u8; 16]>,
+    /// Where its endpoints have listened.
+    used: Mutex<Vec<SocketAddr>>,
 }
 
 impl Provider {
@@ -44,19 +47,34 @@ impl Provider {
         let trusted = name.strip_suffix(",trusted");
         let secret = authenticates.then(fresh_key).transpose()?.map(|key| key.0);
         let name = trusted.unwrap_or(name).into();
-        Ok(Self { name, is_trusted: trusted.is_some(), ports, secret })
+        Ok(Self { name, is_trusted: trusted.is_some(), ports, secret, used: Mutex::default() })
     }
 
     pub fn open(&self, ip: IpAddr) -> Result<Endpoint, Error> {
-        let Self { name, is_trusted, ports, secret } = self;
-        let mut endpoint = ports::bind_one(ip, ports.as_ref(), |at| Endpoint::open(name, at))
-            .during("opening libfabric")?;
+        let Self { name, is_trusted, secret, .. } = self;
+        let mut endpoint = self.listen(ip).during("opening libfabric")?;
         let is_closed = secret.map(|it| endpoint.require(it)).transpose().during(SIGNING)?;
         if is_closed == Some(false) && !is_trusted {
             return Err(Error::Settings(format!(
                 "libfabric's {name} cannot be closed to strangers, who could crash this rank; \
                  if none can reach it, set GRAYWIRE_LIBFABRIC={name},trusted"
             )));
+        }
+        Ok(endpoint)
+    }
+
+    /// Takes a port that no earlier endpoint had at this address, if there is one. A peer may keep its connection to
+    /// that endpoint for minutes, and until then would refuse the new one's as duplicates.
+    fn listen(&self, ip: IpAddr) -> io::Result<Endpoint> {
+        let (ports, mut used) = (self.ports.as_ref(), self.used.lock());
+        let open = |at| Endpoint::open(&self.name, at);
+        let open_unused =
+            |at| if used.contains(&at) { Err(io::ErrorKind::AddrInUse.into()) } else { open(at) };
+        let endpoint = ports::bind_one(ip, ports, open_unused)
+            .or_else(|_| ports::bind_one(ip, ports, open))?;
+        let address = endpoint.address()?;
+        if !used.contains(&address) {
+            used.push(address);
         }
         Ok(endpoint)
     }
@@ -92,3 +110,13 @@ impl Provider {
 
 /// Takes the index of an interface, and its new address.
 pub type Reopener = mpsc::Sender<(usize, IpAddr)>;
+
+#[test]
+fn an_address_that_comes_back_gets_another_port_while_there_is_one() {
+    let provider = Provider::new("tcp", Some(21_000..=21_001), false).unwrap();
+    let port = || provider.open([127, 0, 16, 1].into()).map(|it| it.address().unwrap().port());
+    // It fails where there is no libfabric.
+    let Ok(first) = port() else { return };
+    assert_ne!(port().unwrap(), first);
+    port().unwrap();
+}
