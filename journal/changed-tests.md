@@ -1429,7 +1429,7 @@ Someone who wrote none of them read the difference itself, and not the lists abo
 | 8fe9bb1d: the judge [dates a hidden verdict earlier](#a-verdict-that-its-leafs-fault-hid) | The old judge was wrong, since the link had a fault and was still held down. But the new one was **looser** than it had to be: a leaf with no way up also tells of its own fault, and those uplinks then excused a later verdict on a link that never had one. Since 2fe19d32 only the link's own fault does, and a sixth case shows it. It takes the hold-down from the verdict, but never reaches back beyond the leaf's own verdicts |
 | 5eb21620: the campaign's [callers](#callers-whose-shrinks-must-time-out) | The old ones were wrong, since they required a shrink that would not have been safe. The new are **stricter** once a replacement has joined, and have the same time. They allow a recovery after any exit that shows a vote, as the engine must, so they would not notice an engine that showed votes which it had never cast |
 | `known_failures.rs`: the seeds of X12, X13 and X14 | **Stricter.** The same five seeds must now have no violation. The other lists are the same |
-| The expected failures of X4601, X7205, X7302, X7503, X7505, X7603, X7604, X8310, X8311, X8401 and X8602 must now pass | **Stricter.** Their steps are the same, and some have more cases or assertions |
+| The expected failures of X4601, X7205, X7302, X7503, X7505, X7603, X7604, X8310, X8311, X8401, X8602 and X9512 must now pass | **Stricter.** Their steps are the same, but that X9512's now counts in its setting, and some have more cases or assertions |
 | X8603's test waits 120 s for the refill, where it waited 3 s | **As strict.** The 3 s only made an expected failure quick, and its neighbour waits as long. It was not run again on the old code |
 | `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` | **Stricter.** It has lost a recovery that stepped round one bug, and a branch that required another |
 | `test_nor_does_it_succeed_after_a_shrink` | It passed only at a deadline, after 58 s. Since 73609932 it is **stricter**, and quick |
@@ -1443,4 +1443,4 @@ Someone who wrote none of them read the difference itself, and not the lists abo
 | The engine's harness keeps failed calls by rank, `count_fuzz.rs` can resume, `ring.c` can hold, and `conftest.py` can restore a store | **As strict.** The old tests run as they did |
 | X8601's expected failure is not strict | It never was, and only its reason has changed. It failed in each run here, but should pass on a kernel that cannot sign TCP. So it shows the bug, but would not tell of its mending. Nor would those of X9602, X9706 and X9711 |
 
-The documents were read against the promises. `docs/pytorch.md` had named more that `train` cannot see than [X8701](bugs/X8701-what-train-cannot-see.md) did. That bug now lists it all, and has a second expected failure, but three of its cases have none.
+The documents were read against the promises. `docs/pytorch.md` had named more that `train` cannot see than [X8701](bugs/X8701-what-train-cannot-see.md) did. That bug now lists it all, and has a second expected failure, but two of its cases have none.

@@ -12,8 +12,8 @@
 
 **Why the rest is open.** A generator, a closure or an object in C cannot be copied or put back. To roll back only the numbers in a data loader or a writer would break it, and to raise whenever one changes would end every job that logs. Hidden state that only changes a rank's gradients leaves all ranks alike, so no comparison shows it.
 
-Nor can the others know what only a lost rank would have done in its last update ([X9506](X9506-own-state-that-parts-in-an-update.md)). [The guide](../../docs/pytorch.md#what-train-holds) lists all that `train` does not see. What `wrap` does again, a part that two attributes share,
-and the gradient that a plain tensor keeps are open too, and have no tests of their own.
+Nor can the others know what only a lost rank would have done in its last update ([X9506](X9506-own-state-that-parts-in-an-update.md)). [The guide](../../docs/pytorch.md#what-train-holds) lists all that `train` does not see. What `wrap` does again, and a part that two attributes share,
+are open too, and have no tests of their own.
 
 **Test.** `python/tests/test_train_record.py`, `test_an_object_that_holds_only_data_is_rolled_back_and_handed_over`. `python/tests/test_train_known_issues.py`, `test_known_issue_a_count_inside_an_object_that_is_more_than_data_outlives_a_recovery` and `test_known_issue_what_only_a_lost_rank_would_have_done_in_its_update_is_done`, are expected to fail.
 
