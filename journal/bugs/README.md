@@ -6,25 +6,28 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 
 ## Open
 
-- [X12: In two simulated jobs, callers that lose the first of two servers never settle](X12-callers-never-settle-again.md). Open. It has not been traced.
-- [X13: In two simulated jobs, an error names a rank that is not to blame](X13-a-wrong-name-beside-several-cuts.md). Open. It has not been traced.
-- [X14: In one simulated job, a link is left when it is healthy again](X14-a-link-is-left-after-its-faults.md). Open. It has not been traced.
+- [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
 - [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
 - [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Open. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
-- [X6209: A backup from a history that an earlier restore had dropped makes healthy ranks `Superseded`](X6209-a-backup-of-a-lost-branch-evicts-healthy-ranks.md).
-- [X6601: An all-to-all among ranks that read slowly collapses after a server was paused](X6601-an-all-to-all-collapses-after-a-pause.md). Open. It is traced, and five attempts failed.
+- [X6601: An all-to-all among ranks that read slowly collapses after a server was paused](X6601-an-all-to-all-collapses-after-a-pause.md). Open. It is traced, and six attempts failed.
 - [X7006: A later call's short deadline fails an earlier call that had time left](X7006-a-short-deadline-fails-an-earlier-call.md).
-- [X7205: A callback that posts its receive again after every error bars a recovery](X7205-a-listener-bars-every-recovery.md).
-- [X7302: A call that failed on a process which then died can succeed after a shrink](X7302-a-shrink-forgets-a-dead-processs-count.md). Open. It is a hole in the fix of [X4601](X4601-a-dead-process-takes-its-count-with-it.md).
-- [X7505: A blocking call that has already failed on the others waits for a recovery](X7505-a-failed-call-waits-for-a-recovery.md). Open. No sum or outcome is wrong by it, and the wait is within the bound in `docs/bounds.md`.
-- [X7603: The late closes of ranks that were replaced disturb the healthy job](X7603-a-replaced-racks-late-closes.md). Open. It is what remains of [X6217](X6217-a-superseded-ranks-late-close-fences-the-new-job.md) when only some ranks are replaced.
-- [X7604: `graywire status` mixes the ranks of two attempts](X7604-status-mixes-two-attempts.md). Open. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
-- [X8309: A retry with other data ends the training](X8309-a-retry-with-other-data-raises.md).
-- [X8311: A counter beside a rank's own statistic is not handed over](X8311-a-counter-beside-a-statistic.md).
-- [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Open. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
-- [X8602: A straggler makes an earlier attempt the latest again](X8602-a-straggler-lists-an-old-attempt-anew.md). Open. The fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md) has widened it from one rank to three.
-- [X8603: If the store was late, only rank 0 keeps an attempt listed](X8603-a-late-store-leaves-the-listing-to-rank-0.md). Open. It is a hole in the fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md).
+- [X8702: `train` raises if a replacement needs what could not be recorded](X8702-what-is-lost-with-a-rank.md).
+- [X8802: In one seed, a recovery times out after every fault has ended](X8802-a-recovery-times-out-after-all-faults.md). Open. It costs one join timeout.
+- [X8901: A shrunk job ends with its last founder, while a rank that it left out is silent](X8901-a-shrunk-job-ends-with-its-last-founder.md). Open. It is the cost of [X2401](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md)'s fix, and two jobs were worse. One attempt has failed.
+- [X9104: Hosts alone do not take a mended link back while a tenant keeps it full](X9104-no-return-beside-a-tenant.md).
+- [X9105: Hosts alone leave a healthy link whose queue a tenant keeps standing for a minute](X9105-a-standing-queue-becomes-the-base.md). Open. It is traced, and a fix is known but unproven.
+- [X9307: DDP's built-in `FP16_COMPRESS` hook fails an assertion](X9307-ddps-built-in-fp16-hook.md). Open. Nothing wrong is returned.
+- [X9312: A rank that takes a peer's state skips that step's `after_step`](X9312-the-last-checkpoint-is-never-written.md).
+- [X9403: A backup of an earlier run bars every replacement, and `status --store` shows the dead run](X9403-a-backup-of-an-earlier-run.md).
+- [X9405: With `GRAYWIRE_STORE` and no torchrun, a second `init_process_group` is no new job](X9405-a-second-init-is-no-new-job.md).
+- [X9502: `train` raises over lost state on which no weight depends](X9502-a-change-since-the-last-record-raises.md). Open. X9503 and X9510 are other forms of it.
+- [X9519: A replacement makes a call's optimizer without a layer that an update has unfrozen](X9519-an-optimizer-for-what-an-update-unfroze.md).
+- [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md).
+- [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
+- [X9711: One start with a wrong launch, on an empty store, bars every replacement](X9711-a-wrong-launch-takes-an-empty-store.md). Open. It is what is left of [X9702](X9702-a-start-with-no-launch-takes-the-store.md), and is older than that.
+- [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
+- [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
 
 ## Partly mended
 
@@ -55,20 +58,28 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md). Partly mended. It is now rare.
 - [X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it](X3801-ranks-that-restart-singly-never-start.md). Partly mended. Ranks may still never meet if their restarts differ by more than their timeout, which cannot be avoided, or if those are longer than it and the store goes with rank 0.
 - [X4401: Hosts alone leave a healthy link whose queue holds under three packets](X4401-queues-of-under-three-packets.md).
-- [X4601: A call that failed on a process which then died can succeed with its replacement](X4601-a-dead-process-takes-its-count-with-it.md). Partly mended. It is mended where another member on the dead process's server lives on, and impossible where its machine is lost with it. In between, what was tried has failed. It is the second sentence of limit 4, and only a caller that ignores the first gets a wrong sum by it.
+- [X4601: A call that failed on a process which then died can succeed with its replacement](X4601-a-dead-process-takes-its-count-with-it.md). Partly mended. It is mended where another member on the dead process's server lives on, or where one of two members on other servers could be reached before it died.
 - [X4602: Where a kernel cannot sign, the loss of a whole server is told only at the deadline](X4602-no-exit-is-seen-where-kernels-cannot-sign.md). Partly mended. It is still so if every process of that server is killed at once, as when a container or a control group ends, or if `tail` cannot be run.
 - [X4603: A pause that ends just before the margin can fail the step](X4603-a-pause-just-before-the-margin.md). Partly mended. It is a cost of the fix of [R16](R16-stale-sender.md). The rest is impossible: a pause of all other servers at once, in direct mode.
 - [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Partly mended. About one forgetful seed in 7,000 still gives two causes. Sums, outcomes and steps were right.
 - [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Partly mended. It remains for a dead link with no verdict and a very short deadline, and beyond about a hundred servers. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
 - [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Partly mended. The last failure's cause is no longer given, but the error may name a rank that had stopped waiting.
 - [X6002: Of neighbouring servers that exit together, the inner ones are never known to have exited](X6002-exits-at-once-are-never-seen.md). Partly mended. It remains in communicators of over six servers.
+- [X6209: A backup from a history that an earlier restore had dropped makes healthy ranks `Superseded`](X6209-a-backup-of-a-lost-branch-evicts-healthy-ranks.md). Partly mended. It remains for a rank that cannot see the end of the dropped history's process, as on another machine, and for a job of which only some ranks had been restarted in that history.
 - [X6303: Votes in one subgroup's shrinks end another shrunk subgroup](X6303-votes-in-another-subgroup-end-a-shrunk-one.md). Partly mended. It remains among the subgroups after the seventh in whose shrinks a process has voted. It came with [X5004](X5004-replacements-bring-back-a-shrunk-job.md)'s fix.
 - [X6703: A loss in both directions passes for a full queue, and the link stays](X6703-a-loss-both-ways-passes-for-a-full-queue.md). Partly mended. On busy cores a loss of 5% or more each way is still at times late, or missed.
 - [X7004: A running rank whose sockets are destroyed is taken to have exited](X7004-a-destroyed-socket-passes-for-an-exit.md). Partly mended. A rank that does not run within 200 ms is still taken so.
-- [X7503: A replaced winner's try at a regrowth counts against the survivors for good](X7503-a-dead-stays-vote-never-lapses.md). Partly mended. It is a hole in the fix of [X6902](X6901-the-vote-of-a-stay.md).
-- [X8310: A rank's own attribute may still become a peer's](X8310-a-ranks-own-attribute-beside-a-buffer.md). Partly mended. It remains where only one rank keeps its state, or if the module's buffers have changed too.
-- [X8312: A hook or a tensor that `backward` sets once is rolled back for good](X8312-a-change-that-is-made-once-is-lost.md). Partly mended. For a hook or a tensor `train` now raises. A list is still rolled back with no error.
-- [X8401: A replacement takes no attempt for the latest if the store is away, or has forgotten](X8401-a-replacement-takes-no-attempt-for-the-latest.md). Partly mended. It is a hole in the fix of [X7602](X7601-attempts-cost-a-job-its-head.md).
+- [X7007: Replacements fail for ever if the script makes a collective call between calls of `train`](X7007-replacements-fail-between-calls-for-ever.md). Partly mended. The job no longer hangs, but ends with an error.
+- [X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped](X7901-also-of-a-skipped-call.md). Partly mended. The weights are no longer wrong, but `train` still raises in some cases.
+- [X8309: A retry with other data ends the training](X8309-a-retry-with-other-data-raises.md). Partly mended. It remains if the retry has other data.
+- [X8312: A hook or a tensor that `backward` sets once is rolled back for good](X8312-a-change-that-is-made-once-is-lost.md). Partly mended. The weights are no longer wrong, but `train` raises.
+- [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Partly mended. A port is now held for an hour at most, where connections are signed. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
+- [X8701: State that `train` cannot see is neither rolled back nor handed over](X8701-what-train-cannot-see.md). Partly mended. It cannot be for the script's own variables.
+- [X9101: Hosts alone leave a healthy link with a long queue if their reflectors pause](X9101-a-peers-pause-beside-a-queue.md). Partly mended. It is still open for queues of over 120 ms.
+- [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
+- [X9303: A communication hook's state starts afresh at each recovery](X9303-a-comm-hooks-state-starts-afresh.md). Partly mended. The weights are no longer wrong, but `train` raises.
+- [X9508: A `backward` that writes to the momentum makes every fault fatal](X9508-masking-the-momentum-in-backward.md).
+- [X9706: A restart by torchrun joins a rank that lingers in the last attempt's `init`](X9706-a-rank-that-lingers-in-init.md). Partly mended. It is a hole in the fix of [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md).
 
 ## Impossible
 
@@ -81,6 +92,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 ## By design
 
 - [K15, K26, K36: What cannot be had by design](K15-what-cannot-be-had-by-design.md). By design. Each is said where the promise is made.
+- [X9712: Two kinds of replacement now need `GRAYWIRE_LAUNCH`](X9712-two-starts-need-a-launch.md). By design. It is the cost of [X9707](X9707-a-requeue-whose-tasks-are-not-ranks.md) and [X9708](X9708-two-jobs-share-the-next-attempt.md), which were wrong sums.
 
 ## Not a bug
 
@@ -224,6 +236,11 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X9: In one simulated job, callers that lose a server and the store never settle](X9-callers-never-settle.md). Mended. It was the fault of the campaign's callers.
 - [X10: Two rare failures are given a wrong or a second cause, with a store that forgets nothing](X10-two-rare-causes.md).
 - [X11: Two ranks abandon a step as a cut begins, and each side names its own](X11-two-abandons-beside-a-cut.md).
+- [X12: In two simulated jobs, callers that lose the first of two servers never settle](X12-callers-never-settle-again.md). Mended. It was the fault of the campaign's callers.
+- [X13: In two simulated jobs, an error names a rank that is not to blame](X13-a-wrong-name-beside-several-cuts.md).
+- [X14: The judge calls a verdict false if its leaf's fault had hidden it](X14-a-link-is-left-after-its-faults.md). Mended. The fault was the judge's.
+- [X15: A test's interruption can fall in a finalizer](X15-an-interruption-falls-in-a-finalizer.md). Mended. It was the test's fault.
+- [X16: Under libfabric, a NIC that gets its old address back may stay dead for minutes](X16-a-stale-connection-shuts-out-a-new-endpoint.md).
 - [X401: The plugin takes a message that is longer than it advertises, and misreports its size](X401-plugin-takes-too-long-a-message.md).
 - [X701: `scripts/fuzz` stopped at a stale assertion, and several parsers had no target](X701-the-fuzzer-stopped-early.md).
 - [X801: A switch's tick count saturates after 397 days](X801-clocks-of-an-old-switch.md).
@@ -336,7 +353,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X6204: `drain` takes the only path between two servers](X6204-drain-takes-the-only-path.md).
 - [X6205: A process that was refused makes `status` call its rank silent](X6205-a-refused-process-hides-its-rank.md).
 - [X6206: `status` of another build calls healthy ranks gone](X6206-status-of-another-build.md). Mended. A command from before this fix still does so.
-- [X6207: A replacement on another machine than its server's makes all wait, and nothing says why](X6207-a-rank-apart-from-its-server.md). Mended. The job still cannot go on until that server's ranks are together.
+- [X6207: A replacement on another machine than its server's makes all wait, and nothing says why](X6207-a-rank-apart-from-its-server.md). Mended as to the reason, which is now given at once; the wait is impossible to avoid.
 - [X6210: `doctor` often passes a NIC that loses 0.1 to 0.2%](X6210-doctor-misses-a-light-loss.md).
 - [X6211, X6208: A replacement goes by claims that the store has lost or given away](X6211-a-failed-start-vouches-for-a-running-rank.md).
 - [X6212: The end of one process is taken for that of another with its incarnation](X6212-the-end-of-a-process-with-the-same-incarnation.md).
@@ -344,7 +361,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X6214: With `GRAYWIRE_STORE`, torchrun cannot restart a job that has lost a node](X6214-torchrun-cannot-restart-with-etcd.md).
 - [X6215: A job that is restarted on a restored store sums a lingering rank's input](X6215-a-lingering-rank-feeds-the-restarted-job.md).
 - [X6216: A restarted job sums the input of the rank that it replaced](X6216-a-replaced-ranks-piece-is-summed.md).
-- [X6217: A superseded rank's late closes fence or fail the restarted job](X6217-a-superseded-ranks-late-close-fences-the-new-job.md). Mended where every member is replaced. The rest is [X7603](X7603-a-replaced-racks-late-closes.md).
+- [X6217: A superseded rank's late closes fence or fail the restarted job](X6217-a-superseded-ranks-late-close-fences-the-new-job.md). Mended where every member is replaced. The rest was [X7603](X7603-a-replaced-racks-late-closes.md), which is mended too.
 - [X6218: A replacement on the master with another `TMPDIR` cannot start](X6218-a-new-tmpdir-keeps-the-masters-rank-out.md).
 - [X6219: With no free inode in `TMPDIR`, a killed default store is never started again](X6219-no-inodes-no-restart-of-the-store.md).
 - [X6220: With `GRAYWIRE_JOB` naming one job, `drain` acts on another](X6220-drain-acts-on-another-job.md).
@@ -365,7 +382,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X7002: Ranks train different models if they go back to an optimizer whose call a replacement skipped](X7002-a-skipped-calls-optimizer-is-used-again.md).
 - [X7003: Thousands of receives into strided tensors never end](X7003-waiting-receives-starve-the-interpreter.md).
 - [X7005: NCCL's plugin waits out the deadline to connect to a peer that has exited](X7005-the-plugin-greets-a-peer-that-has-gone.md).
-- [X7007: Replacements fail for ever if the script makes a collective call between calls of `train`](X7007-replacements-fail-between-calls-for-ever.md).
 - [X7101: A backup from before all ranks had come gives two runs one key](X7101-a-first-process-has-no-salt.md).
 - [X7102: A refused process whose rank is beyond the job's size blocks `status`](X7102-a-refused-rank-beyond-the-size.md).
 - [X7103: Retries that leave early can lock two ranks apart](X7103-leaving-early-locks-two-ranks-apart.md).
@@ -374,17 +390,22 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X7202: What `wrap` does to the parameters is undone on a replacement](X7202-wrap-is-undone-on-a-replacement.md).
 - [X7203: A survivor takes a peer's table, but not its length](X7203-a-survivors-own-cache-is-replaced.md).
 - [X7204: The callback of a posted receive outlives a recovery](X7204-a-receives-callback-outlives-a-recovery.md).
+- [X7205: A callback that posts its receive again after every error bars a recovery](X7205-a-listener-bars-every-recovery.md).
 - [X7206: A rollback writes to memory that it should leave alone](X7206-what-a-rollback-writes.md).
 - [X7207: A chain of callbacks outlives a recovery](X7207-a-chain-of-callbacks-outlives-a-recovery.md).
 - [X7301: A transfer that times out while its peer is being replaced leaves its stream whole](X7301-a-timeout-before-a-replacement-shifts-a-stream.md). Mended. It was a hole in the fix of [X6003](X6003-a-timeout-in-a-recovery-shifts-a-stream.md).
+- [X7302: A call that failed on a process which then died can succeed after a shrink](X7302-a-shrink-forgets-a-dead-processs-count.md). Mended. It was a hole in the fix of [X4601](X4601-a-dead-process-takes-its-count-with-it.md), and has that one's limits.
 - [X7501, X7502: A winner's stay counts for too little, and for too long](X7501-the-last-winner-dies-untold.md). Mended. The first was a hole in the fix of [X6904](X6904-three-holes-in-the-succession.md), and the fix of [X6901](X6901-the-vote-of-a-stay.md) had widened the second.
+- [X7503: A replaced winner's try at a regrowth counts against the survivors for good](X7503-a-dead-stays-vote-never-lapses.md). Mended. It was a hole in the fix of [X6902](X6901-the-vote-of-a-stay.md).
 - [X7504: A replacement spends its join timeout on a silent server that was left out](X7504-a-replacement-waits-for-every-silent-server.md). Mended. It came with the fix of [X6002](X6002-exits-at-once-are-never-seen.md).
+- [X7505: A blocking call that has already failed on the others waits for a recovery](X7505-a-failed-call-waits-for-a-recovery.md). Mended. No sum or outcome was wrong by it, and the wait was within the bound in `docs/bounds.md`.
 - [X7601, X7602: Under torchrun, with a store given, a job cannot survive its head node](X7601-attempts-cost-a-job-its-head.md). Mended. Both came with the fix of [X6214](X6214-torchrun-cannot-restart-with-etcd.md).
+- [X7603: The late closes of ranks that were replaced disturb the healthy job](X7603-a-replaced-racks-late-closes.md). Mended. It is what remained of [X6217](X6217-a-superseded-ranks-late-close-fences-the-new-job.md) when only some ranks are replaced.
+- [X7604: `graywire status` mixes the ranks of two attempts](X7604-status-mixes-two-attempts.md). Mended. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 - [X7605: Only rank 0 keeps an attempt listed](X7605-only-rank-0-keeps-the-attempt-listed.md). Mended. It came with [X6214](X6214-torchrun-cannot-restart-with-etcd.md)'s fix.
 - [X7701: A stream passes from a dead sender's messages to its replacement's with no error between](X7701-an-error-on-another-tag-hides-a-streams-end.md).
 - [X7702: The check crashes on one of its own planted lies](X7702-the-check-crashes-on-its-own-lie.md). Mended. It was the check's fault.
 - [X7801: Liveness connections outlive their processes by weeks, and hold their ports](X7801-liveness-connections-outlive-their-processes.md). Mended for an ordinary end. For the rest, see [X8601](X8601-a-late-fin-holds-its-port.md).
-- [X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped](X7901-also-of-a-skipped-call.md).
 - [X7902: After a skipped call, a later one with new random weights raises on every rank](X7902-a-new-model-after-a-skip.md).
 - [X8001: Hosts alone keep a link whose outages last 60 to 110 ms](X8001-outages-of-under-100-ms-are-kept.md). Mended. It came with [X6701](X6701-a-first-volley-silences-a-slow-link.md)'s fix.
 - [X8003: A link that duplicates from the start hides a loss of large frames](X8003-copies-from-the-start-pass-for-reordering.md). Mended. It came with a fix for [X7](X7-a-healthy-link-is-left-beside-a-pause.md) in `b907c3c1`.
@@ -396,3 +417,62 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X8306: A setting that is made once is rolled back, and never made again](X8306-a-learning-rate-is-rolled-back.md).
 - [X8307: Noise on the weights makes every fault fatal](X8307-weight-noise-through-data.md).
 - [X8308: A kept loss bars the hand-over of a counter](X8308-a-counter-beside-a-loss.md).
+- [X8310: A rank's own attribute may still become a peer's](X8310-a-ranks-own-attribute-beside-a-buffer.md).
+- [X8311: A counter beside a rank's own statistic is not handed over](X8311-a-counter-beside-a-statistic.md).
+- [X8401: A replacement takes no attempt for the latest if the store is away, or has forgotten](X8401-a-replacement-takes-no-attempt-for-the-latest.md). Mended. It is a hole in the fix of [X7602](X7601-attempts-cost-a-job-its-head.md).
+- [X8602: A straggler makes an earlier attempt the latest again](X8602-a-straggler-lists-an-old-attempt-anew.md). Mended. The fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md) has widened it from one rank to three.
+- [X8603: If the store was late, only rank 0 keeps an attempt listed](X8603-a-late-store-leaves-the-listing-to-rank-0.md). Mended. It is a hole in the fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md).
+- [X8801: A rank that learns of its joins late gets one warning for the ends of several processes](X8801-one-warning-for-several-joins.md).
+- [X8902: A subgroup that has grown whole cannot shrink, if its last winners had ended unseen](X8902-a-regrown-subgroup-cannot-shrink.md).
+- [X8903: A shrink that replacements have won gives way to one that they had never read of](X8903-a-winner-gives-way-to-an-older-one.md). Mended. It was a hole in the fix of [X1804](X1804-replacements-win-a-generation-again.md).
+- [X9102: An echo that queued for over 38 ms may not end a silence](X9102-an-echo-of-a-forgotten-probe.md).
+- [X9201: A message that is on its way starves its communicator's collectives](X9201-a-message-starves-a-collective.md).
+- [X9202: An interrupted `acknowledge` loses its list and lifts the fence](X9202-an-interrupted-acknowledge.md).
+- [X9203: An interrupted `resync` may take effect with no fence](X9203-an-interrupted-resync.md).
+- [X9204: A refused receive hides its message for good, if the job then shrinks](X9204-a-refused-receive-hides-its-message.md).
+- [X9205: `flush` and `close` report success for a message that never arrived](X9205-flush-forgets-a-lost-message.md).
+- [X9206: A job that has shrunk twice and gone back a step can take no replacement](X9206-no-replacement-after-going-back-a-step.md). Mended, while the job has a member that it has had since it was last whole. Without one it is [X8901](X8901-a-shrunk-job-ends-with-its-last-founder.md).
+- [X9207: After a regrowth, an old shrunk communicator goes on beside the next shrink's winner](X9207-an-old-winner-goes-on-beside-the-next.md). Mended. It was a hole in the fix of [X1801](X1801-old-winners-go-on-after-regrowth.md).
+- [X9208: Replacing a sender whose unread messages have many tags stops the receiver's engine](X9208-unread-tags-stall-the-engine.md).
+- [X9209: A rank that is paused as another closes in good order has its other messages refused](X9209-a-pause-across-an-orderly-exit.md).
+- [X9301: A layer that is frozen during a recovery is never summed again](X9301-a-frozen-layer-is-never-summed-again.md).
+- [X9302: A retry moves an optimizer's state twice](X9302-optimizer-state-that-backward-moves.md).
+- [X9304: Weights that part in an update after a hand-over are not caught](X9304-weights-are-compared-before-the-update.md).
+- [X9305: A hand-over cuts the optimizer off from the script's learning rate](X9305-the-scripts-learning-rate-is-cut-off.md).
+- [X9306: A group that is made between two calls of `train` keeps every replacement out](X9306-a-group-made-between-calls-bars-a-replacement.md).
+- [X9308: An asynchronous sparse sum takes a later label](X9308-a-sparse-sum-takes-a-later-label.md).
+- [X9309: With one survivor, a replacement misses `eval()`](X9309-two-ranks-lose-eval-and-dropout.md).
+- [X9310: Buffers that `after_step` moves die with rank 0](X9310-buffers-that-after-step-moves.md).
+- [X9311: The plugin never connects by a NIC that got its address late, or was renumbered](X9311-the-plugin-never-greets-by-a-mended-nic.md).
+- [X9313: Ranks that call different PyTorch collectives can all succeed](X9313-different-collectives-succeed-together.md).
+- [X9314: With `ordered` sums on a ring, a retry changes the weights' last bits](X9314-ordered-sums-change-with-a-retry.md).
+- [X9401: Jobs with one key sum each other's inputs, though their names or launches differ](X9401-a-name-or-a-launch-goes-unheeded.md). Mended. It was a hole in the fix of [X2](X2-two-jobs-with-one-key-and-port.md).
+- [X9402: Under `torchrun --log-dir /dev/null`, a job with a key and a store cannot restart](X9402-torchrun-with-no-logs-cannot-restart.md). Mended. It was a hole in the fix of [X6214](X6214-torchrun-cannot-restart-with-etcd.md).
+- [X9404: Builds that differ only in the Python package join each other](X9404-builds-that-differ-in-python-join.md).
+- [X9406: A job that Slurm requeues sums the inputs of its last run's lingering rank](X9406-a-requeued-job-sums-a-lingering-rank.md).
+- [X9407: After a restart by torchrun, a script that calls `graywire.init()` sums a lingering rank's inputs](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md). Mended. [X6214](X6214-torchrun-cannot-restart-with-etcd.md) had mended only PyTorch's backend.
+- [X9408: If etcd wants a login, `graywire status` on the job's machine calls a healthy job degraded](X9408-status-lacks-the-login-for-etcd.md).
+- [X9505: A call that is skipped writes the job's future into the script's settings](X9505-a-skipped-call-rewrites-the-scripts-settings.md). Mended. X9501 is the same for frozen layers.
+- [X9506: State that first parts in the update in which a rank dies becomes a peer's](X9506-own-state-that-parts-in-an-update.md).
+- [X9507: A meter that grows past 10,000 items makes every later kill fatal](X9507-a-meter-that-outgrows-its-room.md).
+- [X9509: A layer or a hook that is swapped for one of its kind is not noticed](X9509-a-layer-swapped-for-one-of-its-class.md).
+- [X9511: A tensor attribute that requires a gradient is not seen](X9511-a-tensor-that-is-trained-by-hand.md).
+- [X9512: A replacement's settings get the dead process's own fields](X9512-a-dead-processs-settings.md).
+- [X9514: An attribute that only a replacement's script has changed stays changed](X9514-a-change-that-only-a-replacement-makes.md).
+- [X9515: A skipped call gives a cache, but not the attribute that tells of it](X9515-a-buffer-without-its-attribute.md).
+- [X9516: `train` raises for layers and hooks that a replacement has too](X9516-new-layers-and-hooks-raise.md).
+- [X9517: A module that is copied between calls keeps a replacement's own attributes](X9517-a-copy-made-between-calls.md).
+- [X9518: A new leaf tensor is cut off, and a leaf's gradient is lost](X9518-a-leaf-made-in-training.md).
+- [X9601: A shrunk-away process's failed calls fence the job when it grows whole by `recover`](X9601-a-dead-ranks-count-fences-a-regrowth.md). Mended. The keepers of [X4601](X4601-a-dead-process-takes-its-count-with-it.md) had brought it to ranks of other servers.
+- [X9603: A replacement in a shrunk job inherits failures that the old communicator had after the shrink](X9603-a-replacement-inherits-stale-failures.md). Mended. The fix of [X7302](X7302-a-shrink-forgets-a-dead-processs-count.md) had brought it.
+- [X9604: A call that timed out on a process which exits at once succeeds with its replacement](X9604-a-timeout-then-an-exit-loses-the-count.md). Mended, but for the end of the margin, which is listed with [X4601](X4601-a-dead-process-takes-its-count-with-it.md).
+- [X9701: A spare agent of torchrun's is refused if it is not of the first `srun` step](X9701-a-spare-agent-of-another-step.md). Mended. It came with [X9401](X9401-a-name-or-a-launch-goes-unheeded.md)'s fix.
+- [X9702: One start without the launch, on an empty store, bars every replacement](X9702-a-start-with-no-launch-takes-the-store.md). Mended. It came with [X9401](X9401-a-name-or-a-launch-goes-unheeded.md)'s fix.
+- [X9703: After the store has lost its disk, a lingering rank makes its dead attempt the latest](X9703-a-lingering-rank-lists-its-attempt-last.md). Mended. It was a hole in the fix of [X8401](X8401-a-replacement-takes-no-attempt-for-the-latest.md).
+- [X9704: With IPv6 the plugin's greeter does not follow a renumbered NIC](X9704-the-greeter-misses-a-tentative-address.md). Mended. It was a hole in the fix of [X9311](X9311-the-plugin-never-greets-by-a-mended-nic.md).
+- [X9705: A worker that a static torchrun restarts alone no longer replaces its rank](X9705-a-static-restart-waits-alone.md). Mended. It came with the first form of [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md)'s fix.
+- [X9707: A requeued job still joins a lingering rank if Slurm's tasks are not its ranks](X9707-a-requeue-whose-tasks-are-not-ranks.md). Mended. It was a hole in the fix of [X9406](X9406-a-requeued-job-sums-a-lingering-rank.md).
+- [X9708: Two jobs that reuse a key both take the next attempt, and mix](X9708-two-jobs-share-the-next-attempt.md). Mended. It came with [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md)'s fix.
+- [X9709: The nodes of a static torchrun disagree about their attempt, and never restart](X9709-static-agents-disagree.md). Mended. It came with [X9705](X9705-a-static-restart-waits-alone.md)'s fix.
+- [X9710: A stranger with no launch is refused, but leaves a named job unable to take replacements](X9710-a-refused-stranger-bars-replacements.md). Mended. It came with [X9702](X9702-a-start-with-no-launch-takes-the-store.md)'s fix.
+- [X9901: A replacement that entered after a step back waits for its own reply](X9901-a-replacement-waits-for-its-own-reply.md). Mended. The fix of [X9206](X9206-no-replacement-after-going-back-a-step.md) had made this state reachable.

@@ -208,7 +208,17 @@ fn the_deciders_are_given_time_to_agree_when_the_store_comes_back() {
 /// The deciders go round a slow store just as it shows another member's close.
 #[test]
 fn known_issue_a_store_that_forgets_costs_a_cause() {
-    replay(Family::Forgetful, &[(65_001_829, "two causes")]);
+    replay(Family::Forgetful, &[(65_001_829, "two causes"), (89_200_450, "two causes")]);
+}
+
+#[test]
+fn known_issue_two_rare_misjudgements() {
+    replay(Family::Short, &[(91_204_989, "healthy s1.n0 was taken out")]);
+    let misjudged = campaign::run(Family::Direct, 91_202_207..91_202_208, &|_| {}).misjudged;
+    assert!(
+        matches!(&misjudged[..], [(_, it)] if it.contains("wrongly put down")),
+        "{misjudged:?}"
+    );
 }
 
 /// Their shrinks must time out, since the half with the lowest rank was lost unseen.
@@ -230,7 +240,6 @@ fn a_close_that_lacks_its_join_gives_the_same_cause_as_one_that_has_it() {
     }
 }
 
-/// In both, the first of two servers is killed.
 /// The half with the lowest rank is lost, in the first after it has voted, and in the second once the job has ended.
 #[test]
 fn callers_that_lose_the_first_of_two_servers_recover_where_they_cannot_shrink() {
