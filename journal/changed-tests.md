@@ -1422,13 +1422,13 @@ That of X6204 calls the check itself, and so would not notice if the command lef
 `a_static_rendezvous_is_known_by_its_command` took `--nnodes 2:3` alone for an elastic rendezvous, which was [X9709](bugs/X9709-static-agents-disagree.md) itself. That case now names its backend, and one with no flag must count as static.
 ## A second reading of all changes since 1ed237b6
 
-Someone who wrote none of them read the difference itself, and not the lists above. No limit, seed or snapshot has changed, and every planted bug still applies.
+Someone who wrote none of them read the difference itself, and not the lists above. No snapshot has changed, no seed was dropped, and every planted bug still applies.
 
 | Change | Ruling |
 |---|---|
 | 8fe9bb1d: the judge [dates a hidden verdict earlier](#a-verdict-that-its-leafs-fault-hid) | The old judge was wrong, since the link had a fault and was still held down. But the new one was **looser** than it had to be: a leaf with no way up also tells of its own fault, and those uplinks then excused a later verdict on a link that never had one. Since 2fe19d32 only the link's own fault does, and a sixth case shows it. It takes the hold-down from the verdict, but never reaches back beyond the leaf's own verdicts |
 | 5eb21620: the campaign's [callers](#callers-whose-shrinks-must-time-out) | The old ones were wrong, since they required a shrink that would not have been safe. The new are **stricter** once a replacement has joined, and have the same time. They allow a recovery after any exit that shows a vote, as the engine must, so they would not notice an engine that showed votes which it had never cast |
-| `known_failures.rs`: the seeds of X12, X13 and X14 | **Stricter.** The same five seeds must now have no violation. The other lists are the same |
+| `known_failures.rs`: the seeds of X12, X13 and X14 | **Stricter.** The same five seeds must now have no violation. No other list lost a seed |
 | The expected failures of X4601, X7205, X7302, X7503, X7505, X7603, X7604, X8310, X8311, X8401, X8602 and X9512 must now pass | **Stricter.** Their steps are the same, but that X9512's now counts in its setting, and some have more cases or assertions |
 | X8603's test waits 120 s for the refill, where it waited 3 s | **As strict.** The 3 s only made an expected failure quick, and its neighbour waits as long. It was not run again on the old code |
 | `test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count` | **Stricter.** It has lost a recovery that stepped round one bug, and a branch that required another |
@@ -1440,6 +1440,7 @@ Someone who wrote none of them read the difference itself, and not the lists abo
 | `interrupt` turns the collector off | **As strict.** An exception in a finalizer never reaches the call, and every point of the call is still tried. The cause was inferred, and not seen |
 | `a_replacement_does_not_take_a_gap_below_the_latest_incarnation` waits for the list of ranks | **As strict.** It is about a store that has been refilled. No test covers the loss of the last process halfway through a refill |
 | 7fc7b8c5: `test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers` waits 2 s before its kill, under torchrun | **Looser.** The store then knows that the attempt has joined, and where it does not, sums are wrong. The wait stays, since that race would fail the test now and then. [X9706](bugs/X9706-a-rank-that-lingers-in-init.md) now includes the case, with an expected failure |
+| f4703a2f adds three seeds to `known_failures.rs` | They are new, and no seed that passed in the tests was moved there. Each has an open bug. [X17](bugs/X17-two-rare-misjudgements.md)'s two are said to fail at 1ed237b6 too. That is not recorded of 89200450, which may be a regression |
 | The engine's harness keeps failed calls by rank, `count_fuzz.rs` can resume, `ring.c` can hold, and `conftest.py` can restore a store | **As strict.** The old tests run as they did |
 | X8601's expected failure is not strict | It never was, and only its reason has changed. It failed in each run here, but should pass on a kernel that cannot sign TCP. So it shows the bug, but would not tell of its mending. Nor would those of X9602, X9706 and X9711 |
 
