@@ -1440,7 +1440,7 @@ Someone who wrote none of them read the difference itself, and not the lists abo
 | `interrupt` turns the collector off | **As strict.** An exception in a finalizer never reaches the call, and every point of the call is still tried. The cause was inferred, and not seen |
 | `a_replacement_does_not_take_a_gap_below_the_latest_incarnation` waits for the list of ranks | **As strict.** It is about a store that has been refilled. No test covers the loss of the last process halfway through a refill |
 | 7fc7b8c5: `test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers` waits 2 s before its kill, under torchrun | **Looser.** The store then knows that the attempt has joined, and where it does not, sums are wrong. The wait stays, since that race would fail the test now and then. [X9706](bugs/X9706-a-rank-that-lingers-in-init.md) now includes the case, with an expected failure |
-| f4703a2f adds three seeds to `known_failures.rs` | They are new, and no seed that passed in the tests was moved there. Each has an open bug. [X17](bugs/X17-two-rare-misjudgements.md)'s two are said to fail at 1ed237b6 too. That is not recorded of 89200450, which may be a regression |
+| f4703a2f adds three seeds to `known_failures.rs` | They are new, and no seed that passed in the tests was moved there. Each has an open bug. [X17](bugs/X17-two-rare-misjudgements.md)'s two are said to fail at 1ed237b6 too. That is not recorded of 89200450, which may be a regression. (It was then run at 1ed237b6, and fails there in the same way) |
 | The engine's harness keeps failed calls by rank, `count_fuzz.rs` can resume, `ring.c` can hold, and `conftest.py` can restore a store | **As strict.** The old tests run as they did |
 | X8601's expected failure is not strict | It never was, and only its reason has changed. It failed in each run here, but should pass on a kernel that cannot sign TCP. So it shows the bug, but would not tell of its mending. Nor would those of X9602, X9706 and X9711 |
 

@@ -123,3 +123,31 @@ The same six runs. The older build's small calls varied by a half between runs, 
 | [X6401](bugs/X6401-a-regrowth-that-the-winners-missed.md), [X6212](bugs/X6212-the-end-of-a-process-with-the-same-incarnation.md) | Some shrinks after a regrowth time out, and a quorum with shared incarnations needs its launcher's word |
 
 Frames' tags, votes, the log's entries and the list of ranks changed again.
+
+## The last set of fixes
+
+The same six runs, on a quiet host. Every run of the newer build was slower in the second to fourth rows. The small calls take about 1.7 times as long, and which fixes that is owed to was not traced.
+
+| Median (worst) | `5ce9171` | `f4703a2` |
+|---|--:|--:|
+| 16 ranks, 64 MiB, all by sockets: ms | 145 (149) | 144 (156) |
+| The same as two servers: ms | 63 (65) | **73 (77)** |
+| 16 ranks, 4 KiB, all by sockets: us | 226 (237) | **389 (447)** |
+| The same as two servers: us | 89 (91) | **145 (162)** |
+| `link-bound.toml`, a step with no fault: ms | 691 (692) | 692 (697) |
+| Its gray link is left after: ms | 50 (52) | 43 (48) |
+| And then costs | 1.021 (1.024) | 1.024 (1.027) |
+
+| Fix | Cost, from its bug's file |
+|---|---|
+| [X8310](bugs/X8310-a-ranks-own-attribute-beside-a-buffer.md) | `train` makes two to six more collectives a step. A step of 300 small layers takes 2.4 times as long, and one that keeps 16 MB of activations in attributes five times |
+| [X9502](bugs/X9502-a-change-since-the-last-record-raises.md), [X8702](bugs/X8702-what-is-lost-with-a-rank.md), [X9303](bugs/X9303-a-comm-hooks-state-starts-afresh.md) | `train` raises in some jobs that used to recover, rightly or with other weights |
+| [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md) | Two messages from a rank in each turn that fails a call |
+| [X7302](bugs/X7302-a-shrink-forgets-a-dead-processs-count.md), [X9203](bugs/X9203-an-interrupted-resync.md), [X9205](bugs/X9205-flush-forgets-a-lost-message.md) | Some shrinks, an interrupted resync, and a message that ended with its receiver each need a `resync` |
+| [X9207](bugs/X9207-an-old-winner-goes-on-beside-the-next.md) | A shrunk communicator ends with the regrown job's first collective |
+| [X9401](bugs/X9401-a-name-or-a-launch-goes-unheeded.md), [X9407](bugs/X9407-a-restart-by-torchrun-sums-a-lingering-rank.md) | Some replacements that are started by hand need the job's `GRAYWIRE_LAUNCH`, or `GRAYWIRE_ATTEMPT=latest` |
+| [X8601](bugs/X8601-a-late-fin-holds-its-port.md) | An exit behind a cut of over an hour is never seen |
+| [X9101](bugs/X9101-a-peers-pause-beside-a-queue.md) | In direct mode a dead link is left up to 48 ms later in a job that has lately filled long queues |
+| [X9404](bugs/X9404-builds-that-differ-in-python-join.md) | A change to the Python package needs a restart of the whole job |
+
+Claims, the list of ranks, the log's entries and the engine's messages changed again.
