@@ -1,5 +1,6 @@
 """Scripts that `graywire.torch.train` still does not bring through a recovery unchanged."""
 
+import copy
 import itertools
 from types import SimpleNamespace
 
@@ -8,9 +9,11 @@ import torch
 import torch.distributed as dist
 from test_train import changes_nothing, die, fitting, give_up, plain_script, run, weights
 from test_train_attributes import changing_once
+from test_train_between_calls import in_three_calls, leaky
 from test_train_holders import compressing
-from test_train_record import Chaining
+from test_train_record import Chaining, apart
 from torch import nn
+from torch.nn.utils import prune
 
 import graywire
 from graywire.torch import train
@@ -186,6 +189,131 @@ def test_known_issue_a_calls_optimizer_may_be_made_for_what_an_earlier_update_un
             optimizer = torch.optim.SGD([it for it in model.parameters() if it.requires_grad], 0.1)
             options = {"start": start, "after_step": lambda _: model.requires_grad_()}
             train(model, optimizer, fitting(rank, stumble, 3), start + 2, **options)
+        return weights(model)
+
+    changes_nothing(script)
+
+
+@known("X10301: the record is older than that change, so the replacement keeps it")
+def test_known_issue_a_death_between_calls_leaves_no_change_that_only_its_replacement_made():
+    def script(rank, stumble):
+        model, last = leaky(), None
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+        for start in (0, 2, 4):
+            train(model, optimizer, fitting(rank, stumble, None), start + 2, start=start)
+            stumble(start == 2)
+            if (loss := model(torch.ones(8)).sum().item()) == last:
+                model[1].negative_slope = 0.5
+            last = loss
+        return weights(model)
+
+    changes_nothing(script)
+
+
+def distilling(make_model, between=lambda model: None, after_step=lambda model: None, **options):
+    """The second call has a copy of the model for its teacher, and rank 0 stumbles there."""
+
+    def script(rank, stumble):
+        model = make_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+        common = options | {"after_step": lambda _: after_step(model)}
+        train(model, optimizer, fitting(rank, stumble, None), 2, **common)
+        between(model)
+        teacher = copy.deepcopy(model).eval().requires_grad_(False)
+
+        def backward(wrapped, step):
+            fitting(rank, stumble, 4)(lambda x: wrapped(x) - teacher(x), step)
+
+        train(model, optimizer, backward, 6, start=2, also=[teacher], **common)
+        return weights(model)
+
+    return script
+
+
+@known("X10302: the copy's value is in no record")
+def test_known_issue_a_copy_has_the_jobs_value_of_what_was_first_changed_just_before_it():
+    def calibrate(model):
+        model[1].negative_slope = model[0].bias.abs().sum().item()
+
+    changes_nothing(distilling(leaky, calibrate))
+
+
+@known("X10303: it passes for a constant, so the replacement keeps its own")
+def test_known_issue_a_copy_has_the_jobs_value_of_a_buffer_that_is_in_no_checkpoint():
+    class Tempered(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            self.register_buffer("temperature", torch.ones(()), persistent=False)
+
+        def forward(self, x):
+            return super().forward(x) / self.temperature
+
+    changes_nothing(distilling(Tempered, after_step=lambda model: model.temperature.mul_(0.9)))
+
+
+@known("X10304: they have not changed in the copy, so a peer's stand in for them")
+def test_known_issue_a_copy_has_its_own_ranks_running_statistics():
+    def normalised():
+        return nn.Sequential(nn.Linear(8, 4), nn.BatchNorm1d(4))
+
+    changes_nothing(distilling(normalised, wrap=apart))
+
+
+@known("X10305: only a new layer's data is compared with the first layer's")
+def test_known_issue_a_function_that_only_a_replacements_new_layer_holds_is_noticed():
+    class Applying(nn.Module):
+        def __init__(self, function):
+            super().__init__()
+            self.function = function
+
+        def forward(self, x):
+            return self.function(x)
+
+    def between(model, is_ahead):
+        if is_ahead:
+            model[1] = Applying(torch.sin)
+
+    script = in_three_calls(lambda: nn.Sequential(nn.Linear(8, 1), Applying(torch.tanh)), between)
+    results = run(script, die)
+    assert all("was lost" in it for it in results) or results == run(script)
+
+
+@known("X10306: the job's state does not fit the model that the replacement has so far")
+def test_known_issue_a_script_may_prune_between_calls_that_a_replacement_skips():
+    def script(rank, stumble):
+        model = nn.Linear(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+        try:
+            train(model, optimizer, fitting(rank, stumble, None), 2)
+            prune.l1_unstructured(model, "weight", 0.25)
+            train(model, optimizer, fitting(rank, stumble, 3), 4, start=2)
+        except RuntimeError as error:
+            return str(error)
+        return weights(model)
+
+    changes_nothing(script, GRAYWIRE_JOIN_TIMEOUT="5")
+
+
+@known("X10307: the hand-over mistakes the last teacher's values for this one's, and raises")
+def test_known_issue_a_rank_may_die_between_calls_that_each_have_a_new_teacher():
+    class Logging(nn.Linear):
+        temperature = 1.0
+
+        def forward(self, x):
+            self.norm = x.norm().item()
+            return super().forward(x) / self.temperature
+
+    def script(rank, stumble):
+        model = Logging(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+
+        def after_step(_):
+            model.temperature *= 0.9
+
+        for start in (0, 2, 4):
+            options = {"start": start, "after_step": after_step, "also": [copy.deepcopy(model)]}
+            train(model, optimizer, fitting(rank, stumble, None), start + 2, **options)
+            stumble(start == 2)
         return weights(model)
 
     changes_nothing(script)
