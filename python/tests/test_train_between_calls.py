@@ -175,3 +175,27 @@ def test_the_same_hook_may_be_removed_and_registered_again():
         return plain_script(lambda: model, after_step=after_step)(rank, stumble)
 
     changes_nothing(script)
+
+
+def test_a_rank_may_die_between_calls_that_each_have_a_new_teacher():
+    class Logging(nn.Linear):
+        temperature = 1.0
+
+        def forward(self, x):
+            self.norm = x.norm().item()
+            return super().forward(x) / self.temperature
+
+    def script(rank, stumble):
+        model = Logging(8, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+
+        def after_step(_):
+            model.temperature *= 0.9
+
+        for start in (0, 2, 4):
+            options = {"start": start, "after_step": after_step, "also": [copy.deepcopy(model)]}
+            train(model, optimizer, fitting(rank, stumble, None), start + 2, **options)
+            stumble(start == 2)
+        return weights(model)
+
+    changes_nothing(script)

@@ -292,28 +292,3 @@ def test_known_issue_a_script_may_prune_between_calls_that_a_replacement_skips()
         return weights(model)
 
     changes_nothing(script, GRAYWIRE_JOIN_TIMEOUT="5")
-
-
-@known("X10307: the hand-over mistakes the last teacher's values for this one's, and raises")
-def test_known_issue_a_rank_may_die_between_calls_that_each_have_a_new_teacher():
-    class Logging(nn.Linear):
-        temperature = 1.0
-
-        def forward(self, x):
-            self.norm = x.norm().item()
-            return super().forward(x) / self.temperature
-
-    def script(rank, stumble):
-        model = Logging(8, 1)
-        optimizer = torch.optim.SGD(model.parameters(), 0.01)
-
-        def after_step(_):
-            model.temperature *= 0.9
-
-        for start in (0, 2, 4):
-            options = {"start": start, "after_step": after_step, "also": [copy.deepcopy(model)]}
-            train(model, optimizer, fitting(rank, stumble, None), start + 2, **options)
-            stumble(start == 2)
-        return weights(model)
-
-    changes_nothing(script)

@@ -147,7 +147,7 @@ class Attributes:
             is_peers = key in present[source] and present[source][key].digest == mark.digest
             if not mark.is_data:
                 continue
-            if key in recorded_values and mark.digest == recorded[key].digest:
+            if key in recorded_values and mark.digest == _digest_in(recorded, key):
                 values[key] = recorded_values[key]
             elif is_peers and (key[3] or key in peers_values):
                 # A buffer comes with the peer's state.
