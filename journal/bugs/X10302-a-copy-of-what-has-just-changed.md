@@ -1,6 +1,6 @@
 # X10302: A copy keeps a replacement's value of what was first changed just before it
 
-**State:** open.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X9517](X9517-a-copy-made-between-calls.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** A copy's attribute counts as changed if that name has changed in a module of its class. `Marks.scan` judges new modules before it has noted the changes of the same scan, so a first change between the same two calls is missed, and the copy's value is in no record.
 
-**Why it is open.** It was found after the last change to the code. The scan could note the known modules' changes first. Keep such a value in a persistent buffer.
+**Fix.** The scan first finds what has changed in the modules that it knows, and judges the new ones by that too.
 
-**Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_copy_has_the_jobs_value_of_what_was_first_changed_just_before_it`, which is expected to fail.
+**Test.** `python/tests/test_train_between_calls.py`, `test_a_copy_has_the_jobs_value_of_what_was_first_changed_just_before_it`.
+
+**Cost.** One more pass over the attributes, when a call begins with a new module. The copy's attribute is recorded.

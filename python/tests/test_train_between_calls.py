@@ -199,3 +199,30 @@ def test_a_rank_may_die_between_calls_that_each_have_a_new_teacher():
         return weights(model)
 
     changes_nothing(script)
+
+
+def distilling(make_model, between=lambda model: None, after_step=lambda model: None, **options):
+    """The second call has a copy of the model for its teacher, and rank 0 stumbles there."""
+
+    def script(rank, stumble):
+        model = make_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+        common = options | {"after_step": lambda _: after_step(model)}
+        train(model, optimizer, fitting(rank, stumble, None), 2, **common)
+        between(model)
+        teacher = copy.deepcopy(model).eval().requires_grad_(False)
+
+        def backward(wrapped, step):
+            fitting(rank, stumble, 4)(lambda x: wrapped(x) - teacher(x), step)
+
+        train(model, optimizer, backward, 6, start=2, also=[teacher], **common)
+        return weights(model)
+
+    return script
+
+
+def test_a_copy_has_the_jobs_value_of_what_was_first_changed_just_before_it():
+    def calibrate(model):
+        model[1].negative_slope = model[0].bias.abs().sum().item()
+
+    changes_nothing(distilling(leaky, calibrate))

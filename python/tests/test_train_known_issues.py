@@ -1,6 +1,5 @@
 """Scripts that `graywire.torch.train` still does not bring through a recovery unchanged."""
 
-import copy
 import itertools
 from types import SimpleNamespace
 
@@ -9,7 +8,7 @@ import torch
 import torch.distributed as dist
 from test_train import changes_nothing, die, fitting, give_up, plain_script, run, weights
 from test_train_attributes import changing_once
-from test_train_between_calls import in_three_calls, leaky
+from test_train_between_calls import distilling, in_three_calls, leaky
 from test_train_holders import compressing
 from test_train_record import Chaining, apart
 from torch import nn
@@ -208,34 +207,6 @@ def test_known_issue_a_death_between_calls_leaves_no_change_that_only_its_replac
         return weights(model)
 
     changes_nothing(script)
-
-
-def distilling(make_model, between=lambda model: None, after_step=lambda model: None, **options):
-    """The second call has a copy of the model for its teacher, and rank 0 stumbles there."""
-
-    def script(rank, stumble):
-        model = make_model()
-        optimizer = torch.optim.SGD(model.parameters(), 0.01)
-        common = options | {"after_step": lambda _: after_step(model)}
-        train(model, optimizer, fitting(rank, stumble, None), 2, **common)
-        between(model)
-        teacher = copy.deepcopy(model).eval().requires_grad_(False)
-
-        def backward(wrapped, step):
-            fitting(rank, stumble, 4)(lambda x: wrapped(x) - teacher(x), step)
-
-        train(model, optimizer, backward, 6, start=2, also=[teacher], **common)
-        return weights(model)
-
-    return script
-
-
-@known("X10302: the copy's value is in no record")
-def test_known_issue_a_copy_has_the_jobs_value_of_what_was_first_changed_just_before_it():
-    def calibrate(model):
-        model[1].negative_slope = model[0].bias.abs().sum().item()
-
-    changes_nothing(distilling(leaky, calibrate))
 
 
 @known("X10303: it passes for a constant, so the replacement keeps its own")

@@ -115,12 +115,14 @@ class Marks:
             for key, it in fresh.items()
             if it.mark.is_data and not key[3]
         }
+        changing = self._changing(now) if fresh and is_scripts else set()
         for key, it in fresh.items():
             if not is_scripts and key[2] != STRUCTURE:
                 fresh[key] = it._replace(mark=it.mark._replace(changes=1, at=at))
             elif key in origins and (
                 origins[key].mark.digest != it.mark.digest
                 or key[2] in self._changed.get(type(it.module), ())
+                or (type(it.module), key[2]) in changing
             ):
                 fresh[key] = it._replace(mark=it.mark._replace(changes=1, at=at, is_scripts=True))
         self.keep(fresh, is_first=True)
@@ -187,6 +189,15 @@ class Marks:
         if origin.parcel is None or (origin.parcel.kinds and not is_same):
             return origin.mark, []
         return origin.mark, [origin.parcel._replace(keeps_containers=is_same)]
+
+    def _changing(self, now: Scan) -> set[tuple[type, str]]:
+        """The classes and names of what has changed in known modules since :meth:`keep`."""
+        return {
+            (type(it.module), key[2])
+            for key, it in now.items()
+            if it.module in self._known
+            and self._known[it.module].get(key[2:], _Known()).mark.digest != it.mark.digest
+        }
 
     def _origin(self, seen: Seen) -> _Origin:
         packed, parcel = seen.packed, None
