@@ -30,7 +30,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
 - [X10301: After a death between calls, a change that only the replacement makes stays](X10301-a-replacements-change-after-a-death-between-calls.md).
 - [X10303: A copy keeps a replacement's value of a buffer that is not persistent](X10303-a-copys-buffer-passes-for-a-constant.md).
-- [X10304: A replacement's copy of a model gets a peer's running statistics](X10304-a-copy-gets-a-peers-statistics.md).
 - [X10305: A layer that only a replacement swaps in is not noticed if only its function differs](X10305-a-new-layer-with-another-function.md).
 - [X10306: No replacement enters once the script has pruned or grown its model between calls](X10306-pruning-between-calls.md).
 
@@ -85,6 +84,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X9303: A communication hook's state starts afresh at each recovery](X9303-a-comm-hooks-state-starts-afresh.md). Partly mended. The weights are no longer wrong, but `train` raises.
 - [X9508: A `backward` that writes to the momentum makes every fault fatal](X9508-masking-the-momentum-in-backward.md).
 - [X9706: A restart by torchrun joins a rank that lingers in the last attempt's `init`](X9706-a-rank-that-lingers-in-init.md). Partly mended. It is a hole in the fix of [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md).
+- [X10304: A replacement's copy of a model gets a peer's running statistics](X10304-a-copy-gets-a-peers-statistics.md). Partly mended. A death just before the copy's first call still loses them.
 
 ## Impossible
 

@@ -1,6 +1,6 @@
 # X10304: A replacement's copy of a model gets a peer's running statistics
 
-**State:** open.
+**State:** partly mended. A death just before the copy's first call still loses them.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X9517](X9517-a-copy-made-between-calls.md).
 
@@ -8,6 +8,12 @@
 
 **Cause.** The fix of X9517 leaves buffers out. One that has not changed since its module was first met has no value in the record, and `_can_do_without` lets a peer's stand in for it, though the recorded digests differ.
 
-**Why it is open.** It was found after the last change to the code. The buffers of a module that is made between calls could count as changed. Let DDP broadcast the buffers.
+**Fix.** A copy's buffer counts as changed, and so is recorded, if one of that name has changed in a module of its class. The statistics of a layer in training are left out, as no gradient depends on them.
 
-**Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_copy_has_its_own_ranks_running_statistics`, which is expected to fail.
+**What is left.** If a rank dies between calls, the copy that is made there is in no record. All raise if two survivors' buffers differ. With one survivor, or if the buffer is not persistent, the weights may still differ with no error. Let DDP broadcast the buffers.
+
+**Failed attempt.** To count a buffer that is not persistent as lost there too. A teacher with a cache of each rank's own size, which had come through unchanged, then raised.
+
+**Test.** `python/tests/test_train_between_calls.py`, `test_a_copy_has_its_own_ranks_running_statistics`. `test_all_raise_if_a_copys_own_statistics_were_in_no_record` shows the error. `python/tests/test_train_known_issues.py` has `test_known_issue_a_copy_has_its_own_ranks_running_statistics_after_a_death_between_calls`, which is expected to fail.
+
+**Cost.** Those buffers are recorded while the ranks' differ. The error comes even if the copy is never run.

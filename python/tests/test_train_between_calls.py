@@ -201,19 +201,22 @@ def test_a_rank_may_die_between_calls_that_each_have_a_new_teacher():
     changes_nothing(script)
 
 
-def distilling(make_model, between=lambda model: None, after_step=lambda model: None, **options):
-    """The second call has a copy of the model for its teacher, and rank 0 stumbles there."""
+def distilling(
+    make_model, between=lambda model: None, after_step=lambda model: None, is_early=False, **options
+):
+    """The second call has a copy of the model for its teacher. Rank 0 stumbles there, or just before."""
 
     def script(rank, stumble):
         model = make_model()
         optimizer = torch.optim.SGD(model.parameters(), 0.01)
         common = options | {"after_step": lambda _: after_step(model)}
         train(model, optimizer, fitting(rank, stumble, None), 2, **common)
+        stumble(is_early)
         between(model)
         teacher = copy.deepcopy(model).eval().requires_grad_(False)
 
         def backward(wrapped, step):
-            fitting(rank, stumble, 4)(lambda x: wrapped(x) - teacher(x), step)
+            fitting(rank, stumble, None if is_early else 4)(lambda x: wrapped(x) - teacher(x), step)
 
         train(model, optimizer, backward, 6, start=2, also=[teacher], **common)
         return weights(model)
@@ -226,3 +229,30 @@ def test_a_copy_has_the_jobs_value_of_what_was_first_changed_just_before_it():
         model[1].negative_slope = model[0].bias.abs().sum().item()
 
     changes_nothing(distilling(leaky, calibrate))
+
+
+def normalised():
+    return nn.Sequential(nn.Linear(8, 4), nn.BatchNorm1d(4))
+
+
+def test_a_copy_has_its_own_ranks_running_statistics():
+    changes_nothing(distilling(normalised, wrap=apart))
+
+
+def test_all_raise_if_a_copys_own_statistics_were_in_no_record():
+    results = run(distilling(normalised, is_early=True, wrap=apart), die)
+    assert all("running_mean was lost" in it for it in results), results
+
+
+def test_a_copy_that_is_in_no_record_may_hold_a_cache_of_its_ranks_own_size():
+    class Caching(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            self.register_buffer("table", torch.ones(0), persistent=False)
+
+        def forward(self, x):
+            if len(self.table) < (length := len(x) + torch.distributed.get_rank()):
+                self.table = torch.ones(length, 1)
+            return super().forward(x * self.table[: len(x)])
+
+    changes_nothing(distilling(Caching, is_early=True, wrap=apart))

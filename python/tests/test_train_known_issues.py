@@ -8,7 +8,7 @@ import torch
 import torch.distributed as dist
 from test_train import changes_nothing, die, fitting, give_up, plain_script, run, weights
 from test_train_attributes import changing_once
-from test_train_between_calls import distilling, in_three_calls, leaky
+from test_train_between_calls import distilling, in_three_calls, leaky, normalised
 from test_train_holders import compressing
 from test_train_record import Chaining, apart
 from torch import nn
@@ -222,14 +222,6 @@ def test_known_issue_a_copy_has_the_jobs_value_of_a_buffer_that_is_in_no_checkpo
     changes_nothing(distilling(Tempered, after_step=lambda model: model.temperature.mul_(0.9)))
 
 
-@known("X10304: they have not changed in the copy, so a peer's stand in for them")
-def test_known_issue_a_copy_has_its_own_ranks_running_statistics():
-    def normalised():
-        return nn.Sequential(nn.Linear(8, 4), nn.BatchNorm1d(4))
-
-    changes_nothing(distilling(normalised, wrap=apart))
-
-
 @known("X10305: only a new layer's data is compared with the first layer's")
 def test_known_issue_a_function_that_only_a_replacements_new_layer_holds_is_noticed():
     class Applying(nn.Module):
@@ -263,3 +255,9 @@ def test_known_issue_a_script_may_prune_between_calls_that_a_replacement_skips()
         return weights(model)
 
     changes_nothing(script, GRAYWIRE_JOIN_TIMEOUT="5")
+
+
+@known("X10304: the copy is in no record, so `train` raises, or takes a lone survivor's statistics")
+@pytest.mark.parametrize("size", [2, 3])
+def test_known_issue_a_copy_has_its_own_ranks_running_statistics_after_a_death_between_calls(size):
+    changes_nothing(distilling(normalised, is_early=True, wrap=apart), size=size)

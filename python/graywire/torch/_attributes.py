@@ -280,7 +280,8 @@ class Attributes:
         return {
             key: it
             for key, it in since.items()
-            if not key[3] or (self._record.pages and key[0] not in self._strangers)
+            if not key[3]
+            or (self._record.pages and (key[0] not in self._strangers or it.is_scripts))
         }
 
     def _recorded(self, rank: int) -> Table:
@@ -357,7 +358,10 @@ def _can_do_without(key: Key, mark: Mark, module: Module, coming: list[str]) -> 
     is_coming = index == 0 and f"{path}.{name}".lstrip(".") in coming
     # Those of many ranks do not fit into the record, and no gradient depends on them in training.
     is_statistic = isinstance(module, _NormBase) and module.training and mark.digest != UNKNOWN
-    return is_buffer and (is_coming or is_statistic or not mark.changes)
+    # A copy that was made since the record may hold a cache of each rank's own size.
+    is_copied = mark.is_scripts and not mark.updates and mark.digest == UNKNOWN
+    is_cache = is_copied and name in module._non_persistent_buffers_set
+    return is_buffer and (is_coming or is_statistic or is_cache or not mark.changes)
 
 
 def _still_has(key: Key, mark: Mark, now: Seen | None, had: Seen | None) -> bool:

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from torch import Tensor
 from torch.nn import Module
+from torch.nn.modules.batchnorm import _NormBase
 from torch.nn.parameter import is_lazy
 from torch.utils.weak import WeakIdKeyDictionary
 
@@ -119,10 +120,12 @@ class Marks:
         for key, it in fresh.items():
             if not is_scripts and key[2] != STRUCTURE:
                 fresh[key] = it._replace(mark=it.mark._replace(changes=1, at=at))
-            elif key in origins and (
-                origins[key].mark.digest != it.mark.digest
-                or key[2] in self._changed.get(type(it.module), ())
-                or (type(it.module), key[2]) in changing
+            elif (key in origins and origins[key].mark.digest != it.mark.digest) or (
+                _may_be_copied(key, it)
+                and (
+                    key[2] in self._changed.get(type(it.module), ())
+                    or (type(it.module), key[2]) in changing
+                )
             ):
                 fresh[key] = it._replace(mark=it.mark._replace(changes=1, at=at, is_scripts=True))
         self.keep(fresh, is_first=True)
@@ -141,7 +144,7 @@ class Marks:
             self._known.setdefault(it.module, {})[key[2:]] = _Known(
                 it.mark, it.objects, it.identities, it.is_kept, self.settled(key, it)
             )
-            if it.mark.changes and not key[3]:
+            if it.mark.changes:
                 self._changed.setdefault(type(it.module), set()).add(key[2])
             if is_first and not key[3]:
                 self._origins.setdefault(it.module, {})[key[2]] = self._origin(it)
@@ -218,6 +221,12 @@ def modules_of(roots: Sequence[Module]) -> Iterator[tuple[int, str, Module]]:
     for index, root in enumerate(roots):
         for path, module in root.named_modules(met):
             yield index, path, module
+
+
+def _may_be_copied(key: Key, seen: Seen) -> bool:
+    """Whether it is data, other than the statistics of a layer in training, which nothing reads."""
+    is_statistic = key[3] and isinstance(seen.module, _NormBase) and seen.module.training
+    return seen.mark.is_data and not is_statistic
 
 
 def _look_at(
