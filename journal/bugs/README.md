@@ -29,7 +29,6 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
 - [X10301: After a death between calls, a change that only the replacement makes stays](X10301-a-replacements-change-after-a-death-between-calls.md).
-- [X10303: A copy keeps a replacement's value of a buffer that is not persistent](X10303-a-copys-buffer-passes-for-a-constant.md).
 - [X10305: A layer that only a replacement swaps in is not noticed if only its function differs](X10305-a-new-layer-with-another-function.md).
 - [X10306: No replacement enters once the script has pruned or grown its model between calls](X10306-pruning-between-calls.md).
 
@@ -482,4 +481,5 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X9710: A stranger with no launch is refused, but leaves a named job unable to take replacements](X9710-a-refused-stranger-bars-replacements.md). Mended. It came with [X9702](X9702-a-start-with-no-launch-takes-the-store.md)'s fix.
 - [X9901: A replacement that entered after a step back waits for its own reply](X9901-a-replacement-waits-for-its-own-reply.md). Mended. The fix of [X9206](X9206-no-replacement-after-going-back-a-step.md) had made this state reachable.
 - [X10302: A copy keeps a replacement's value of what was first changed just before it](X10302-a-copy-of-what-has-just-changed.md).
+- [X10303: A copy keeps a replacement's value of a buffer that is not persistent](X10303-a-copys-buffer-passes-for-a-constant.md).
 - [X10307: A death between calls ends a job that makes a new teacher for each](X10307-the-last-teachers-values.md). Mended. It came with the fix of [X9517](X9517-a-copy-made-between-calls.md), before which such a job could end with other weights.

@@ -1,6 +1,6 @@
 # X10303: A copy keeps a replacement's value of a buffer that is not persistent
 
-**State:** open.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X9517](X9517-a-copy-made-between-calls.md).
 
@@ -8,6 +8,8 @@
 
 **Cause.** `History.constants` takes such a buffer for a constant if it is as it was when `train` first met its module, which in a frozen copy it always is. `Replica._load` leaves each rank its own constants, while `Attributes.take` expects the buffer to come with the peer's state. Nothing compares the result with the digest in the record.
 
-**Why it is open.** It was found after the last change to the code. A buffer that differs from its rank's recorded digest, in a module that was made between calls, could be taken from a peer or count as lost. Make the buffer persistent.
+**Fix.** Since the fix of [X10304](X10304-a-copy-gets-a-peers-statistics.md), such a buffer counts as changed. If its recorded digest is the peer's, `Replica._load` now takes the peer's value, even if it looks like a constant. What is left of X10304 holds for one that is each rank's own.
 
-**Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_copy_has_the_jobs_value_of_a_buffer_that_is_in_no_checkpoint`, which is expected to fail.
+**Test.** `python/tests/test_train_between_calls.py`, `test_a_copy_has_the_jobs_value_of_a_buffer_that_is_in_no_checkpoint`.
+
+**Cost.** None beyond that fix's.

@@ -256,3 +256,15 @@ def test_a_copy_that_is_in_no_record_may_hold_a_cache_of_its_ranks_own_size():
             return super().forward(x * self.table[: len(x)])
 
     changes_nothing(distilling(Caching, is_early=True, wrap=apart))
+
+
+def test_a_copy_has_the_jobs_value_of_a_buffer_that_is_in_no_checkpoint():
+    class Tempered(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            self.register_buffer("temperature", torch.ones(()), persistent=False)
+
+        def forward(self, x):
+            return super().forward(x) / self.temperature
+
+    changes_nothing(distilling(Tempered, after_step=lambda model: model.temperature.mul_(0.9)))

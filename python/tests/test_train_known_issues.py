@@ -209,19 +209,6 @@ def test_known_issue_a_death_between_calls_leaves_no_change_that_only_its_replac
     changes_nothing(script)
 
 
-@known("X10303: it passes for a constant, so the replacement keeps its own")
-def test_known_issue_a_copy_has_the_jobs_value_of_a_buffer_that_is_in_no_checkpoint():
-    class Tempered(nn.Linear):
-        def __init__(self):
-            super().__init__(8, 1)
-            self.register_buffer("temperature", torch.ones(()), persistent=False)
-
-        def forward(self, x):
-            return super().forward(x) / self.temperature
-
-    changes_nothing(distilling(Tempered, after_step=lambda model: model.temperature.mul_(0.9)))
-
-
 @known("X10305: only a new layer's data is compared with the first layer's")
 def test_known_issue_a_function_that_only_a_replacements_new_layer_holds_is_noticed():
     class Applying(nn.Module):

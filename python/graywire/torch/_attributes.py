@@ -130,10 +130,11 @@ class Attributes:
         given: tuple[Any, ...],
         tables: dict[int, bytes],
         source: int,
-    ) -> Callable[[list[str]], None]:
+    ) -> tuple[Callable[[list[str]], None], list[Key]]:
         """Comes before the peer's state is loaded. The ``tables`` are those of the ranks that keep theirs.
 
-        Returns what to call after that, with the names of the buffers that DDP is about to overwrite.
+        Returns what to call after that, with the names of the buffers that DDP is about to overwrite,
+        and the buffers that must come with that state even if they look like constants.
         """
         serial, pages, strangers, self._is_recent, peers_values = given
         own, rank = self._scan(roots), dist.get_rank()
@@ -163,7 +164,8 @@ class Attributes:
                 values.update((key, value) for value in first)
             elif key in self._changed[0] and key[0] not in self._strangers:
                 wanted[key] = it.mark._replace(digest=UNKNOWN)
-        return lambda coming: self._put(roots, wanted, values, own, coming)
+        awaited = [key for key, it in values.items() if key[3] and it == () and wanted[key].changes]
+        return lambda coming: self._put(roots, wanted, values, own, coming), awaited
 
     @staticmethod
     def changed_modules(given: tuple[Any, ...], index: int) -> set[str]:

@@ -350,12 +350,16 @@ class Replica:
             self._has_wrapped, self._wrapping.trainable, self._wrapping.switches, coming = wrapping
             # In a call that it skips, the script must find the attributes as it has left them.
             if is_compared:
-                put_attributes = self._attributes.take(self._roots, attributes, tables, source)
+                put_attributes, awaited = self._attributes.take(
+                    self._roots, attributes, tables, source
+                )
             for index, module in enumerate(_modules(holders)):
                 given, constants = buffers[index]
                 # One that neither rank has changed, and that DDP leaves alone, may be each rank's own.
                 own = self._history.constants(module).intersection(constants)
-                if not is_compared:
+                if is_compared:
+                    own -= {f"{it[1]}.{it[2]}".lstrip(".") for it in awaited if it[0] == index}
+                else:
                     paths = self._attributes.changed_modules(attributes, index)
                     own |= _state.resized_caches(module, given, paths)
                 _state.load_buffers(
