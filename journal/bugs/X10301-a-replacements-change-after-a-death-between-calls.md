@@ -8,6 +8,8 @@
 
 **Cause.** `Attributes.take` puts such a change back only if the record was made in the present call. With an older record, it counts as lost only what had changed before the last call began, and trusts what the script has done since. But the script did that with the attributes and variables of a process that skipped the calls.
 
-**Why it is open.** It was found after the last change to the code. Such a change could count as lost unless the survivors have made it too. Make such decisions in `after_step`, and keep what they go by in a module or in `also`.
+**Failed attempt.** To count such a change as lost unless the survivors have made it too. All then raised in the tester's three scripts. But so did a script in which one rank rightly changes an attribute of its own between calls, and dies there, which had come through unchanged.
+
+**Why it is open.** The record cannot tell those two apart. Make such decisions in `after_step`, and keep what they go by in a module or in `also`.
 
 **Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_death_between_calls_leaves_no_change_that_only_its_replacement_made`, which is expected to fail.

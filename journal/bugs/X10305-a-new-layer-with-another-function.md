@@ -8,6 +8,8 @@
 
 **Cause.** `Marks.scan` compares a layer that is made between calls with the first at its path, but only in the attributes that are data. A function is not, and the parent's structure knows its children only by their classes.
 
-**Why it is open.** It was found after the last change to the code. The names of the other attributes could be compared too, and a difference count as lost. Give each such layer a class of its own.
+**Failed attempt.** To compare the names of the other attributes too, and count a difference as lost. All then raised in the tester's two scripts. But so did a script in which every rank swaps the function, and later swaps the first one back, if a rank died at the second swap. It had come through unchanged. The last layer has no mark, so the record goes on telling of the one before.
+
+**Why it is open.** Every later layer at that path would need a mark too, which has not been tried. Give each such layer a class of its own.
 
 **Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_function_that_only_a_replacements_new_layer_holds_is_noticed`, which is expected to fail.
