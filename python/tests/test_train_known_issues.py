@@ -1,5 +1,6 @@
 """Scripts that `graywire.torch.train` still does not bring through a recovery unchanged."""
 
+import copy
 import itertools
 from types import SimpleNamespace
 
@@ -248,3 +249,43 @@ def test_known_issue_a_script_may_prune_between_calls_that_a_replacement_skips()
 @pytest.mark.parametrize("size", [2, 3])
 def test_known_issue_a_copy_has_its_own_ranks_running_statistics_after_a_death_between_calls(size):
     changes_nothing(distilling(normalised, is_early=True, wrap=apart), size=size)
+
+
+def taught_by_an_earlier_copy(make_model):
+    """The first call's model teaches in the third, just before which rank 0 stumbles."""
+
+    def script(rank, stumble):
+        model, fit = make_model(), fitting(rank, stumble, None)
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+        train(model, optimizer, fit, 2)
+        teacher = copy.deepcopy(model).eval().requires_grad_(False)
+        train(model, optimizer, fit, 4, start=2)
+        stumble()
+
+        def backward(wrapped, step):
+            fit(lambda x: wrapped(x) - teacher(x), step)
+
+        train(model, optimizer, backward, 6, start=4, also=[teacher])
+        return weights(model)
+
+    return script
+
+
+@known("X10501: one rank does not show that they were alike, and so `train` raises")
+def test_known_issue_a_lone_survivor_hands_over_an_earlier_copys_statistics():
+    changes_nothing(taught_by_an_earlier_copy(normalised), size=2)
+
+
+@known("X10502: it passes for a cache, so the replacement keeps its own")
+def test_known_issue_a_lone_survivor_hands_over_an_earlier_copys_temperature():
+    class Cooling(nn.Linear):
+        def __init__(self):
+            super().__init__(8, 1)
+            self.register_buffer("temperature", torch.ones(()), persistent=False)
+
+        def forward(self, x):
+            if self.training:
+                self.temperature.mul_(0.9)
+            return super().forward(x) / self.temperature
+
+    changes_nothing(taught_by_an_earlier_copy(Cooling), size=2)
