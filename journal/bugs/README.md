@@ -33,6 +33,7 @@ how it was fixed, which test shows it and what the fix cost. The [README](../../
 - [X10306: No replacement enters once the script has pruned or grown its model between calls](X10306-pruning-between-calls.md).
 - [X10501: With one survivor, an earlier copy's buffers count as lost though they are alike](X10501-an-earlier-copys-buffers-count-as-lost.md). Open. It came with the fix of [X10304](X10304-a-copy-gets-a-peers-statistics.md), before which such a job came through unchanged.
 - [X10502: With one survivor, an earlier copy keeps a replacement's value of a buffer that is not persistent](X10502-an-earlier-copy-keeps-a-later-buffer.md). Open. It is what the fix of [X10303](X10303-a-copys-buffer-passes-for-a-constant.md) has left.
+- [X10503: A copy that waits for a later call has a peer's running statistics, however many survive](X10503-a-copy-that-waits-has-a-peers-statistics.md). Open. It is older than the fix of [X10304](X10304-a-copy-gets-a-peers-statistics.md).
 
 ## Partly mended
 

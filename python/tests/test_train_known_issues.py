@@ -251,21 +251,22 @@ def test_known_issue_a_copy_has_its_own_ranks_running_statistics_after_a_death_b
     changes_nothing(distilling(normalised, is_early=True, wrap=apart), size=size)
 
 
-def taught_by_an_earlier_copy(make_model):
-    """The first call's model teaches in the third, just before which rank 0 stumbles."""
+def taught_by_an_earlier_copy(make_model, is_early=False, **options):
+    """The first call's model teaches in the third. Rank 0 stumbles after the first or the second."""
 
     def script(rank, stumble):
         model, fit = make_model(), fitting(rank, stumble, None)
         optimizer = torch.optim.SGD(model.parameters(), 0.01)
-        train(model, optimizer, fit, 2)
+        train(model, optimizer, fit, 2, **options)
+        stumble(is_early)
         teacher = copy.deepcopy(model).eval().requires_grad_(False)
-        train(model, optimizer, fit, 4, start=2)
+        train(model, optimizer, fit, 4, start=2, **options)
         stumble()
 
         def backward(wrapped, step):
             fit(lambda x: wrapped(x) - teacher(x), step)
 
-        train(model, optimizer, backward, 6, start=4, also=[teacher])
+        train(model, optimizer, backward, 6, start=4, also=[teacher], **options)
         return weights(model)
 
     return script
@@ -289,3 +290,8 @@ def test_known_issue_a_lone_survivor_hands_over_an_earlier_copys_temperature():
             return super().forward(x) / self.temperature
 
     changes_nothing(taught_by_an_earlier_copy(Cooling), size=2)
+
+
+@known("X10503: the replacement copies a peer's, and `train` meets the copy too late to tell")
+def test_known_issue_a_copy_that_waits_for_a_later_call_has_its_own_ranks_statistics():
+    changes_nothing(taught_by_an_earlier_copy(normalised, is_early=True, wrap=apart))
