@@ -401,4 +401,19 @@ One stream passed to a replacement's messages with no error between. That was ne
 **Faults of the check.** Both runs missed the lie `every_receive_from_anyone_says_that_a_rank_restarted`, and the rule has since been made stricter (`6461f46`).
 The second also missed `a_receive_from_anyone_drops_a_message`, which fell on the last message that a process got on its stream, where nothing later can show a gap. That lie is not mended.
 
-The check then ran once on the round's last code: see [docs/audit.md](../docs/audit.md).
+**On `55962ea`,** that round's last code but for `train`, `audit/check/run --seed 770602` broke B2, B3 and D10 in 38 judgements, with 161,417 right results through 1,759 faults.
+Fifteen were fences ([X1406](bugs/X1406-the-loss-of-two-deciders-fences.md), [X1408](bugs/X1408-two-servers-lose-one-and-the-store.md)), 3 were two causes across a split (X1405), and 20 were late links: 15 by hosts alone, 3 by agents and 2 by switches.
+It crashed on one of its own lies ([X7702](bugs/X7702-the-check-crashes-on-its-own-lie.md)); judged again, the same 38 broke, and all 62 lies were caught. The unruly callers held (seed 770603), and so did PyTorch's three trials on `2e504c2` (770604).
+
+## The last set of fixes
+
+**Before them, on `1ed237b`,** `audit/check/run --seed 880601` broke B2, B3, B9 and D10 in 57 judgements, with 169,591 right results through 1,685 faults, and no split outcome or lost message. Rust's trial did not run.
+Eleven were fences (X1406, X1408), 17 were late links, and 2 were two causes across a split. The other 27 were B9's: 24 in `types-ordered`, where those that were printed are large calls beside a dead link, and 3 in `direct-unruly`, beside a short pause.
+
+Its records were not kept, so the causes of those 27 are only inferred. On `f4703a2`, `types-ordered` broke B9 in two runs of three, and `direct-unruly` in none, though `direct-skippers` once failed beside a short pause.
+In each of those records, calls had been queued behind others and met the deadline's margin ([K8](bugs/K8-a-straggler-in-the-margin.md)), and no long stall of the machine was seen.
+The two trials also ran once more there with seed 880601, to get a record of the failure. Both held, which clears nothing, since a seed does not fix the timing.
+
+**A fault of the check, not yet mended.** The rule that a call ends as OK, Failed or Fenced also blames a `close` that truly says that a message may be lost, which it does more often since [X9205](bugs/X9205-flush-forgets-a-lost-message.md) was mended.
+
+[docs/audit.md](../docs/audit.md) has the runs on `f4703a2`.
