@@ -407,7 +407,7 @@ It crashed on one of its own lies ([X7702](bugs/X7702-the-check-crashes-on-its-o
 
 ## The last set of fixes
 
-**Before them, on `1ed237b`,** `audit/check/run --seed 880601` broke B2, B3, B9 and D10 in 57 judgements, with 169,591 right results through 1,685 faults, and no split outcome or lost message. Rust's trial did not run.
+**Before them, on `1ed237b`,** `audit/check/run --seed 880601` broke B2, B3, B9 and D10 in 57 judgements, with 169,591 right results through 1,685 faults, and no split outcome or lost message. Rust's trial was run apart, and held.
 Eleven were fences (X1406, X1408), 17 were late links, and 2 were two causes across a split. The other 27 were B9's: 24 in `types-ordered`, where those that were printed are large calls beside a dead link, and 3 in `direct-unruly`, beside a short pause.
 
 Its records were not kept, so the causes of those 27 are only inferred. On `f4703a2`, `types-ordered` broke B9 in two runs of three, and `direct-unruly` in none, though `direct-skippers` once failed beside a short pause.
@@ -417,3 +417,15 @@ The two trials also ran once more there with seed 880601, to get a record of the
 **A fault of the check, not yet mended.** The rule that a call ends as OK, Failed or Fenced also blames a `close` that truly says that a message may be lost, which it does more often since [X9205](bugs/X9205-flush-forgets-a-lost-message.md) was mended.
 
 [docs/audit.md](../docs/audit.md) has the runs on `f4703a2`.
+
+The long tests were run by the developers:
+
+| Test | Commit | Result |
+|---|---|---|
+| The campaign, 104,000 new seeds in eight families | `55adfd9` | No wrong sum or split outcome. 864 missed the 200 ms, 68 of the 12,000 direct seeds left a healthy link, and two are [X17](bugs/X17-two-rare-misjudgements.md) |
+| The 15 planted bugs | `55adfd9` | All were caught |
+| The 12 long model checks | `f4703a2` | Passed |
+| The 19 fuzzers, a minute each | `f4703a2` | Found nothing |
+| The frameworks' 16 tests, and the Python tests with PyTorch 2.8 | `f4703a2` | Passed |
+
+The engine changed in one line between those two commits, for [X9901](bugs/X9901-a-replacement-waits-for-its-own-reply.md).
