@@ -1,106 +1,97 @@
-"""Measures and rewrites the README's tables, and draws its chart. `run` prepares for this."""
+"""Measures the documents' tables, and rewrites them in place. `run` prepares for this."""
 
+import argparse
 import json
-import os
+import math
 import re
 import statistics
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-sys.path.insert(0, str(ROOT / "benchmarks" / "peers"))
+sys.path.insert(0, str(ROOT / "benchmarks" / "race"))
 
-import bad_link  # noqa: E402
-import compare  # noqa: E402
+import race  # noqa: E402
 
-GRAYWIRE, MPI = str(ROOT / "target/release/graywire"), str(ROOT / "target/peers/mpi")
-ROUNDS = 3
-MARKERS = re.compile(r"(?<=<!-- measured -->\n).*(?=<!-- end -->)", re.DOTALL)
+GRAYWIRE = str(Path(sys.executable).with_name("graywire"))
+LIMITED = "bf16:8M --mbits 1000 1000 --patience 45 --loss"
+#: The arguments of each race, and a title for each of its cases.
+RACES = {
+    "bf16:25M bf16:256M f32:4K": ["25 MiB", "256 MiB", "4 KiB"],
+    "bf16:25M --shape 2x4 --cores 6 --nics 4": ["25 MiB, 2 hosts of 4 ranks"],
+    f"{LIMITED} 0": ["8 MiB on links of 1 Gbit/s"],
+    f"{LIMITED} 0.5": ["... and one NIC loses 0.5%"],
+    f"{LIMITED} 100": ["... and one NIC is dead"],
+}
 
 
-def cell(runs: list[float | None], digits: int = 0) -> str:
+def cell(runs: list[float]) -> str:
     """The median and the worst."""
-    if None in runs:
-        return "stalls" if not any(runs) else f"stalls in {runs.count(None)} of {len(runs)}"
+    if stalls := runs.count(math.inf):
+        return "stalls" if stalls == len(runs) else f"stalls in {stalls} of {len(runs)}"
+    digits = 0 if min(runs) >= 10 else 2
     return f"{statistics.median(runs):,.{digits}f} ({max(runs):,.{digits}f})"
 
 
-def row(title: str, entrants: list[Callable[[], float | None]], rounds: int = ROUNDS) -> str:
-    """Runs the entrants in turn."""
-    runs = zip(*([enter() for enter in entrants] for _ in range(rounds)), strict=True)
-    line = " | ".join(["", title, *(cell(list(it)) for it in runs), ""]).strip()
-    print(line, file=sys.stderr, flush=True)
-    return line
+def between_hosts(rounds: int) -> list[str]:
+    lines = ["| All-reduce, ms | Graywire | Gloo | Open MPI |", "|---|--:|--:|--:|"]
+    for words, titles in RACES.items():
+        entrants = ["--only", "graywire torch", "gloo", "mpi", "--rounds", str(rounds)]
+        runs = race.race(race.options().parse_args(words.split() + entrants))
+        for title, table in zip(titles, runs.values(), strict=True):
+            mpi = min((it for name, it in table.items() if "mpi" in name), key=race.median_ms)
+            columns = table["graywire torch"], table["gloo"], mpi
+            cells = (cell([it.ms for it in column]) for column in columns)
+            lines.append(f"| {title} | {' | '.join(cells)} |")
+    return lines
 
 
-def timed(enter: Callable[[compare.Work], compare.Run], work: compare.Work, scale: int) -> float:
-    run = enter(work)
-    if run.wrong_elements:
-        sys.exit(f"{enter} gave {run.wrong_elements} wrong elements")
-    return scale * statistics.median(run.samples)
-
-
-def healthy(title: str, servers: int, transport: str, work: compare.Work, scale: int = 1) -> str:
-    ours = partial(compare.direct, GRAYWIRE, servers, "ordered")
-    entrants = [ours, compare.gloo, partial(compare.mpi, MPI, transport)]
-    return row(title, [partial(timed, it, work, scale) for it in entrants])
-
-
-def linked(title: str, loss: float) -> str:
-    programs = {"graywire": GRAYWIRE, "gloo": "", "mpi": MPI}
-    return row(title, [partial(bad_link.call_ms, *it, loss) for it in programs.items()])
-
-
-def under_torchft() -> list[str]:
-    faults = {"killed": "a replica is killed", "paused": "a replica is paused"}
-    faults |= {"gray": "a NIC loses 5%", "dead": "a NIC dies"}
+def under_torchft(rounds: int) -> list[str]:
+    faults = {"killed": "A replica is killed", "paused": "A replica is paused"}
+    faults |= {"gray": "A NIC loses 5%", "dead": "A NIC dies"}
     with tempfile.NamedTemporaryFile() as file:
         command = [sys.executable, ROOT / "benchmarks/torchft/measure.py", "--faults", *faults]
-        command += ["--runs", str(ROUNDS), "--steps", "20", "--timeout", "5", "--json", file.name]
+        command += ["--runs", str(rounds), "--steps", "20", "--timeout", "5", "--json", file.name]
         subprocess.run(command, check=True, stdout=sys.stderr)
         runs = json.loads(Path(file.name).read_text())
 
     def lost(fault: str, backend: str) -> str:
         chosen = (it for it in runs if (it["fault"], it["backend"]) == (fault, backend))
-        return cell([it["lost_s"] for it in chosen], digits=2)
+        return cell([math.inf if it["lost_s"] is None else it["lost_s"] for it in chosen])
 
-    return [
-        f"| torchft, {title}: s lost | {lost(fault, 'graywire')} | {lost(fault, 'gloo')} | |"
-        for fault, title in faults.items()
-    ]
+    rows = [f"| {it} | {lost(f, 'graywire')} | {lost(f, 'gloo')} |" for f, it in faults.items()]
+    return ["| Seconds lost | Graywire | Gloo |", "|---|--:|--:|", *rows]
 
 
-def main(commit: str) -> None:
-    processor = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
-    simulated = subprocess.check_output([ROOT / "benchmarks/one-link/run", GRAYWIRE], text=True)
-    shared = partial(compare.direct, GRAYWIRE, 16, "ordered", shared=True)
-    lines = [
-        f"At `{commit}`, on {os.cpu_count()} cores of an {processor and processor[1]}:",
-        "",
-        "| Median (worst) of three runs | Graywire | Gloo | Open MPI |",
-        "|---|--:|--:|--:|",
-        healthy("16 ranks, 64 MiB, all by sockets: ms", 16, "tcp", compare.LARGE),
-        row("The same in buffers from `allocate`: ms", [partial(timed, shared, compare.LARGE, 1)])
-        + " | |",
-        healthy("As two servers; Open MPI as one: ms", 2, "vader", compare.LARGE),
-        healthy("16 ranks, 4 KiB, all by sockets: us", 16, "tcp", compare.SMALL, 1000),
-        linked("4 hosts of 2 NICs, 8 MiB: ms", 0),
-        linked("4 hosts, and a NIC loses 5%: ms", 0.05),
-        linked("4 hosts, and a NIC dies: ms", 1),
-        *under_torchft(),
-        "",
-        simulated,
-    ]
+def simulated(_rounds: int) -> list[str]:
     chart = [GRAYWIRE, "sim", "scenarios/link-bound.toml", "--svg", "docs/link-bound.svg"]
     subprocess.run(chart, cwd=ROOT, check=True, stdout=sys.stderr)
-    readme, tables = ROOT / "README.md", "\n".join(lines)
-    readme.write_text(MARKERS.sub(lambda _: tables, readme.read_text()))
-    print(tables, end="")
+    table = subprocess.check_output([ROOT / "benchmarks/one-link/run", GRAYWIRE], text=True)
+    return table.splitlines()
+
+
+TABLES = {
+    "hosts": ("README.md", between_hosts),
+    "torchft": ("docs/performance.md", under_torchft),
+    "simulated": ("docs/performance.md", simulated),
+}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", nargs="+", choices=TABLES, default=TABLES)
+    parser.add_argument("--rounds", type=int, default=3)
+    args = parser.parse_args()
+    for name in args.only:
+        page, measure = TABLES[name]
+        table = "".join(f"{line}\n" for line in measure(args.rounds))
+        print(table, flush=True)
+        place = re.compile(rf"(?<=<!-- {name} -->\n).*?(?=<!-- end -->)", re.DOTALL)
+        before, after = place.split((ROOT / page).read_text())
+        (ROOT / page).write_text(before + table + after)
 
 
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    main()
