@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 
 /// A key and its value, as the store sees them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +63,9 @@ pub trait Backend: Sized + 'static {
         endpoint: &str,
         context: Rc<Self::Context>,
     ) -> io::Result<Self>;
+
+    /// Wakes its waiters whenever bytes arrive, even a part of a message.
+    fn arrivals(&self) -> &Notify;
 
     /// Succeeds only if the store is still able to serve.
     async fn ping(&self) -> io::Result<Status>;

@@ -10,6 +10,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
 use crate::backend::Backend;
+use crate::backoff::Crowd;
 use crate::command::{Answer, Command, Entries, Question, obey};
 use crate::dial::Dialer;
 use crate::embedded::Caller;
@@ -40,12 +41,15 @@ pub struct Access {
     pub credentials: Credentials,
     /// Whether it only looks. A store that ends with its job does not stay for it.
     pub is_visitor: bool,
+    /// How many clients may dial the store together. The more there are, the longer each waits.
+    pub clients: usize,
 }
 
 impl Access {
     /// That of a rank, with etcd's credentials from the environment.
     pub fn new(key: Key) -> Self {
-        Self { key, attempt: None, credentials: Credentials::from_env(), is_visitor: false }
+        let credentials = Credentials::from_env();
+        Self { key, attempt: None, credentials, is_visitor: false, clients: 1 }
     }
 }
 
@@ -86,7 +90,7 @@ impl Client {
     /// answer, it is also dialled from each of the machine's own that `sources` lists for it.
     pub fn connect_from(
         address: &str,
-        Access { key, attempt, credentials, is_visitor }: Access,
+        Access { key, attempt, credentials, is_visitor, clients }: Access,
         sources: Sources,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
@@ -95,15 +99,17 @@ impl Client {
             Key((half(0) << 64 | half(1)).to_le_bytes())
         });
         let keys = (seal, Keyspace::directory(key));
+        let crowd = Crowd(clients.try_into().unwrap_or(u32::MAX));
         match address.parse()? {
             Address::Etcd(members) => {
                 let root = etcd::Root::new(key, credentials)?;
-                Self::start::<etcd::EtcdConnection>(members, keys, root, sources, on_entry)
+                Self::start::<etcd::EtcdConnection>(members, crowd, keys, root, sources, on_entry)
             }
             Address::Embedded(one) => {
                 let caller = Caller { key, is_visitor };
                 Self::start::<embedded::EmbeddedConnection>(
                     vec![one],
+                    crowd,
                     keys,
                     caller,
                     sources,
@@ -116,6 +122,7 @@ impl Client {
     /// A store of several servers is followed at two, so that one may fall silent at no cost.
     fn start<B: Backend<Context: Send>>(
         endpoints: Vec<String>,
+        crowd: Crowd,
         (key, common): (Key, Keyspace),
         context: B::Context,
         sources: Sources,
@@ -127,7 +134,7 @@ impl Client {
         let worker = Worker::start("graywire-store", async move |_| {
             let replica = Rc::new(Replica::new(key, on_entry));
             let _epitaph = Epitaph(&replica);
-            let dialer = Dialer::<B>::new(endpoints, resolver, Rc::new(context));
+            let dialer = Dialer::<B>::new(endpoints, crowd, resolver, Rc::new(context));
             let backup = noted.get(1).map(|silence| {
                 silence.begin(Instant::now());
                 Session::new(dialer.backup(), silence.clone())

@@ -23,6 +23,7 @@
 
 mod address;
 mod backend;
+mod backoff;
 mod client;
 mod command;
 mod dial;

@@ -93,7 +93,8 @@ impl Bootstrap {
 
     pub fn access(&self, settings: &Settings) -> Access {
         let credentials = settings.etcd.clone().unwrap_or_else(Credentials::from_env);
-        Access { key: self.key, attempt: self.attempt.clone(), credentials, is_visitor: false }
+        let (attempt, clients) = (self.attempt.clone(), settings.size as usize);
+        Access { key: self.key, attempt, credentials, is_visitor: false, clients }
     }
 
     /// Adds to a failure to reach the store what it takes to reach this one.

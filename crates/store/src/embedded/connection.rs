@@ -10,6 +10,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use graywire_wire::Key;
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, spawn_local};
 
@@ -31,6 +32,7 @@ pub struct EmbeddedConnection {
     requests: UnboundedSender<(u64, WireRequest)>,
     requests_made: Cell<u64>,
     waiting: Rc<Waiting>,
+    arrivals: Rc<Notify>,
     pump: JoinHandle<()>,
 }
 
@@ -84,17 +86,22 @@ impl Backend for EmbeddedConnection {
     async fn open(stream: TcpStream, _: &str, caller: Rc<Caller>) -> io::Result<Self> {
         let (reader, writer) = channel::greet(stream, caller.key).await?;
         let (requests, queued) = unbounded_channel();
-        let waiting = Rc::<Waiting>::default();
-        let shared = waiting.clone();
+        let (waiting, arrivals) = (Rc::<Waiting>::default(), Rc::<Notify>::default());
+        let (shared, arrived) = (waiting.clone(), arrivals.clone());
         let pump = spawn_local(async move {
-            let Err(error) = tokio::try_join!(read(reader, &shared), write(writer, queued));
+            let Err(error) =
+                tokio::try_join!(read(reader, &shared, &arrived), write(writer, queued));
             tracing::debug!(%error, "the connection to the store ended");
             shared.take();
         });
         if caller.is_visitor {
             let _ = requests.send((VISIT, WireRequest::Cancel));
         }
-        Ok(Self { requests, requests_made: Cell::new(0), waiting, pump })
+        Ok(Self { requests, requests_made: Cell::new(0), waiting, arrivals, pump })
+    }
+
+    fn arrivals(&self) -> &Notify {
+        &self.arrivals
     }
 
     async fn ping(&self) -> io::Result<Status> {
@@ -147,9 +154,14 @@ impl Backend for EmbeddedConnection {
     }
 }
 
-async fn read(mut reader: ChannelReader, waiting: &Waiting) -> io::Result<Infallible> {
+async fn read(
+    mut reader: ChannelReader,
+    waiting: &Waiting,
+    arrivals: &Notify,
+) -> io::Result<Infallible> {
     loop {
         reader.fill().await?;
+        arrivals.notify_waiters();
         while let Some((number, reply)) = reader.take::<(u64, WireReply)>()? {
             if let Some(sender) = waiting.borrow().get(&number) {
                 let _ = sender.send(reply);

@@ -28,8 +28,8 @@ pub struct Options {
     /// How long a write waits for the disk. A slow or full disk would otherwise cost the job its deadlines, and
     /// what it loses the clients give back.
     pub disk_patience: Duration,
-    /// How long new entries wait after a restart, so that clients can first give back any that were lost. They
-    /// dial again every 60 ms.
+    /// How long new entries wait after a restart, so that clients can first give back any that were
+    /// lost. A small job's all dial within 100 ms, and a large job's at least 800 a second.
     pub grace: Duration,
 }
 

@@ -7,11 +7,14 @@ use std::fmt;
 use std::future::ready;
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use prost::Message;
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio_util::io::InspectReader;
 use tonic::client::Grpc;
 use tonic::metadata::MetadataMap;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
@@ -95,6 +98,8 @@ impl Credentials {
 pub struct Channel {
     grpc: Grpc<tonic::transport::Channel>,
     headers: MetadataMap,
+    /// Wakes its waiters whenever bytes arrive.
+    pub arrivals: Arc<Notify>,
 }
 
 impl Channel {
@@ -108,12 +113,15 @@ impl Channel {
         };
         let endpoint = endpoint.map_err(explain)?;
         let endpoint = endpoint.initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let arrivals = Arc::<Notify>::default();
+        let arrived = arrivals.clone();
+        let stream = InspectReader::new(stream, move |_| arrived.notify_waiters());
         // To dial again is the session's job, since it may choose another member.
         let mut stream = Some(TokioIo::new(stream));
         let once = move |_| ready(stream.take().ok_or("the connection was lost"));
         let channel = endpoint.connect_with_connector(tower::service_fn(once)).await;
         let grpc = Grpc::new(channel.map_err(explain)?).max_decoding_message_size(MAX_REPLY_BYTES);
-        let mut channel = Self { grpc, headers: MetadataMap::new() };
+        let mut channel = Self { grpc, headers: MetadataMap::new(), arrivals };
         // A member that has lost its leader then says so, instead of staying silent.
         channel.headers.insert("hasleader", "true".parse().map_err(explain)?);
         if let Some(user) = &with.user {

@@ -21,6 +21,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use graywire_wire::Key;
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 
 use crate::MAX_ENTRY_BYTES;
@@ -139,6 +140,10 @@ impl Backend for EtcdConnection {
         let id = connection.get("").await?.header.map_or(0, |header| header.cluster_id);
         connection.cluster = root.admit(id)?;
         Ok(connection)
+    }
+
+    fn arrivals(&self) -> &Notify {
+        &self.channel.arrivals
     }
 
     async fn ping(&self) -> io::Result<Status> {
