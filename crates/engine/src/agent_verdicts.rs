@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use graywire_multipath::Multipath;
 use graywire_wire::{LinkFault, Time, Verdict, VerdictSource};
 
-use crate::{Config, FrameCarrier, NicId};
+use crate::{Config, NicId, RailCarrier};
 
 #[derive(Default)]
 pub(crate) struct AgentVerdicts {
@@ -27,7 +27,12 @@ impl AgentVerdicts {
     }
 
     /// Call it when the agent has spoken, and when the job's verdicts or ranks have changed.
-    pub fn pass_on(&self, now: Time, config: &Config, multipath: &mut Multipath<FrameCarrier>) {
+    pub fn pass_on(
+        &self,
+        now: Time,
+        config: &Config,
+        multipath: &mut Multipath<Box<dyn RailCarrier>>,
+    ) {
         let (map, judge) = (&config.map, VerdictSource::Agent);
         let members = map.ranks().members_of(map.ranks().server_of(config.rank));
         for link in map.endpoints_of(config.rank).iter().map(|&it| map.nic_of(it)) {

@@ -5,12 +5,13 @@ mod log;
 mod requests;
 mod shrinks;
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_multipath::Packet;
-use graywire_nic::FrameCarrier;
+use graywire_nic::{FrameCarrier, RailCarrier};
 use graywire_topology::NicId;
 use graywire_transport::{Heap, Outbound, Queue};
 use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
@@ -65,6 +66,18 @@ impl Engine {
         neighbours: Arc<dyn Neighbours>,
         now: Time,
     ) -> Self {
+        Self::with_carriers(config, heap, neighbours, now, |_, frames| Box::new(frames))
+    }
+
+    /// The same with other carriers. `carry` makes each from the index of its interface and the part
+    /// that sends frames.
+    pub fn with_carriers(
+        config: Config,
+        heap: Arc<dyn Heap>,
+        neighbours: Arc<dyn Neighbours>,
+        now: Time,
+        carry: impl FnMut(usize, FrameCarrier) -> Box<dyn RailCarrier>,
+    ) -> Self {
         let Config { rank, incarnation, ended_from, .. } = config;
         let world = Group::new(
             Membership::world(&config),
@@ -81,7 +94,7 @@ impl Engine {
         };
         let announcement = LogEntry::Replaced { rank, incarnation, started: now, predecessors };
         effects.entries.extend((incarnation > 0).then_some(announcement));
-        let mut links = Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now);
+        let mut links = Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now, carry);
         if incarnation > 0 {
             links.handle_start(config.map.endpoints_of(rank), now);
         }
@@ -152,9 +165,14 @@ impl Engine {
         self.config.map.nic_of(self.config.map.endpoints_of(self.config.rank)[index])
     }
 
-    /// The carrier of the rank's interface of this index, which takes that interface's input.
+    /// What sends and takes the frames of the rank's interface of this index.
     pub fn carrier(&mut self, index: usize) -> &mut FrameCarrier {
-        &mut self.links.multipath.carriers_mut()[index]
+        self.links.multipath.carriers_mut()[index].frames_mut()
+    }
+
+    /// That interface's whole carrier, if it is a `C`, for input and output other than frames.
+    pub fn carrier_as<C: RailCarrier>(&mut self, index: usize) -> Option<&mut C> {
+        (&mut *self.links.multipath.carriers_mut()[index] as &mut dyn Any).downcast_mut()
     }
 
     /// Takes a packet from a rank of this server. They must come in the order sent.
@@ -323,7 +341,7 @@ impl Engine {
             .multipath
             .carriers_mut()
             .iter_mut()
-            .for_each(|it| it.handle_completion(self.effects.now));
+            .for_each(|it| it.frames_mut().handle_completion(self.effects.now));
         Some(completion)
     }
 
@@ -391,11 +409,11 @@ impl Engine {
             excluded: health.excluded().iter().copied().collect(),
             exited: health.exited().iter().copied().collect(),
             nics: multipath.loads(self.effects.now),
-            transport: carriers.iter().map(FrameCarrier::counters).sum(),
+            transport: carriers.iter().map(|it| it.counters()).sum(),
             bytes_relayed: totals.bytes_relayed,
             bytes_duplicated: totals.bytes_duplicated,
-            frames_invalid: carriers.iter().map(|it| it.frames_invalid).sum(),
-            frames_missed: carriers.iter().map(|it| it.frames_missed).sum(),
+            frames_invalid: carriers.iter().map(|it| it.frames().frames_invalid).sum(),
+            frames_missed: carriers.iter().map(|it| it.frames().frames_missed).sum(),
             messages_stale: self.effects.stale_messages + totals.messages_duplicate,
         }
     }

@@ -110,3 +110,60 @@ pub trait HealthSource {
     /// Learns that a NIC is, or is no longer, known to be faulty or unattended, and so no use to probe.
     fn set_suspect(&mut self, _nic: NicId, _is_suspect: bool) {}
 }
+
+/// Lets a driver choose its carriers at run time.
+impl<C: Carrier + ?Sized> Carrier for Box<C> {
+    fn send(&mut self, now: Time, to: EndpointId, token: u64, packet: Packet, urgent: bool) {
+        (**self).send(now, to, token, packet, urgent);
+    }
+    fn send_check(&mut self, now: Time, to: EndpointId, token: u64, packet: Packet) {
+        (**self).send_check(now, to, token, packet);
+    }
+    fn send_among(
+        &mut self,
+        now: Time,
+        to: EndpointId,
+        token: u64,
+        packet: Packet,
+        is_check: bool,
+        crowd: u32,
+    ) {
+        (**self).send_among(now, to, token, packet, is_check, crowd);
+    }
+    fn pass_ack(&mut self, now: Time, to: EndpointId, copy: Bytes) {
+        (**self).pass_ack(now, to, copy);
+    }
+    fn cancel(&mut self, pick: &mut dyn FnMut(u64) -> bool) {
+        (**self).cancel(pick);
+    }
+    fn poll_event(&mut self) -> Option<CarrierEvent> {
+        (**self).poll_event()
+    }
+    fn backlog_bytes(&self) -> usize {
+        (**self).backlog_bytes()
+    }
+    fn repeats(&self, to: EndpointId) -> f32 {
+        (**self).repeats(to)
+    }
+    fn silent_since(&self, to: EndpointId) -> Option<Time> {
+        (**self).silent_since(to)
+    }
+    fn next_wake(&self) -> Time {
+        (**self).next_wake()
+    }
+}
+
+impl<C: HealthSource + ?Sized> HealthSource for Box<C> {
+    fn poll_health(&mut self, now: Time) -> Option<HealthEvent> {
+        (**self).poll_health(now)
+    }
+    fn handle_signal(&mut self, now: Time, signal: [u8; SIGNAL_BYTES]) {
+        (**self).handle_signal(now, signal);
+    }
+    fn broadcast(&mut self, verdict: Verdict) {
+        (**self).broadcast(verdict);
+    }
+    fn set_suspect(&mut self, nic: NicId, is_suspect: bool) {
+        (**self).set_suspect(nic, is_suspect);
+    }
+}

@@ -68,7 +68,11 @@ impl Engine {
         self.next_ticket += 1;
         let ticket = Ticket(self.next_ticket);
         self.self_test.keep_time(now, deadline);
-        self.links.multipath.carriers_mut().iter_mut().for_each(|it| it.handle_call(now));
+        self.links
+            .multipath
+            .carriers_mut()
+            .iter_mut()
+            .for_each(|it| it.frames_mut().handle_call(now));
         if let Request::Collective(..) = request {
             self.note_call(group);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire_engine::{EndpointId, FrameCarrier, NicId};
+use graywire_engine::{EndpointId, FrameCarrier, NicId, RailCarrier};
 use graywire_multipath::Carrier;
 use graywire_wire::{Direction, LinkFault, Symptom, Time, Verdict, VerdictSource};
 

@@ -72,7 +72,7 @@ impl Session {
             is_unreachable: Arc::default(),
         };
         Self {
-            multipath: config.multipath(heap, Arc::new(board), now),
+            multipath: config.multipath(heap, Arc::new(board), now, |_, frames| frames),
             connections: Connections::default(),
             rails: config
                 .map

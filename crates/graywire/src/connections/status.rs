@@ -10,7 +10,7 @@ use std::net::Ipv4Addr;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use graywire_engine::{GroupId, GroupSnapshot, NicLoad, Snapshot};
+use graywire_engine::{GroupId, GroupSnapshot, NicLoad, RailCarrier, Snapshot};
 use graywire_wire::{Key, MAX_RANKS, Rank, Verdict};
 
 use super::commands::{Command, Commands};

@@ -1,0 +1,84 @@
+//! The carrier that sends frames keeps the carriers' contract, on clean and lossy links.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_multipath::Carrier;
+use graywire_nic::contract::{self, Rig};
+use graywire_nic::{FrameCarrier, Monitoring};
+use graywire_topology::{EndpointId, Layout, NicMap};
+use graywire_transport::{PrivateHeap, Recovery, TransportConfig};
+use graywire_wire::{Key, Time};
+
+const DELAY: Duration = Duration::from_micros(50);
+
+struct Link {
+    ends: [FrameCarrier; 2],
+    now: Time,
+    /// Each frame that is on its way, and the end that it is for.
+    frames: Vec<(usize, Vec<u8>)>,
+    is_cut: bool,
+    loss: f32,
+    random: fastrand::Rng,
+}
+
+impl Link {
+    fn new(recovery: Recovery, authenticate_data: bool, loss: f32) -> Self {
+        let map = Arc::new(NicMap::one_each(Arc::new(Layout::uniform(2, 1, 2))));
+        let end = |rank| {
+            let config = TransportConfig {
+                rank,
+                incarnation: 0,
+                key: Key([3; 16]),
+                recovery,
+                frame_bytes: 1326,
+                rate: None,
+                round_trip: 2 * DELAY,
+                queue_bytes: 1 << 20,
+                oversubscribed: None,
+                authenticate_data,
+                repath: false,
+                scale: Default::default(),
+            };
+            FrameCarrier::new(config, Monitoring::Off, &map, Arc::new(PrivateHeap), Time::ZERO)
+        };
+        let (ends, random) = ([0, 1].map(end), fastrand::Rng::with_seed(1));
+        Self { ends, now: Time::ZERO, frames: Vec::new(), is_cut: false, loss, random }
+    }
+}
+
+impl Rig for Link {
+    fn carrier(&mut self, end: EndpointId) -> &mut dyn Carrier {
+        &mut self.ends[end as usize]
+    }
+
+    fn step(&mut self) -> Time {
+        self.now = self.now + DELAY;
+        for (to, frame) in self.frames.drain(..) {
+            if !self.is_cut && self.random.f32() >= self.loss {
+                self.ends[to].handle_frame(self.now, &frame);
+            }
+        }
+        let mut out = [0; 2048];
+        for end in &mut self.ends {
+            while let Some(frame) = end.poll_frame(self.now, &mut out) {
+                let (to, length) = frame.fill(&mut out);
+                self.frames.push((to as usize, out[..length].to_vec()));
+            }
+        }
+        self.now
+    }
+
+    fn set_cut(&mut self, is_cut: bool) {
+        self.is_cut = is_cut;
+    }
+}
+
+#[test]
+fn frames_keep_the_contract() {
+    for recovery in [Recovery::Selective, Recovery::GoBackN] {
+        for (authenticate_data, loss) in [(false, 0.0), (true, 0.0), (false, 0.05), (true, 0.05)] {
+            contract::check(|| Link::new(recovery, authenticate_data, loss));
+        }
+    }
+}
