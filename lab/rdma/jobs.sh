@@ -1,0 +1,93 @@
+# Sourced in the rig's namespaces: runs a job on the hosts, and checks what its ranks have printed.
+
+# Variables that every rank gets, beside a launcher's.
+SETTINGS=""
+RANKS_A_HOST=1
+# rdma-rank makes every kind of call in so many.
+CYCLE=12
+
+ranks() { seq 0 $((HOSTS * RANKS_A_HOST - 1)); }
+host_of() { echo $(($1 / RANKS_A_HOST)); }
+
+# start_rank RANK COMMAND...: its output is added to $JOB/RANK, and its status put in $JOB/RANK.status.
+start_rank() {
+    local rank=$1 interfaces
+    shift
+    interfaces=$(rails | sed s/^/rail/ | paste -sd,)
+    rm -f "$JOB/$rank.status"
+    touch "$JOB/$rank"
+    {
+        local status=0
+        on "$(host_of "$rank")" "echo \$BASHPID >rank$rank.pid; exec env RANK=$rank" \
+            "WORLD_SIZE=$((HOSTS * RANKS_A_HOST)) LOCAL_RANK=$((rank % RANKS_A_HOST))" \
+            "MASTER_ADDR=host0 MASTER_PORT=$PORT GRAYWIRE_KEY=$KEY GRAYWIRE_INTERFACES=$interfaces" \
+            "$SETTINGS $*" >>"$JOB/$rank" || status=$?
+        echo "$status" >"$JOB/$rank.ending"
+        mv "$JOB/$rank.ending" "$JOB/$rank.status"
+    } &
+}
+
+# start_job COMMAND...
+start_job() {
+    local rank jobs=("$RUN"/job.*)
+    JOB=$(mktemp -d "$RUN/job.XXXXXX")
+    PORT=$((20000 + 4 * ${#jobs[@]})) KEY=$(tr -d - </proc/sys/kernel/random/uuid)
+    ln -sfn "$JOB" "$RUN/job.latest"
+    on 0 rm -f stop
+    for rank in $(ranks); do start_rank "$rank" "$@"; done
+}
+
+# signal_rank RANK SIGNAL
+signal_rank() { on "$(host_of "$1")" "kill -$2 \$(<rank$1.pid)"; }
+
+# status_of RANK: waits for it to end.
+status_of() {
+    await "rank $1 to end" test -e "$JOB/$1.status"
+    cat "$JOB/$1.status"
+}
+
+# await_job [STATUS]: every rank must end with that status, which is 0 by default.
+await_job() {
+    local rank status
+    for rank in $(ranks); do
+        status=$(status_of "$rank")
+        [ "$status" = "${1:-0}" ] || fail "rank $rank ended with status $status"
+    done
+}
+
+# count_lines RANK PATTERN
+count_lines() { grep -cE "$2" "$JOB/$1" || true; }
+
+has_printed() {
+    (($(count_lines "$1" "$2") >= $3)) && return
+    ! compgen -G "$JOB/*.status" >/dev/null || fail "a rank ended before rank $1 printed '$2'"
+    return 1
+}
+
+# await_line RANK PATTERN [COUNT]: no rank may end meanwhile.
+await_line() { await "rank $1 to print '$2'" has_printed "$1" "$2" "${3:-1}"; }
+
+# await_calls COUNT: waits until rank 0 of rdma-rank has checked so many more results.
+await_calls() { await_line 0 '^call .* ok' $(($(count_lines 0 '^call .* ok') + $1)); }
+
+# Stops a job of rdma-rank, whose ranks have checked their own results. No call may be OK on one
+# rank and failed on another. No call may have ended badly at all, unless an argument allows that.
+finish_job() {
+    local rank split
+    on 0 touch stop
+    await_job
+    split=$(for rank in $(ranks); do cat "$JOB/$rank"; done |
+        awk '$1 == "call" && $4 != "fenced" {print $2, $4}' | sort -u | awk 'seen[$1]++ {print $1}')
+    [ -z "$split" ] || fail "these calls had two outcomes: $split"
+    (($#)) || ! grep -E '^call .* (failed|fenced)' "$JOB"/[0-9]* || fail "a call did not complete"
+}
+
+# Ends the ranks that a failed test has left, and mends every link.
+tidy_up() {
+    local host rail
+    mend
+    for host in $(hosts); do
+        for rail in $(rails); do disturb "$host" "$rail"; done
+        on "$host" 'for file in rank*.pid; do kill -KILL $(<$file); done 2>/dev/null; rm -f rank*.pid'
+    done
+}

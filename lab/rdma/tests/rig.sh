@@ -1,0 +1,34 @@
+# The rig itself: its rails carry RDMA, and its faults reach RDMA's packets.
+
+SHORT+=(every_rail_carries_rdma collectives_by_udp)
+
+# ping_pong RAIL COUNT: so many messages of 16 KiB each way, which the receiver checks.
+ping_pong() {
+    local command="ibv_rc_pingpong -d rxe$1 -g 1 -s 16384 -n $2 -c" server output
+    on 1 "$command" >"$RUN/pong" &
+    server=$!
+    await "the server" on 1 'grep -q ":4853 0*:0000 0A" /proc/net/tcp*'
+    output=$(on 0 "$command host1")
+    wait "$server"
+    grep -q "^$2 iters" <<<"$output"
+    ! grep invalid "$RUN/pong" || fail "the bytes were wrong"
+}
+
+test_every_rail_carries_rdma() {
+    local rail before
+    for rail in $(rails); do
+        before=$(counter 1 "$rail" rcvd_pkts)
+        ping_pong "$rail" 20
+        (($(counter 1 "$rail" rcvd_pkts) >= before + 20 * 4))
+    done
+}
+
+test_collectives_by_udp() {
+    start_job rdma-rank
+    await_calls "$CYCLE"
+    lose 1 0 100
+    await_calls "$CYCLE"
+    (($(dropped) > 0))
+    mend
+    finish_job
+}
