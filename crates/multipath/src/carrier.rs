@@ -9,6 +9,8 @@ use graywire_wire::{Time, Verdict};
 
 /// The size of a packet's head.
 pub const HEAD_BYTES: usize = 48;
+/// No head of this layer's begins with this byte, so a carrier may mark packets of its own with it.
+pub const CARRIERS_OWN_HEAD: u8 = 0xff;
 /// The size of what one link monitor may pass to another of its server.
 pub const SIGNAL_BYTES: usize = 24;
 

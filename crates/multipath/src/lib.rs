@@ -52,7 +52,8 @@ use serde::{Deserialize, Serialize};
 
 pub use board::{BOARD_WORDS, Board};
 pub use carrier::{
-    Carrier, CarrierEvent, HEAD_BYTES, HealthEvent, HealthSource, Packet, SIGNAL_BYTES,
+    CARRIERS_OWN_HEAD, Carrier, CarrierEvent, HEAD_BYTES, HealthEvent, HealthSource, Packet,
+    SIGNAL_BYTES,
 };
 pub use event::LinkEvent;
 pub use health::Health;

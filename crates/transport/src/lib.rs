@@ -159,6 +159,12 @@ pub struct Counters {
     pub frames_discarded: u64,
     /// Frames dropped as malformed or not authentic.
     pub frames_rejected: u64,
+    /// The part of `bytes_sent` that went by RDMA.
+    pub rdma_bytes_sent: u64,
+    /// Payload bytes that were copied into registered memory, or out of it.
+    pub rdma_bytes_copied: u64,
+    /// Queue pairs that had worked, and were given up for a stall or an error.
+    pub queue_pairs_abandoned: u64,
 }
 
 impl std::iter::Sum for Counters {
@@ -171,6 +177,9 @@ impl std::iter::Sum for Counters {
             timeouts: a.timeouts + b.timeouts,
             frames_discarded: a.frames_discarded + b.frames_discarded,
             frames_rejected: a.frames_rejected + b.frames_rejected,
+            rdma_bytes_sent: a.rdma_bytes_sent + b.rdma_bytes_sent,
+            rdma_bytes_copied: a.rdma_bytes_copied + b.rdma_bytes_copied,
+            queue_pairs_abandoned: a.queue_pairs_abandoned + b.queue_pairs_abandoned,
         })
     }
 }

@@ -16,7 +16,7 @@ use crate::{Status, Survey};
 
 type Count<T> = (&'static str, &'static str, fn(&T) -> u64);
 
-const NIC_COUNTERS: [Count<Snapshot>; 9] = [
+const NIC_COUNTERS: [Count<Snapshot>; 12] = [
     ("sent_bytes", "Payload sent for the first time.", |it| it.transport.bytes_sent),
     ("received_bytes", "Payload received.", |it| it.transport.bytes_received),
     ("relayed_bytes", "Payload sent for other ranks.", |it| it.bytes_relayed),
@@ -28,6 +28,13 @@ const NIC_COUNTERS: [Count<Snapshot>; 9] = [
         it.frames_invalid + it.transport.frames_rejected
     }),
     ("missed_frames", "Frames that found the socket full.", |it| it.frames_missed),
+    ("rdma_sent_bytes", "Payload sent by RDMA.", |it| it.transport.rdma_bytes_sent),
+    ("rdma_copied_bytes", "Payload copied to or from registered memory.", |it| {
+        it.transport.rdma_bytes_copied
+    }),
+    ("abandoned_queue_pairs", "Queue pairs given up for a stall or an error.", |it| {
+        it.transport.queue_pairs_abandoned
+    }),
 ];
 
 /// A name that ends in `_total` is a counter, and any other a gauge.

@@ -1,0 +1,191 @@
+//! The carrier in virtual time, on a simulated NIC that really reads and writes its memory.
+
+mod network;
+mod nic;
+mod seeds;
+mod traffic;
+mod wire;
+
+use std::time::Duration;
+
+use graywire_multipath::Carrier;
+use graywire_nic::contract::{self, Rig};
+use graywire_rdma::{Cause, DEPTH, MOST_QUEUE_PAIRS, SLOT_BYTES};
+use graywire_wire::Time;
+use network::{Contract, Network};
+use traffic::{PIECE_BYTES, Traffic};
+use wire::Weather;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn pair(slots: usize) -> Traffic {
+    Traffic::connected(Network::new(1, 2, slots, true))
+}
+
+/// Sends a window of pieces from end 0 to end 1, and says how long they took.
+fn burst(traffic: &mut Traffic) -> Duration {
+    (0..DEPTH).for_each(|_| traffic.send([0, 1], PIECE_BYTES));
+    traffic.deliver()
+}
+
+#[test]
+fn it_keeps_the_carriers_contract() {
+    for (authenticate_data, loss) in [(true, 0.0), (false, 0.0), (true, 0.05), (false, 0.05)] {
+        let new = || Network::new(2, 2, 128, authenticate_data);
+        let starts: [&dyn Fn() -> Network; 2] = [&new, &|| Traffic::connected(new()).network];
+        for start in starts {
+            contract::check(|| {
+                let mut rig = Contract(start(), Weather::losing(loss));
+                rig.set_cut(false);
+                rig
+            });
+        }
+    }
+}
+
+#[test]
+fn a_queue_pair_opens_only_for_a_large_body_and_delays_none() {
+    let mut traffic = Traffic::new(Network::new(1, 2, 128, true));
+    traffic.send([0, 1], 100);
+    traffic.run_for(SECOND);
+    assert_eq!(traffic.network.ends[0].carrier.nic().queue_pairs_made, 0);
+    traffic.network.ends[0].carrier.nic().slowness = SECOND;
+    assert!(burst(&mut traffic) < 10 * MILLISECOND);
+    traffic.run_for(3 * SECOND);
+    burst(&mut traffic);
+    assert_eq!(traffic.counters(0).rdma_bytes_sent, (DEPTH * PIECE_BYTES) as u64);
+}
+
+#[test]
+fn forwarded_payload_is_never_copied() {
+    let mut traffic = pair(128);
+    traffic.send([0, 1], PIECE_BYTES);
+    traffic.deliver();
+    traffic.forward([1, 0]);
+    traffic.deliver();
+    for counters in [0, 1].map(|end| traffic.counters(end)) {
+        assert_eq!((counters.rdma_bytes_sent, counters.rdma_bytes_copied), (PIECE_BYTES as u64, 0));
+    }
+}
+
+#[test]
+fn a_body_outside_the_arena_is_copied_and_let_go() {
+    let mut traffic = pair(128);
+    traffic.send_foreign([0, 1], 3 * SLOT_BYTES);
+    traffic.deliver();
+    let counters = traffic.counters(0);
+    assert_eq!([counters.rdma_bytes_sent, counters.rdma_bytes_copied], [3 * SLOT_BYTES as u64; 2]);
+    assert_eq!(traffic.network.ends[0].arena.free_slots(), 128 - DEPTH - 1);
+}
+
+#[test]
+fn a_receiver_that_keeps_all_it_gets_stops_nobody() {
+    let mut traffic = pair(32);
+    (0..10).for_each(|_| _ = burst(&mut traffic));
+    assert_eq!(traffic.counters(0).rdma_bytes_sent, (10 * DEPTH * PIECE_BYTES) as u64);
+    assert!(traffic.counters(1).rdma_bytes_copied > 0);
+}
+
+#[test]
+fn a_stalled_queue_pair_is_left_long_before_the_nic_would_try_again() {
+    let mut traffic = pair(128);
+    (0..20).for_each(|_| _ = burst(&mut traffic));
+    traffic.network.roce.weather = Weather::losing(1.0);
+    assert!(burst(&mut traffic) < 15 * MILLISECOND);
+    assert_eq!(traffic.counters(0).queue_pairs_abandoned, 1);
+}
+
+#[test]
+fn a_gray_link_never_waits_for_the_nics_timer() {
+    let mut traffic = pair(128);
+    traffic.network.roce.weather = Weather::losing(0.005);
+    traffic.network.frames.weather = Weather::losing(0.005);
+    for _ in 0..300 {
+        assert!(burst(&mut traffic) < nic::TIMEOUT / 4);
+        traffic.run_for(10 * MILLISECOND);
+    }
+    assert!(traffic.counters(0).queue_pairs_abandoned > 1);
+}
+
+#[test]
+fn a_paused_receiver_is_silent_and_keeps_its_queue_pair() {
+    let mut traffic = pair(128);
+    let now = traffic.network.now;
+    traffic.network.ends[1].paused_until = now + SECOND / 2;
+    traffic.send([0, 1], PIECE_BYTES);
+    traffic.run_for(SECOND / 4);
+    assert_eq!(traffic.network.ends[0].carrier.silent_since(1), Some(now));
+    traffic.deliver();
+    assert_eq!(traffic.counters(0).queue_pairs_abandoned, 0);
+}
+
+#[test]
+fn late_writes_land_in_nothing_that_has_been_reused() {
+    let mut traffic = pair(128);
+    traffic.network.roce.weather.delay = SECOND;
+    burst(&mut traffic);
+    traffic.run_for(100 * MILLISECOND);
+    (0..DEPTH).for_each(|_| traffic.scribble(1));
+    traffic.run_for(2 * SECOND);
+    traffic.release_all();
+    assert_eq!(traffic.counters(0).queue_pairs_abandoned, 1);
+}
+
+#[test]
+fn a_stranger_cannot_change_a_byte() {
+    let mut traffic = pair(128);
+    traffic.network.tampering = 0.01;
+    for _ in 0..20 {
+        burst(&mut traffic);
+        traffic.run_for(SECOND / 4);
+    }
+    assert!(traffic.counters(1).frames_rejected > 1);
+}
+
+#[test]
+fn a_network_that_passes_no_rdma_is_reported_and_then_seldom_tried() {
+    let mut traffic = Traffic::new(Network::new(1, 2, 128, true));
+    traffic.network.roce.weather = Weather::losing(1.0);
+    for _ in 0..600 {
+        traffic.send([0, 1], 8 << 10);
+        assert!(traffic.deliver() < MILLISECOND);
+        traffic.run_for(SECOND / 10);
+    }
+    let carrier = &mut traffic.network.ends[0].carrier;
+    assert_eq!([carrier.poll_trouble(), carrier.poll_trouble()], [Some((1, Cause::Stalled)), None]);
+    assert!(carrier.nic().queue_pairs_made < 15);
+}
+
+#[test]
+fn a_peer_that_has_exited_is_soon_left_alone() {
+    let mut traffic = pair(128);
+    traffic.network.ends[1].paused_until = Time::NEVER;
+    traffic.send([0, 1], PIECE_BYTES);
+    traffic.cancel(|_, _| true);
+    traffic.run_for(5 * SECOND);
+    assert_eq!(traffic.network.ends[0].carrier.next_wake(), Time::NEVER);
+}
+
+#[test]
+fn queue_pairs_are_capped_and_idle_ones_give_way() {
+    let peers = MOST_QUEUE_PAIRS as u32 + 4;
+    let mut traffic = Traffic::new(Network::new(1, peers + 1, 2048, true));
+    let exchange = |traffic: &mut Traffic, peers: std::ops::RangeInclusive<u32>| {
+        for ends in peers.flat_map(|peer| [[0, peer], [peer, 0]]) {
+            traffic.send(ends, 8 << 10);
+        }
+        traffic.deliver();
+        traffic.run_for(SECOND);
+    };
+    (0..4).for_each(|_| exchange(&mut traffic, 1..=peers));
+    assert_eq!(traffic.network.ends[0].carrier.nic().queue_pairs(), 2 * MOST_QUEUE_PAIRS);
+
+    let idle = (1..=peers).find(|&peer| traffic.counters(peer as usize).rdma_bytes_sent == 0);
+    let late = idle.expect("some peer has had no queue pair");
+    (0..30).for_each(|_| exchange(&mut traffic, late..=late));
+    let before = [0, late as usize].map(|end| traffic.counters(end).rdma_bytes_sent);
+    exchange(&mut traffic, late..=late);
+    let after = [0, late as usize].map(|end| traffic.counters(end).rdma_bytes_sent);
+    assert_eq!(after, before.map(|bytes| bytes + (8 << 10)));
+}

@@ -1,0 +1,123 @@
+//! The thread that makes one NIC's blocking calls, so that the thread which keeps deadlines never does.
+//!
+//! It owns the queue pairs. Once the NIC has been dropped, it destroys those that are left, and only
+//! then lets go of the device and the arena.
+
+use std::io;
+use std::net::IpAddr;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use graywire_rdma::{Address, Arena, DEPTH, NicEvent, QueuePairId};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use rustc_hash::FxHashMap;
+
+use crate::counters::LossCounters;
+use crate::device::Device;
+use crate::port::Rail;
+use crate::queue_pair::{Poster, QueuePair};
+
+/// How often the port's counters are read while it has queue pairs. The kernel keeps them for 10 ms.
+const READ_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(crate) enum Command {
+    Create(QueuePairId),
+    Connect(QueuePairId, Address, u32),
+    Destroy(QueuePairId),
+    /// The interface has this address from now on.
+    Renumber(IpAddr),
+}
+
+/// An event, and with [`NicEvent::Created`] the way to post to the new queue pair.
+pub(crate) type Reply = (NicEvent, Option<Poster>);
+
+/// What the NIC and its helper both have.
+pub(crate) struct Shared {
+    /// Holds the bell and the device's channel.
+    pub poller: Epoll,
+    /// Rung after each reply.
+    pub bell: EventFd,
+    pub device: OnceLock<Arc<Device>>,
+}
+
+pub(crate) struct Helper {
+    queue_pairs: FxHashMap<QueuePairId, QueuePair>,
+    pub shared: Arc<Shared>,
+    rail: Rail,
+    arena: Arena,
+    counters: Option<LossCounters>,
+    replies: Sender<Reply>,
+}
+
+impl Helper {
+    pub fn new(rail: Rail, arena: Arena, replies: Sender<Reply>) -> io::Result<Self> {
+        let poller = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
+        poller.add(&bell, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+        let shared = Arc::new(Shared { poller, bell, device: OnceLock::new() });
+        Ok(Self { queue_pairs: FxHashMap::default(), shared, rail, arena, counters: None, replies })
+    }
+
+    /// The device, which is opened now if it has not been yet.
+    pub fn device(&mut self) -> io::Result<Arc<Device>> {
+        if let Some(device) = self.shared.device.get() {
+            return Ok(device.clone());
+        }
+        let device = Arc::new(Device::open(&self.rail, self.arena.clone())?);
+        self.shared.poller.add(device.channel(), EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+        self.counters = Some(LossCounters::of(&device.port));
+        Ok(self.shared.device.get_or_init(|| device).clone())
+    }
+
+    pub fn serve(mut self, commands: Receiver<Command>) {
+        let mut read_at = Instant::now();
+        loop {
+            let wait = if self.queue_pairs.is_empty() { Duration::MAX } else { READ_INTERVAL };
+            match commands.recv_timeout(wait) {
+                Ok(command) => self.obey(command),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if read_at.elapsed() >= READ_INTERVAL {
+                read_at = Instant::now();
+                let losses = self.counters.as_mut().map(LossCounters::read);
+                for (way, _) in losses.into_iter().flatten().filter(|&(_, count)| count > 0) {
+                    self.reply(NicEvent::Loss(way), None);
+                }
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        let (id, outcome) = match command {
+            Command::Create(id) => (id, self.create(id)),
+            Command::Connect(id, far, psn) => {
+                let Some(queue_pair) = self.queue_pairs.get(&id) else { return };
+                (id, queue_pair.connect(far, psn).map(|()| (NicEvent::Connected(id), None)))
+            }
+            Command::Destroy(id) => {
+                let destroyed = self.queue_pairs.remove(&id).map_or(Ok(()), |mut it| it.destroy());
+                (id, destroyed.map(|()| (NicEvent::Destroyed(id), None)))
+            }
+            Command::Renumber(address) => return self.rail.address = address,
+        };
+        let failure = |error: io::Error| (NicEvent::Failed(id, error.to_string()), None);
+        let (event, poster) = outcome.unwrap_or_else(failure);
+        self.reply(event, poster);
+    }
+
+    fn create(&mut self, id: QueuePairId) -> io::Result<Reply> {
+        let queue_pair = QueuePair::create(&self.device()?, &self.rail, DEPTH)?;
+        let reply = (NicEvent::Created(id, queue_pair.address()), Some(queue_pair.poster()));
+        self.queue_pairs.insert(id, queue_pair);
+        Ok(reply)
+    }
+
+    /// Neither can fail unless the NIC has been dropped, or has long had cause to wake.
+    fn reply(&self, event: NicEvent, poster: Option<Poster>) {
+        let _ = self.replies.send((event, poster));
+        let _ = self.shared.bell.write(1);
+    }
+}

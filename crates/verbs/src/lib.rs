@@ -1,0 +1,27 @@
+//! RDMA NICs for `graywire-rdma`, by way of libibverbs.
+//!
+//! The library is loaded at run time, so building needs no headers, and a machine without it can
+//! use every other carrier. No RDMA hardware has been used: this has run only on Soft-RoCE.
+//!
+//! | Module | Mechanism |
+//! |---|---|
+//! | `nic`, `helper` | The carrier's NIC, and the thread that makes its blocking calls. Start here |
+//! | `port` | Which port and GID an interface's address is |
+//! | `device`, `queue_pair` | The objects of libibverbs, each destroyed when it is dropped |
+//! | `counters` | The losses that a port has counted |
+//! | `trial` | The doctor's tests of a rail, and of the fence |
+//! | `abi` | The library's functions and structures |
+
+#![allow(unsafe_code)]
+
+mod abi;
+mod counters;
+mod device;
+mod helper;
+mod nic;
+mod port;
+mod queue_pair;
+pub mod trial;
+
+pub use nic::VerbsNic;
+pub use port::{Options, Rail};

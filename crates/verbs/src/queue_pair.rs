@@ -1,0 +1,164 @@
+//! A reliable (RC) queue pair. To make, connect or destroy one may block for a second or more.
+
+use std::io;
+use std::ops::Range;
+use std::ptr::null_mut;
+use std::sync::Arc;
+
+use graywire_rdma::Address;
+
+use crate::abi::{self, AhAttr, Owned, Qp, QpAttr, QpInitAttr, RecvWr, SendWr, check};
+use crate::device::Device;
+use crate::port::{Options, Place, Rail};
+
+/// The NIC waits 4.096 us times two to this power, or 1.07 s, before it sends a packet again. The
+/// carrier leaves a stalled queue pair long before, so the NIC can afford to outlast congestion.
+const TIMEOUT: u8 = 18;
+/// Not 7, with which Soft-RoCE never gives up.
+const RETRIES: u8 = 6;
+/// Stands for 0.64 ms. The carrier sends only into slots that have been granted.
+const RNR_TIMER: u8 = 12;
+const HOP_LIMIT: u8 = 255;
+const FLOW_LABEL_MASK: u32 = (1 << 20) - 1;
+
+pub(crate) struct QueuePair {
+    /// `None` once it has been destroyed.
+    qp: Option<Owned<Qp>>,
+    poster: Poster,
+    device: Arc<Device>,
+    place: Place,
+    options: Options,
+}
+
+/// Lets another thread post to a queue pair, which never blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Poster(*mut Qp);
+
+// SAFETY: libibverbs lets any thread use any object.
+unsafe impl Send for Poster {}
+
+impl QueuePair {
+    /// With room for `depth` sends and as many receives.
+    pub fn create(device: &Arc<Device>, rail: &Rail, depth: usize) -> io::Result<Self> {
+        let (mut place, verbs) = (device.port.place_of(rail)?, device.port.functions);
+        let mut shape = QpInitAttr {
+            qp_context: 0,
+            send_cq: device.queue.raw,
+            recv_cq: device.queue.raw,
+            srq: 0,
+            max_send_wr: depth as u32,
+            max_recv_wr: depth as u32,
+            max_send_sge: 2,
+            max_recv_sge: 1,
+            max_inline_data: 0,
+            qp_type: abi::QPT_RC,
+            sq_sig_all: 1,
+        };
+        // SAFETY: the result keeps the device.
+        let qp = unsafe {
+            let raw = (verbs.ibv_create_qp)(device.domain.raw, &mut shape);
+            let qp = Owned::new("making a queue pair", raw, verbs.ibv_destroy_qp)?;
+            place.address.number = (*raw).qp_num;
+            qp
+        };
+        let (poster, device) = (Poster(qp.raw), device.clone());
+        Ok(Self { qp: Some(qp), poster, device, place, options: rail.options })
+    }
+
+    pub fn address(&self) -> Address {
+        self.place.address
+    }
+
+    pub fn poster(&self) -> Poster {
+        self.poster
+    }
+
+    /// The peer gets no right to read or write memory. It can only send into what is posted.
+    pub fn connect(&self, far: Address, psn: u32) -> io::Result<()> {
+        let Options { traffic_class, service_level, pkey_index, .. } = self.options;
+        let port_num = self.device.port.number;
+        let attributes = |qp_state| QpAttr {
+            qp_state,
+            port_num,
+            pkey_index,
+            path_mtu: self.place.address.mtu.min(far.mtu).into(),
+            rq_psn: psn,
+            sq_psn: psn,
+            dest_qp_num: far.number,
+            ah_attr: AhAttr {
+                dgid: far.gid,
+                // The UDP source port comes from it, so each queue pair draws its own ECMP path.
+                flow_label: psn & FLOW_LABEL_MASK,
+                sgid_index: self.place.gid_index,
+                hop_limit: HOP_LIMIT,
+                traffic_class,
+                dlid: far.lid,
+                sl: service_level,
+                is_global: self.place.is_roce.into(),
+                port_num,
+                ..AhAttr::default()
+            },
+            min_rnr_timer: RNR_TIMER,
+            timeout: TIMEOUT,
+            retry_cnt: RETRIES,
+            rnr_retry: RETRIES,
+            ..QpAttr::default()
+        };
+        let route = abi::QP_AV | abi::QP_PATH_MTU | abi::QP_DEST_QPN;
+        let receiving = abi::QP_RQ_PSN | abi::QP_MAX_DEST_RD_ATOMIC | abi::QP_MIN_RNR_TIMER;
+        let retrying = abi::QP_TIMEOUT | abi::QP_RETRY_CNT | abi::QP_RNR_RETRY;
+        for (state, mask) in [
+            (abi::QPS_INIT, abi::QP_PORT | abi::QP_PKEY_INDEX | abi::QP_ACCESS_FLAGS),
+            (abi::QPS_RTR, route | receiving),
+            (abi::QPS_RTS, retrying | abi::QP_SQ_PSN | abi::QP_MAX_QP_RD_ATOMIC),
+        ] {
+            let modify = self.device.port.functions.ibv_modify_qp;
+            // SAFETY: the queue pair exists, and only the attributes in the mask are read.
+            let status = unsafe { modify(self.poster.0, &attributes(state), abi::QP_STATE | mask) };
+            check("connecting a queue pair", status)?;
+        }
+        Ok(())
+    }
+
+    /// The fence. If it fails, the device and its arena are kept for good.
+    pub fn destroy(&mut self) -> io::Result<()> {
+        let destroyed = self.qp.take().map_or(Ok(()), Owned::destroy);
+        destroyed.inspect_err(|_| std::mem::forget(self.device.clone()))
+    }
+}
+
+impl Drop for QueuePair {
+    fn drop(&mut self) {
+        let _ = self.destroy();
+    }
+}
+
+impl Poster {
+    /// # Safety
+    /// The queue pair must exist, on `device`. See also [`graywire_rdma::Nic::post_send`].
+    pub unsafe fn send(
+        self,
+        device: &Device,
+        id: u64,
+        ranges: [Range<usize>; 2],
+    ) -> io::Result<()> {
+        let spans = ranges.map(|range| device.span(range));
+        let (sg_list, opcode) = (spans.as_ptr(), abi::WR_SEND);
+        let request = SendWr { wr_id: id, next: 0, sg_list, num_sge: 2, opcode, rest: [0; _] };
+        // SAFETY: the caller vouches for it.
+        check("sending", unsafe {
+            (device.operations().post_send)(self.0, &request, &mut null_mut())
+        })
+    }
+
+    /// # Safety
+    /// The queue pair must exist, on `device`. See also [`graywire_rdma::Nic::post_receive`].
+    pub unsafe fn receive(self, device: &Device, id: u64, range: Range<usize>) -> io::Result<()> {
+        let span = device.span(range);
+        let request = RecvWr { wr_id: id, next: 0, sg_list: &span, num_sge: 1 };
+        // SAFETY: the caller vouches for it.
+        check("granting", unsafe {
+            (device.operations().post_recv)(self.0, &request, &mut null_mut())
+        })
+    }
+}
