@@ -10,7 +10,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use graywire_rdma::{Address, Arena, DEPTH, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId};
+use graywire_rdma::{
+    Address, Arena, DEPTH, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId, SLOT_BYTES,
+};
 use graywire_wire::Time;
 
 const MTU: usize = 4096;
@@ -99,6 +101,16 @@ impl SimulatedNic {
 
     pub fn queue_pairs(&self) -> usize {
         self.queue_pairs.len()
+    }
+
+    /// Whether it may yet read or write the slot that begins at `start`.
+    pub fn may_touch(&self, start: *const u8) -> bool {
+        let slot = start.addr().wrapping_sub(self.arena.memory().addr()) / SLOT_BYTES;
+        self.queue_pairs.values().any(|it| {
+            let sends = it.packets.iter().flat_map(|packet| &packet.ranges);
+            let mut posted = sends.chain(&it.receives);
+            posted.any(|range| !range.is_empty() && range.start / SLOT_BYTES == slot)
+        })
     }
 
     /// Does what is due, and returns what it sends.

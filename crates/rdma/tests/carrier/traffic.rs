@@ -10,7 +10,7 @@ use graywire_nic::RailCarrier;
 use graywire_topology::EndpointId;
 use graywire_transport::{Counters, Heap};
 
-use crate::network::Network;
+use crate::network::{End, Network};
 
 pub const PIECE_BYTES: usize = 56 << 10;
 /// How many bodies are kept, at all ends together.
@@ -116,7 +116,10 @@ impl Traffic {
     fn make(&mut self, end: EndpointId, bytes: usize) -> (u64, Bytes) {
         self.lengths.push(bytes);
         let token = self.lengths.len() as u64 - 1;
-        let mut block = self.network.ends[end as usize].arena.allocate(bytes);
+        let End { arena, carrier, .. } = &mut self.network.ends[end as usize];
+        let mut block = arena.allocate(bytes);
+        let is_posted = carrier.nic().may_touch((*block).as_ref().as_ptr());
+        assert!(!is_posted, "a slot was reused before its completion or its fence");
         (*block).as_mut().copy_from_slice(&self.body_of(token));
         (token, block.freeze(bytes))
     }
