@@ -7,6 +7,7 @@ use bytes::Bytes;
 use graywire_wire::{Rank, Time};
 
 use crate::entry::LogEntry;
+use crate::first_cause::FirstCause;
 use crate::garbage::Garbage;
 use crate::message::{Message, MessageKind};
 use crate::outcome::Instance;
@@ -42,6 +43,7 @@ pub(crate) struct Effects {
     pub failures_heard: BTreeMap<(GroupId, Rank), u64>,
     pub completions: VecDeque<Completion>,
     pub events: VecDeque<(Time, Event)>,
+    pub first_cause: FirstCause,
     pub probes: Probes,
     pub garbage: Garbage,
     pub stale_messages: u64,
@@ -53,6 +55,7 @@ pub(crate) struct Effects {
 
 impl Effects {
     pub fn report(&mut self, event: Event) {
+        self.first_cause.observe(self.now, &event);
         self.events.push_back((self.now, event));
     }
 
@@ -76,6 +79,9 @@ impl Effects {
         result: Result<Done, Error>,
         buffers: Option<Box<dyn Buffers>>,
     ) {
+        if let Err(error) = &result {
+            self.first_cause.observe_error(error);
+        }
         self.completions.push_back(Completion { ticket, result, buffers });
     }
 }

@@ -297,6 +297,7 @@ impl Engine {
             self_test.start(deadline, |rank| !health.exited().contains(&rank), effects);
         }
         self.advance_shrinks();
+        self.groups.pass_on_first_cause(self.self_test.deadline(), &mut self.effects);
         self.send_failure_notices();
         let Self { links, groups, effects, .. } = self;
         self.has_work |= effects.garbage.collect();

@@ -25,7 +25,7 @@ pub enum Event {
     Fenced { group: GroupId, epoch: u32 },
     /// Every member is there.
     Joined { group: GroupId, epoch: u32 },
-    /// Collectives from `seq` on spare these servers.
+    /// Collectives from `seq` on spare these servers, which have the job's numbers.
     Replanned {
         group: GroupId,
         seq: u64,

@@ -6,6 +6,7 @@
 //! only when something else needs it, so they cost it nothing.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::GroupId;
 use crate::effects::Effects;
@@ -68,6 +69,17 @@ impl Groups {
     /// Makes all active that are held, for news that concerns them all.
     pub fn activate_held(&mut self) {
         self.active.append(&mut self.idle);
+    }
+
+    /// Has every communicator that is held pass on the first cause, if this turn has changed that.
+    pub fn pass_on_first_cause(&mut self, deadline: Duration, effects: &mut Effects) {
+        let was_relied_on = |id, epoch| {
+            self.holders.contains_key(&id) && self.get(id).is_some_and(|it| it.was_relied_on(epoch))
+        };
+        if effects.first_cause.review(effects.now, deadline, was_relied_on) {
+            self.activate_held();
+            self.active.values_mut().for_each(|it| it.give_excuse(effects));
+        }
     }
 
     /// Sets aside those that have nothing under way.

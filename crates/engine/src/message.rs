@@ -62,14 +62,19 @@ pub(crate) enum MessageKind {
         overdue: Option<Duration>,
     },
     /// The sender has made the calls below this number, and has had none under way for so long. The body,
-    /// if any, is the worst stall in its server.
+    /// if any, is the worst stall in its server, with whom it is waiting for if it `has_holdup`.
     Answer {
         called: u64,
         idle: Duration,
+        has_holdup: bool,
     },
     /// The sender's caller is told of the failure of the last of so many calls. Its epoch may have ended.
     FailedCalls(u64),
     Replan(ReplanPhase),
+    /// The body says what keeps the sender's caller away, in place of any earlier version.
+    Excuse {
+        version: u64,
+    },
     /// It is about sends and receives. Its epoch is the last that its sender had joined, and may have ended.
     Stream(StreamMessage),
     /// Asks for a `Pong`, for the sake of a call with this deadline. It belongs to no communicator.
@@ -231,7 +236,7 @@ impl MessageKind {
             Self::Ask { number, signature, overdue } => {
                 (3, overdue.map_or(0, ms), number, signature)
             }
-            Self::Answer { called, idle } => (4, ms(idle), called, 0),
+            Self::Answer { called, idle, has_holdup } => (4, ms(idle), called, has_holdup.into()),
             Self::Replan(ReplanPhase::Hold { version }) => (5, version, 0, 0),
             Self::Replan(ReplanPhase::Holding { version, next }) => (6, version, next, 0),
             Self::Replan(ReplanPhase::Adopt { version, first }) => (7, version, first, 0),
@@ -242,6 +247,7 @@ impl MessageKind {
             Self::Splits { number } => (0x4a, 0, number, 0),
             Self::Election => (0x32, 0, 0, 0),
             Self::FailedCalls(calls) => (FAILED_CALLS, 0, calls, 0),
+            Self::Excuse { version } => (0x22, 0, version, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
             Self::Piece(label) => {
@@ -262,7 +268,7 @@ impl MessageKind {
             )),
             2 => Self::CommitMessage(CommitMessage::Commit(first)),
             3 => Self::Ask { number: first, signature: second, overdue: (small > 0).then(time) },
-            4 => Self::Answer { called: first, idle: time() },
+            4 => Self::Answer { called: first, idle: time(), has_holdup: second != 0 },
             5 => Self::Replan(ReplanPhase::Hold { version: small }),
             6 => Self::Replan(ReplanPhase::Holding { version: small, next: first }),
             7 => Self::Replan(ReplanPhase::Adopt { version: small, first }),
@@ -283,6 +289,7 @@ impl MessageKind {
             0x4a => Self::Splits { number: first },
             0x32 => Self::Election,
             FAILED_CALLS => Self::FailedCalls(first),
+            0x22 => Self::Excuse { version: first },
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
@@ -300,9 +307,10 @@ impl MessageKind {
 impl Message {
     pub fn class(&self) -> Class {
         match self.kind {
-            MessageKind::Piece(_) | MessageKind::Entry(_) | MessageKind::Election => {
-                (self.chosen_class)(self.group.0)
-            }
+            MessageKind::Piece(_)
+            | MessageKind::Entry(_)
+            | MessageKind::Election
+            | MessageKind::Excuse { .. } => (self.chosen_class)(self.group.0),
             MessageKind::Stream(StreamMessage::Fragment(it)) => {
                 let class =
                     if it.content.bytes() <= SMALL_SEND_BYTES { Class::Small } else { Class::Bulk };

@@ -3,6 +3,8 @@
 //! Members make the same call at different times: one before an epoch ends, and another several epochs later.
 //! So the cause that a call is given depends only on its place in the count of calls, on the closes, and on the joins.
 
+use graywire_wire::Rank;
+
 use crate::entry::Close;
 use crate::outcome::Start;
 use crate::{Cause, FailedRank};
@@ -34,13 +36,13 @@ impl Causes {
 
     /// Whether a join may have committed unheard, by this `epoch`. Those who had heard would give the next call
     /// another cause. None has with a process that had exited.
-    pub fn is_in_doubt(&self, epoch: u32) -> bool {
+    pub fn is_in_doubt(&self, epoch: u32, is_member: impl Fn(Rank) -> bool) -> bool {
         let last = self.0.iter().rposition(|it| it.start.is_some()).unwrap_or(0);
         let mut broken = None;
         self.0.iter().take(epoch as usize + 1).skip(last).any(|it| {
             let roster = Some(it.evidence.roster);
             let is_in_doubt = it.start.is_none() && it.evidence.limit > 0 && roster != broken;
-            if let Cause::Exited(_) = it.cause {
+            if matches!(it.cause, Cause::Exited(who) if is_member(who.rank)) {
                 broken = roster;
             }
             is_in_doubt

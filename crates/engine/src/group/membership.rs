@@ -12,7 +12,7 @@ use crate::effects::Effects;
 use crate::entry::{LogEntry, LogRecord};
 use crate::message::{Message, MessageKind};
 use crate::outcome::Tree;
-use crate::{Config, FailedRank, GroupId};
+use crate::{Cause, Config, FailedRank, GroupId};
 
 /// Who is in a communicator: the translation between its members and the job's ranks.
 #[derive(Clone)]
@@ -97,6 +97,17 @@ impl Membership {
     pub fn entry(&self, epoch: u32, log_record: LogRecord) -> LogEntry {
         let (by, incarnation) = (self.rank_of(self.me), self.incarnation);
         LogEntry::LogRecord { group: self.id, epoch, by, incarnation, log_record }
+    }
+
+    /// Whether the rank that `cause` names, if any, is one of the job's, on that server.
+    pub fn is_of_job(&self, cause: &Cause) -> bool {
+        cause.culprit().is_none_or(|it| it.rank < self.job.size() && it == self.culprit(it.rank))
+    }
+
+    /// The job's number for one of this communicator's servers.
+    pub fn job_server(&self, server: u32) -> Option<u32> {
+        let member = (server < self.layout.servers()).then(|| self.layout.members_of(server)[0])?;
+        Some(self.job.server_of(self.rank_of(member)))
     }
 
     pub fn culprit(&self, rank: Rank) -> FailedRank {

@@ -8,7 +8,7 @@
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`entries`], [`termination`], [`bypass`], [`timing`] | Settling it after a fault, through the log or past it |
-//! | [`diagnosis`], [`causes`] | Whose fault that was, and which calls it failed |
+//! | [`diagnosis`], [`passing_on`], [`causes`] | Whose fault that was, here or elsewhere, and which calls it failed |
 //! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
 //! | [`joins`], [`orphans`] | Recovering and resyncing, and the calls that only a dead process had made |
 //! | [`predecessors`] | Keeping out the processes that have been replaced |
@@ -30,6 +30,7 @@ mod joins;
 mod membership;
 mod offer;
 mod orphans;
+mod passing_on;
 mod point_to_point;
 mod predecessors;
 mod product;
@@ -246,13 +247,12 @@ impl Group {
             MessageKind::CommitMessage(commit_message) => {
                 self.participant.handle_commit_message(from, message.epoch, commit_message)
             }
-            MessageKind::Answer { called, idle } => diagnosis.probe.handle_answer(
-                context.effects.now,
-                from,
-                called,
-                idle,
-                &message.body,
-            ),
+            MessageKind::Answer { .. } => {
+                diagnosis.probe.handle_answer(from, message.kind, &message.body, context)
+            }
+            MessageKind::Excuse { version } => {
+                diagnosis.excuses.handle(message.from, version, &message.body, &self.membership)
+            }
             MessageKind::Replan(round) => {
                 let (next, tree) = (executor.next_unplanned(), self.participant.tree());
                 replan.handle(from, round, message.body, next, tree, context);
@@ -322,6 +322,7 @@ impl Group {
         let Epoch { executor, diagnosis, .. } = &mut self.epoch;
         diagnosis.advance(deadline, slots, executor, self_test, context);
         diagnosis.probe.advance(executor, self.participant.tree(), context);
+        self.give_excuse(effects);
         self.terminate(effects);
         self.follow_outcome(effects);
         self.bypass(effects);
@@ -408,6 +409,10 @@ impl Group {
         {
             if let Some(degraded) = news {
                 let seq = *first_seq + executor.next_unplanned() - 1;
+                let renumbered = |it: DegradedServer| {
+                    Some(DegradedServer { server: self.membership.job_server(it.server)?, ..it })
+                };
+                let degraded = degraded.into_iter().filter_map(renumbered).collect();
                 context.effects.report(Event::Replanned {
                     group: self.membership.id,
                     seq,

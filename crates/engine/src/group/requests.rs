@@ -206,8 +206,9 @@ impl Group {
     }
 
     fn may_have_missed_join(&self) -> bool {
+        let is_member = |rank| self.membership.member_of(rank).is_some();
         self.participant.present_start().is_none()
-            && self.doubts.joined_in.is_some_and(|it| self.causes.is_in_doubt(it))
+            && self.doubts.joined_in.is_some_and(|it| self.causes.is_in_doubt(it, is_member))
     }
 
     fn admit(&self) -> Result<(), Error> {

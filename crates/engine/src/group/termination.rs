@@ -92,6 +92,10 @@ impl Group {
             self.write_close(self.closing(), effects);
         }
         if fence <= now {
+            // No close has given a cause, and the caller is about to leave its other communicators.
+            if let Some(suspect) = self.epoch.diagnosis.suspect() {
+                effects.first_cause.note_failure(now, suspect.clone());
+            }
             self.participant.fence();
         }
     }
@@ -151,12 +155,16 @@ impl Group {
 
     /// The close that this member would make now.
     pub(super) fn closing(&self) -> Close {
+        let diagnosis = &self.epoch.diagnosis;
+        let nearest = diagnosis.cause(&self.membership);
+        let first = || diagnosis.excuses.trace(nearest.clone());
+        let cause = self.epoch.bypass.cause.clone().unwrap_or_else(first);
         Close {
             evidence: self.participant.evidence(),
             start: self.start(),
-            cause: (self.epoch.bypass.cause.clone())
-                .unwrap_or_else(|| self.epoch.diagnosis.cause(&self.membership)),
-            is_orderly: self.point_to_point.goes_on(),
+            // An exit that has been passed on is not one of those that were in good order.
+            is_orderly: self.point_to_point.goes_on() && cause == nearest,
+            cause,
         }
     }
 

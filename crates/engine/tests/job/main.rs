@@ -19,6 +19,7 @@ mod joins;
 mod lateness;
 mod majority;
 mod majority_fuzz;
+mod meshes;
 mod message_fuzz;
 mod messages;
 mod nics;

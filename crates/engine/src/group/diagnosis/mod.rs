@@ -4,7 +4,12 @@
 //! *before* its alarm, members write the worst that they have seen in the last deadline to the log, where
 //! [`reports`] weighs it. A report ends nothing, and a close names whom its writer has read of.
 //! It waits for no report, unless all that it has are from one server that reached nobody.
+//!
+//! The member that is found may only have been kept away by another communicator. It has then given
+//! one of its [`excuses`], which names the rank at the end of its [`holdup`], or an earlier failure.
 
+mod excuses;
+mod holdup;
 mod intervals;
 mod mismatch;
 mod progress_probe;
@@ -15,6 +20,7 @@ use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
+use self::excuses::Excuses;
 pub(crate) use self::intervals::{OVERDUE_FRACTION, tick};
 use self::mismatch::Mismatch;
 use self::progress_probe::{ProgressProbe, STALLED};
@@ -25,6 +31,7 @@ use super::membership::{Membership, SendContext};
 use super::timing::{Slots, settling_margin};
 use crate::Cause;
 use crate::entry::{FaultReport, LogEntry, LogRecord, Report, Stall, StallKind};
+use crate::first_cause::Holdup;
 
 #[derive(Default)]
 pub(super) struct Diagnosis {
@@ -56,6 +63,9 @@ pub(super) struct Diagnosis {
     replied: u32,
     /// When the members' turns to report begin, until this one has had its own.
     review_at: Option<Time>,
+    /// Who has held up its oldest call, as of the last question or answer.
+    holdup: Option<Holdup>,
+    pub excuses: Excuses,
 }
 
 impl Diagnosis {
@@ -170,6 +180,16 @@ impl Diagnosis {
             .unwrap_or(Cause::Deadline)
     }
 
+    /// Whether it knows of a reason for the epoch's end that needs no more evidence.
+    pub fn has_reason(&self) -> bool {
+        self.certain.is_some()
+    }
+
+    /// What this member alone would put its oldest call's wait down to.
+    pub fn suspect(&self) -> Option<&Cause> {
+        self.holdup.as_ref().map(|it| &it.cause)
+    }
+
     pub fn next_wake(&self, calls: &Executor, slots: Slots, membership: &Membership) -> Time {
         let review_at = self.review_at.map_or(Time::NEVER, |at| at + slots.stagger(membership.me));
         self.probe.next_wake(calls).min(self.opens_at(calls, slots, membership)).min(review_at)
@@ -209,6 +229,7 @@ impl Diagnosis {
             stalls.max_by_key(|it| weight(it, membership))
         };
         let least = deadline / OVERDUE_FRACTION;
+        self.follow_holdup(deadline, calls, own, context);
         let slightest = || worst(&mut own.stalls(&window, deadline), Duration::ZERO);
         if !self.probe.askers.is_empty() {
             // A member that still waits for an earlier call, or for its join, is not idle.
@@ -223,7 +244,8 @@ impl Diagnosis {
             // The asker takes a stall to have ended as it is told, so one from before its call must be left out.
             let since = self.probe.asked_since().max(window.start)..now;
             let stall = worst(&mut own.stalls(&since, deadline), Duration::ZERO);
-            self.probe.answer(idle, stall, calls, context);
+            let holdup = self.explain(since, least, calls, context);
+            self.probe.answer(idle, stall, holdup, calls, context);
         }
         let opens = self.opens_at(calls, slots, membership) <= now;
         let turn = self.review_at.take_if(|at| *at + slots.stagger(membership.me) <= now);

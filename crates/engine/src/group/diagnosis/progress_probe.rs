@@ -19,7 +19,9 @@ use graywire_wire::Time;
 
 use super::intervals::{Intervals, OVERDUE_FRACTION, length, overlap, tick};
 use super::self_test::SelfTest;
+use crate::Cause;
 use crate::entry::{Stall, StallKind, encode};
+use crate::first_cause::{Holdup, Told};
 use crate::group::executor::{Executor, PendingCall};
 use crate::group::membership::{Membership, SendContext};
 use crate::message::MessageKind;
@@ -50,6 +52,8 @@ pub(crate) struct ProgressProbe {
     neighbours: BTreeMap<Member, CallProgress>,
     /// Those whose questions have yet to be answered.
     pub askers: Vec<Member>,
+    /// Whether an answer has come since the holdup was last worked out.
+    pub has_news: bool,
     /// When this member's join or latest collective committed, unless its calls have since failed.
     pub free_since: Option<Time>,
     /// When it made the latest collective that has committed.
@@ -71,6 +75,10 @@ struct CallProgress {
     has_called: bool,
     /// What it last said was wrong in its server, and when. It may not get to tell the log itself.
     told: Option<(Stall, Time)>,
+    /// What it said had kept it away, when it was last late.
+    excuse: Option<Holdup>,
+    /// Whom it was last waiting for in this communicator.
+    holdup: Option<Holdup>,
 }
 
 impl ProgressProbe {
@@ -166,6 +174,11 @@ impl ProgressProbe {
         self.first_caller.called_at
     }
 
+    /// That call's number.
+    pub(super) fn asked_about(&self) -> u64 {
+        self.first_caller.number
+    }
+
     /// A stall that was over by then has cost the open calls nothing. One in the last call may have, since the others
     /// can have seen that commit and gone on.
     pub(super) fn stalls_matter_from(&self, calls: &Executor) -> Time {
@@ -174,42 +187,72 @@ impl ProgressProbe {
         self.last_called_at.min(if first.number >= oldest { first.called_at } else { Time::NEVER })
     }
 
-    /// Answers the questions that have come, and tells of the `worst` in this server.
+    /// Answers the questions that have come, and tells of the `worst` in this server and of the `holdup`.
     pub(super) fn answer(
         &mut self,
         idle: Duration,
         worst: Option<Stall>,
+        holdup: Option<Holdup>,
         calls: &Executor,
         context: &mut SendContext<'_>,
     ) {
-        let body = worst.map(|it| Bytes::from(encode(&it))).unwrap_or_default();
+        let (called, has_holdup) = (calls.next_number(), holdup.is_some());
+        let body = Bytes::from(match holdup {
+            Some(holdup) => encode(&(worst, holdup.tell(context.effects.now))),
+            None => worst.as_ref().map(encode).unwrap_or_default(),
+        });
         for to in self.askers.drain(..) {
-            context.send(
-                to,
-                MessageKind::Answer { called: calls.next_number(), idle },
-                body.clone(),
-            );
+            context.send(to, MessageKind::Answer { called, idle, has_holdup }, body.clone());
         }
     }
 
     pub fn handle_answer(
         &mut self,
-        now: Time,
         from: Member,
-        called: u64,
-        idle: Duration,
+        answer: MessageKind,
         body: &[u8],
+        context: &SendContext<'_>,
     ) {
+        let MessageKind::Answer { called, idle, has_holdup } = answer else { return };
+        let (now, membership) = (context.effects.now, context.membership);
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
         let FirstCaller { number, called_at, idle: usual } = neighbour.question;
         neighbour.silence.end(now);
-        neighbour.told = postcard::from_bytes(body).ok().map(|stall| (stall, now));
+        let (stall, holdup): (Option<Stall>, Option<Told>) = match has_holdup {
+            true => {
+                postcard::from_bytes(body).map_or((None, None), |(stall, it)| (stall, Some(it)))
+            }
+            false => (postcard::from_bytes(body).ok(), None),
+        };
+        neighbour.told = stall.map(|stall| (stall, now));
+        let holdup = holdup.filter(|it| membership.is_of_job(&it.cause));
+        let holdup = holdup.map(|it| Holdup::heard(it, now));
+        match called <= number && !idle.is_zero() {
+            true => neighbour.excuse = holdup,
+            false => neighbour.holdup = holdup,
+        }
+        self.has_news = true;
         neighbour.has_called = called > number;
         if called <= number {
             neighbour.was_stalled = idle >= STALLED;
             neighbour.lateness = called_at.max(now - idle)..now;
             neighbour.excused_until = now - idle.saturating_sub(usual);
         }
+    }
+
+    /// Each neighbour's lateness, put down to whatever kept it away, and whom each is waiting for.
+    pub(super) fn holdups(&self, membership: &Membership) -> impl Iterator<Item = Holdup> {
+        let me = membership.rank_of(membership.me);
+        self.neighbours.iter().flat_map(move |(&member, it)| {
+            let own = Cause::Late(membership.culprit(membership.rank_of(member)));
+            let during = it.lateness.clone();
+            let late = match it.excuse.clone() {
+                Some(excuse) if excuse.via.contains(&me) => Holdup { cause: own, during, ..excuse },
+                Some(excuse) => Holdup { during, ..excuse },
+                None => Holdup::new(own, during),
+            };
+            [late].into_iter().chain(it.holdup.clone())
+        })
     }
 
     /// How long each neighbour was late or silent during `window`, and what it told of other members.
