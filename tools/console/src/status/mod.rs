@@ -6,6 +6,7 @@ mod ranks;
 #[cfg(test)]
 mod tests;
 mod text;
+mod waits;
 
 use serde::Serialize;
 

@@ -1,17 +1,13 @@
 //! Who holds the job up.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use graywire::control::{Reply, Vitals};
-use graywire::{GroupId, GroupSnapshot};
 use graywire_wire::Rank;
 use serde::Serialize;
 
+use super::waits::{Waits, groups};
 use crate::Survey;
-
-/// Ranks never call at quite the same time, and less than this is not worth a word.
-const LATE_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Who {
@@ -36,10 +32,6 @@ pub struct Roll {
     pub left_out: Vec<Who>,
 }
 
-fn groups(reply: &Reply<Vitals>) -> impl Iterator<Item = &GroupSnapshot> {
-    reply.answer.snapshot.iter().flat_map(|snapshot| &snapshot.groups)
-}
-
 impl Roll {
     pub fn of(survey: &Survey) -> Self {
         let left_out = BTreeSet::from_iter(&survey.overview.left_out);
@@ -51,34 +43,15 @@ impl Roll {
                 && !survey.ranks.is_empty(),
             ..Self::default()
         };
-        // For each communicator, since when somebody has waited for each call.
-        let mut waits = BTreeMap::<(GroupId, u32), BTreeMap<u64, Instant>>::new();
-        for (reply, group) in
-            replies().flat_map(|reply| groups(reply).map(move |group| (reply, group)))
-        {
-            let Some(wait) = group.waiting_since.map(|since| reply.answer.now - since) else {
-                continue;
-            };
-            roll.longest_wait = roll.longest_wait.max(Some(wait));
-            let since = reply.heard.checked_sub(wait).unwrap_or(reply.heard);
-            let calls = waits.entry((group.group, group.epoch)).or_default();
-            let earliest = calls.entry(group.committed).or_insert(since);
-            *earliest = since.min(*earliest);
-        }
-        // The answers are not of one instant, so this is the least that a rank can be late by.
-        let lateness = |reply: &Reply<Vitals>| {
-            let each = groups(reply).filter_map(|group| {
-                let unmade = waits.get(&(group.group, group.epoch))?.range(group.called..);
-                unmade.map(|(_, &since)| reply.asked.saturating_duration_since(since)).max()
-            });
-            each.max().filter(|&by| by >= LATE_AFTER)
-        };
+        let waits = Waits::of(replies());
+        let late = waits.late_ranks(replies());
+        roll.longest_wait = waits.longest;
         let hosts = hosts(survey);
         let exited = BTreeSet::from_iter(&survey.overview.exited);
         let last_located = survey.located.last().map_or(0, |rank| rank + 1);
         for rank in 0..survey.size.max(last_located) {
             let (reply, server) = (survey.ranks.get(&rank), survey.server_of(rank));
-            let late_ms = reply.and_then(lateness).map(super::millis);
+            let late_ms = late.get(&rank).copied().map(super::millis);
             let list = match reply {
                 _ if left_out.contains(&rank) => &mut roll.left_out,
                 Some(_) if late_ms.is_some() => &mut roll.late,

@@ -80,6 +80,35 @@ fn jitter_is_not_lateness() {
     assert_eq!((status.health, status.step, status.problems.len()), (Health::Healthy, Some(7), 0));
 }
 
+/// The late ranks of a mesh of 2 x 2 x 2. Each rank is waiting in the dimension that `waits_in` gives.
+fn late_on_a_mesh(waits_in: [Option<u32>; 8], silent: Option<Rank>) -> Vec<Rank> {
+    let mut survey = survey(0, Duration::from_secs(4));
+    survey.ranks.retain(|&rank, _| rank < 8 && Some(rank) != silent);
+    for (&rank, reply) in &mut survey.ranks {
+        let groups = &mut reply.answer.snapshot.as_mut().unwrap().groups;
+        let in_dimension = |dimension: u32| {
+            let is_waiting = waits_in[rank as usize] == Some(dimension);
+            GroupSnapshot {
+                group: GroupId(u64::from(dimension << 8 | rank | 1 << dimension)),
+                called: 7 + u64::from(is_waiting),
+                waiting_since: is_waiting.then_some(NOW - Duration::from_secs(4)),
+                ..groups[0].clone()
+            }
+        };
+        *groups = (0..3).map(in_dimension).collect();
+    }
+    Status::of(&survey).late.iter().map(|it| it.rank).collect()
+}
+
+#[test]
+fn waits_are_followed_from_one_communicator_to_the_next() {
+    let behind_seven = [Some(2), Some(2), Some(2), Some(2), Some(1), Some(1), Some(0), None];
+    assert_eq!(late_on_a_mesh(behind_seven, None), [7]);
+    assert_eq!(late_on_a_mesh(behind_seven, Some(7)), [0; 0]);
+    let circle = [Some(0), Some(1), Some(1), Some(0), None, None, None, None];
+    assert_eq!(late_on_a_mesh(circle, None), [0, 1, 2, 3]);
+}
+
 #[test]
 fn the_problems_of_4096_ranks_fit_one_screen_the_gravest_first() {
     let mut survey = survey(9, Duration::from_secs(4));
