@@ -220,3 +220,31 @@ def test_ddp_on_a_side_stream_keeps_the_ranks_alike(job, hook):
 
     first, *others = job.run(main)
     assert others == [first] * 3
+
+
+def test_a_call_is_refused_while_a_graph_is_being_captured_and_the_capture_goes_on(job):
+    def main():
+        init()
+        tensor, graph = torch.ones(4, device="cuda"), torch.cuda.CUDAGraph()
+        with torch.cuda.graph(graph):
+            tensor += 1
+            for call in [lambda: dist.all_reduce(tensor), dist.barrier]:
+                with pytest.raises(RuntimeError, match="cannot be captured in a CUDA graph"):
+                    call()
+        graph.replay()
+        dist.all_reduce(tensor)
+        return tensor.tolist()
+
+    assert job.run(main) == [[8] * 4] * 4
+
+
+def test_a_scaled_sum_gives_the_bits_that_it_gives_on_the_cpu(job):
+    def main():
+        torch.manual_seed(init())
+        own, op = torch.randn(1000).bfloat16(), dist._make_nccl_premul_sum(1 / 3)
+        keep_busy()
+        dist.all_reduce(ours := own.cuda() + 0, op)
+        dist.all_reduce(own, op)
+        assert ours.cpu().equal(own)
+
+    job.run(main)

@@ -41,6 +41,7 @@ class Stream:
 
 class Gpu:
     Stream = Stream
+    is_capturing = False
 
     def __init__(self):
         # As in PyTorch, a change of stream runs no Python.
@@ -61,6 +62,12 @@ class Gpu:
 
     def current_device(self):
         return 0
+
+    def is_initialized(self):
+        return True
+
+    def is_current_stream_capturing(self):
+        return self.is_capturing
 
     def launch(self):
         self.stream_id.kernels.append(kernel := threading.Event())
@@ -187,3 +194,40 @@ def test_a_signal_handler_never_finds_or_leaves_its_thread_on_the_side_stream(mo
     monkeypatch.setattr(_cuda, "_copy", lambda *_, **__: seen.add(gpu.stream_id))
     copy()
     assert side in seen
+
+
+def test_a_call_is_refused_while_a_graph_is_being_captured(job):
+    job.size = 2
+
+    def main():
+        rank, gpu, tensor = init(), Gpu().install(), torch.ones(2)
+        gpu.is_capturing = True
+        for call in [
+            lambda: dist.all_reduce(tensor),
+            lambda: dist.all_gather_into_tensor(torch.ones(4), tensor, async_op=True),
+            lambda: dist.isend(tensor, 1 - rank),
+            lambda: dist.irecv(tensor, 1 - rank),
+            dist.barrier,
+        ]:
+            with pytest.raises(RuntimeError, match="cannot be captured in a CUDA graph"):
+                call()
+        gpu.is_capturing = False
+        dist.all_reduce(tensor)
+        return tensor.tolist()
+
+    assert job.run(main) == [[2, 2]] * 2
+
+
+def test_an_input_is_scaled_only_once_the_gpu_has_written_it(job):
+    job.size = 2
+
+    def main():
+        init()
+        kernel, tensor = Gpu().install().launch(), torch.zeros(2)
+        work = dist.all_reduce(tensor, dist._make_nccl_premul_sum(0.25), async_op=True)
+        tensor += 6
+        kernel.set()
+        work.wait()
+        return tensor.tolist()
+
+    assert job.run(main) == [[3, 3]] * 2

@@ -54,6 +54,16 @@ class Staging:
             self._awaited.synchronize()
 
 
+def refuse_capture() -> None:
+    """A graph holds only what the GPU does, so its replays would leave the call out."""
+    # To ask about the stream would start CUDA, after which the process cannot fork.
+    if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():
+        raise RuntimeError(
+            "a call of Graywire's cannot be captured in a CUDA graph, whose replays would leave it "
+            "out: make it between graphs"
+        )
+
+
 def copy_all(pairs: Iterable[tuple[Tensor, Tensor]]) -> None:
     """Takes each target with its source. The loop runs no Python, and so no signal handler."""
     list(itertools.starmap(_copy, pairs))

@@ -22,7 +22,9 @@ from graywire.torch._completer import join_apart
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
 from graywire.torch._rendezvous import Rendezvous, Scope
+from graywire.torch._timeouts import given, mark_default_timeout
 from graywire.torch._work import reveal_failures
+from graywire.torch._wrappers import reset_wrappers
 
 #: Whether PyTorch can make full use of a backend that is written in Python.
 _HAS_BACKENDS = torch_version() >= (2, 16)
@@ -80,6 +82,7 @@ def recover() -> None:
     their futures are waited for.
     """
     rejoin(may_lack_groups=False)
+    reset_wrappers()
 
 
 def rejoin(may_lack_groups: bool) -> bool:
@@ -197,6 +200,7 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
 
 
 def _derive(parent: Group, name: str | None, members: list[int], timeout: timedelta) -> Group:
+    timeout = given(timeout) or parent.timeout
     unused = [group.communicator for group in _live() if not group.collectives]
     patience = None if os.environ.get("GRAYWIRE_JOIN_TIMEOUT") else timeout
     with _waiting():
@@ -245,6 +249,7 @@ def start_job(
 
 
 os.register_at_fork(after_in_child=_disown)
+mark_default_timeout()
 if _HAS_BACKENDS:
     reveal_failures()
     label_shrunk_groups()

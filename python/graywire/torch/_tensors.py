@@ -9,7 +9,7 @@ from torch import Tensor
 
 from graywire import Buffer, Op
 from graywire._native import Memory
-from graywire.torch._cuda import Staging, copy_all
+from graywire.torch._cuda import Staging, copy_all, refuse_capture
 
 _DTYPES = {
     torch.float64: "f64",
@@ -25,6 +25,7 @@ _DTYPES = {
 }
 _OPS: dict[str, Op] = {
     "SUM": "sum",
+    "PREMUL_SUM": "sum",
     "AVG": "avg",
     "PRODUCT": "product",
     "MIN": "min",
@@ -40,7 +41,8 @@ def op_for(options: Any, tensor: Tensor) -> Op:
     name = options.reduceOp.op.name
     if name not in _OPS:
         raise ValueError(f"Graywire does not support ReduceOp.{name}")
-    if tensor.dtype not in _DTYPES and not (tensor.is_complex() and name in ("SUM", "AVG")):
+    fits = tensor.dtype in _DTYPES or (tensor.is_complex() and name in ("SUM", "AVG"))
+    if not fits or (name == "PREMUL_SUM" and not tensor.is_floating_point()):
         raise TypeError(f"Graywire cannot apply ReduceOp.{name} to {tensor.dtype}")
     return _OPS[name]
 
@@ -78,6 +80,7 @@ class Flat:
 
         With ``copies``, even a flat tensor goes through a copy.
         """
+        refuse_capture()
         if not tensors:
             raise ValueError("the list of tensors is empty")
         first = tensors[0]
@@ -113,11 +116,9 @@ class Flat:
             self._runs = [(it, run.view(it.shape)) for it, run in runs]
         flat = first if self._copy is None else self._copy
         dtype, parts = carried(flat)
-        # The storage is what is held, since the tensor may be pointed at another meanwhile.
-        memory = Memory.at(flat.data_ptr(), flat.nbytes, flat.untyped_storage())
         if first.dtype not in _DTYPES:
             meaning = f"as {first.dtype} {meaning}".strip()
-        self.buffer = Buffer(memory, flat.numel() * parts, dtype, meaning=meaning)
+        self.buffer = Buffer(_memory_of(flat), flat.numel() * parts, dtype, meaning=meaning)
 
     @property
     def is_copy(self) -> bool:
@@ -169,6 +170,48 @@ class Flat:
                 copy_all(pairs)
 
 
+class Scaled(Flat):
+    """An input of ``PREMUL_SUM``. Its buffer has the products, and is no call's output."""
+
+    def __init__(self, tensors: Sequence[Tensor], meaning: str, factor: float) -> None:
+        super().__init__(tensors, meaning)
+        self._values = tensors[0].data.view(-1) if self._copy is None else self._copy
+        self._products = torch.empty_like(self._values)
+        self._factor = factor
+        #: Whether the values have been asked for, and have yet to be multiplied.
+        self._is_due = False
+        self.buffer = self.buffer._replace(memory=_memory_of(self._products))
+
+    def read(self) -> None:
+        super().read()
+        self._is_due = True
+        self.is_settled()
+
+    def is_settled(self) -> bool:
+        """The host multiplies, once the values have come, so that every device gives the same bits."""
+        is_settled = super().is_settled()
+        if is_settled and self._is_due:
+            with _any_thread():
+                torch.mul(self._values, self._factor, out=self._products)
+            self._is_due = False
+        return is_settled
+
+
+def contribution(options: Any, tensors: Sequence[Tensor], meaning: str = "") -> Flat:
+    """What this rank contributes to the reduction that ``options`` asks for."""
+    if options.reduceOp.op.name != "PREMUL_SUM":
+        return Flat(tensors, meaning)
+    refuse_capture()
+    factor = float(options.reduceOp.__getstate__()[1])
+    return Flat(tensors, meaning) if factor == 1 else Scaled(tensors, meaning, factor)
+
+
+def in_place(tensors: Sequence[Tensor], options: Any, meaning: str = "") -> tuple[Flat, Flat]:
+    """The input and the output of a reduction that leaves its result in its own tensors."""
+    source = contribution(options, tensors, meaning)
+    return source, Flat(tensors, meaning) if isinstance(source, Scaled) else source
+
+
 class Results(Flat):
     """The outputs of several calls. Each goes through a copy, and they are written all or none."""
 
@@ -186,6 +229,11 @@ class Results(Flat):
     def write_back(self) -> None:
         for part in self._parts:
             part.write_back()
+
+
+def _memory_of(flat: Tensor) -> Memory:
+    """The storage is what is held, since the tensor may be pointed at another meanwhile."""
+    return Memory.at(flat.data_ptr(), flat.nbytes, flat.untyped_storage())
 
 
 def _staging_for(tensor: Tensor) -> Staging | None:
