@@ -6,12 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use graywire_wire::{Rank, Time};
 
+use crate::compute::Compute;
 use crate::entry::LogEntry;
 use crate::first_cause::FirstCause;
 use crate::garbage::Garbage;
+use crate::loan::Loan;
 use crate::message::{Message, MessageKind};
 use crate::outcome::Instance;
 use crate::probes::Probes;
+use crate::returns::{Return, Returns};
+use crate::worker::Orders;
 use crate::{Buffers, Completion, Done, Error, Event, GroupId, Ticket};
 
 /// What the engine's parts have produced, and the engine has yet to pass on.
@@ -42,6 +46,10 @@ pub(crate) struct Effects {
     /// The most that other ranks have said so of theirs. It outlasts a communicator that is dropped.
     pub failures_heard: BTreeMap<(GroupId, Rank), u64>,
     pub completions: VecDeque<Completion>,
+    pub returns: Returns,
+    pub orders: Orders,
+    /// What takes the sums and copies.
+    pub compute: Box<dyn Compute>,
     pub events: VecDeque<(Time, Event)>,
     pub first_cause: FirstCause,
     pub probes: Probes,
@@ -71,6 +79,17 @@ impl Effects {
             body,
             chosen_class: graywire_multipath::Class::Bulk,
         });
+    }
+
+    /// Ends a request whose buffers have been lent, as soon as nothing touches them.
+    pub fn give_back(
+        &mut self,
+        group: GroupId,
+        ticket: Ticket,
+        result: Result<Done, Error>,
+        buffers: Loan,
+    ) {
+        self.completions.extend(self.returns.add(Return { group, ticket, result, buffers }));
     }
 
     pub fn complete(

@@ -4,6 +4,7 @@ mod failures;
 mod log;
 mod requests;
 mod shrinks;
+mod workers;
 
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -18,10 +19,12 @@ use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictS
 
 use self::shrinks::Shrinks;
 pub use self::shrinks::shrunk_name;
+pub use self::workers::MOST_WORKERS;
 use crate::agent_verdicts::AgentVerdicts;
+use crate::compute::Processor;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, Predecessors, encode};
-use crate::group::{Budget, Group, Membership, SelfTest, tick};
+use crate::group::{Group, Membership, SelfTest, tick};
 use crate::groups::Groups;
 use crate::links::Links;
 use crate::message::{Message, MessageKind};
@@ -56,6 +59,7 @@ pub struct Engine {
     has_work: bool,
     /// Whether a communicator has been opened since they were all told of the degraded servers.
     has_opened: bool,
+    has_silenced_workers: bool,
 }
 
 impl Engine {
@@ -85,7 +89,8 @@ impl Engine {
             Arc::clone(&heap),
             Arc::clone(&neighbours),
         );
-        let mut effects = Effects { now, ..Effects::default() };
+        let compute = Box::new(Processor::new(Arc::clone(&heap), Some(Arc::clone(&neighbours))));
+        let mut effects = Effects { now, compute, ..Effects::default() };
         let mut groups = Groups::default();
         groups.add(GroupId::WORLD, world, &mut effects);
         let predecessors = match config.predecessors_stopped {
@@ -96,7 +101,7 @@ impl Engine {
         effects.entries.extend((incarnation > 0).then_some(announcement));
         let mut links = Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now, carry);
         if incarnation > 0 {
-            links.handle_start(config.map.endpoints_of(rank), now);
+            links.handle_start(config.map.endpoints_of(rank), now, &mut effects);
         }
         Self {
             started: now,
@@ -121,6 +126,7 @@ impl Engine {
             next_ticket: 0,
             has_work: false,
             has_opened: false,
+            has_silenced_workers: false,
         }
     }
 
@@ -217,8 +223,10 @@ impl Engine {
     /// Takes the messages that have arrived, tells the communicators of any change in the links, and
     /// runs timers and a bounded amount of copying and arithmetic.
     pub fn advance(&mut self, now: Time) {
+        self.effects.now = now;
+        self.collect_work();
+        self.silence_workers();
         let Self { links, self_test, groups, effects, .. } = self;
-        effects.now = now;
         let health = links.multipath.health();
         self_test.advance(|it| health.has_link(it), |it| health.relies_on_lossy_link(it), effects);
         links.multipath.service(now);
@@ -261,29 +269,9 @@ impl Engine {
         }
 
         self.has_work = false;
-        // A rank has one window for each of its links. One with no link needs two, as its messages wait
-        // behind other ranks' own.
-        let windows = match self
-            .config
-            .map
-            .homes_of(self.config.rank)
-            .iter()
-            .filter(|&&nic| health.is_in_service(nic))
-            .count()
-        {
-            0 => 2,
-            links => links,
-        };
-        let (packing, mut ended) = (links.packing(), Vec::new());
-        let window_bytes = windows * self.config.network.window_bytes();
+        let mut ended = Vec::new();
         for (&id, group) in &mut groups.active {
-            let network_bytes =
-                window_bytes.saturating_sub(links.multipath.undelivered_bytes(id.0));
-            let mut budget = Budget {
-                work_bytes: self.config.network.sizes().turn_bytes,
-                network_bytes,
-                packing,
-            };
+            let mut budget = links.budget(&self.config, id);
             let epoch = group.epoch();
             group.advance(&mut budget, self_test, effects);
             ended.extend((group.epoch() != epoch).then_some((id, group.epoch())));
@@ -356,7 +344,8 @@ impl Engine {
         let has_news = self.has_opened
             || self.links.multipath.has_output()
             || !self.effects.failures.is_empty();
-        if self.has_work || has_news || !self.effects.messages.is_empty() {
+        let Effects { messages, orders, compute, returns, now, .. } = &self.effects;
+        if self.has_work || has_news || !messages.is_empty() || !orders.is_empty() {
             return Time::ZERO;
         }
         let nic = match self.is_superseded() {
@@ -366,7 +355,10 @@ impl Engine {
         let groups = self.groups.active.values().map(|group| group.next_wake());
         let timers =
             [self.processes.next_wake(), self.unconfirmed.next_wake(), self.shrinks.next_wake()];
-        groups.chain(timers).fold(nic, Time::min)
+        groups
+            .chain(timers)
+            .chain([compute.next_wake(), returns.next_wake(*now)])
+            .fold(nic, Time::min)
     }
 
     /// How long input may go unread at no cost, because the link has plenty to send or to receive anyway. A driver
@@ -395,6 +387,7 @@ impl Engine {
     /// Whether any communicator [is copying out](Self::is_copying_out).
     pub fn is_copying(&self) -> bool {
         self.groups.active.values().any(|it| it.is_copying_out())
+            || !self.effects.returns.is_empty()
     }
 
     /// The present state, for an operator.
@@ -404,7 +397,7 @@ impl Engine {
         groups.sort_by_key(|it| it.group);
         let (health, carriers, totals) =
             (multipath.health(), multipath.carriers(), multipath.counters());
-        Snapshot {
+        self.count_workers(Snapshot {
             groups,
             faulty: health.verdicts().filter(|(verdict, _)| verdict.fault.is_some()).collect(),
             excluded: health.excluded().iter().copied().collect(),
@@ -416,7 +409,7 @@ impl Engine {
             frames_invalid: carriers.iter().map(|it| it.frames().frames_invalid).sum(),
             frames_missed: carriers.iter().map(|it| it.frames().frames_missed).sum(),
             messages_stale: self.effects.stale_messages + totals.messages_duplicate,
-        }
+        })
     }
 
     /// Whether `rank`'s process has ended, and no other has taken its place.

@@ -4,6 +4,8 @@
 //! Every rank writes only its own 64-bit words, and reads the others' without a lock. What it reads may
 //! be stale or torn from its neighbours, and so is used only to choose paths.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use graywire_topology::NicId;
@@ -25,6 +27,26 @@ pub trait Board: Send + Sync {
 
     /// One of `peer`'s words, or zero if they cannot be read.
     fn word_of(&self, peer: Rank, index: usize) -> u64;
+}
+
+/// A board that one rank keeps to itself.
+pub struct PrivateBoard(Rank, Box<[AtomicU64]>);
+
+impl PrivateBoard {
+    /// That of this rank.
+    pub fn new(rank: Rank) -> Self {
+        Self(rank, (0..BOARD_WORDS).map(|_| AtomicU64::new(0)).collect())
+    }
+}
+
+impl Board for PrivateBoard {
+    fn publish(&self, index: usize, word: u64) {
+        self.1[index].store(word, Relaxed);
+    }
+
+    fn word_of(&self, peer: Rank, index: usize) -> u64 {
+        if peer == self.0 { self.1[index].load(Relaxed) } else { 0 }
+    }
 }
 
 /// How a path from one of this server's NICs to a far NIC has been doing.

@@ -36,6 +36,7 @@ const HOPELESS_PPM: u32 = 500_000;
 
 /// Every source's latest verdict on every link. Ranks that have heard the same verdicts, in any order,
 /// soon exclude the same links.
+#[derive(Clone)]
 pub struct Health {
     map: Arc<NicMap>,
     verdicts: BTreeMap<(NicId, VerdictSource), Heard>,
@@ -52,6 +53,7 @@ pub struct Health {
     goes_back: bool,
 }
 
+#[derive(Clone)]
 struct Heard {
     verdict: Verdict,
     /// When this rank first heard of this fault, which later versions may have updated.

@@ -42,6 +42,9 @@ pub struct Multipath<C> {
     events: VecDeque<LinkEvent>,
     /// Whether the links in service may have changed since the layer above last asked.
     has_changed: bool,
+    health_revision: u64,
+    /// Whether its health is a copy of another layer's, so that it judges nothing and tells nobody.
+    is_follower: bool,
     /// Local and remote peers' verdicts are each read together, or a rank that wakes from a pause would obey
     /// every one that is long withdrawn.
     unread: [Vec<HealthUpdate>; 2],
@@ -63,10 +66,30 @@ impl<C: Carrier> Multipath<C> {
                 .with_go_back_n(config.goes_back),
             events: VecDeque::new(),
             has_changed: false,
+            health_revision: 0,
+            is_follower: false,
             unread: Default::default(),
             outdated_at: VecDeque::new(),
             left_among: BTreeMap::new(),
         }
+    }
+
+    /// The same for a second thread of the rank, which is to [`follow`](Self::follow) the first's health.
+    pub fn following(self) -> Self {
+        Self { is_follower: true, ..self }
+    }
+
+    /// Takes another layer's [`health`](Self::health), and moves messages off the links that it has left.
+    pub fn follow(&mut self, now: Time, health: Health) {
+        let earlier = std::mem::replace(&mut self.health, health);
+        let judged = earlier.verdicts().chain(self.health.verdicts()).map(|(it, _)| it.link);
+        Vec::from_iter(judged).into_iter().for_each(|link| self.note_suspicion(link));
+        self.router.reroute(now, &self.health);
+    }
+
+    /// A number that changes whenever the health does in a way that bears on routes.
+    pub fn health_revision(&self) -> u64 {
+        self.health_revision
     }
 
     /// The carriers.
@@ -130,7 +153,9 @@ impl<C: Carrier> Multipath<C> {
         self.router.duplicates.forget_long_before(rank, incarnation);
         self.health.set_exited(rank, false);
         self.review(now, self.nics_of(rank));
-        if gossip::audience(self.map.ranks(), &self.health, self.rank).contains(&rank) {
+        if !self.is_follower
+            && gossip::audience(self.map.ranks(), &self.health, self.rank).contains(&rank)
+        {
             self.tell_all(now, vec![rank]);
         }
     }
@@ -196,7 +221,9 @@ impl<C: Carrier> Multipath<C> {
                 None => {}
             }
         }
-        self.read_verdicts(now);
+        if !self.is_follower {
+            self.read_verdicts(now);
+        }
         None
     }
 
@@ -222,6 +249,9 @@ impl<C: Carrier> Multipath<C> {
 
     /// When to call [`service`](Self::service) again, if no input comes.
     pub fn next_wake(&self) -> Time {
+        if self.is_follower {
+            return self.router.next_wake();
+        }
         let wake = self.router.next_wake().min(self.health.next_wake());
         self.outdated_at.front().map_or(wake, |&at| wake.min(at))
     }
@@ -284,6 +314,7 @@ impl<C: Carrier> Multipath<C> {
             // A rank that restarted after this one may have had no complete list from anyone.
             self.tell_all(now, gossip::audience(self.map.ranks(), &self.health, self.rank));
             self.router.reroute(now, &self.health);
+            self.health_revision += 1;
         }
         if let due @ 1.. = self.outdated_at.partition_point(|&at| at <= now) {
             self.outdated_at.drain(..due);
@@ -397,16 +428,20 @@ impl<C: Carrier> Multipath<C> {
     fn review(&mut self, now: Time, links: impl IntoIterator<Item = NicId>) {
         let mut servers = BTreeSet::new();
         for link in links {
-            let is_suspect = self.health.loss_ppm(link).is_some()
-                || self.health.exited().contains(&self.map.rank_of(link));
-            self.router.carriers.iter_mut().for_each(|it| it.set_suspect(link, is_suspect));
+            self.note_suspicion(link);
             servers.insert(self.map.nics().server_of(link));
         }
         for server in servers {
             self.health.review(now, server, |event| self.events.push_back(event));
         }
         self.router.reroute(now, &self.health);
-        self.has_changed = true;
+        (self.has_changed, self.health_revision) = (true, self.health_revision + 1);
+    }
+
+    fn note_suspicion(&mut self, link: NicId) {
+        let is_suspect = self.health.loss_ppm(link).is_some()
+            || self.health.exited().contains(&self.map.rank_of(link));
+        self.router.carriers.iter_mut().for_each(|it| it.set_suspect(link, is_suspect));
     }
 
     /// Sends every verdict that this rank knows. A newcomer need not debounce what the job is acting on

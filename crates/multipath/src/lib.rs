@@ -50,7 +50,7 @@ use graywire_topology::NicMap;
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
-pub use board::{BOARD_WORDS, Board};
+pub use board::{BOARD_WORDS, Board, PrivateBoard};
 pub use carrier::{
     CARRIERS_OWN_HEAD, Carrier, CarrierEvent, HEAD_BYTES, HealthEvent, HealthSource, Packet,
     SIGNAL_BYTES,

@@ -51,9 +51,13 @@ impl PlanWriter<'_> {
         let (size, me) = (self.layout.size() as usize, self.member as usize);
         let (send, receive) = (runs(send, size), runs(receive, size));
         let chunks = |writer: &mut Self, run: &Span| {
-            let (start, elements) = (run.start, run.len());
-            let chunk =
-                move |id| Chunk { id, channel: 0, span: shifted(sizes.piece(elements, id), start) };
+            let (start, elements, cursor) = (run.start, run.len(), writer.cursor);
+            let chunk = move |id| Chunk {
+                id,
+                channel: 0,
+                span: shifted(sizes.piece(elements, id), start),
+                share: cursor.share_of(id),
+            };
             writer.part_of(sizes.pieces(elements)).map(chunk)
         };
         // Everyone starts with its successor, so that at any moment each member hears from one other.
@@ -89,6 +93,7 @@ impl PlanWriter<'_> {
                     id,
                     channel: self.layout.place_of(far),
                     span: sizes.piece(elements, piece),
+                    share: self.cursor.share_of(piece),
                 },
             )
         });

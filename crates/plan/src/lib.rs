@@ -26,6 +26,7 @@
 mod axis;
 mod balance;
 mod channels;
+mod cursor;
 mod cut;
 mod direct;
 mod exemption;
@@ -46,10 +47,10 @@ mod writer;
 
 use serde::{Deserialize, Serialize};
 
+pub use cursor::{Cursor, MOST_SHARES};
 pub use graywire_topology::{Layout, Member};
 pub use planner::Planner;
 pub use task::{Action, FlowClass, Input, Task};
-pub use writer::Cursor;
 
 /// The shape of the trees.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -26,6 +26,9 @@ pub struct Task {
     /// How many elements of the result its member must have kept first. Only a `Feed` task waits so, and
     /// only for what earlier ones bring.
     pub after_kept: usize,
+    /// Which share of the call it is in, if that is [dealt](crate::Cursor::dealing). Pieces pass only
+    /// between tasks of one share, and `after_kept` counts only that share's elements.
+    pub share: u8,
 }
 
 /// Where an operand comes from.

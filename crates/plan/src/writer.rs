@@ -9,7 +9,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::cut::Chunk;
 use crate::tree::Node;
-use crate::{Action, FlowClass, Input, Layout, Member, Task};
+use crate::{Action, Cursor, FlowClass, Input, Layout, Member, Task};
 
 /// The pieces that one member may make of one chunk.
 #[derive(Clone, Copy)]
@@ -48,6 +48,7 @@ impl Step {
             keep: None,
             pace: FlowClass::Free,
             after_kept: 0,
+            share: chunk.share,
         }
     }
 }
@@ -72,16 +73,6 @@ impl Audience {
 
 /// How many turns of the planner's loops make one part of a plan: about a millisecond's work.
 const PART_ITERATIONS: usize = 4096;
-
-/// Where a part of a plan begins. The default is the start.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Cursor {
-    /// How many iterations and tasks came before it.
-    iterations: usize,
-    tasks: usize,
-    /// How many elements of an all-reduce those had.
-    pub(crate) elements: usize,
-}
 
 /// One part of one member's plan, as far as it has been written.
 pub(crate) struct PlanWriter<'a> {
@@ -110,11 +101,11 @@ impl<'a> PlanWriter<'a> {
 
     /// This part's tasks, and where the next begins if there is one.
     pub fn finish(self) -> (Vec<Task>, Option<Cursor>) {
-        let Cursor { iterations, tasks, elements } = self.cursor;
+        let Cursor { iterations, tasks, .. } = self.cursor;
         let next = Cursor {
             iterations: iterations + PART_ITERATIONS,
             tasks: tasks + self.tasks.len(),
-            elements,
+            ..self.cursor
         };
         (self.tasks, (next.iterations < self.iterations).then_some(next))
     }

@@ -4,8 +4,14 @@ use bytes::Bytes;
 
 /// Where payload lives. A real rank's heap is shared memory, so its peers read pieces in place.
 pub trait Heap: Send + Sync {
-    /// A block of exactly `bytes`, with any contents.
+    /// A block of exactly `bytes`, with any contents. A heap that is full gives ordinary memory.
     fn allocate(&self, bytes: usize) -> Box<dyn Block>;
+
+    /// The same for a piece, which can wait. A heap of a fixed size, such as one that is registered
+    /// with a NIC, gives `None` while it is full.
+    fn try_allocate(&self, bytes: usize) -> Option<Box<dyn Block>> {
+        Some(self.allocate(bytes))
+    }
 
     /// `bytes` without a copy, if they arrived in a block of this heap that can be spared.
     fn adopt(&self, _bytes: &[u8]) -> Option<Bytes> {

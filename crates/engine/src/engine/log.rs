@@ -141,7 +141,11 @@ impl Engine {
         }
         if let LogEntry::Replaced { rank, started, .. } = entry {
             if rank != self.config.rank {
-                self.links.handle_start(self.config.map.endpoints_of(rank), started);
+                self.links.handle_start(
+                    self.config.map.endpoints_of(rank),
+                    started,
+                    &mut self.effects,
+                );
             }
             // Only the log can bring a new process to the present epoch.
             self.effects.entries.extend(self.unconfirmed.take_held());

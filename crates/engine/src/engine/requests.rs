@@ -97,8 +97,8 @@ impl Engine {
     }
 
     /// Ends the communicator's unfinished requests at once, here as fenced and elsewhere as failed.
-    /// Those that have committed end OK, and no buffer is touched afterwards. That may be a long copy,
-    /// so a driver should wait until [`is_copying_out`](Self::is_copying_out) is false.
+    /// Those that have committed end OK, which may take a long copy, so a driver should first wait until
+    /// [`is_copying_out`](Self::is_copying_out) is false. Once that is false again, no buffer is touched.
     pub fn abandon(&mut self, now: Time, group: GroupId) {
         self.effects.now = now;
         self.abandon_shrinks(group);
@@ -128,6 +128,10 @@ impl Engine {
     pub fn finish_copying_out(&mut self) {
         for group in self.groups.active.values_mut() {
             group.copy_to_callers(usize::MAX, &mut self.effects);
+        }
+        while !self.effects.returns.is_empty() {
+            std::thread::yield_now();
+            self.collect_work();
         }
     }
 
@@ -210,8 +214,10 @@ impl Engine {
         delivery
     }
 
-    /// Whether a result or a message is only partly in its caller's buffer.
+    /// Whether a result or a message is only partly in its caller's buffer, or a job still touches
+    /// the buffers of a request that is about to end.
     pub fn is_copying_out(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(|group| group.is_copying_out())
+            || self.effects.returns.has(group)
     }
 }

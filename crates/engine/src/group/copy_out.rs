@@ -1,24 +1,19 @@
-//! Copies committed results and whole messages to their callers: the only place that writes an output.
+//! Has committed results and whole messages copied to their callers, a little in each turn.
 
 use std::collections::VecDeque;
 
-use graywire_wire::prefetch;
-
 use super::executor::PendingCall;
-use super::results::{Pieces, put};
 use crate::effects::Effects;
+use crate::loan::{Loan, Pieces};
+use crate::worker::Command;
 use crate::{Buffers, Done, Event, GroupId, Ticket};
-
-/// How far ahead of the copying to ask for pieces.
-const PREFETCHED_PIECES: usize = 4;
 
 struct Committed {
     /// `None` for a message.
     seq: Option<u64>,
     done: Done,
     ticket: Ticket,
-    buffers: Box<dyn Buffers>,
-    pieces: Pieces,
+    buffers: Loan,
 }
 
 #[derive(Default)]
@@ -28,14 +23,15 @@ pub(super) struct CopyOut {
 
 impl CopyOut {
     pub fn push(&mut self, seq: u64, pending: PendingCall, effects: &mut Effects) {
-        let PendingCall { ticket, mut buffers, call, mut run, .. } = pending;
-        let whole = run.as_mut().and_then(|run| run.results.whole.take());
-        if let Some((whole, buffer)) = whole.zip(buffers.as_shared()) {
-            buffer.replace(whole);
+        let PendingCall { ticket, buffers, call, result, whole, workers, .. } = pending;
+        if let Some(whole) = whole {
+            let replaced = buffers.alone(|it| it.as_shared().map(|it| it.replace(whole)));
+            assert!(replaced.is_some(), "a call commits only once its jobs have ended");
         }
-        let pieces = run.map(|run| run.end(&mut effects.garbage)).filter(|_| !call.is_rendezvous());
-        let (seq, done, pieces) = (Some(seq), Done::Finished, pieces.unwrap_or_default());
-        self.queue.push_back(Committed { seq, done, ticket, buffers, pieces });
+        buffers.commit(if call.is_rendezvous() { Pieces::new() } else { result });
+        // Whoever is running takes the next pieces, so a worker that is stuck holds none up.
+        effects.orders.tell(workers, || Command::Write(buffers.claim().clone()));
+        self.queue.push_back(Committed { seq: Some(seq), done: Done::Finished, ticket, buffers });
     }
 
     pub fn push_message(
@@ -45,30 +41,27 @@ impl CopyOut {
         pieces: Pieces,
         done: Done,
     ) {
-        self.queue.push_back(Committed { seq: None, done, ticket, buffers, pieces });
+        let buffers = Loan::new(buffers);
+        buffers.commit(pieces);
+        self.queue.push_back(Committed { seq: None, done, ticket, buffers });
     }
 
     pub fn is_empty(&self) -> bool {
         self.queue.is_empty()
     }
 
-    /// Copies about `bytes`, and completes the calls that are then whole.
+    /// Has about `bytes` copied, and ends the calls of which nothing is then left to take.
     pub fn work(&mut self, mut bytes: usize, group: GroupId, effects: &mut Effects) {
-        while let Some(mut call) = self.queue.pop_front() {
-            let output = call.buffers.output();
-            while bytes > 0
-                && let Some((offset, piece)) = call.pieces.pop()
-            {
-                let ahead = call.pieces.len().checked_sub(PREFETCHED_PIECES);
-                ahead.inspect(|&ahead| prefetch(&call.pieces[ahead].1[..]));
-                put(output, offset, &piece);
-                bytes = bytes.saturating_sub(piece.len());
+        while let Some(call) = self.queue.front() {
+            if let Some(pieces) = call.buffers.claim().write(bytes) {
+                bytes = bytes.saturating_sub(pieces.pieces().iter().map(|it| it.1.len()).sum());
+                effects.compute.write(effects.now, pieces);
             }
-            if !call.pieces.is_empty() {
-                return self.queue.push_front(call);
-            }
+            let Some(call) = self.queue.pop_front_if(|it| !it.buffers.has_unwritten()) else {
+                return;
+            };
             call.seq.inspect(|&seq| effects.report(Event::Returned { group, seq }));
-            effects.complete(call.ticket, Ok(call.done), Some(call.buffers));
+            effects.give_back(group, call.ticket, Ok(call.done), call.buffers);
         }
     }
 }

@@ -8,64 +8,47 @@
 //! receives is results, and it could not make up at the end of the step for having been idle at the start.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use graywire_multipath::Class;
-use graywire_plan::{Member, Planner};
+use graywire_plan::Member;
 
-use super::membership::{Membership, SendContext};
+use super::bandwidths::Bandwidths;
+use super::context::SendContext;
+use super::membership::Membership;
 use crate::garbage::Garbage;
 use crate::message::{Label, MessageKind};
 
-/// How many times as much a degraded server holds back, since every result waits for its partial sums.
-const DEGRADED_FACTOR: usize = 3;
-/// How many times as much is held back while no server is degraded, to cover a rank that began late. Beside
-/// a degraded one that would end the step with a long run of results, in which its links would be idle.
-const HEALTHY_FACTOR: usize = 2;
-
 pub(super) struct DeferredSends {
     usual_bytes: usize,
-    limit_bytes: usize,
-    /// Each server's, as the latest plan has it.
-    bandwidths: Arc<[u16]>,
+    /// As the latest plan has them.
+    bandwidths: Bandwidths,
     /// Those for servers with less bandwidth than this one, which wait only for room.
     urgent: VecDeque<(Member, Label, Bytes)>,
     /// The others, and their bytes.
     pieces: VecDeque<(Member, Label, Bytes)>,
     bytes: usize,
-    /// `Balanced` if the latest plan counts on detours that cross rails.
-    pub class: fn(u64) -> Class,
 }
 
 impl DeferredSends {
     pub fn new(usual_bytes: usize) -> Self {
-        let (bandwidths, urgent, pieces) = Default::default();
-        Self {
-            usual_bytes,
-            limit_bytes: usual_bytes,
-            bandwidths,
-            urgent,
-            pieces,
-            bytes: 0,
-            class: Class::Bulk,
-        }
+        let (permille, urgent, pieces) = Default::default();
+        let bandwidths = Bandwidths { permille, crosses_rails: false, factor: 1 };
+        Self { usual_bytes, bandwidths, urgent, pieces, bytes: 0 }
     }
 
-    /// Adapts to the servers' health, as `planner` has it.
-    pub fn suit(&mut self, planner: &Planner, me: Member) {
-        self.bandwidths = Arc::clone(planner.bandwidths());
-        self.class = if planner.crosses_rails() { Class::Balanced } else { Class::Bulk };
-        let factor = match (planner.is_uneven(), planner.is_degraded(me)) {
-            (false, _) => HEALTHY_FACTOR,
-            (true, true) => DEGRADED_FACTOR,
-            (true, false) => 1,
-        };
-        self.limit_bytes = factor * self.usual_bytes;
+    pub fn suit(&mut self, bandwidths: Bandwidths) {
+        self.bandwidths = bandwidths;
+    }
+
+    /// How the pieces of a call that is not small are to be treated.
+    pub fn class(&self) -> fn(u64) -> Class {
+        if self.bandwidths.crosses_rails { Class::Balanced } else { Class::Bulk }
     }
 
     pub fn push(&mut self, to: Member, label: Label, piece: Bytes, membership: &Membership) {
-        let bandwidth = |member| self.bandwidths.get(membership.layout.server_of(member) as usize);
+        let bandwidth =
+            |member| self.bandwidths.permille.get(membership.layout.server_of(member) as usize);
         if bandwidth(to) < bandwidth(membership.me) {
             return self.urgent.push_back((to, label, piece));
         }
@@ -84,7 +67,7 @@ impl DeferredSends {
 
     /// Sends what is urgent or beyond the limit, as far as the network has room.
     pub fn send_excess(&mut self, room_bytes: &mut usize, context: &mut SendContext<'_>) {
-        self.send_down_to(self.limit_bytes, room_bytes, context);
+        self.send_down_to(self.bandwidths.factor * self.usual_bytes, room_bytes, context);
     }
 
     /// Fills whatever room the network has.
@@ -106,7 +89,7 @@ impl DeferredSends {
             })
         {
             *room_bytes = room_bytes.saturating_sub(piece.len());
-            context.send_as(to, MessageKind::Piece(label), piece, self.class);
+            context.send_as(to, MessageKind::Piece(label), piece, self.class());
         }
     }
 }

@@ -12,8 +12,8 @@ use std::time::Duration;
 use graywire_wire::{Rank, Time};
 
 use super::Group;
+use super::context::SendContext;
 use super::fence::Fence;
-use super::membership::SendContext;
 use super::timing::settling_margin;
 use crate::effects::Effects;
 use crate::entry::FaultReport;

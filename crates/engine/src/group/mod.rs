@@ -4,7 +4,8 @@
 //!
 //! | Part | Concern |
 //! |---|---|
-//! | [`executor`], [`run`], [`product`], [`directory`], [`runnable`], [`offer`], [`deferred`] | Moving and reducing a collective's pieces |
+//! | [`executor`], [`dataflow`], [`run`], [`directory`], [`runnable`], [`offer`], [`deferred`] | Moving and reducing a collective's pieces |
+//! | [`shares`] | Giving shares of it to workers, and taking what they have done |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
 //! | [`entries`], [`termination`], [`bypass`], [`timing`] | Settling it after a fault, through the log or past it |
@@ -16,9 +17,12 @@
 //! | [`point_to_point`] | Send and receive |
 //! | [`dormant`] | What is left of it once it is dropped |
 
+mod bandwidths;
 mod bypass;
 mod causes;
+mod context;
 mod copy_out;
+mod dataflow;
 mod deferred;
 mod diagnosis;
 mod directory;
@@ -33,13 +37,13 @@ mod orphans;
 mod passing_on;
 mod point_to_point;
 mod predecessors;
-mod product;
 mod replan;
 mod requests;
 mod resources;
 mod results;
 mod run;
 mod runnable;
+mod shares;
 mod spec;
 mod termination;
 mod timing;
@@ -51,21 +55,24 @@ use graywire_plan::{DegradedServer, Member, Options};
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time};
 
+pub(crate) use self::bandwidths::Bandwidths;
 use self::bypass::Bypass;
 use self::causes::Causes;
+pub(crate) use self::context::SendContext;
 use self::copy_out::CopyOut;
+pub(crate) use self::dataflow::{Budget, Dataflow, ShareProgress};
 use self::diagnosis::Diagnosis;
 pub(crate) use self::diagnosis::{SelfTest, tick};
 pub(crate) use self::dormant::Dormant;
-pub(crate) use self::executor::Budget;
 use self::executor::{CallProgress, Executor};
 use self::fence::Fence;
 pub(crate) use self::joins::Position;
 use self::joins::{Doubts, Joiner};
 pub(crate) use self::membership::Membership;
-use self::membership::SendContext;
+pub use self::offer::Offered;
 use self::point_to_point::PointToPoint;
 use self::replan::Replan;
+pub(crate) use self::run::{Run, Terms};
 use self::termination::Termination;
 pub use self::timing::settling_margin;
 pub(crate) use self::timing::store_patience;
@@ -235,15 +242,14 @@ impl Group {
         let context =
             &mut SendContext { membership: &self.membership, epoch: message.epoch, effects };
         match message.kind {
-            MessageKind::Piece(_) | MessageKind::Offer { .. } => {
-                executor.handle_data(from, message.kind, message.body, context)
+            MessageKind::Piece(_) | MessageKind::Offer { .. } | MessageKind::Credit(_) => {
+                executor.dataflow.handle(from, message.kind, message.body, context)
             }
             MessageKind::Splits { number } => executor.handle_splits(from, number, &message.body),
             MessageKind::Reader => executor.handle_reader(from),
             MessageKind::Unreadable { number } => {
                 executor.handle_unreadable(from, number, &message.body, context)
             }
-            MessageKind::Credit(bytes) => executor.handle_credit(from, bytes),
             MessageKind::CommitMessage(commit_message) => {
                 self.participant.handle_commit_message(from, message.epoch, commit_message)
             }
@@ -288,7 +294,7 @@ impl Group {
                 epoch: self.epoch.number,
                 effects,
             };
-            self.epoch.executor.work(budget, context);
+            self.epoch.executor.dataflow.work(budget, context);
             if !self.plan(budget, effects) {
                 break;
             }
@@ -399,9 +405,10 @@ impl Group {
             replan.propose(&self.degraded, executor, self.participant.tree(), context);
         }
         let mut has_planned = executor.is_planning() && budget.work_bytes > 0;
+        let mut shares = Vec::new();
         if has_planned {
             // The call counts as started, so no re-plan applies to it.
-            executor.plan(replan.planner(), budget, context);
+            shares = executor.plan(replan.planner(), budget, context);
         }
         while executor.wants_plan()
             && !self.participant.has_quit()
@@ -419,9 +426,10 @@ impl Group {
                     degraded,
                 });
             }
-            executor.plan(planner, budget, context);
+            shares.extend(executor.plan(planner, budget, context));
             has_planned = true;
         }
+        self.deal(shares, effects);
         has_planned
     }
 
@@ -449,7 +457,7 @@ impl Group {
                         .say(to, MessageKind::CommitMessage(commit_message));
                 }
                 Output::Committed(count) => {
-                    while let Some((number, call)) = self.epoch.executor.pop_below(count) {
+                    while let Some((number, call)) = self.epoch.executor.pop_below(count, effects) {
                         self.epoch.diagnosis.probe.free_since = Some(effects.now);
                         self.epoch.diagnosis.probe.last_called_at = call.called_at;
                         self.copy_out.push(self.epoch.seq(number), call, effects);

@@ -109,10 +109,10 @@ pub(super) type Unread = (u32, u64, usize);
 
 /// A slice of a peer's input.
 #[derive(Clone, Copy)]
-pub(super) struct Offered {
-    pub owner: Rank,
-    pub address: u64,
-    pub guard: Guard,
+pub struct Offered {
+    pub(super) owner: Rank,
+    pub(super) address: u64,
+    pub(super) guard: Guard,
 }
 
 impl Offered {

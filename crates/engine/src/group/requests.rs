@@ -8,6 +8,7 @@ use super::Group;
 use super::executor::PendingCall;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
+use crate::loan::Loan;
 use crate::outcome::{Admission, Intent, MemberState};
 use crate::{Buffers, Call, Error, Event, FencedCall, Request, Ticket};
 
@@ -101,19 +102,20 @@ impl Group {
         if member_state == MemberState::Fenced {
             effects.report(Event::Fenced { group: self.membership.id, epoch: self.epoch.number });
         }
-        while let Some((number, PendingCall { ticket, call, place, run, buffers, .. })) =
-            self.epoch.executor.pop_below(u64::MAX)
+        while let Some((
+            number,
+            PendingCall { ticket, call, place, result, workers, buffers, .. },
+        )) = self.epoch.executor.pop_below(u64::MAX, effects)
         {
-            if let Some(pieces) = run.map(|run| run.end(&mut effects.garbage)) {
-                effects.garbage.add(pieces);
-            }
+            effects.garbage.add(result);
+            self.recall_shares(number, workers, effects);
             let error = self.refusal(place, call.step);
             self.publish_failure(place, &error, effects);
             self.note_failed_call(&error);
             if let Error::Fenced { step } = error {
                 self.fence.add_undecided(place, step, number);
             }
-            effects.complete(ticket, Err(error), Some(buffers));
+            effects.give_back(self.membership.id, ticket, Err(error), buffers);
         }
         if member_state == MemberState::Superseded {
             self.pursue_joins(effects);
@@ -159,11 +161,14 @@ impl Group {
             call,
             digest,
             place,
-            buffers,
+            buffers: Loan::new(buffers),
             called_at,
             deadline,
             settling_delay: effects.settling_delay,
-            run: None,
+            workers: Default::default(),
+            unfinished_shares: 0,
+            result: Vec::new(),
+            whole: None,
         });
     }
 

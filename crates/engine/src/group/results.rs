@@ -12,18 +12,15 @@ use bytes::Bytes;
 use graywire_sum::copy_past_cache;
 use graywire_transport::{Block, Heap};
 
+use crate::loan::{Pieces, put};
+
 /// A smaller result may well stay in the cache until it has committed.
-pub(super) const LEAST_COMPACTED_BYTES: usize = 4 << 20;
-/// A result this large would not stay in a core's share of the cache anyway.
-const UNCACHED_BYTES: usize = 2 << 20;
+const LEAST_COMPACTED_BYTES: usize = 4 << 20;
 const SLAB_BYTES: usize = 2 << 20;
 const LINE_BYTES: usize = 64;
 
-/// Pieces, each with its byte offset in the output.
-pub(super) type Pieces = Vec<(usize, Bytes)>;
-
 #[derive(Default)]
-pub(super) struct ResultBuffer {
+pub(crate) struct ResultBuffer {
     /// Where slabs come from, if pieces are to be compacted.
     heap: Option<Arc<dyn Heap>>,
     slab: Option<Slab>,
@@ -43,6 +40,10 @@ struct Slab {
 }
 
 impl ResultBuffer {
+    pub fn is_worth_compacting(result_bytes: usize) -> bool {
+        result_bytes >= LEAST_COMPACTED_BYTES
+    }
+
     pub fn compacted_in(heap: Arc<dyn Heap>) -> Self {
         Self { heap: Some(heap), ..Self::default() }
     }
@@ -67,20 +68,22 @@ impl ResultBuffer {
     pub fn push(&mut self, offset: usize, piece: Bytes) {
         self.bytes += piece.len();
         if let Some(whole) = &mut self.whole {
-            return put((**whole).as_mut(), offset, &piece);
+            let whole = (**whole).as_mut();
+            let whole_bytes = whole.len();
+            return put(&mut whole[offset..], &piece, whole_bytes);
         }
         self.pieces.reserve_exact(std::mem::take(&mut self.expected));
         if self.slab.as_ref().is_some_and(|slab| slab.used_bytes + piece.len() > SLAB_BYTES) {
             self.seal();
         }
-        let Some(heap) = self.heap.as_ref().filter(|_| piece.len() <= SLAB_BYTES) else {
+        let fits = piece.len() <= SLAB_BYTES;
+        if fits && self.slab.is_none() {
+            let block = self.heap.as_ref().and_then(|heap| heap.try_allocate(SLAB_BYTES));
+            self.slab = block.map(|block| Slab { block, used_bytes: 0, contents: Vec::new() });
+        }
+        let Some(slab) = self.slab.as_mut().filter(|_| fits) else {
             return self.pieces.push((offset, piece));
         };
-        let slab = self.slab.get_or_insert_with(|| Slab {
-            block: heap.allocate(SLAB_BYTES),
-            used_bytes: 0,
-            contents: Vec::new(),
-        });
         let place = slab.used_bytes..slab.used_bytes + piece.len();
         copy_past_cache(&mut (*slab.block).as_mut()[place.clone()], &piece);
         slab.used_bytes = place.end.next_multiple_of(LINE_BYTES);
@@ -97,15 +100,6 @@ impl ResultBuffer {
             let slab = block.freeze(used_bytes);
             self.pieces.extend(contents.into_iter().map(|(at, place)| (at, slab.slice(place))));
         }
-    }
-}
-
-/// Copies a piece to its place in a whole result.
-pub(super) fn put(output: &mut [u8], offset: usize, piece: &[u8]) {
-    if output.len() >= UNCACHED_BYTES {
-        copy_past_cache(&mut output[offset..], piece);
-    } else {
-        output[offset..][..piece.len()].copy_from_slice(piece);
     }
 }
 

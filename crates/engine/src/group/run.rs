@@ -1,4 +1,4 @@
-//! One collective's dataflow graph, in progress at one member.
+//! One share of a collective's dataflow graph, in progress at one member.
 //!
 //! Each task counts the inputs that it still lacks, and is queued when none is left. A task's *pace*,
 //! its [`FlowClass`], says what else it must wait for: nothing, a local peer's credit, or room in the
@@ -6,34 +6,38 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use graywire_plan::{Action, FlowClass, Input, Member, Task};
-use graywire_sum::{Malformed, Operand, Packing, Reduction};
-use graywire_wire::{Rank, prefetch};
-use smallvec::SmallVec;
+use graywire_sum::{Packing, Reduction};
+use graywire_transport::Heap;
+use graywire_wire::Rank;
 
-use super::Resources;
 use super::directory::{Directory, Name};
 use super::offer::{InputLease, Offer, Offered, Unread};
-use super::product::make;
-use super::results::{Pieces, ResultBuffer};
-use crate::Buffers;
+use super::results::ResultBuffer;
+use crate::compute::{Claim, Halt, Job, JobId, Product, Source};
 use crate::garbage::Garbage;
+use crate::loan::Pieces;
 
-/// A task's product.
+/// What all the shares of a call have in common.
 #[derive(Clone)]
-pub(super) struct Piece {
-    pub bytes: Bytes,
-    pub partial: bool,
-    /// The local peer that staged it, and is owed credit once it is used.
-    pub staged_by: Option<Member>,
+pub(crate) struct Terms {
+    pub signature: u64,
+    pub reduction: Reduction,
+    /// `None` for a rendezvous, whose input is one byte of zero.
+    pub input: Option<Claim>,
+    /// Whether the call is so small that it may leave rails idle.
+    pub is_small: bool,
+    pub is_compacted: bool,
 }
 
-impl Piece {
-    fn operand(&self) -> Operand<'_> {
-        if self.partial { Operand::Partial(&self.bytes) } else { Operand::Raw(&self.bytes) }
-    }
+/// A task's product, where it is an operand.
+pub(super) struct Piece {
+    pub product: Product,
+    /// The local peer that staged it, and is owed credit once it is used.
+    pub staged_by: Option<Member>,
 }
 
 /// What became of a piece that arrived.
@@ -45,18 +49,14 @@ pub(super) enum Arrival {
     Foreign,
 }
 
-/// Why a task could not run.
-pub(super) enum Halt {
+/// Why a task made no piece.
+pub(super) enum Setback {
     /// Its collective will never finish here.
     Malformed,
+    /// Its call has ended.
+    Recalled,
     /// These members' offered slices could not be read, and the task now waits for them as pieces.
     Unreadable(Vec<(Member, Unread)>),
-}
-
-impl From<Malformed> for Halt {
-    fn from(_: Malformed) -> Self {
-        Self::Malformed
-    }
 }
 
 /// The place for one piece.
@@ -73,8 +73,8 @@ enum PieceSlot {
     Used,
 }
 
-pub(super) struct Run {
-    reduction: Reduction,
+pub(crate) struct Run {
+    pub terms: Terms,
     /// Each with the first of its slots. The paced ones come last, and [go first](Self::shed).
     tasks: Vec<(Task, usize)>,
     /// In the order of the tasks, so that pieces which come at about the same time lie together.
@@ -94,24 +94,24 @@ pub(super) struct Run {
     unfinished: usize,
     /// How many of those are only pieces to keep.
     awaited_finals: usize,
+    begun_bytes: usize,
     /// Held for as long as peers may read the input.
-    pub lease: Option<InputLease>,
+    pub(super) lease: Option<InputLease>,
     /// The input, if pieces of it need not be copies.
     pub lent: Option<Bytes>,
     pub results: ResultBuffer,
 }
 
 impl Run {
-    pub fn new(
-        tasks: Vec<Task>,
-        reduction: Reduction,
-        lease: Option<InputLease>,
-        results: ResultBuffer,
-    ) -> Self {
+    pub fn new(tasks: Vec<Task>, terms: Terms, heap: &Arc<dyn Heap>) -> Self {
+        let results = match terms.is_compacted {
+            true => ResultBuffer::compacted_in(Arc::clone(heap)),
+            false => ResultBuffer::default(),
+        };
         let finals = tasks.iter().filter(|task| is_final(task)).count();
         let count = tasks.iter().flat_map(pieces).count() - finals;
         let mut run = Self {
-            reduction,
+            terms,
             tasks: Vec::with_capacity(tasks.len() - finals),
             slots: Vec::with_capacity(count),
             places: Directory::with_room_for(count),
@@ -122,7 +122,8 @@ impl Run {
             size: tasks.len() + count,
             unfinished: tasks.len(),
             awaited_finals: finals,
-            lease,
+            begun_bytes: 0,
+            lease: None,
             lent: None,
             results,
         };
@@ -157,9 +158,15 @@ impl Run {
         self.results.into_pieces()
     }
 
+    /// Ends its lease, and frees all that it has.
+    pub fn discard(self, garbage: &mut Garbage) {
+        let result = self.end(garbage);
+        garbage.add(result);
+    }
+
     fn add(&mut self, task: Task) {
         let (index, first_slot) = (self.tasks.len(), self.slots.len());
-        let element_bytes = self.reduction.dtype.bytes();
+        let element_bytes = self.terms.reduction.dtype.bytes();
         let (bytes, is_free) = (task.elements * element_bytes, task.pace == FlowClass::Free);
         if let Some(first) = task.keep.filter(|_| is_final(&task)) {
             let place = first * element_bytes..first * element_bytes + bytes;
@@ -190,7 +197,8 @@ impl Run {
     /// Frees the paced tasks once they have all run, and then the others. Those are most
     /// of its memory, and dozens of calls may be waiting for a slow server.
     pub fn shed(&mut self) {
-        let is_pacing = self.has(FlowClass::Stage) || self.has(FlowClass::Feed);
+        let is_pacing =
+            self.has(FlowClass::Stage) || self.has(FlowClass::Feed) || self.begun_bytes > 0;
         let needed = match self.free_tasks.filter(|_| !is_pacing) {
             None => return,
             Some(_) if self.unfinished == self.awaited_finals => 0,
@@ -211,17 +219,17 @@ impl Run {
         self.unfinished == 0
     }
 
-    pub fn accept(&mut self, from: Member, tag: u32, piece: Piece) -> Arrival {
-        let plain_bytes = (!piece.partial).then_some(piece.bytes.len());
+    pub(super) fn accept(&mut self, from: Member, tag: u32, piece: Piece) -> Arrival {
+        let plain_bytes = (!piece.product.partial).then_some(piece.product.bytes.len());
         match plain_bytes.and_then(|_| self.finals.get_mut((from, tag))) {
             None => {
                 let place = self.place(from, tag);
                 self.fill(place, plain_bytes, PieceSlot::Filled(piece))
             }
             Some(place) if place.start == place.end => Arrival::Duplicate,
-            Some(place) if place.len() != piece.bytes.len() => Arrival::Foreign,
+            Some(place) if place.len() != piece.product.bytes.len() => Arrival::Foreign,
             Some(place) => {
-                self.results.push(std::mem::take(place).start, piece.bytes);
+                self.results.push(std::mem::take(place).start, piece.product.bytes);
                 self.unfinished -= 1;
                 self.awaited_finals -= 1;
                 Arrival::Accepted
@@ -229,7 +237,7 @@ impl Run {
         }
     }
 
-    pub fn accept_offer(&mut self, from: Member, owner: Rank, body: &[u8]) -> Arrival {
+    pub(super) fn accept_offer(&mut self, from: Member, owner: Rank, body: &[u8]) -> Arrival {
         let Ok(Offer { guard, slices }) = postcard::from_bytes(body) else {
             return Arrival::Foreign;
         };
@@ -278,93 +286,121 @@ impl Run {
     pub fn peek(&self, pace: FlowClass) -> Option<(&Task, bool)> {
         let &index = self.queues[pace as usize].front()?;
         let (task, _) = &self.tasks[index];
-        let is_due = self.results.bytes() >= task.after_kept * self.reduction.dtype.bytes();
+        let is_due = self.results.bytes() >= task.after_kept * self.terms.reduction.dtype.bytes();
         Some((task, is_due && self.missing[index] == 0))
     }
 
-    /// Runs the task that [`peek`](Self::peek) showed to be ready. `used` is told of each piece consumed.
-    pub fn execute(
-        &mut self,
-        pace: FlowClass,
-        packing: Packing,
-        input: &dyn Buffers,
-        resources: &Resources,
-        scratch: &mut Vec<u8>,
-        mut used: impl FnMut(&Piece),
-    ) -> Result<(&Task, Piece), Halt> {
-        let index = self.queues[pace as usize].pop_front().ok_or(Malformed)?;
-        let (task, first_slot) = &self.tasks[index];
-        let slots = &mut self.slots[*first_slot..][..pieces(task).count()];
-        for slot in &*slots {
-            if let PieceSlot::Filled(piece) = slot {
-                prefetch(&piece.bytes[..]);
-            }
-        }
-        let (mut filled, mut unread) = (slots.iter().enumerate(), Vec::new());
-        let element_bytes = self.reduction.dtype.bytes();
-        let bytes = task.elements * element_bytes;
-        scratch.resize(scratch.len().max(task.inputs.len() * bytes), 0);
-        let operands = task.inputs.iter().zip(scratch.chunks_mut(bytes)).map(|(source, room)| {
-            if let Input::Own(first) = *source {
-                let own =
-                    input.input_at(first * element_bytes..first * element_bytes + bytes, room);
-                return own.map(Operand::Raw).ok_or(Malformed);
-            }
-            match filled.next() {
-                Some((_, PieceSlot::Filled(piece))) => Ok(piece.operand()),
-                Some((place, PieceSlot::Offered(slice))) => {
-                    let is_read = slice.fetch(&*resources.neighbours, room);
-                    unread.extend((!is_read).then_some((place, slice.address)));
-                    Ok(Operand::Raw(room))
-                }
-                _ => Err(Malformed),
-            }
-        });
-        let operands: SmallVec<[_; 16]> = operands.collect::<Result<_, _>>()?;
-        if !unread.is_empty() {
-            drop(operands);
-            return Err(self.await_again(index, &unread));
-        }
-        let is_passed_on = slots.len() == task.inputs.len()
-            && slots.iter().all(|it| matches!(it, PieceSlot::Filled(_)));
-        let mut product = match (task.action, &task.inputs[..], &self.lent) {
-            (Action::Copy, ..) if is_passed_on => None,
-            (Action::Copy, &[Input::Own(first)], Some(lent)) => {
-                Some((lent.slice(first * element_bytes..first * element_bytes + bytes), false))
-            }
-            _ => Some(make(task, &operands, &self.reduction, packing, &*resources.heap)?),
-        };
-        drop(operands);
-
-        for slot in slots {
-            if let PieceSlot::Filled(piece) = std::mem::replace(slot, PieceSlot::Used) {
-                used(&piece);
-                product = product.or(Some((piece.bytes, piece.partial)));
-            }
-        }
-        let (bytes, partial) = product.ok_or(Malformed)?;
-        if let Some(first) = task.keep {
-            self.results.push(first * element_bytes, bytes.clone());
-        }
-        self.unfinished -= 1;
-        Ok((&self.tasks[index].0, Piece { bytes, partial, staged_by: None }))
+    /// Takes the task that [`peek`](Self::peek) showed to be ready, until it is [finished](Self::finish).
+    pub(super) fn begin(&mut self, pace: FlowClass) -> Option<usize> {
+        let index = self.queues[pace as usize].pop_front()?;
+        self.begun_bytes += self.bytes_of(index);
+        Some(index)
     }
 
-    /// Puts a task back, to wait for the slices at these places among its slots and these addresses.
-    fn await_again(&mut self, index: usize, unread: &[(usize, u64)]) -> Halt {
+    /// The size of the tasks that have begun and not finished.
+    pub fn begun_bytes(&self) -> usize {
+        self.begun_bytes
+    }
+
+    pub fn task(&self, index: usize) -> &Task {
+        &self.tasks[index].0
+    }
+
+    pub fn bytes_of(&self, index: usize) -> usize {
+        self.task(index).elements * self.terms.reduction.dtype.bytes()
+    }
+
+    /// Whether a task's piece is a copy for a local peer, which gives credit back for it.
+    pub fn is_staged(&self, index: usize) -> bool {
+        self.task(index).pace == FlowClass::Stage && self.lent.is_none()
+    }
+
+    /// What must be computed for a task that has begun. `None` if its piece is there already.
+    pub fn job(&self, id: JobId, packing: Packing) -> Option<Job> {
+        let (Task { action, elements, ref inputs, .. }, first_slot) = self.tasks[id.task];
+        let (reduction, mut slots) = (self.terms.reduction, self.slots[first_slot..].iter());
+        match (action, &inputs[..], slots.as_slice()) {
+            (Action::Copy, [Input::Piece { .. }], [PieceSlot::Filled(_), ..]) => return None,
+            (Action::Copy, [Input::Own(_)], _) if self.lent.is_some() => return None,
+            _ => {}
+        }
+        let source = |input: &Input| match (*input, &self.terms.input) {
+            (Input::Own(first), Some(claim)) => {
+                Some(Source::Input(claim.clone(), self.range_of(first, elements)))
+            }
+            (Input::Own(_), None) => {
+                Some(Source::Piece(Product { bytes: Bytes::from_static(&[0]), partial: false }))
+            }
+            (Input::Piece { .. }, _) => match slots.next()? {
+                PieceSlot::Filled(piece) => Some(Source::Piece(piece.product.clone())),
+                PieceSlot::Offered(slice) => Some(Source::Offered(*slice)),
+                PieceSlot::Awaited { .. } | PieceSlot::Used => None,
+            },
+        };
+        // A job with no sources is malformed, as one that lacks any must be.
+        let sources = inputs.iter().map(source).collect::<Option<_>>().unwrap_or_default();
+        Some(Job { id, action, sources, elements, reduction, packing })
+    }
+
+    /// Ends a task with what came of its job, if it had one. `used` is told of each piece consumed.
+    pub(super) fn finish(
+        &mut self,
+        index: usize,
+        outcome: Result<Option<Product>, Halt>,
+        mut used: impl FnMut(&Piece),
+    ) -> Result<Product, Setback> {
+        self.begun_bytes -= self.bytes_of(index);
+        let mut product = outcome.map_err(|halt| match halt {
+            Halt::Malformed => Setback::Malformed,
+            Halt::Recalled => Setback::Recalled,
+            Halt::Unreadable(sources) => self.await_again(index, &sources),
+        })?;
         let (task, first_slot) = &self.tasks[index];
-        let (bytes, is_free) =
-            (task.elements * self.reduction.dtype.bytes(), task.pace == FlowClass::Free);
-        self.missing[index] += unread.len() as u32;
+        for slot in &mut self.slots[*first_slot..][..pieces(task).count()] {
+            if let PieceSlot::Filled(piece) = std::mem::replace(slot, PieceSlot::Used) {
+                used(&piece);
+                product = product.or(Some(piece.product));
+            }
+        }
+        if let (None, &[Input::Own(first)], Some(lent)) = (&product, &task.inputs[..], &self.lent) {
+            let bytes = lent.slice(self.range_of(first, task.elements));
+            product = Some(Product { bytes, partial: false });
+        }
+        let product = product.ok_or(Setback::Malformed)?;
+        if let Some(first) = task.keep {
+            self.results.push(self.range_of(first, 0).start, product.bytes.clone());
+        }
+        self.unfinished -= 1;
+        Ok(product)
+    }
+
+    /// The bytes of so many `elements`, from the `first` on.
+    fn range_of(&self, first: usize, elements: usize) -> Range<usize> {
+        let element_bytes = self.terms.reduction.dtype.bytes();
+        first * element_bytes..(first + elements) * element_bytes
+    }
+
+    /// Puts a task back, to wait for the offered slices at these places among its inputs.
+    fn await_again(&mut self, index: usize, sources: &[usize]) -> Setback {
+        let (bytes, (task, first_slot)) = (self.bytes_of(index), &self.tasks[index]);
+        let (is_free, mut wanted) = (task.pace == FlowClass::Free, Vec::new());
+        let places = (0..task.inputs.len()).filter(|&it| !matches!(task.inputs[it], Input::Own(_)));
+        for ((place, (from, tag)), slot) in
+            places.zip(pieces(task)).zip(&mut self.slots[*first_slot..])
+        {
+            if let PieceSlot::Offered(Offered { address, .. }) = *slot
+                && sources.contains(&place)
+            {
+                *slot =
+                    PieceSlot::Awaited { task: index as u32, bytes, takes_partial: false, is_free };
+                wanted.push((from, (tag, address, bytes)));
+            }
+        }
+        self.missing[index] += wanted.len() as u32;
         if !is_free {
             self.queues[task.pace as usize].push_front(index);
         }
-        let wanted = unread.iter().filter_map(|&(place, address)| {
-            self.slots[first_slot + place] =
-                PieceSlot::Awaited { task: index as u32, bytes, takes_partial: false, is_free };
-            pieces(task).nth(place).map(|(from, tag)| (from, (tag, address, bytes)))
-        });
-        Halt::Unreadable(wanted.collect())
+        Setback::Unreadable(wanted)
     }
 }
 

@@ -24,9 +24,11 @@ impl Runnable {
         }
     }
 
-    pub fn forget_below(&mut self, limit: u64) {
+    pub fn forget(&mut self, number: u64) {
         for calls in &mut self.0 {
-            calls.drain(..calls.partition_point(|&(number, _)| number < limit));
+            if let Ok(place) = calls.binary_search_by_key(&number, |&(number, _)| number) {
+                calls.remove(place);
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use graywire_plan::Member;
 use graywire_wire::Time;
 
 use super::Group;
-use super::membership::SendContext;
+use super::context::SendContext;
 use super::timing::{CROWD, LATE_VOTES, Slots, store_patience};
 use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogRecord};

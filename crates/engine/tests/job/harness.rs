@@ -14,6 +14,7 @@ use graywire_plan::{Collective, Layout};
 use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::{FrameKind, Key, Rank, Time};
 
+use crate::crew::Hand;
 use crate::probes::{self, Failures, Revocable};
 
 pub const DEADLINE: Duration = Duration::from_secs(2);
@@ -33,14 +34,17 @@ pub fn like_etcd<T>(test: impl FnOnce() -> T) -> T {
     result
 }
 
-enum Input {
+pub enum Input {
     /// For the interface of this index.
     Frame(usize, Vec<u8>),
     Local(Rank, Packet),
+    /// For the worker of this index.
+    Worker(usize, Box<Input>),
 }
 
 struct Process {
     engine: Engine,
+    crew: Vec<Hand>,
     inbox: VecDeque<(Time, Input)>,
     /// When it will have read the frames in its inbox, if that takes time.
     reads_until: Time,
@@ -93,6 +97,10 @@ pub struct Job {
     pub muted: BTreeSet<(Rank, Rank)>,
     /// Loses every frame from and to these links.
     pub cut: BTreeSet<(Rank, Rank)>,
+    /// How many each rank has.
+    pub workers: usize,
+    /// The workers that take no turn, each with its rank.
+    pub stuck: BTreeSet<(Rank, usize)>,
     pub events: Vec<(Rank, Event)>,
     /// The most calls to the allocator that one turn has made.
     pub busiest_turn: u64,
@@ -192,6 +200,8 @@ impl Job {
             reading_time: BTreeMap::new(),
             muted: BTreeSet::new(),
             cut: BTreeSet::new(),
+            workers: 0,
+            stuck: BTreeSet::new(),
             events: Vec::new(),
             busiest_turn: 0,
             completions: BTreeMap::new(),
@@ -213,15 +223,20 @@ impl Job {
         let config = Config { rank, incarnation, ended_from, ..self.config.clone() };
         // Only some ranks can read their peers, so that offers and staging are mixed.
         let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
-        let engine = Engine::new(
+        let mut engine = Engine::new(
             config,
             Arc::new(PrivateHeap),
             Arc::new(Revocable(memory, self.failures.clone().map(|it| (rank, it)))),
             self.now,
         );
-        let inbox = VecDeque::new();
+        let hire = |_| {
+            let worker = engine.add_worker(Arc::new(PrivateHeap), self.now).unwrap();
+            Hand { worker, orders: VecDeque::new(), inbox: VecDeque::new() }
+        };
+        let (crew, inbox) = ((0..self.workers).map(hire).collect(), VecDeque::new());
         self.processes[rank as usize] = Some(Process {
             engine,
+            crew,
             inbox,
             reads_until: self.now,
             entries_read: 0,
@@ -305,6 +320,10 @@ impl Job {
         let process = self.process(rank);
         process.wake = Time::ZERO;
         &mut process.engine
+    }
+
+    pub fn worker(&mut self, rank: Rank, index: usize) -> &mut Worker {
+        &mut self.process(rank).crew[index].worker
     }
 
     pub fn submit(&mut self, rank: Rank, group: GroupId, request: Request) -> (Rank, Ticket) {
@@ -396,6 +415,7 @@ impl Job {
             match input {
                 Input::Frame(index, frame) => engine.carrier(index).handle_frame(now, &frame),
                 Input::Local(from, message) => engine.handle_local(now, from, message),
+                Input::Worker(index, input) => process.crew[index].inbox.push_back(*input),
             }
         }
         self.store_instance.into_iter().for_each(|it| engine.handle_store_instance(it));
@@ -415,7 +435,7 @@ impl Job {
         let map = Arc::clone(&self.config.map);
         for (index, &from) in map.endpoints_of(rank).iter().enumerate() {
             while let Some((to, length)) = engine.poll_frame(now, index, &mut frame) {
-                self.carry(from, to, &frame[..length]);
+                self.carry(from, to, &frame[..length], |it| it);
             }
         }
         while let Some(append) = engine.poll_append() {
@@ -433,11 +453,53 @@ impl Job {
         }
         self.events
             .extend(std::iter::from_fn(|| engine.poll_event()).map(|(_, event)| (rank, event)));
-        process.wake = engine.next_wake().max(now + Duration::from_micros(1));
+        while let Some((index, order)) = engine.poll_order() {
+            process.crew[index].orders.push_back(order);
+        }
+        let crew = process.crew.iter_mut().enumerate();
+        let wakes = Vec::from_iter(crew.map(|(index, it)| self.work(rank, index, it, engine)));
+        let wake = wakes.into_iter().fold(engine.next_wake(), Time::min);
+        process.wake = wake.max(now + Duration::from_micros(1));
         self.processes[rank as usize] = Some(process);
     }
 
-    fn carry(&mut self, from: EndpointId, to: EndpointId, frame: &[u8]) {
+    /// Gives a worker a turn unless it is stuck, and returns when it wants the next.
+    fn work(&mut self, rank: Rank, index: usize, hand: &mut Hand, engine: &mut Engine) -> Time {
+        if self.stuck.contains(&(rank, index)) {
+            return Time::NEVER;
+        }
+        let (now, Hand { worker, orders, inbox }) = (self.now, hand);
+        orders.drain(..).for_each(|order| worker.handle_order(now, order));
+        for input in inbox.drain(..) {
+            match input {
+                Input::Frame(nic, frame) => worker.carrier(nic).handle_frame(now, &frame),
+                Input::Local(from, packet) => worker.handle_local(now, from, packet),
+                Input::Worker(..) => unreachable!("a worker has no workers"),
+            }
+        }
+        worker.advance(now);
+        let address = |input| Input::Worker(index, Box::new(input));
+        while let Some((to, packet)) = worker.poll_local() {
+            self.deliver(to, address(Input::Local(rank, packet)));
+        }
+        let (map, mut frame) = (Arc::clone(&self.config.map), [0; 8192]);
+        for (nic, &from) in map.endpoints_of(rank).iter().enumerate() {
+            while let Some(outbound) = worker.poll_outbound(now, nic, &mut frame) {
+                let (to, length) = outbound.fill(&mut frame);
+                self.carry(from, to, &frame[..length], address);
+            }
+        }
+        std::iter::from_fn(|| worker.poll_report()).for_each(|it| engine.handle_report(now, it));
+        worker.next_wake()
+    }
+
+    fn carry(
+        &mut self,
+        from: EndpointId,
+        to: EndpointId,
+        frame: &[u8],
+        address: impl Fn(Input) -> Input,
+    ) {
         let map = &self.config.map;
         let ([near, far], rank) = ([from, to].map(|end| map.nic_of(end)), map.rank_of(to));
         *self.frames_to.entry(rank).or_default() += 1;
@@ -454,7 +516,7 @@ impl Job {
             && !self.deaf.contains(&rank)
         {
             let index = map.endpoints_of(rank).iter().position(|&it| it == to).unwrap();
-            self.deliver(rank, Input::Frame(index, frame.to_vec()));
+            self.deliver(rank, address(Input::Frame(index, frame.to_vec())));
         }
     }
 

@@ -6,12 +6,11 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_engine::{BOARD_WORDS, Board, FrameCarrier, Heap, NicMap, Outbound, PrivateHeap};
+use graywire_engine::{FrameCarrier, Heap, NicMap, Outbound, PrivateBoard, PrivateHeap};
 use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage};
 use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
 use parking_lot::Mutex;
@@ -63,7 +62,7 @@ impl Session {
         now: Time,
     ) -> Self {
         let (config, peer) = (&terms.config, 1 - terms.config.rank);
-        let board = PrivateBoard((0..BOARD_WORDS).map(|_| AtomicU64::new(0)).collect());
+        let board = PrivateBoard::new(config.rank);
         let route = Route {
             session: token,
             // A GPU may be polling the buffer for flags, so none of its lines is written in two parts.
@@ -306,19 +305,6 @@ impl Carriers for Session {
 
     fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound> {
         self.carrier(index).poll_frame(now, out)
-    }
-}
-
-/// The scheduler's board, in a server of one rank.
-struct PrivateBoard(Box<[AtomicU64]>);
-
-impl Board for PrivateBoard {
-    fn publish(&self, index: usize, word: u64) {
-        self.0[index].store(word, Relaxed);
-    }
-
-    fn word_of(&self, _: Rank, index: usize) -> u64 {
-        self.0[index].load(Relaxed)
     }
 }
 

@@ -37,30 +37,23 @@ struct Executor<'a> {
     /// The senders and receivers between which a staged piece is outstanding.
     staged: HashSet<(Member, Member)>,
     outputs: Vec<Vec<(usize, Term)>>,
+    /// How many elements each member had kept when the present share began.
+    earlier: Vec<usize>,
 }
 
-/// Runs every member's tasks to the end, and returns each member's output.
+/// Runs every member's tasks to the end, each share by itself, and returns each member's output.
 pub fn execute(layout: &Layout, mut plans: Vec<Vec<Task>>) -> Vec<Vec<Term>> {
     let mut executor = Executor {
         layout,
         pieces: HashMap::new(),
         staged: HashSet::new(),
         outputs: vec![Vec::new(); plans.len()],
+        earlier: Vec::new(),
     };
-    while plans.iter().any(|tasks| !tasks.is_empty()) {
-        let mut progress = false;
-        for (member, tasks) in (0..).zip(&mut plans) {
-            let mut blocked = [false; 3];
-            tasks.retain(|task| {
-                let ran = !blocked[task.pace as usize] && executor.try_run(member, task);
-                blocked[task.pace as usize] |= !ran && task.pace != FlowClass::Free;
-                progress |= ran;
-                !ran
-            });
-        }
-        assert!(progress, "deadlock");
+    while let Some(share) = plans.iter().flatten().map(|task| task.share).max() {
+        let take = |tasks: &mut Vec<Task>| tasks.extract_if(.., |it| it.share == share).collect();
+        executor.run(plans.iter_mut().map(take).collect());
     }
-    assert!(executor.pieces.values().all(Option::is_none), "a piece was never used");
     let in_order = |mut output: Vec<(usize, Term)>| {
         output.sort_by_key(|&(index, _)| index);
         assert!(output.iter().map(|&(index, _)| index).eq(0..output.len()), "a gap or an overlap");
@@ -70,13 +63,31 @@ pub fn execute(layout: &Layout, mut plans: Vec<Vec<Task>>) -> Vec<Vec<Term>> {
 }
 
 impl Executor<'_> {
+    fn run(&mut self, mut plans: Vec<Vec<Task>>) {
+        self.earlier = self.outputs.iter().map(Vec::len).collect();
+        while plans.iter().any(|tasks| !tasks.is_empty()) {
+            let mut progress = false;
+            for (member, tasks) in (0..).zip(&mut plans) {
+                let mut blocked = [false; 3];
+                tasks.retain(|task| {
+                    let ran = !blocked[task.pace as usize] && self.try_run(member, task);
+                    blocked[task.pace as usize] |= !ran && task.pace != FlowClass::Free;
+                    progress |= ran;
+                    !ran
+                });
+            }
+            assert!(progress, "deadlock");
+        }
+        assert!(self.pieces.values().all(Option::is_none), "a piece was never used");
+    }
+
     fn try_run(&mut self, member: Member, task: &Task) -> bool {
         let present = |input: &Input| match *input {
             Input::Own(_) => true,
             Input::Piece { from, tag } => self.pieces.contains_key(&(member, from, tag)),
         };
         if !task.inputs.iter().all(present)
-            || self.outputs[member as usize].len() < task.after_kept
+            || self.outputs[member as usize].len() < self.earlier[member as usize] + task.after_kept
             || task.pace == FlowClass::Stage && !self.staged.insert((member, task.to[0]))
         {
             return false;

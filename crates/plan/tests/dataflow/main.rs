@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use executor::{Term, execute};
 use graywire_plan::{
-    Collective, DegradedServer, Layout, Member, Options, Planner, Schedule, Shape,
+    Collective, Cursor, DegradedServer, Layout, Member, Options, Planner, Schedule, Shape,
 };
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
@@ -24,12 +24,23 @@ struct Job {
 
 impl Job {
     fn run(&self, collective: impl Fn(Member) -> Collective) -> Vec<Vec<Term>> {
-        let plan = |member| {
-            let shape = Shape { collective: collective(member), ..self.shape.clone() };
-            Planner::new(Arc::new(self.layout.clone()), self.options, &self.degraded)
-                .plan(member, &shape)
-        };
-        execute(&self.layout, (0..self.layout.size()).map(plan).collect())
+        let [whole, dealt] = [1, 3].map(|shares| {
+            let plan = |member| {
+                let shape = Shape { collective: collective(member), ..self.shape.clone() };
+                let layout = Arc::new(self.layout.clone());
+                let mut planner = Planner::new(layout, self.options, &self.degraded);
+                let (mut tasks, mut rest) = (Vec::new(), Some(Cursor::dealing(shares)));
+                while let Some(cursor) = rest {
+                    let (part, next) = planner.plan_part(member, &shape, cursor);
+                    tasks.extend(part);
+                    rest = next;
+                }
+                tasks
+            };
+            execute(&self.layout, (0..self.layout.size()).map(plan).collect())
+        });
+        assert!(whole == dealt, "dealing a call to workers changes no sum, nor its order");
+        whole
     }
 
     /// Checks that each member's output is a finished sum of these elements of everybody's input.

@@ -21,8 +21,9 @@ use super::{Diagnosis, SelfTest};
 use crate::Cause;
 use crate::entry::{Stall, StallKind};
 use crate::first_cause::Holdup;
+use crate::group::context::SendContext;
 use crate::group::executor::Executor;
-use crate::group::membership::{Membership, SendContext};
+use crate::group::membership::Membership;
 
 impl Holdup {
     /// The weightiest during `window` of these `stalls` and of the `others`, that is longer than

@@ -22,8 +22,9 @@ use super::self_test::SelfTest;
 use crate::Cause;
 use crate::entry::{Stall, StallKind, encode};
 use crate::first_cause::{Holdup, Told};
+use crate::group::context::SendContext;
 use crate::group::executor::{Executor, PendingCall};
-use crate::group::membership::{Membership, SendContext};
+use crate::group::membership::Membership;
 use crate::message::MessageKind;
 use crate::outcome::Tree;
 

@@ -1,116 +1,177 @@
-//! Gives calls their plans, and offers their inputs to local peers.
+//! Gives calls their plans, deals the tasks to the workers, and offers inputs to local peers.
 
-use std::sync::Arc;
+use graywire_plan::{Collective, Cursor, Member, Planner, Task};
 
-use graywire_plan::{Collective, Member, Planner};
-
-use super::{Budget, CallProgress, Executor, PendingCall};
+use super::{Budget, Executor, PendingCall};
+use crate::compute::fill;
 use crate::entry::encode;
-use crate::group::Resources;
-use crate::group::membership::{Membership, SendContext};
+use crate::group::bandwidths::Bandwidths;
+use crate::group::context::SendContext;
+use crate::group::membership::Membership;
 use crate::group::offer::{InputLease, LEAST_OFFERED_BYTES, Unread};
-use crate::group::product::share;
-use crate::group::results::{LEAST_COMPACTED_BYTES, ResultBuffer};
-use crate::group::run::Run;
+use crate::group::results::ResultBuffer;
+use crate::group::run::{Run, Terms};
 use crate::message::{Label, MessageKind};
+use crate::worker::Share;
 use crate::{Call, SharedBuffer};
 
 /// Calls are planned only this many tasks ahead of the one that is being fed. A step's plans would
 /// otherwise take megabytes and be out of the cache when used, and none could follow a re-plan.
 const PLANNED_AHEAD_TASKS: usize = 1000;
+/// A call with less than this for each owner is not cut into channels, and so uses one rail.
+const SMALL_CALL_BYTES: usize = 8 << 10;
+/// In a larger job than this, a channel has two levels, and so fewer owners than servers.
+const MOST_OWNERS: usize = 32;
 
-impl Resources {
-    /// Local peers share one copy of a result, which each would multiply by compacting it.
-    fn result_buffer(&self, result_bytes: usize, membership: &Membership) -> ResultBuffer {
-        let is_alone =
-            membership.layout.members_of(membership.layout.server_of(membership.me)).len() == 1;
-        match is_alone && self.options.processor_bound && result_bytes >= LEAST_COMPACTED_BYTES {
-            true => ResultBuffer::compacted_in(Arc::clone(&self.heap)),
-            false => ResultBuffer::default(),
-        }
-    }
+/// A call that has only some parts of its plan.
+pub(super) struct Draft {
+    /// The engine's own share.
+    pub run: Box<Run>,
+    /// Each worker's.
+    dealt: Vec<Vec<Task>>,
+    cursor: Cursor,
 }
 
 impl Executor {
     /// The first number whose planning has not begun.
     pub fn next_unplanned(&self) -> u64 {
-        self.planned + u64::from(self.is_planning())
+        self.dataflow.planned() + u64::from(self.is_planning())
     }
 
     /// Whether a call has only some parts of its plan.
     pub fn is_planning(&self) -> bool {
-        self.get(self.planned).is_some_and(|pending| pending.run.is_some())
+        self.draft.is_some()
     }
 
     /// Whether a call's planning can begin, and either this member or a local peer will soon need it.
     pub fn wants_plan(&self) -> bool {
-        self.get(self.planned).is_some_and(|pending| pending.run.is_none())
-            && (self.planned <= self.latest_offer
-                || self.runnable.tasks_ahead() < PLANNED_AHEAD_TASKS)
+        self.get(self.dataflow.planned()).is_some()
+            && !self.is_planning()
+            && self.dataflow.wants_plan(PLANNED_AHEAD_TASKS)
     }
 
-    /// Writes the next part of the oldest plan that is not whole. Unless that is the last, it ends the turn.
+    /// Writes the next part of the oldest plan that is not whole. Unless that is the last, it ends the
+    /// turn. Otherwise it returns the shares that are for workers, each with its worker.
     pub fn plan(
         &mut self,
         planner: &mut Planner,
         budget: &mut Budget,
         context: &mut SendContext<'_>,
-    ) {
-        let number = self.planned;
-        let Some(pending) = self.pending.get_mut((number - self.first) as usize) else {
-            return;
-        };
+    ) -> Vec<(usize, Share)> {
+        let (number, workers) = (self.dataflow.planned(), context.effects.orders.workers());
+        let (draft, me) = (self.draft.take(), context.membership.me);
+        let Some(pending) = self.get(number) else { return Vec::new() };
         let call = if pending.call.is_rendezvous() { &Call::RENDEZVOUS } else { &pending.call };
         let is_rooted = call.elements * call.dtype.bytes() < self.rooted_bytes;
-        let turn = if is_rooted { 0 } else { number };
-        let mut shape = call.shape(context.membership, turn);
+        let mut shape = call.shape(context.membership, if is_rooted { 0 } else { number });
         // A scale model runs the plan of what it stands for.
         shape.element_bytes = self.resources.network.scale.grow(shape.element_bytes);
-        let cursor = if pending.run.is_some() { self.cursor } else { Default::default() };
-        let (mut tasks, rest) = planner.plan_part(context.membership.me, &shape, cursor);
-        self.deferred.suit(planner, context.membership.me);
-        let may_lend = pending.run.is_none()
-            && pending.call.collective == Collective::AllReduce
-            && !pending.call.is_rendezvous();
-        let lent = pending.buffers.as_shared().filter(|_| may_lend).map(SharedBuffer::lend);
-        let (input, signature) = (pending.buffers.input(), pending.digest.signature);
-        let least_bytes = self.resources.network.scale.shrink(LEAST_OFFERED_BYTES);
-        let may_offer = pending.run.is_none()
-            && lent.is_none()
-            && !self.readers.is_empty()
-            && input.len() >= least_bytes
-            && self.resources.neighbours.is_readable(input);
-        let lease = may_offer.then(|| {
-            let name = (context.membership.id, context.epoch, number, context.membership.me);
-            InputLease::new(self.resources.key.tag("lease", &[&encode(&name)]))
-        });
-        if let Some(lease) = pending.run.as_ref().map_or(&lease, |run| &run.lease) {
-            let takes = |peer, bytes| bytes >= least_bytes && self.readers.contains(&peer);
-            for (peer, offer) in lease.offer(&mut tasks, input, call.dtype.bytes(), takes) {
-                context.send(peer, MessageKind::Offer { number, signature }, encode(&offer).into());
+        let cursor = draft.as_ref().map_or(Cursor::dealing(1 + workers), |it| it.cursor);
+        let (mut tasks, rest) = planner.plan_part(me, &shape, cursor);
+        let (run, mut dealt) = draft.map_or((None, Vec::new()), |it| (Some(it.run), it.dealt));
+        for task in tasks.extract_if(.., |task| task.share > 0) {
+            dealt.resize_with(workers, Vec::new);
+            dealt[usize::from(task.share) - 1].push(task);
+        }
+        let run = match run {
+            Some(mut run) => {
+                self.offer(number, run.lease.as_ref(), &mut tasks, context);
+                run.extend(tasks);
+                run
             }
-        }
-        let run = if let Some(run) = &mut pending.run {
-            run.extend(tasks);
-            run
-        } else {
-            let results = match (&lent, pending.buffers.lengths()[1]) {
-                (Some(_), bytes) => ResultBuffer::gathered_in(self.resources.heap.allocate(bytes)),
-                (None, bytes) => self.resources.result_buffer(bytes, context.membership),
-            };
-            let mut run = Run::new(tasks, call.reduction(context.membership), lease, results);
-            run.lent = lent;
-            pending.run.insert(Box::new(run))
+            None => self.begin_run(
+                pending,
+                call,
+                tasks,
+                dealt.is_empty() && (rest.is_none() || workers == 0),
+                context,
+            ),
         };
+        let bandwidths = Bandwidths::of(planner, me);
         if let Some(cursor) = rest {
-            (self.cursor, budget.work_bytes) = (cursor, 0);
-            return;
+            self.dataflow.suit(bandwidths);
+            (self.draft, budget.work_bytes) = (Some(Box::new(Draft { run, dealt, cursor })), 0);
+            return Vec::new();
         }
-        self.runnable.kind(number, run);
-        if run.is_finished() {
-            self.progress.push_back(CallProgress::Held(number, pending.digest));
+        let shares = dealt.into_iter().enumerate().filter(|(_, tasks)| !tasks.is_empty());
+        let share = |tasks| Share {
+            number,
+            tasks,
+            terms: run.terms.clone(),
+            bandwidths: bandwidths.clone(),
+        };
+        let shares = Vec::from_iter(shares.map(|(worker, tasks)| (worker, share(tasks))));
+        let pending = &mut self.pending[(number - self.first) as usize];
+        pending.workers = shares.iter().map(|&(worker, _)| worker).collect();
+        pending.unfinished_shares = 1 + shares.len();
+        self.dataflow.suit(bandwidths);
+        self.dataflow.add(number, run);
+        shares
+    }
+
+    /// Makes the run of the engine's own share, from the first part of its plan.
+    fn begin_run(
+        &self,
+        pending: &PendingCall,
+        call: &Call,
+        mut tasks: Vec<Task>,
+        is_only_share: bool,
+        context: &mut SendContext<'_>,
+    ) -> Box<Run> {
+        let (Membership { id, me, layout, .. }, number) =
+            (context.membership, self.dataflow.planned());
+        let (resources, buffers) = (&self.resources, &pending.buffers);
+        let ([input_bytes, output_bytes], scale) = (buffers.lengths(), resources.network.scale);
+        let has_input = !pending.call.is_rendezvous();
+        let may_lend = is_only_share && has_input && call.collective == Collective::AllReduce;
+        let lend = || buffers.alone(|it| it.as_shared().map(SharedBuffer::lend)).flatten();
+        let lent = may_lend.then(lend).flatten();
+        let may_offer = lent.is_none()
+            && !self.readers.is_empty()
+            && input_bytes >= scale.shrink(LEAST_OFFERED_BYTES)
+            && buffers.alone(|it| resources.neighbours.is_readable(it.input())) == Some(true);
+        let lease = may_offer.then(|| {
+            let name = (id, context.epoch, number, me);
+            InputLease::new(resources.key.tag("lease", &[&encode(&name)]))
+        });
+        self.offer(number, lease.as_ref(), &mut tasks, context);
+        let owners = MOST_OWNERS.min(layout.servers() as usize);
+        // Local peers share one copy of a result, which each would multiply by compacting it.
+        let is_alone = layout.members_of(layout.server_of(*me)).len() == 1;
+        let terms = Terms {
+            signature: pending.digest.signature,
+            reduction: call.reduction(context.membership),
+            input: has_input.then(|| buffers.claim().clone()),
+            is_small: scale.grow(input_bytes.max(output_bytes)) < owners * SMALL_CALL_BYTES,
+            is_compacted: is_alone
+                && resources.options.processor_bound
+                && ResultBuffer::is_worth_compacting(output_bytes),
+        };
+        let mut run = Box::new(Run::new(tasks, terms, &resources.heap));
+        if lent.is_some() {
+            run.results = ResultBuffer::gathered_in(resources.heap.allocate(output_bytes));
         }
-        self.planned += 1;
+        (run.lease, run.lent) = (lease, lent);
+        run
+    }
+
+    /// Takes out of `tasks` those that the `lease`, if there is one, lets peers do by reading.
+    fn offer(
+        &self,
+        number: u64,
+        lease: Option<&InputLease>,
+        tasks: &mut Vec<Task>,
+        context: &mut SendContext<'_>,
+    ) {
+        let Some((lease, pending)) = lease.zip(self.get(number)) else { return };
+        let least_bytes = self.resources.network.scale.shrink(LEAST_OFFERED_BYTES);
+        let takes = |peer, bytes| bytes >= least_bytes && self.readers.contains(&peer);
+        let (element_bytes, signature) = (pending.call.dtype.bytes(), pending.digest.signature);
+        let offers =
+            pending.buffers.alone(|it| lease.offer(tasks, it.input(), element_bytes, takes));
+        for (peer, offer) in offers.into_iter().flatten() {
+            context.send(peer, MessageKind::Offer { number, signature }, encode(&offer).into());
+        }
     }
 
     /// Tells the local peers whose memory this rank can read that they need not stage for it.
@@ -138,13 +199,16 @@ impl Executor {
         self.readers.remove(&from);
         if let Some(PendingCall { buffers, digest, .. }) = self.get(number)
             && let Ok((tag, address, bytes)) = postcard::from_bytes::<Unread>(body)
-            && let Some(start) = (address as usize).checked_sub(buffers.input().as_ptr().addr())
-            && buffers.input().get(start..).is_some_and(|rest| bytes <= rest.len())
-            && let Some(slice) = buffers.input_at(start..start + bytes, &mut vec![0; bytes])
+            && let Some(reading) = buffers.claim().read()
+            && let Some(base) = reading.look(|it| it.input().as_ptr().addr())
+            && let Some(start) = (address as usize).checked_sub(base)
+            && buffers.lengths()[0].checked_sub(start).is_some_and(|rest| bytes <= rest)
+            && let Some(slice) = reading.input_at(start..start + bytes, &mut vec![0; bytes])
         {
             let label =
                 Label { number, signature: digest.signature, tag, partial: false, staged: false };
-            context.send(from, MessageKind::Piece(label), share(slice, &*self.resources.heap));
+            let piece = fill(self.resources.heap.allocate(bytes), slice);
+            context.send(from, MessageKind::Piece(label), piece);
         }
     }
 }

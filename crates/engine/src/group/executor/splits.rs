@@ -9,8 +9,8 @@ use graywire_plan::{Collective, Member};
 
 use super::{CallProgress, Executor};
 use crate::entry::encode;
+use crate::group::context::SendContext;
 use crate::group::diagnosis::OVERDUE_FRACTION;
-use crate::group::membership::SendContext;
 use crate::message::MessageKind;
 
 #[derive(Default)]

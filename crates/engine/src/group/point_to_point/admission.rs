@@ -10,7 +10,7 @@ use super::transfer::{Departure, Transfer};
 use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogEntry, LogRecord};
 use crate::group::Group;
-use crate::group::membership::SendContext;
+use crate::group::context::SendContext;
 use crate::message::{Message, MessageKind};
 use crate::outcome::MemberState;
 use crate::probes::Probe;

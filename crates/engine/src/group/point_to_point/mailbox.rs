@@ -10,8 +10,8 @@ use super::streams::Streams;
 use super::transfer::{Transfer, extract};
 use crate::effects::Effects;
 use crate::garbage::Garbage;
+use crate::group::context::SendContext;
 use crate::group::copy_out::CopyOut;
-use crate::group::membership::SendContext;
 use crate::message::{Content, StreamMessage};
 use crate::{Done, Error, Ticket};
 

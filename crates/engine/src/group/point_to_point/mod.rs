@@ -37,7 +37,7 @@ use self::outbox::Outbox;
 use self::streams::Streams;
 use self::transfer::Departure;
 use super::Resources;
-use super::membership::SendContext;
+use super::context::SendContext;
 use crate::effects::Effects;
 use crate::garbage::Garbage;
 use crate::message::StreamMessage;

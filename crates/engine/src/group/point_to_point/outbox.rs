@@ -19,10 +19,10 @@ use graywire_wire::Time;
 use super::stream::{ENVELOPE_BYTES, PeerStream};
 use super::streams::Streams;
 use super::transfer::{Departure, Transfer, extract};
+use crate::compute::fill;
 use crate::effects::Effects;
 use crate::group::Resources;
-use crate::group::membership::SendContext;
-use crate::group::product::share;
+use crate::group::context::SendContext;
 use crate::message::Content;
 use crate::probes::Probe;
 use crate::{Done, Error, Ticket};
@@ -229,7 +229,7 @@ impl Outbox {
             let data = sender.buffers.input();
             let mut chunks = data.chunks(self.piece_bytes);
             let chunk = chunks.nth(bodies.len());
-            bodies.extend(chunk.map(|chunk| share(chunk, &*self.heap)));
+            bodies.extend(chunk.map(|chunk| fill(self.heap.allocate(chunk.len()), chunk)));
             bytes = bytes.saturating_sub(chunk.map_or(0, <[u8]>::len) + ENVELOPE_BYTES);
             let content = Content::Data(data.len() as u64);
             if chunks.len() == 0

@@ -11,7 +11,7 @@ use graywire_plan::Member;
 use graywire_wire::Time;
 
 use crate::garbage::Garbage;
-use crate::group::results::Pieces;
+use crate::loan::Pieces;
 use crate::message::{Content, Fragment, StreamMessage};
 
 /// How far a sender may get ahead of one receiver, beyond its last message.

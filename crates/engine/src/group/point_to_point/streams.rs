@@ -12,7 +12,7 @@ use graywire_wire::Time;
 use super::stream::{ENVELOPE_BYTES, PeerStream, Reassembly};
 use crate::garbage::Garbage;
 use crate::group::Resources;
-use crate::group::membership::SendContext;
+use crate::group::context::SendContext;
 use crate::message::{Content, Fragment, MessageKind, StreamMessage};
 
 pub(super) struct Streams {

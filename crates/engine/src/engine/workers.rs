@@ -1,0 +1,85 @@
+//! The engine's side of what works for it: its own [`Compute`], and the [`Worker`]s of other threads.
+
+use std::sync::Arc;
+
+use graywire_transport::Heap;
+use graywire_wire::Time;
+
+use super::Engine;
+use crate::Snapshot;
+use crate::compute::Compute;
+use crate::worker::{Command, Order, Report, Worker};
+
+/// The most workers that an engine can have.
+pub const MOST_WORKERS: usize = graywire_plan::MOST_SHARES - 1;
+
+impl Engine {
+    /// Has `compute` do the sums and copies of the engine's own shares, in place of the processor. No
+    /// call may be under way.
+    pub fn set_compute(&mut self, compute: Box<dyn Compute>) {
+        self.effects.compute = compute;
+    }
+
+    /// Makes one more worker, which keeps its pieces in `heap`, unless there are [`MOST_WORKERS`]. That
+    /// must come before any other input, and every rank of the job must have as many.
+    pub fn add_worker(&mut self, heap: Arc<dyn Heap>, now: Time) -> Option<Worker> {
+        let index = Some(self.effects.orders.workers()).filter(|&it| it < MOST_WORKERS)?;
+        self.effects.orders.totals.push(Default::default());
+        if self.config.incarnation > 0 {
+            let endpoints = self.config.map.endpoints_of(self.config.rank).to_vec();
+            self.effects.orders.push(index, Command::Start(endpoints, self.started));
+        }
+        Some(Worker::new(index, &self.config, heap, now))
+    }
+
+    /// The next order, and the worker that it is for, counted in the order in which they were made.
+    pub fn poll_order(&mut self) -> Option<(usize, Order)> {
+        self.effects.orders.pop()
+    }
+
+    /// Takes a worker's report.
+    pub fn handle_report(&mut self, now: Time, report: Report) {
+        let Report { worker, group, epoch, number, outcome, totals } = report;
+        (self.effects.now, self.has_work) = (now, true);
+        if let Some(last) = self.effects.orders.totals.get_mut(worker) {
+            *last = totals;
+        }
+        if let Some(group) = self.groups.get_mut(group).filter(|it| it.epoch() == epoch) {
+            group.handle_share(number, outcome, &mut self.effects);
+        }
+    }
+
+    /// Takes the jobs that have finished, and ends the requests whose buffers nothing touches any more.
+    pub(super) fn collect_work(&mut self) {
+        let Self { groups, effects, .. } = self;
+        while let Some(finished) = effects.compute.poll(effects.now) {
+            let group = groups.get_mut(finished.id.group);
+            if let Some(group) = group.filter(|it| it.epoch() == finished.id.epoch) {
+                group.handle_finished(finished, effects);
+            }
+        }
+        effects.completions.extend(effects.returns.poll());
+    }
+
+    /// Tells the workers if this process has been superseded.
+    pub(super) fn silence_workers(&mut self) {
+        if self.effects.orders.workers() > 0 && !self.has_silenced_workers && self.is_superseded() {
+            self.has_silenced_workers = true;
+            self.effects.orders.tell_all(|| Command::Silence);
+        }
+    }
+
+    /// Adds what the workers had moved when each last finished a share.
+    pub(super) fn count_workers(&self, mut snapshot: Snapshot) -> Snapshot {
+        for totals in &self.effects.orders.totals {
+            snapshot.transport = [snapshot.transport, totals.transport].into_iter().sum();
+            snapshot.bytes_duplicated += totals.bytes_duplicated;
+            snapshot.frames_invalid += totals.frames_invalid;
+            snapshot.frames_missed += totals.frames_missed;
+            for (load, added) in snapshot.nics.iter_mut().zip(&totals.nics) {
+                load.recent_bytes += added.recent_bytes;
+            }
+        }
+        snapshot
+    }
+}

@@ -1,0 +1,346 @@
+//! The dataflow executor: runs one thread's share of one epoch's collectives as their inputs arrive,
+//! and bounds what they have in flight with windows and credits. It decides nothing of their outcomes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use graywire_multipath::Class;
+use graywire_plan::{Action, FlowClass, Input, Member};
+use graywire_sum::Packing;
+use rustc_hash::FxHashMap;
+
+use super::bandwidths::Bandwidths;
+use super::context::SendContext;
+use super::deferred::DeferredSends;
+use super::run::{Arrival, Piece, Run, Setback};
+use super::runnable::Runnable;
+use crate::Network;
+use crate::compute::{Finished, Halt, JobId, Product};
+use crate::entry::encode;
+use crate::garbage::Garbage;
+use crate::message::{Label, MessageKind};
+
+/// What a piece that is only passed on or kept costs of a turn's budget.
+const HANDLING_BYTES: usize = 256;
+
+/// What has become of a share of a call.
+pub(crate) enum ShareProgress {
+    /// Every task of this number has run.
+    Whole(u64),
+    /// A piece for this number from this member does not fit this member's call.
+    SizeMismatch(u64, Member),
+}
+
+/// How much may be done in one turn.
+pub(crate) struct Budget {
+    /// Bytes that may be copied or reduced.
+    pub work_bytes: usize,
+    /// Bytes that may be fed to the network.
+    pub network_bytes: usize,
+    /// Whether partial sums should spare the processor or the links.
+    pub packing: Packing,
+}
+
+pub(crate) struct Dataflow {
+    staging_bytes: usize,
+    /// In the order of their numbers.
+    runs: VecDeque<(u64, Box<Run>)>,
+    /// The numbers below this have had their runs, or have none here.
+    planned: u64,
+    /// Pieces that came before their collectives were planned.
+    early: BTreeMap<u64, VecDeque<(Member, MessageKind, Bytes)>>,
+    /// The highest number of which there has been an offer among those.
+    latest_offer: u64,
+    /// Bytes staged for each local peer and not yet credited.
+    staged: FxHashMap<Member, usize>,
+    /// Bytes of each local peer's that have been used and not yet credited.
+    owed: BTreeMap<Member, usize>,
+    runnable: Runnable,
+    deferred: DeferredSends,
+    progress: VecDeque<ShareProgress>,
+}
+
+impl Dataflow {
+    pub fn new(network: &Network) -> Self {
+        Self {
+            staging_bytes: network.sizes().staging_bytes,
+            runs: VecDeque::new(),
+            planned: 1,
+            early: BTreeMap::new(),
+            latest_offer: 0,
+            staged: FxHashMap::default(),
+            owed: BTreeMap::new(),
+            runnable: Runnable::default(),
+            deferred: DeferredSends::new(network.sizes().reserve_bytes),
+            progress: VecDeque::new(),
+        }
+    }
+
+    pub fn shed(&mut self) {
+        self.runs.shrink_to_fit();
+    }
+
+    /// Whether it has no call and no piece.
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty() && self.early.is_empty() && self.deferred.is_empty()
+    }
+
+    /// Frees what is left at the end of an epoch.
+    pub fn discard(self, garbage: &mut Garbage) {
+        self.runs.into_iter().for_each(|(_, run)| run.discard(garbage));
+        self.early.into_values().for_each(|pieces| garbage.add(pieces));
+        self.deferred.discard(garbage);
+    }
+
+    /// The first number that has yet to have its whole plan.
+    pub fn planned(&self) -> u64 {
+        self.planned
+    }
+
+    /// Whether that plan will soon be needed, here or by a local peer, with so many tasks in reserve.
+    pub fn wants_plan(&self, ahead_tasks: usize) -> bool {
+        self.planned <= self.latest_offer || self.runnable.tasks_ahead() < ahead_tasks
+    }
+
+    /// Adapts to the servers' health, as the latest plan has it.
+    pub fn suit(&mut self, bandwidths: Bandwidths) {
+        self.deferred.suit(bandwidths);
+    }
+
+    /// Takes a call that has its whole plan, and a higher number than any before it.
+    pub fn add(&mut self, number: u64, run: Box<Run>) {
+        self.runnable.kind(number, &run);
+        self.progress.extend(run.is_finished().then_some(ShareProgress::Whole(number)));
+        self.runs.push_back((number, run));
+        self.planned = number + 1;
+    }
+
+    pub fn get(&self, number: u64) -> Option<&Run> {
+        self.index_of(number).map(|index| &*self.runs[index].1)
+    }
+
+    /// Takes a call out, whether or not it has finished. Its pieces are duplicates from now on.
+    pub fn remove(&mut self, number: u64) -> Option<Box<Run>> {
+        self.skip_to(number + 1);
+        self.runnable.forget(number);
+        self.runs.remove(self.index_of(number)?).map(|(_, run)| run)
+    }
+
+    /// Expects no run for the numbers below this.
+    pub fn skip_to(&mut self, number: u64) {
+        self.planned = self.planned.max(number);
+    }
+
+    fn index_of(&self, number: u64) -> Option<usize> {
+        self.runs.binary_search_by_key(&number, |it| it.0).ok()
+    }
+
+    /// Takes a piece, an offer or a credit.
+    pub fn handle(
+        &mut self,
+        from: Member,
+        kind: MessageKind,
+        body: Bytes,
+        context: &mut SendContext<'_>,
+    ) {
+        let (number, signature) = match kind {
+            MessageKind::Piece(Label { number, signature, .. })
+            | MessageKind::Offer { number, signature } => (number, signature),
+            MessageKind::Credit(bytes) => {
+                let staged = self.staged.entry(from).or_default();
+                return *staged = staged.saturating_sub(bytes as usize);
+            }
+            _ => return,
+        };
+        if number >= self.planned {
+            if matches!(kind, MessageKind::Offer { .. }) {
+                self.latest_offer = self.latest_offer.max(number);
+            }
+            return self.early.entry(number).or_default().push_back((from, kind, body));
+        }
+        let arrival = match self.index_of(number).map(|index| &mut self.runs[index].1) {
+            Some(run) if run.terms.signature == signature => {
+                let arrival = match kind {
+                    MessageKind::Piece(Label { tag, partial, staged, .. }) => {
+                        let product = Product { bytes: body, partial };
+                        run.accept(from, tag, Piece { product, staged_by: staged.then_some(from) })
+                    }
+                    _ => run.accept_offer(from, context.membership.rank_of(from), &body),
+                };
+                self.runnable.kind(number, run);
+                if arrival == Arrival::Accepted && run.is_finished() {
+                    self.progress.push_back(ShareProgress::Whole(number));
+                }
+                arrival
+            }
+            Some(_) => Arrival::Foreign,
+            None => Arrival::Duplicate,
+        };
+        match arrival {
+            Arrival::Accepted => {}
+            Arrival::Duplicate => context.effects.stale_messages += 1,
+            Arrival::Foreign => self.progress.push_back(ShareProgress::SizeMismatch(number, from)),
+        }
+    }
+
+    /// Takes the end of a job that did not finish at once.
+    pub fn handle_finished(&mut self, finished: Finished, context: &mut SendContext<'_>) {
+        let Finished { id: JobId { number, task, .. }, outcome } = finished;
+        if let Some(index) = self.index_of(number) {
+            // The next turn's budget counts what this sends.
+            let budget = &mut Budget { work_bytes: 0, network_bytes: 0, packing: Packing::Quick };
+            self.finish(index, task, outcome.map(Some), budget, context);
+            self.runnable.kind(number, &self.runs[index].1);
+        }
+    }
+
+    pub fn poll_progress(&mut self) -> Option<ShareProgress> {
+        self.progress.pop_front()
+    }
+
+    /// Runs tasks until none is ready or the budget is spent.
+    pub fn work(&mut self, budget: &mut Budget, context: &mut SendContext<'_>) {
+        // Reducing what has arrived frees memory and feeding keeps the link busy; staging can wait.
+        const PRIORITY: [FlowClass; 3] = [FlowClass::Free, FlowClass::Feed, FlowClass::Stage];
+        self.take_early(budget, context);
+        while budget.work_bytes > 0 {
+            self.deferred.send_excess(&mut budget.network_bytes, context);
+            let ready = |pace| Some((self.find_ready(pace, budget)?, pace));
+            // To stage a lent input costs nothing, and lets the peers go on while this rank is not running.
+            let is_lent = |&(index, _): &(usize, _)| self.runs[index].1.lent.is_some();
+            let first = ready(FlowClass::Stage).filter(is_lent);
+            let Some((index, pace)) = first.or_else(|| PRIORITY.into_iter().find_map(ready)) else {
+                self.deferred.send_any(&mut budget.network_bytes, context);
+                break;
+            };
+            self.execute(index, pace, budget, context);
+            let (number, run) = &self.runs[index];
+            self.runnable.kind(*number, run);
+        }
+        for (peer, bytes) in std::mem::take(&mut self.owed) {
+            context.say(peer, MessageKind::Credit(bytes as u64));
+        }
+    }
+
+    /// Takes the pieces that came early, of calls that now have plans. All of a broadcast may have.
+    fn take_early(&mut self, budget: &mut Budget, context: &mut SendContext<'_>) {
+        while budget.work_bytes > 0
+            && let Some(mut early) = self.early.first_entry().filter(|it| *it.key() < self.planned)
+        {
+            let number = *early.key();
+            let Some((from, kind, body)) = early.get_mut().pop_front() else {
+                early.remove();
+                continue;
+            };
+            let is_read = matches!(kind, MessageKind::Offer { .. })
+                || self.get(number).is_some_and(|it| it.results.is_compacted());
+            let touched_bytes = if is_read { body.len() } else { HANDLING_BYTES };
+            budget.work_bytes = budget.work_bytes.saturating_sub(touched_bytes);
+            self.handle(from, kind, body, context);
+        }
+    }
+
+    /// The place in `runs` of a call that can run a task of this pace now.
+    fn find_ready(&self, pace: FlowClass, budget: &Budget) -> Option<usize> {
+        let index = self.index_of(self.runnable.first(pace)?)?;
+        let run = &self.runs[index].1;
+        let (task, has_inputs) = run.peek(pace)?;
+        let has_credit =
+            |peer| self.staged.get(peer).is_none_or(|&bytes| bytes < self.staging_bytes);
+        let allowed = match pace {
+            FlowClass::Stage => task.to.iter().all(has_credit),
+            FlowClass::Feed => budget.network_bytes > run.begun_bytes(),
+            FlowClass::Free => true,
+        };
+        (has_inputs && allowed).then_some(index)
+    }
+
+    fn execute(
+        &mut self,
+        index: usize,
+        pace: FlowClass,
+        budget: &mut Budget,
+        context: &mut SendContext<'_>,
+    ) {
+        let (number, run) = &mut self.runs[index];
+        let Some(task) = run.begin(pace) else { return };
+        let bytes = run.bytes_of(task);
+        if run.is_staged(task) {
+            let peers = run.task(task).to.iter().filter(|&&to| to != context.membership.me);
+            peers.for_each(|&to| *self.staged.entry(to).or_default() += bytes);
+        }
+        let id =
+            JobId { group: context.membership.id, epoch: context.epoch, number: *number, task };
+        let outcome = match run.job(id, budget.packing) {
+            None => Ok(None),
+            Some(job) => match context.effects.compute.start(context.effects.now, job) {
+                Some(finished) => finished.outcome.map(Some),
+                None => return budget.work_bytes = budget.work_bytes.saturating_sub(bytes),
+            },
+        };
+        self.finish(index, task, outcome, budget, context);
+    }
+
+    /// Sends and keeps a task's piece. A task that needed no job has `Ok(None)` for its outcome.
+    fn finish(
+        &mut self,
+        index: usize,
+        task: usize,
+        outcome: Result<Option<Product>, Halt>,
+        budget: &mut Budget,
+        context: &mut SendContext<'_>,
+    ) {
+        let (&mut (number, ref mut run), me) = (&mut self.runs[index], context.membership.me);
+        let repay = |piece: &Piece| {
+            if let Some(peer) = piece.staged_by {
+                *self.owed.entry(peer).or_default() += piece.product.bytes.len();
+            }
+        };
+        let product = match run.finish(task, outcome, repay) {
+            Ok(product) => product,
+            Err(Setback::Recalled) => return,
+            Err(Setback::Malformed) => {
+                return self.progress.push_back(ShareProgress::SizeMismatch(number, me));
+            }
+            // An owner that has died or given up will not answer, and either will end the epoch.
+            Err(Setback::Unreadable(slices)) => {
+                for (owner, slice) in slices {
+                    context.send(owner, MessageKind::Unreadable { number }, encode(&slice).into());
+                }
+                return;
+            }
+        };
+        let (is_compacted, is_lent) = (run.results.is_compacted(), run.lent.is_some());
+        let (staged, task, length) = (run.is_staged(task), run.task(task), product.bytes.len());
+        let is_own = matches!(task.inputs[0], Input::Own(_));
+        let is_new = task.action != Action::Copy || is_own && !is_lent;
+        // A lent piece is still read soon, for its checksums, unless it stays in the server.
+        let is_only_lent = task.pace == FlowClass::Stage && !staged;
+        let touched_bytes = if is_new || is_compacted && !is_only_lent {
+            length * task.inputs.len()
+        } else {
+            HANDLING_BYTES
+        };
+        budget.work_bytes = budget.work_bytes.saturating_sub(touched_bytes);
+        let (tag, signature, is_small) = (task.tag, run.terms.signature, run.terms.is_small);
+        let label = Label { number, signature, tag, partial: product.partial, staged };
+        let class = if is_small { Class::Small } else { self.deferred.class() };
+        for &to in task.to.iter().filter(|&&to| to != me) {
+            if !staged && !context.membership.is_local(to) {
+                if task.pace == FlowClass::Free && !product.partial && !is_small {
+                    self.deferred.push(to, label, product.bytes.clone(), context.membership);
+                    continue;
+                }
+                budget.network_bytes = budget.network_bytes.saturating_sub(length);
+            }
+            context.send_as(to, MessageKind::Piece(label), product.bytes.clone(), class);
+        }
+        if task.to.contains(&me) {
+            run.accept(me, tag, Piece { product, staged_by: None });
+        }
+        run.shed();
+        if run.is_finished() {
+            self.progress.push_back(ShareProgress::Whole(number));
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Gives workers their shares of a communicator's calls, and takes the ends of shares and of jobs.
+
+use graywire_plan::Member;
+
+use super::{Group, SendContext};
+use crate::compute::Finished;
+use crate::effects::Effects;
+use crate::loan::Pieces;
+use crate::worker::{Command, Epoch, Share};
+
+impl Group {
+    pub(super) fn deal(&self, shares: Vec<(usize, Share)>, effects: &mut Effects) {
+        if shares.is_empty() {
+            return;
+        }
+        let (ledger, members) = (self.participant.ledger(), 0..self.membership.size());
+        let epoch = Epoch {
+            membership: self.membership.clone(),
+            number: self.epoch.number,
+            successors: members
+                .map(|it| (it, ledger.began_with(it)))
+                .filter(|it| it.1 > 0)
+                .collect(),
+        };
+        for (worker, share) in shares {
+            effects.orders.push(worker, Command::Run(Box::new((epoch.clone(), share))));
+        }
+    }
+
+    /// Takes a worker's part of the result of this epoch's call `number`, or the member that it misfits.
+    pub fn handle_share(
+        &mut self,
+        number: u64,
+        outcome: Result<Pieces, Member>,
+        effects: &mut Effects,
+    ) {
+        self.epoch.executor.handle_share(number, outcome, &mut effects.garbage);
+    }
+
+    /// Takes the end of one of this epoch's jobs.
+    pub fn handle_finished(&mut self, finished: Finished, effects: &mut Effects) {
+        let context =
+            &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
+        self.epoch.executor.dataflow.handle_finished(finished, context);
+    }
+
+    /// Frees what the workers have of a call that has failed.
+    pub(super) fn recall_shares(
+        &self,
+        number: u64,
+        workers: impl IntoIterator<Item = usize>,
+        effects: &mut Effects,
+    ) {
+        effects
+            .orders
+            .tell(workers, || Command::Drop(self.membership.id, self.epoch.number, number));
+    }
+}

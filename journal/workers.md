@@ -1,0 +1,67 @@
+# The engine decides, and workers move bytes
+
+## The problem
+
+Between hosts, where payload is authenticated, an all-reduce of 25 MiB took 2.2 times as long as Gloo's or Open MPI's: 51 ms against 21 to 23, on four
+network namespaces of three cores each. One thread did everything, frame by frame, in about 14 passes over each byte. No item of its profile was over 18% but the
+kernel's 40%, so no patch would do.
+
+A throw-away data path with the same bits took 10 to 11 ms. Its gains, each alone: 2.44 from three threads, 1.44 from one tag for a piece and no CRC under it, 1.35 from
+handling pieces and not frames, and 1.04 from not copying the input. It had no congestion control, planner, probes or failures of ranks.
+
+Two other features need the same cut. A verbs carrier must be able to take the place of sockets, and a GPU the place of the processor.
+
+## The design
+
+```text
+ caller
+   | calls
+ Engine: views, commit, plans, link health, deadlines ---- Order ---->  Worker 1 .. W-1, a thread each
+   |  share 0 of every call, on its own thread        <--- Report ---     | share w of large calls
+ Dataflow -- Compute -- Loan -> the caller's buffers <- Claim -- Compute -- Dataflow
+ Multipath, which judges links                     -- Health -->        Multipath, which follows
+ a RailCarrier on every rail                                            a carrier on every rail
+```
+
+| Seam | Where | What it promises | Its test |
+|---|---|---|---|
+| Carrier | `nic/src/rail.rs` | Packets arrive whole, are reported only then, and are never given up. Each carrier holds a `FrameCarrier`, for votes and probes | `nic::contract::check` |
+| Compute | `engine/src/compute/` | A job makes one piece, with the processor's bits, now or later or never | `compute::contract::check` |
+| A caller's memory | `engine/src/loan.rs` | It is touched only under a `Reading` or a `Writing`, and goes back when there is none. Only a `Compute` need know what kind of memory it is | Its unit tests, and `tests/job/workers.rs` |
+| A piece's memory | `Heap::try_allocate` | It may refuse, and the job then waits | The same |
+| Worker | `engine/src/worker/` | Orders in, reports out, no I/O and no clock | `tests/job/workers.rs` |
+
+**Shares.** The planner already cuts a buffer into rounds, and no piece passes from one round to another. So it deals the rounds in turn to W shares (`Cursor::dealing`).
+The plan is otherwise the same, so ordered sums keep their bits whatever W is, and a re-plan needs nothing new. Every collective is dealt in this way. A piece's share follows from
+the piece alone, so ranks need not agree on whether a call is large, which in an all-to-all they could not. They must agree only on W.
+
+**The engine's thread has share 0.** With one core, or a call of one round, that is all there is, and nothing crosses a thread. It also means that W cores
+run W threads, and that the link monitors and the scheduler, which only the engine has, still see a fair sample of the payload.
+
+**A worker is the same data path again:** a `Dataflow`, a `Multipath`, and a carrier on every rail, under a key of its own. It talks only to the same worker of other ranks. It sends
+an overdue piece by another rail by itself. It has no monitor and gives no verdict: the engine sends it a copy of `Health` whenever that changes, and tells it of exits and of epochs that end.
+
+**A call's life.** The engine plans it, and orders each worker that has tasks to run them. A worker whose share is whole reports, and hands over its pieces of the result. The engine votes once it has
+every share. After the commit the pieces lie in the loan, and every thread takes 256 KiB at a time, so a worker that is stuck by then holds nothing up.
+
+**Ending a call.** A claim on the buffers holds nothing up. To touch them a job takes a `Reading`, for one piece, and none is given once the call has ended. The engine waits only for those that are held,
+and does not block meanwhile. So a worker that is stuck anywhere else, as in the kernel, fails the call at its deadline. A thread that stops in the middle of a copy does hold the call, as the engine's own would:
+no design can give back memory that is being read. Pieces are copies, so no NIC ever refers to a caller's memory.
+
+## Options
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| How threads share the work | A data path each | One engine behind a lock, with system calls, tags and sums outside it. It would keep one window and one set of flows. But frames, routing and the engine were 8 ms of the 51, which would stay serial, and the aim is 10. Estimated, not built |
+| | | A thread for each NIC, and a pool for sums. A piece would cross two threads, and so would failover. In the throw-away, a thread for each NIC gained nothing over threads that use all |
+| Who plans | The engine, which deals tasks | Each worker, for a slice of the buffer. Ordered sums in a ring would then depend on W, and every worker would need the re-plans |
+| How the engine takes a carrier | `Box<dyn RailCarrier>` | A type parameter. The carrier is chosen by a variable at run time, so the driver would need the box anyway |
+| What a piece is | `Bytes`, in a heap that the driver chooses | A handle that may be on a device. Every piece crosses a NIC or a neighbour's mapping, and a GPU's plan sends only its server's sum to the host. So only the caller's buffers need to be opaque |
+| Who copies the result | Whoever is running | The worker that made it. That gains no cache, since results are written past it, and a stuck worker would hold a call that has committed |
+
+## What the seams do not cover yet
+
+- A send copies its input on the processor, on the engine's thread, and so does the answer to an offer that could not be read. Receives go through `Compute`.
+- The simulator gives its ranks one NIC and no workers. The engine's own tests give them two NICs and two workers.
+- W multiplies a rank's flows, though not its windows.
+- Losses that a worker sees are not evidence for the monitors. They have the engine's share and their own probes.
