@@ -143,6 +143,7 @@ class Cluster:
         variables |= {
             "GRAYWIRE_STORE": "etcd://" + ",".join(self.etcd.clients),
             "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": ",".join(f"n{nic}" for nic in range(self.nics)),
         }
         prefixes = {
@@ -380,6 +381,7 @@ def embedded(harness: Harness, share: float) -> None:
         "MASTER_ADDR": "127.0.0.1",
         "MASTER_PORT": "29500",
         "GRAYWIRE_KEY": secrets.token_hex(16),
+        "GRAYWIRE_LAUNCH": secrets.token_hex(8),
     }
     ranks = Ranks(harness, 2, variables, {rank: [] for rank in range(harness.job["size"])})
     episodes = [

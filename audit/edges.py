@@ -112,7 +112,11 @@ def be_rank() -> int:
 
 
 def main() -> int:
-    job = os.environ | {"WORLD_SIZE": str(SIZE), "GRAYWIRE_KEY": secrets.token_hex(16)}
+    job = os.environ | {
+        "WORLD_SIZE": str(SIZE),
+        "GRAYWIRE_KEY": secrets.token_hex(16),
+        "GRAYWIRE_LAUNCH": secrets.token_hex(8),
+    }
     places = [
         {"RANK": str(rank), "LOCAL_RANK": str(rank % 2), "GRAYWIRE_SERVER": str(rank // 2)}
         for rank in range(SIZE)

@@ -99,6 +99,8 @@ def main() -> int:
             + args.seconds
         )
         variables = {"MASTER_ADDR": hosts[0], "MASTER_PORT": str(args.port)}
+        # The key is fresh for each audit, and the name must outlive a power loss.
+        variables["GRAYWIRE_LAUNCH"] = "audit"
         if args.store == "etcd":
             variables["GRAYWIRE_STORE"] = start_etcd(harness, hosts, args)
         mine = range(args.index * args.ranks, (args.index + 1) * args.ranks)

@@ -16,7 +16,11 @@ PATIENCE_S = 10  # The documents give no time for the store's restart or its end
 
 
 def start(harness: Harness, **variables: str) -> Ranks:
-    variables |= {"MASTER_ADDR": "127.0.0.1", "GRAYWIRE_KEY": secrets.token_hex(16)}
+    variables |= {
+        "MASTER_ADDR": "127.0.0.1",
+        "GRAYWIRE_KEY": secrets.token_hex(16),
+        "GRAYWIRE_LAUNCH": secrets.token_hex(8),
+    }
     prefixes: dict[int, list[str]] = {rank: [] for rank in range(harness.job["size"])}
     return Ranks(harness, harness.job["nics"], variables, prefixes)
 

@@ -86,6 +86,7 @@ class Job(contextlib.ExitStack):
             "OPENBLAS_NUM_THREADS": 1,
             "GRAYWIRE_SERVER": server,
             "GRAYWIRE_KEY": self.key,
+            "GRAYWIRE_LAUNCH": "unruly",
             "GRAYWIRE_INTERFACES": ",".join(f"n{n}" for n in range(self.nics)),
             "GRAYWIRE_DEADLINE": self.deadline_s,
             "GRAYWIRE_JOIN_TIMEOUT": JOIN_TIMEOUT_S if self.unruly else 60,

@@ -75,7 +75,7 @@ assert os.getpid() == 1, "it needs namespaces of its own, with which all its pro
 subprocess.run("ip link set lo up".split(), check=True)
 resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
 with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
-    os.environ.update(WORLD_SIZE=str(size), TMPDIR=folder, GRAYWIRE_JOB="largest", GRAYWIRE_DEADLINE="300", GRAYWIRE_FLIGHTS="off")
+    os.environ.update(WORLD_SIZE=str(size), TMPDIR=folder, GRAYWIRE_JOB="largest", GRAYWIRE_LAUNCH=os.urandom(8).hex(), GRAYWIRE_DEADLINE="300", GRAYWIRE_FLIGHTS="off")
     os.environ.setdefault("GRAYWIRE_DETECTION", "off")
     pids = [start(rank) for rank in range(size)]
     wait(JOINED, size, "had joined")

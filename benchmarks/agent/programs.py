@@ -63,6 +63,7 @@ class Job:
             "MASTER_PORT": "9100",
             "WORLD_SIZE": str(len(network.links)),
             "GRAYWIRE_KEY": secret,
+            "GRAYWIRE_LAUNCH": "agent",
             "GRAYWIRE_INTERFACES": ",".join(f"n{nic}" for nic in range(NICS)),
             "GRAYWIRE_DETECTION": "off",
             "GRAYWIRE_LOG": "off",

@@ -65,6 +65,7 @@ def measure(args: argparse.Namespace, where: str, queue: str, has_flow: bool) ->
             "MASTER_PORT": "29500",
             "WORLD_SIZE": str(size),
             "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": "nic0",
             "GRAYWIRE_DETECTION": args.detection,
             "GRAYWIRE_LOG": "off",

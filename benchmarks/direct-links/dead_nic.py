@@ -41,6 +41,7 @@ def main() -> None:
         "MASTER_ADDR": "10.0.2.1",
         "WORLD_SIZE": str(2 * SERVERS),
         "GRAYWIRE_KEY": secrets.token_hex(16),
+        "GRAYWIRE_LAUNCH": secrets.token_hex(8),
         "GRAYWIRE_INTERFACES": "n0,n1",
         "GRAYWIRE_FLIGHTS": "off",
         "GRAYWIRE_LOG": "off",

@@ -29,6 +29,7 @@ def call_ms(args: argparse.Namespace, nics: int, dies: int | None = None) -> flo
             "MASTER_PORT": "29500",
             "WORLD_SIZE": str(args.servers),
             "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": ",".join(network.interfaces[:nics]),
             "GRAYWIRE_LOG": "off",
         }

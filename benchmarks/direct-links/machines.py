@@ -114,6 +114,7 @@ class Job:
             "MASTER_PORT": str(port),
             "WORLD_SIZE": str(args.ranks * machines.count),
             "GRAYWIRE_KEY": key,
+            "GRAYWIRE_LAUNCH": str(port),
             "GRAYWIRE_INTERFACES": ",".join(f"gray{nic}" for nic in range(args.nics)),
             "GRAYWIRE_SERVER": str(args.index),
             "GRAYWIRE_DETECTION": detection,

@@ -131,6 +131,7 @@ class Job:
             "MASTER_PORT": str(random.randrange(10_000, 30_000)),
             "WORLD_SIZE": str(len(hosts) * args.nics),
             "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": ",".join(f"n{nic}" for nic in range(args.nics)),
         }
         self.ranks = []

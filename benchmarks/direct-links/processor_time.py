@@ -46,6 +46,7 @@ def measure(args: argparse.Namespace, program: str) -> tuple[float, float, float
             "MASTER_PORT": "29500",
             "WORLD_SIZE": str(args.servers * args.ranks),
             "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": "nic0",
             "GLOO_SOCKET_IFNAME": "nic0",
             "OMP_NUM_THREADS": "1",

@@ -35,6 +35,7 @@ def measure(args: argparse.Namespace, size: str, dies: bool, relays: bool) -> tu
             "MASTER_PORT": "29500",
             "WORLD_SIZE": str(args.servers * args.nics),
             "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_LOG": "off",
         }
         perf = f"perf all-reduce -b {size} -e {size} -n {CALLS[size]} --sum ordered --json".split()

@@ -27,6 +27,7 @@ def call_ms(args: argparse.Namespace, mtu: int) -> list[float]:
             "MASTER_PORT": "29500",
             "WORLD_SIZE": str(args.servers),
             "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": "nic0",
         }
         for index, host in enumerate(network.hosts):

@@ -65,6 +65,7 @@ def main() -> int:
         "MASTER_PORT": "29500",
         "WORLD_SIZE": str(2 * args.servers),
         "GRAYWIRE_KEY": secrets.token_hex(16),
+        "GRAYWIRE_LAUNCH": secrets.token_hex(8),
         "GRAYWIRE_INTERFACES": "n0,n1",
         "GRAYWIRE_DEADLINE": str(DEADLINE_S),
         "GRAYWIRE_FLIGHTS": "off",

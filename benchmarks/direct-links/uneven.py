@@ -66,6 +66,7 @@ def step_ms(args: argparse.Namespace, workload: str, fault: str, striping: str) 
             "WORLD_SIZE": str(args.servers * args.nics),
             "LOCAL_WORLD_SIZE": str(args.nics),
             "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": ",".join(network.interfaces),
             "GRAYWIRE_STRIPING": striping,
             "GRAYWIRE_LOG": "off",

@@ -36,6 +36,7 @@ class Machine:
             "MASTER_ADDR": self.args.hosts[0],
             "MASTER_PORT": str(self.port),
             "GRAYWIRE_KEY": self.exchange.broadcast(secrets.token_hex(16)),
+            "GRAYWIRE_LAUNCH": str(self.port),
             "GRAYWIRE_INTERFACES": ",".join(NICS),
             "GRAYWIRE_DETECTION": "off" if self.args.agents else "host",
             "GRAYWIRE_DEADLINE": "30",

@@ -21,7 +21,7 @@ start_rank() {
         on "$(host_of "$rank")" "echo \$BASHPID >rank$rank.pid; exec env RANK=$rank" \
             "WORLD_SIZE=$((HOSTS * RANKS_A_HOST)) LOCAL_RANK=$((rank % RANKS_A_HOST))" \
             "MASTER_ADDR=host0 MASTER_PORT=$PORT GRAYWIRE_KEY=$KEY GRAYWIRE_INTERFACES=$interfaces" \
-            "$SETTINGS $*" >>"$JOB/$rank" || status=$?
+            "GRAYWIRE_LAUNCH=$PORT $SETTINGS $*" >>"$JOB/$rank" || status=$?
         echo "$status" >"$JOB/$rank.ending"
         mv "$JOB/$rank.ending" "$JOB/$rank.status"
     } &

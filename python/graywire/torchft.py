@@ -14,9 +14,9 @@ from typing import Any
 import torch.distributed as dist
 from torchft.process_group import ProcessGroupWrapper
 
+from graywire._rendezvous import Scope
 from graywire.torch._job import start_job
 from graywire.torch._process_group import GraywireProcessGroup
-from graywire.torch._rendezvous import Scope
 
 __all__ = ["ProcessGroupGraywire"]
 

@@ -36,6 +36,7 @@ class Job:
         self._ranks: dict[int, tuple[Any, Connection]] = {}
         self.variables = {
             "GRAYWIRE_KEY": key,
+            "GRAYWIRE_LAUNCH": os.urandom(8).hex(),
             "GRAYWIRE_STORE": address,
             "GRAYWIRE_DEADLINE": "60",
         }

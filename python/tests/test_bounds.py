@@ -26,7 +26,7 @@ from torch.nn.parallel import DistributedDataParallel
 import graywire
 import graywire.torch
 from graywire._plugin import torch_version
-from graywire.torch._rendezvous import Rendezvous, Scope
+from graywire._rendezvous import Rendezvous, Scope
 
 DEADLINE_S, JOIN_TIMEOUT_S = 2, 20
 #: For a busy machine. It is still too little for a call that has the wrong one of the two.

@@ -2,11 +2,7 @@
 
 import os
 import secrets
-import socket
-import subprocess
-import sys
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from random import Random
@@ -18,9 +14,9 @@ from conftest import PATIENCE_S
 from test_rendezvous import free_port
 
 import graywire
-from graywire.torch import _rendezvous, _site
-from graywire.torch._records import FORMS, Records
-from graywire.torch._rendezvous import Rendezvous, Scope
+from graywire import _native, _rendezvous
+from graywire._records import FORMS, Records
+from graywire._rendezvous import Rendezvous, Scope
 
 SCOPE = Scope("group", is_launchers=True)
 PATIENCE, BRIEFLY = timedelta(seconds=PATIENCE_S), timedelta(seconds=1)
@@ -37,12 +33,13 @@ def as_new_processes(monkeypatch):
     monkeypatch.setattr(_rendezvous, "_joined", Forgetful())
     for name in ("GRAYWIRE_KEY", "MASTER_ADDR", "LOCAL_WORLD_SIZE"):
         monkeypatch.delenv(name, raising=False)
+    monkeypatch.setenv("GRAYWIRE_LAUNCH", "test")
 
 
 @pytest.fixture
 def on_many_machines(monkeypatch):
-    monkeypatch.setattr(socket, "gethostname", lambda: secrets.token_hex(4))
-    monkeypatch.setattr(_rendezvous, "_own_address", lambda _: "127.0.0.2")
+    monkeypatch.setattr(_native, "network_namespace", lambda: secrets.randbits(64))
+    monkeypatch.setattr(_rendezvous, "_own_address", lambda *_: "127.0.0.2")
 
 
 def meet(store, size=2, scope=SCOPE):
@@ -77,7 +74,7 @@ def test_one_machine_needs_no_key_but_each_job_has_a_name():
     store = dist.HashStore()
     jobs = [[it.variables() for it in meet(store)] for _ in range(2)]
     assert all(one == other and not one["GRAYWIRE_KEY"] for one, other in jobs)
-    assert jobs[0][0]["GRAYWIRE_LAUNCH"] != jobs[1][0]["GRAYWIRE_LAUNCH"]
+    assert jobs[0][0]["GRAYWIRE_ATTEMPT"] != jobs[1][0]["GRAYWIRE_ATTEMPT"]
 
 
 @pytest.mark.parametrize("stranger", ["has no key", "has another key", "relays another group"])
@@ -107,62 +104,35 @@ def test_records_that_are_relayed_from_another_store_join_no_jobs_that_share_a_k
     assert all(isinstance(it.exception(), graywire.TimedOut) for it in ranks)
 
 
-class Remote:
-    """A store as a rank sees it that has reached it at ``host``, on the usual port."""
-
-    port = 29500
-
-    def __init__(self, store, host):
-        self._store, self.host = store, host
-
-    def __getattr__(self, name):
-        return getattr(self._store, name)
+STEP = dict(SLURM_JOB_ID="7", SLURM_NTASKS="2", SLURM_PROCID="0")
 
 
+@pytest.mark.parametrize("key", ["", secrets.token_hex(16)], ids=["keyless", "one key"])
 @pytest.mark.parametrize(
-    ("hosts", "own", "is_one"),
-    [
-        (["192.0.2.1", "192.0.2.2"], [], False),
-        (["127.0.0.1", "192.0.2.2"], [], False),
-        (["127.0.0.1", "127.0.0.1"], [], False),
-        (["192.0.2.1", "192.0.2.1"], [], True),
-        (["127.0.0.1", "192.0.2.2"], ["192.0.2.2"], True),
-        (["192.0.2.1", "127.0.0.1"], ["192.0.2.1"], True),
-    ],
+    ("name", "more"), [("GRAYWIRE_LAUNCH", {}), ("GRAYWIRE_JOB", {}), ("SLURM_STEP_ID", STEP)]
 )
-def test_records_that_are_relayed_from_another_machine_join_no_jobs_that_share_a_key_and_a_port(
-    monkeypatch, on_many_machines, hosts, own, is_one
-):
-    """One store stands for two and a relay. A machine that uses its loopback has the addresses ``own``."""
-    monkeypatch.setenv("GRAYWIRE_KEY", secrets.token_hex(16))
-    monkeypatch.setattr(_rendezvous, "_server_of", lambda store: store)
-    store, here = dist.HashStore(), threading.local()
-    monkeypatch.setattr(
-        _site, "_is_own", lambda it: it == "127.0.0.1" or (here.is_master and it in own)
-    )
+def test_the_halves_of_two_launches_do_not_meet_at_one_store(key, name, more):
+    def errors(values, patience):
+        store, shared = dist.HashStore(), {"GRAYWIRE_KEY": key, **more}
+        with ThreadPoolExecutor() as pool:
+            ranks = [
+                pool.submit(Rendezvous, store, rank, 2, patience, SCOPE, shared | {name: it})
+                for rank, it in enumerate(values)
+            ]
+        return [type(it.exception()) for it in ranks]
 
-    def join(rank):
-        here.is_master = hosts[rank] == "127.0.0.1"
-        patience = PATIENCE if is_one else BRIEFLY / 2
-        return Rendezvous(Remote(store, hosts[rank]), rank, 2, patience, SCOPE)
-
-    with ThreadPoolExecutor() as pool:
-        errors = [it.exception() for it in [pool.submit(join, rank) for rank in range(2)]]
-    assert all(it is None if is_one else isinstance(it, graywire.TimedOut) for it in errors)
+    assert errors("12", BRIEFLY / 2) == [graywire.TimedOut] * 2
+    assert errors("11", PATIENCE) == [type(None)] * 2
 
 
-def test_a_knock_that_is_relayed_from_another_machine_is_not_welcomed(
-    monkeypatch, on_many_machines
-):
-    monkeypatch.setenv("GRAYWIRE_KEY", secrets.token_hex(16))
-    monkeypatch.setattr(_rendezvous, "_server_of", lambda store: store)
-    ours, theirs = (
-        Remote(store, it) for store in [dist.HashStore()] for it in ("192.0.2.1", "192.0.2.2")
-    )
-    with meet(ours)[0].waiting():
-        Rendezvous(ours, 1, 2, PATIENCE, SCOPE)
-        with pytest.raises(graywire.TimedOut):
-            Rendezvous(theirs, 1, 2, BRIEFLY, SCOPE)
+@pytest.mark.parametrize("launcher", ["none", "an elastic torchrun"])
+def test_a_knock_that_proves_no_launch_is_not_welcomed(monkeypatch, launcher):
+    store = dist.HashStore()
+    with meet(store)[0].waiting():
+        Rendezvous(store, 1, 2, PATIENCE, SCOPE)
+    monkeypatch.setenv("GRAYWIRE_LAUNCH" if launcher == "none" else "TORCHELASTIC_ERROR_FILE", "")
+    with meet(store)[0].waiting(), pytest.raises(graywire.TimedOut):
+        Rendezvous(store, 1, 2, 2 * BRIEFLY, SCOPE)
 
 
 @pytest.mark.parametrize("victim", [0, 1])
@@ -193,7 +163,7 @@ def test_slurm_can_vouch_that_a_job_is_on_one_machine(monkeypatch, nodes, tasks,
     step = dict(SLURM_STEP_NUM_NODES=nodes, SLURM_NTASKS=tasks, WORLD_SIZE=2)
     for name, value in dict(MASTER_ADDR="node7", MASTER_PORT=port, **step).items():
         monkeypatch.setenv(name, str(value))
-    assert _rendezvous._is_one_machine(server, 2, SCOPE) == is_here
+    assert _rendezvous._is_one_machine(server, 2, SCOPE, os.environ) == is_here
 
 
 def test_altered_records_are_well_formed_or_absent():
@@ -215,7 +185,7 @@ def test_altered_records_are_well_formed_or_absent():
 def test_groups_that_share_a_key_and_a_port_keep_their_sums_apart(job, monkeypatch):
     job.variables = {"GRAYWIRE_KEY": secrets.token_hex(16), "GLOO_SOCKET_IFNAME": "lo"}
     job.variables |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_port())}
-    monkeypatch.setattr(_rendezvous, "_port", lambda _: 21000)
+    monkeypatch.setattr(_rendezvous, "_port", lambda *_: 21000)
 
     def main():
         dist.init_process_group("gloo")
@@ -229,142 +199,3 @@ def test_groups_that_share_a_key_and_a_port_keep_their_sums_apart(job, monkeypat
         return int(value)
 
     assert job.run(main) == [101, 1010, 101, 1010]
-
-
-RANK = """
-import sys, graywire, numpy
-world, value = graywire.init(), numpy.array([int(sys.argv[1])])
-world.all_reduce(value)
-print(value[0], flush=True)
-sys.stdin.read()
-"""
-#: Starts the command as a rank, as a launcher of its own.
-LAUNCHER = ["sh", "-c", 'rank=$1; shift; RANK=$rank "$@"; exit $?', "-"]
-
-
-@pytest.fixture
-def start(tmp_path):
-    processes = []
-
-    def start(value, prefix=(), **variables):
-        command, pipe = [*prefix, sys.executable, "-c", RANK, str(value)], subprocess.PIPE
-        env = os.environ | {"TMPDIR": str(tmp_path), "GRAYWIRE_JOIN_TIMEOUT": "60"}
-        env |= {name: str(it) for name, it in variables.items()}
-        processes.append(
-            subprocess.Popen(
-                command,
-                env=env,
-                stdin=pipe,
-                stdout=pipe,
-                stderr=subprocess.STDOUT,
-                text=True,
-                start_new_session=True,
-            )
-        )
-        return processes[-1]
-
-    def first(*args, **variables):
-        """Returns once the rank has claimed its place."""
-        process, end = start(*args, **variables), time.monotonic() + PATIENCE_S
-        while not any(b"member/" in it.read_bytes() for it in tmp_path.glob("*/*/log")):
-            assert time.monotonic() < end
-            time.sleep(0.01)
-        return process
-
-    start.first = first
-    yield start
-    for process in processes:
-        if process.poll() is None:
-            os.killpg(process.pid, 9)
-        process.communicate()
-
-
-def slurm(job, rank):
-    return dict(SLURM_JOB_ID=77, SLURM_STEP_ID=job, SLURM_PROCID=rank, SLURM_NTASKS=2)
-
-
-def mpirun(job, rank):
-    place = dict(OMPI_COMM_WORLD_RANK=rank, OMPI_COMM_WORLD_SIZE=2)
-    return dict(SLURM_JOB_ID=77, PMIX_NAMESPACE=job, **place)
-
-
-def torchrun(job, rank):
-    error_file = f"/torchelastic_{job}/none/attempt_0/{rank}/error.json"
-    return dict(TORCHELASTIC_ERROR_FILE=error_file, RANK=rank, WORLD_SIZE=2, LOCAL_WORLD_SIZE=2)
-
-
-@pytest.mark.parametrize("launcher", [slurm, mpirun, torchrun])
-def test_two_launches_on_one_machine_are_two_jobs(start, launcher):
-    ranks = [start.first(1, **launcher(0, 0))]
-    ranks += [start(1000**job, **launcher(job, rank)) for job, rank in [(1, 1), (1, 0), (0, 1)]]
-    assert [it.stdout.readline() for it in ranks] == ["2\n", "2000\n", "2000\n", "2\n"]
-
-
-def test_a_job_refuses_another_launch_that_has_its_key(start):
-    key = secrets.token_hex(16)
-    start.first(1, GRAYWIRE_KEY=key, **slurm(0, 0))
-    output, _ = start(1000, GRAYWIRE_KEY=key, **slurm(1, 1)).communicate()
-    assert "every job needs a fresh key" in output
-
-
-def test_a_job_with_no_name_refuses_what_seems_to_be_another(start, monkeypatch):
-    monkeypatch.setenv("MASTER_PORT", "9100")
-    first = start.first(1, RANK=0, WORLD_SIZE=2)
-    twin, cousin = start(1000, RANK=0, WORLD_SIZE=2), start(1000, [*LAUNCHER, "1"], WORLD_SIZE=2)
-    assert "has started a job with port 9100" in cousin.communicate()[0]
-    assert "another process is rank 0" in twin.communicate()[0]
-    wrapped = start(1, [*LAUNCHER, "1"], RANK=1, WORLD_SIZE=2)
-    assert [first.stdout.readline(), wrapped.stdout.readline()] == ["2\n", "2\n"]
-
-
-@pytest.mark.parametrize("wrapper", ["sh -c", "timeout", "an agent"])
-def test_a_job_with_no_name_may_have_a_wrapper_or_an_agent_for_each_rank(start, wrapper):
-    def launch(rank):
-        prefix = {
-            "sh -c": ["sh", "-c", f'RANK={rank} "$@"; exit $?', "-"],
-            "timeout": ["timeout", "600", "env", f"RANK={rank}"],
-            "an agent": [*LAUNCHER, str(rank)],
-        }
-        here = 1 if wrapper == "an agent" else ""
-        return start(
-            1, prefix[wrapper], WORLD_SIZE=2, LOCAL_WORLD_SIZE=here, MASTER_ADDR="127.0.0.1"
-        )
-
-    ranks = [launch(1), launch(0)]
-    assert all(it.stdout.readline() == "2\n" for it in ranks)
-
-
-#: Runs the command as its child, and joins the job too.
-PARENT = f"""
-import os, subprocess, sys
-subprocess.Popen(sys.argv[1:], env=os.environ | {{"RANK": "1"}})
-os.environ["RANK"], sys.argv[1] = "0", "1"
-{RANK}
-"""
-
-
-def test_a_rank_of_a_job_with_no_name_may_start_the_others(start):
-    parent = start(1, [sys.executable, "-c", PARENT], WORLD_SIZE=2)
-    # The two write to one pipe.
-    assert sorted(parent.stdout.read(4)) == sorted("2\n2\n")
-
-
-#: Types the command into a shell at a terminal, with the rank that is its first argument.
-TERMINAL = """
-import os, shlex, subprocess, sys
-keyboard, terminal = os.openpty()
-os.write(keyboard, f"RANK={sys.argv[1]} {shlex.join(sys.argv[2:])}; exit\\n".encode())
-subprocess.run(["sh", "-s"], stdin=terminal, stderr=subprocess.DEVNULL, env=os.environ | {"ENV": ""})
-"""
-
-
-def test_ranks_may_be_started_at_two_terminals_but_not_replaced_from_a_third(start):
-    def at_a_terminal(rank, value):
-        prefix = [sys.executable, "-c", TERMINAL, str(rank), "sh", "-c", 'echo $$; exec "$@" 2>&1']
-        shell = start(value, [*prefix, "-"], WORLD_SIZE=2)
-        return int(shell.stdout.readline()), shell.stdout
-
-    (_, first), (pid, second) = at_a_terminal(0, 1), at_a_terminal(1, 1)
-    assert second.readline() == first.readline() == "2\n"
-    os.kill(pid, 9)
-    assert "has started a job" in at_a_terminal(1, 1000)[1].read()

@@ -38,7 +38,7 @@ def given(job):
 @pytest.fixture
 def init(job):
     """Joins through a store that outlives the ranks, as a torchrun agent's does."""
-    job.variables, port, is_up = {}, free_port(), fork.Event()
+    job.variables, port, is_up = {"GRAYWIRE_LAUNCH": os.urandom(8).hex()}, free_port(), fork.Event()
 
     def serve():
         _store = dist.TCPStore("127.0.0.1", port, is_master=True)
@@ -116,6 +116,7 @@ def test_a_job_of_torchruns_with_a_store_given_survives_its_head(job, way):
     if way == "shrink" and not _HAS_BACKENDS:
         pytest.skip("this PyTorch cannot shrink the backend's groups")
     port, joined = free_port(), fork.Barrier(4, timeout=PATIENCE_S)
+    launch = fork.Array("c", 200)
 
     def first():
         # Rank 0 serves the launcher's store, which so ends with it.
@@ -123,6 +124,7 @@ def test_a_job_of_torchruns_with_a_store_given_survives_its_head(job, way):
         os.environ["TORCHELASTIC_ERROR_FILE"] = ERROR_FILE
         graywire.torch.init_process_group(timeout=TIMEOUT)
         total()
+        launch.value = graywire.torch.communicator().launch.encode()
         joined.wait()
         if dist.get_rank() == 0:
             os.kill(os.getpid(), signal.SIGKILL)
@@ -135,6 +137,7 @@ def test_a_job_of_torchruns_with_a_store_given_survives_its_head(job, way):
         return total()
 
     def second():
+        os.environ["GRAYWIRE_LAUNCH"] = launch.value.decode()
         graywire.torch.init_process_group(timeout=TIMEOUT)
         graywire.torch.recover()
         return total()

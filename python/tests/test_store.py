@@ -26,7 +26,7 @@ def await_store(job: str, but: int = 0) -> int:
 
 def test_the_store_is_a_process_that_comes_back(job):
     name = os.urandom(8).hex()
-    job.variables = {"GRAYWIRE_JOB": name, "PATH": ""}
+    job.variables = {"GRAYWIRE_LAUNCH": name, "PATH": ""}
 
     def main():
         comm = graywire.init()

@@ -49,6 +49,8 @@ pub use error::Error;
 pub use feed::Feed;
 pub use flight::FlightRecord;
 pub use handle::{Handle, Pending};
+#[doc(hidden)]
+pub use join::host::network_namespace;
 pub use join::{spawn::set_store_command, store_daemon::serve_store};
 pub use settings::{Attachment, Settings, Socket, derive_key, fresh_key, read_key};
 

@@ -2,7 +2,7 @@
 //!
 //! `docs/library.md` lists the variables.
 
-mod launch;
+mod launcher;
 mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,7 @@ use graywire_engine::{Network, Policy};
 use graywire_store::Credentials;
 use graywire_sum::SumMode;
 use graywire_wire::{Key, MAX_RANKS, Rank};
+use launcher::{Placement, qualify};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use variables::Variables;
@@ -25,11 +26,16 @@ use crate::Error;
 use crate::error::During;
 use crate::tuning::LEAST_MTU;
 
-pub(crate) const RANK_NAMES: [&str; 3] = ["RANK", "SLURM_PROCID", "OMPI_COMM_WORLD_RANK"];
-const JOB_NAMES: [&str; 2] = ["SLURM_JOB_ID", "PMIX_NAMESPACE"];
+const JOB_NAMES: [&str; 3] = ["GRAYWIRE_JOB", "SLURM_JOB_ID", "PMIX_NAMESPACE"];
 /// A key of fewer characters, or of fewer different ones, can be guessed from one recorded frame.
 const KEY_CHARACTERS: usize = 16;
 const KEY_DIFFERENT_CHARACTERS: usize = 5;
+
+const NO_LAUNCH: &str = "nothing identifies this start of the job, so its ranks could be summed \
+    with another's; give all of them, and their replacements, one GRAYWIRE_LAUNCH that is new for \
+    each start, such as that of `openssl rand -hex 8`. srun and mpirun need none. Nor does \
+    torchrun, except for a program that is not Python's on several nodes, which needs either that \
+    and --max-restarts=0, or TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1";
 
 /// Everything that one rank needs in order to join its job.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,14 +51,12 @@ pub struct Settings {
     /// The launcher's port on the master. It is never bound: it tells one machine's jobs apart, and
     /// the embedded store of a job that spans machines listens on the next port.
     pub master_port: u16,
-    /// Tells apart the jobs of one machine that have no key and the same `master_port`, and jobs with one key that have
-    /// neither a `launch` nor an `attempt`.
+    /// What an operator calls the job. It may be the same for many starts.
     pub job: Option<String>,
-    /// Which start of the job this process is of, such as a step of Slurm's. Processes that differ in it never
-    /// join each other, even if they share a name or a key.
+    /// The identity of this start of the job: the same on all its ranks and their replacements, and on
+    /// no other process. Processes that differ in it never meet. A job of several ranks must have one.
     pub launch: Option<String>,
-    /// Which of a launcher's restarts of all ranks this is. Each is a new job, though they share a key and a store.
-    /// `latest` stands for the last that the store lists, and `next` for a new one if that one's ranks have joined.
+    /// Added to the `launch`, by a launcher that counts its restarts of all ranks.
     pub attempt: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
     pub key: Option<Key>,
@@ -193,25 +197,15 @@ impl Settings {
     fn read(env: &Variables<'_>) -> Result<Self, Error> {
         env.get::<LogStyle>("GRAYWIRE_LOG")?;
         env.get::<bool>("GRAYWIRE_PTRACER")?;
-        let missing = |name| Error::Settings(format!("{name} is not set; is there a launcher?"));
-        let rank = env.first(&RANK_NAMES)?;
-        let size = env.first(&["WORLD_SIZE", "SLURM_NTASKS", "OMPI_COMM_WORLD_SIZE"])?;
-        let base = Self::new(
-            rank.ok_or_else(|| missing("RANK"))?,
-            size.ok_or_else(|| missing("WORLD_SIZE"))?,
-        );
+        let Placement { seat, local_rank, is_spread, launch } = env.placement()?;
+        let base = Self::new(seat.rank, seat.size);
         let interfaces = env.text("GRAYWIRE_INTERFACES").unwrap_or_default();
         let settings = Self {
-            local_rank: env.first(&[
-                "LOCAL_RANK",
-                "SLURM_LOCALID",
-                "OMPI_COMM_WORLD_LOCAL_RANK",
-            ])?,
-            master: env.master(base.size)?.unwrap_or(base.master),
-            job: (env.text("GRAYWIRE_JOB").or_else(|| env.run_id(base.size)))
-                .or_else(|| JOB_NAMES.iter().find_map(|name| env.text(name))),
-            launch: env.launch(base.size),
-            attempt: env.attempt(base.size),
+            local_rank,
+            master: env.master(is_spread)?.unwrap_or(base.master),
+            job: JOB_NAMES.iter().find_map(|name| env.text(name)),
+            launch,
+            attempt: env.text("GRAYWIRE_ATTEMPT"),
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
             key: env.text("GRAYWIRE_KEY").map(|text| read_key(&text)).transpose()?,
             store: env.text("GRAYWIRE_STORE"),
@@ -272,6 +266,20 @@ impl Settings {
         ];
         let set = variables.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
         set.chain(self.etcd.iter().flat_map(Credentials::to_env)).collect()
+    }
+
+    /// The whole identity of this start, which a replacement must be given as its `launch`.
+    pub fn identity(&self) -> Result<String, Error> {
+        let problem = match (self.launch.clone(), self.attempt.as_deref()) {
+            (_, Some(word @ ("latest" | "next"))) => format!(
+                "GRAYWIRE_ATTEMPT={word} could join another start's ranks; unset it, and give a \
+                 replacement the GRAYWIRE_LAUNCH of its job"
+            ),
+            (Some(launch), attempt) => return Ok(qualify(launch, "attempt", attempt)),
+            (None, _) if self.size == 1 => return Ok(hex::encode(&fresh_key()?.0[..8])),
+            (None, _) => NO_LAUNCH.into(),
+        };
+        Err(Error::Settings(problem))
     }
 
     /// The policy of a rank whose payload is, or is not, within a stranger's reach.
@@ -359,15 +367,12 @@ enum LogStyle {
 
 impl Variables<'_> {
     /// `None` if the launcher says that the whole job is here, so that it stays on loopback.
-    fn master(&self, size: u32) -> Result<Option<String>, Error> {
-        let here = self.first(&["LOCAL_WORLD_SIZE", "OMPI_COMM_WORLD_LOCAL_SIZE"])?;
-        let nodes = self.first(&["SLURM_STEP_NUM_NODES"])?;
+    fn master(&self, is_spread: Option<bool>) -> Result<Option<String>, Error> {
         let master = self.text("MASTER_ADDR");
-        let is_spread = here.map_or(nodes.is_some_and(|nodes| nodes > 1), |here| here < size);
-        if is_spread && master.is_none() && self.text("GRAYWIRE_STORE").is_none() {
+        if is_spread == Some(true) && master.is_none() && self.text("GRAYWIRE_STORE").is_none() {
             return Err(Error::Settings("a job that spans machines needs MASTER_ADDR".into()));
         }
-        Ok(master.filter(|_| here != Some(size)))
+        Ok(master.filter(|_| is_spread != Some(false)))
     }
 
     fn policy(&self) -> Result<Policy, Error> {

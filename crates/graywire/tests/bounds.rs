@@ -78,7 +78,7 @@ const CASES: &[Case] = &[
 
 fn another_job() -> Settings {
     let settings = Settings::from_env().unwrap();
-    Settings { job: settings.job.as_ref().map(|it| format!("{it}-again")), ..settings }
+    Settings { launch: settings.launch.as_ref().map(|it| format!("{it}-again")), ..settings }
 }
 
 fn check(&(name, bound, call): &Case, communicator: &Communicator) {

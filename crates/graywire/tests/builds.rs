@@ -4,6 +4,8 @@
 #[expect(dead_code, reason = "its `main` is for Cargo")]
 mod script;
 
+mod launch;
+
 use std::time::Duration;
 
 use graywire::control::Job;
@@ -17,7 +19,7 @@ const OTHER: &str = "Graywire 9.9.9 (source 0123456789abcdef)";
 fn store() -> (Server, Client) {
     let server = Server::start(([127, 0, 0, 1], 0).into(), KEY, tempfile::tempfile().unwrap());
     let server = server.unwrap();
-    let client = Client::connect(&server.address().to_string(), KEY, Box::new(drop)).unwrap();
+    let client = launch::observe(server.address(), KEY);
     (server, client)
 }
 
@@ -28,7 +30,7 @@ fn foreign_entry() -> Vec<u8> {
 #[track_caller]
 fn assert_refused(server: &Server, rank: u32, size: u32, other: &str) {
     let (key, store) = (Some(KEY), Some(server.address().to_string()));
-    let settings = Settings { key, store, join_timeout: PATIENCE, ..Settings::new(rank, size) };
+    let settings = Settings { key, store, join_timeout: PATIENCE, ..launch::rank_of(rank, size) };
     let Err(Error::Settings(message)) = Communicator::connect(settings) else {
         panic!("rank {rank} was not refused");
     };
@@ -61,8 +63,8 @@ fn a_replacement_of_another_build_is_refused_before_it_ends_an_epoch() {
         assert_refused(&server, rank, 2, &format!("the job runs {OTHER}"));
 
         let (sender, log) = std::sync::mpsc::channel();
-        let follow = Box::new(move |entry| drop(sender.send(entry)));
-        let reader = Client::connect(&server.address().to_string(), KEY, follow).unwrap();
+        let follow = move |entry| drop(sender.send(entry));
+        let reader = launch::follow(server.address(), KEY, follow);
         reader.append("first".into(), b"first".to_vec());
         assert_eq!(log.recv_timeout(PATIENCE).unwrap(), b"first");
     }
@@ -71,6 +73,7 @@ fn a_replacement_of_another_build_is_refused_before_it_ends_an_epoch() {
 #[test]
 fn an_operator_is_told_of_a_job_whose_directory_it_cannot_read() {
     let (server, client) = store();
+    client.claim_common(&format!("launch/0/{}", launch::LAUNCH), &[], PATIENCE).unwrap();
     client.claim("member/0/0", &foreign_entry(), PATIENCE).unwrap();
     let error = Job::at(&server.address().to_string(), KEY).unwrap_err();
     assert!(error.to_string().contains(&format!("the job runs {OTHER}")), "{error}");
@@ -80,7 +83,7 @@ fn an_operator_is_told_of_a_job_whose_directory_it_cannot_read() {
 fn a_process_that_was_refused_does_not_hide_its_rank_from_an_operator() {
     let (server, client) = store();
     let (key, store) = (Some(KEY), server.address().to_string());
-    let settings = Settings { key, store: Some(store.clone()), ..Settings::new(0, 1) };
+    let settings = Settings { key, store: Some(store.clone()), ..launch::rank_of(0, 1) };
     let _world = Communicator::init(settings.clone()).unwrap();
     let before = Job::at(&store, KEY).unwrap().ranks;
 

@@ -1,11 +1,13 @@
 //! All the phases of a start share one join timeout, whatever becomes of the store meanwhile.
 
+mod launch;
+
 use std::net::SocketAddr;
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
 
 use graywire::{Communicator, Error, Key, Request, Settings};
-use graywire_store::{Client, Server};
+use graywire_store::Server;
 
 const KEY: Key = Key([5; 16]);
 const TIMEOUT: Duration = Duration::from_secs(12);
@@ -23,12 +25,12 @@ fn serve_apart(number: u8) -> Server {
 
 fn settings(rank: u32, store: SocketAddr, join_timeout: Duration) -> Settings {
     let (key, store) = (Some(KEY), Some(store.to_string()));
-    Settings { key, store, join_timeout, ..Settings::new(rank, 2) }
+    Settings { key, store, join_timeout, ..launch::rank_of(rank, 2) }
 }
 
 /// Whether the rank has claimed its place by then.
 fn arrives(rank: u32, store: SocketAddr, timeout: Duration) -> bool {
-    let store = Client::connect(&store.to_string(), KEY, Box::new(drop)).unwrap();
+    let store = launch::observe(store, KEY);
     store.wait(&format!("member/0/{rank}"), timeout).is_ok()
 }
 
@@ -103,7 +105,7 @@ impl Restarting {
 
     /// As `init` does when it comes to the end of its timeout. It says whether the store has had its last word.
     fn try_once(&self, rank: u32) -> bool {
-        let store = Client::connect(&self.0.address().to_string(), KEY, Box::new(drop)).unwrap();
+        let store = launch::observe(self.0.address(), KEY);
         let world = Communicator::connect(self.settings(rank)).unwrap();
         let join = world.submit_within(Request::Join, Duration::from_millis(50));
         join.wait().unwrap_err();

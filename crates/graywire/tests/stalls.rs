@@ -86,7 +86,8 @@ fn a_stalled_flight_directory_holds_up_no_close() {
 
 /// Rank 0 of a second job.
 fn another_job(size: u32, join_timeout: Duration) -> Settings {
-    Settings { key: Some(graywire::fresh_key().unwrap()), join_timeout, ..Settings::new(0, size) }
+    let (key, launch) = (Some(graywire::fresh_key().unwrap()), Some("test".into()));
+    Settings { key, launch, join_timeout, ..Settings::new(0, size) }
 }
 
 /// It lists them only once nobody is changing any of the machine's networks.

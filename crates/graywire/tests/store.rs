@@ -1,6 +1,7 @@
 //! The store of a job that was given none is no rank's to lose.
 
 mod job;
+mod launch;
 
 use std::fs::File;
 use std::io::Seek;
@@ -10,7 +11,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use graywire::{Cause, Communicator, Error, Key, Settings};
-use graywire_store::{Client, Options, Server};
+use graywire_store::{Options, Server};
 use job::{Job, die, die_in_turn, pause, step, store_daemons};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::{Pid, getsid};
@@ -165,7 +166,7 @@ fn the_store_outlasts_the_masters_last_rank_while_a_replacement_runs_elsewhere()
         master_port: port - 1,
         key,
         server: Some(format!("{rank}")),
-        ..Settings::new(rank, 2)
+        ..launch::rank_of(rank, 2)
     };
     let join = |settings| Communicator::connect(settings).unwrap();
     let (zero, one) = std::thread::scope(|scope| {
@@ -232,8 +233,10 @@ fn a_store_is_started_again_with_no_new_file() {
 /// The store is the one that its predecessor had started, in a directory that it knows nothing of.
 #[test]
 fn a_rank_on_the_master_uses_its_jobs_store_from_another_directory() {
-    let mut settings =
-        Settings { job: Some(format!("elsewhere-{}", std::process::id())), ..Settings::new(0, 1) };
+    let mut settings = Settings {
+        job: Some(format!("elsewhere-{}", std::process::id())),
+        ..launch::rank_of(0, 1)
+    };
     let port = free_port();
     spread(&mut settings, port);
     let (address, log) = (([0; 4], port).into(), tempfile::tempfile().unwrap());
@@ -254,7 +257,7 @@ fn each_attempt_is_a_new_job_and_an_operator_finds_the_latest() {
                 key: Some(key),
                 store,
                 attempt,
-                ..Settings::new(rank, size)
+                ..launch::rank_of(rank, size)
             })
         };
         let ranks = std::thread::scope(|scope| {
@@ -353,7 +356,7 @@ fn a_first_host_that_returns_with_nothing_joins_the_old_job() {
             store,
             server,
             join_timeout: patience,
-            ..Settings::new(rank, 2)
+            ..launch::rank_of(rank, 2)
         };
         let world = Communicator::connect(settings).unwrap();
         world.recover().unwrap();
@@ -369,7 +372,7 @@ fn a_first_host_that_returns_with_nothing_joins_the_old_job() {
             let file = tempfile::tempfile().unwrap();
             server = serve(port, &file, Vec::new());
             let replacement = scope.spawn(|| join(0, near));
-            let observer = Client::connect(&format!("{near}:{port}"), key, Box::new(drop)).unwrap();
+            let observer = launch::observe(format!("{near}:{port}"), key);
             observer.wait("member/0/0", patience).unwrap();
             stop(server);
             server = serve(port, &file, vec![far]);
@@ -390,14 +393,14 @@ fn a_replacement_does_not_take_a_gap_below_the_latest_incarnation() {
     let address = server.address();
     let connect = |size| {
         let store = Some(address.to_string());
-        Communicator::connect(Settings { key: Some(key), store, ..Settings::new(0, size) })
+        Communicator::connect(Settings { key: Some(key), store, ..launch::rank_of(0, size) })
     };
     drop(connect(1).unwrap());
     assert!(connect(2).is_err());
     let latest = connect(1).unwrap();
     assert_eq!((latest.recover().is_ok(), latest.incarnation()), (true, 2));
     let await_announcement = || {
-        let observer = Client::connect(&address.to_string(), key, Box::new(drop)).unwrap();
+        let observer = launch::observe(address, key);
         let began = Instant::now();
         while observer.logged("arrival/0/2", patience).unwrap().is_empty() {
             assert!(began.elapsed() < patience, "it was never announced");
@@ -409,7 +412,7 @@ fn a_replacement_does_not_take_a_gap_below_the_latest_incarnation() {
     let _empty = serve(address.port()).unwrap();
     await_announcement();
     // The log is given back first, and a store that had only that would begin a new job.
-    let observer = Client::connect(&address.to_string(), key, Box::new(drop)).unwrap();
+    let observer = launch::observe(address, key);
     observer.wait("roster", patience).unwrap();
     drop(latest);
     assert_eq!(connect(1).unwrap().incarnation(), 3);
@@ -443,14 +446,14 @@ impl Restorable {
 
     fn start_rank(&self) -> Communicator {
         let (key, store) = (Some(self.key), Some(self.address.to_string()));
-        let world = Communicator::connect(Settings { key, store, ..Settings::new(0, 1) }).unwrap();
+        let world =
+            Communicator::connect(Settings { key, store, ..launch::rank_of(0, 1) }).unwrap();
         world.recover().unwrap();
         world
     }
 
     fn await_first_replacement(&self, patience: Duration) {
-        let observer =
-            Client::connect(&self.address.to_string(), self.key, Box::new(drop)).unwrap();
+        let observer = launch::observe(self.address, self.key);
         let began = Instant::now();
         while observer.logged("arrival/0/1", Duration::from_secs(60)).unwrap().is_empty() {
             assert!(began.elapsed() < patience, "the store does not know of it");

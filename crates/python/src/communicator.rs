@@ -72,6 +72,11 @@ impl Communicator {
     }
 
     #[getter]
+    fn launch(&self) -> String {
+        self.0.settings().launch.clone().unwrap_or_default()
+    }
+
+    #[getter]
     fn incarnation(&self) -> u32 {
         self.0.incarnation()
     }

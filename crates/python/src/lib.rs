@@ -8,6 +8,7 @@ mod error;
 mod handle;
 mod hooks;
 mod keys;
+mod launch;
 mod memory;
 mod pending;
 mod shelter;
@@ -27,6 +28,9 @@ mod native {
 
     #[pymodule_export]
     use crate::keys::{KeyPair, read_key, seal};
+
+    #[pymodule_export]
+    use crate::launch::{identity, network_namespace, seat};
 
     #[pymodule_export]
     use crate::{

@@ -220,11 +220,6 @@ impl Client {
         )
     }
 
-    /// Has this client [lapse](Self::keep) if such an entry comes before it keeps, since the store had then lost it.
-    pub fn rely_on_no_common(&self, prefix: &str) {
-        let _ = self.commands.send(Command::RelyOnNone(self.common, self.common.prefix(prefix)));
-    }
-
     fn claim_in(
         &self,
         directory: Keyspace,

@@ -25,21 +25,10 @@ pub type Answer = std::sync::mpsc::Sender<Result<Entries, Error>>;
 
 pub enum Command {
     Append(StoreEntry),
-    Ask {
-        name: String,
-        question: Question,
-        patience: Duration,
-        answer: Answer,
-    },
-    Keep {
-        charter: Vec<StoreEntry>,
-        on_notice: OnNotice,
-        answer: Answer,
-    },
+    Ask { name: String, question: Question, patience: Duration, answer: Answer },
+    Keep { charter: Vec<StoreEntry>, on_notice: OnNotice, answer: Answer },
     Screen(String, Screen),
     Check(Answer),
-    /// A guest lapses once an entry has this prefix.
-    RelyOnNone(Keyspace, String),
     Retire,
 }
 
@@ -68,19 +57,6 @@ pub async fn obey<B: Backend>(
             }
             Command::Screen(prefix, screen) => drop(replica.screen.replace(Some((prefix, screen)))),
             Command::Check(answer) => drop(answer.send(replica.update(|history| check(history)))),
-            Command::RelyOnNone(keyspace, prefix) => {
-                let (session, replica) = (session.clone(), replica.clone());
-                spawn_local(async move {
-                    let mut found = BTreeMap::new();
-                    tokio::select! {
-                        biased;
-                        () = replica.until(|history| history.role != Role::Guest) => {}
-                        _ = gather(&session, keyspace, &prefix, 1, &mut found) => {
-                            let _ = replica.update(History::handle_loss);
-                        }
-                    }
-                });
-            }
             Command::Ask { name, question, patience, answer } => {
                 let (session, replica) = (session.clone(), replica.clone());
                 spawn_local(async move {

@@ -13,15 +13,17 @@ import torch
 import torch.distributed as dist
 
 import graywire
+from graywire import _native
 from graywire._communicator import start_world
+from graywire._launch import identity, is_torchruns, readable, seated
 from graywire._plugin import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, shrink_to
+from graywire._rendezvous import Rendezvous, Scope
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import join_apart
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
-from graywire.torch._rendezvous import Rendezvous, Scope
 from graywire.torch._timeouts import given, mark_default_timeout
 from graywire.torch._work import reveal_failures
 from graywire.torch._wrappers import reset_wrappers
@@ -31,7 +33,7 @@ _HAS_BACKENDS = torch_version() >= (2, 16)
 
 #: The groups that have not been destroyed, oldest first.
 _groups: list[Group] = []
-#: torchrun's store, while a default group is being made that has been given another.
+#: The store at ``MASTER_ADDR``, while a default group is being made that has been given another.
 _meeting_place: dist.Store | None = None
 
 
@@ -39,15 +41,19 @@ def init_process_group(**options: Any) -> None:
     """Like ``dist.init_process_group("graywire")``, but rank 0 can be replaced too.
 
     PyTorch's own store lives in rank 0, and a new rank 0 would wait there for ranks that never come
-    again. When ``GRAYWIRE_STORE`` names the job's store, this leaves PyTorch's out. Under torchrun
-    the ranks meet there, and need it for nothing else.
+    again. When ``GRAYWIRE_STORE`` names the job's store, this leaves PyTorch's out. If nothing else
+    identifies the start, the ranks meet there, and need it for nothing more.
     """
     global _meeting_place
-    has_own_way = _restarts_with_key() and (options.get("store") or options.get("init_method"))
-    if os.environ.get("GRAYWIRE_STORE") and not has_own_way:
+    if os.environ.get("GRAYWIRE_STORE") and not (
+        options.get("store") or options.get("init_method")
+    ):
         rank, size = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
-        options = {"store": dist.HashStore(), "rank": rank, "world_size": size, **options}
-        if _restarts_with_key():
+        options = {"rank": rank, "world_size": size, **options, "store": dist.HashStore()}
+        if not _own_launch(rank, size):
+            if not os.environ.get("MASTER_ADDR"):
+                # There is nowhere to meet, and this says what else would do.
+                _native.identity(readable(os.environ))
             timeout = options.get("timeout") or dist.constants.default_pg_timeout
             _meeting_place, _, _ = next(dist.rendezvous("env://", timeout=timeout))
     try:
@@ -56,10 +62,9 @@ def init_process_group(**options: Any) -> None:
         _meeting_place = None
 
 
-def _restarts_with_key() -> bool:
-    """Whether torchrun may restart all ranks, in another number or order, with the key of the last ones."""
-    # It sets that variable to nothing if it keeps no logs.
-    return "TORCHELASTIC_ERROR_FILE" in os.environ and bool(os.environ.get("GRAYWIRE_KEY"))
+def _own_launch(rank: int, size: int) -> str | None:
+    """The start's identity, if it needs no meeting. torchrun's restarts all inherit the same names."""
+    return None if is_torchruns(os.environ) else identity(os.environ, rank, size)
 
 
 def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicator:
@@ -223,21 +228,17 @@ def start_job(
     is_default: bool = False,
 ) -> Group:
     """Starts an engine: for the default group, or for a group that is no part of one of Graywire's."""
-    variables = {"RANK": str(rank), "WORLD_SIZE": str(size)}
+    variables = seated(rank, size)
     if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
     rendezvous, began = None, time.monotonic()
     has_store = is_default and os.environ.get("GRAYWIRE_STORE")
-    if not has_store or _restarts_with_key():
+    if has_store and (launch := _own_launch(rank, size)):
+        variables["GRAYWIRE_LAUNCH"] = launch
+    else:
         store = dist.PrefixStore("graywire", _meeting_place or store)
         rendezvous = Rendezvous(store, rank, size, timeout, scope)
-        if has_store:
-            variables["GRAYWIRE_ATTEMPT"] = rendezvous.name
-        else:
-            variables |= {**rendezvous.variables(), "GRAYWIRE_FABRIC": ""}
-    elif not os.environ.get("GRAYWIRE_ATTEMPT"):
-        # It may replace a rank that torchrun had started.
-        variables["GRAYWIRE_ATTEMPT"] = "latest"
+        variables |= rendezvous.identity() if has_store else rendezvous.variables()
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         spent = timedelta(seconds=time.monotonic() - began)
         world = start_world({**os.environ, **variables}, share=(timeout, spent))

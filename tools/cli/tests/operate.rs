@@ -42,7 +42,7 @@ impl Watched {
             let mut command = Command::new(std::env::current_exe().unwrap());
             command.args(["--exact", "as_a_rank", "--ignored"]).current_dir(bench.path("."));
             command.envs([("RANK", rank.to_string()), ("GRAYWIRE_SERVER", rank.to_string())]);
-            command.envs([("WORLD_SIZE", "3"), ("GRAYWIRE_JOB", name)]);
+            command.envs([("WORLD_SIZE", "3"), ("GRAYWIRE_JOB", name), ("GRAYWIRE_LAUNCH", name)]);
             command.envs([("TMPDIR", bench.path("tmp")), ("GRAYWIRE_FLIGHTS", flights.clone())]);
             bench.start(&mut command, &format!("log{rank}"))
         };

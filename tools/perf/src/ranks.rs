@@ -16,7 +16,7 @@ pub fn has_launcher() -> bool {
         // Without this they would outlive a launcher that was killed, until their deadline.
         let _ = nix::sys::prctl::set_pdeathsig(Signal::SIGKILL);
     }
-    ["RANK", "SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_RANK"].into_iter().any(is_set)
+    ["RANK", "SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_RANK", "PMI_RANK"].into_iter().any(is_set)
 }
 
 /// Runs this program again for each rank, and says whether all succeeded.
@@ -35,6 +35,7 @@ pub fn launch(args: &Args) -> Result<bool, Error> {
             ("LOCAL_WORLD_SIZE", size.to_string()),
             ("GRAYWIRE_SERVER", (rank / args.nics).to_string()),
             ("GRAYWIRE_JOB", job.clone()),
+            ("GRAYWIRE_LAUNCH", std::process::id().to_string()),
             (IS_OURS, "1".into()),
         ];
         // A bad setting is reported once here, rather than by every rank.

@@ -13,8 +13,8 @@ use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 
 use super::Question;
-use super::discovery::{choose, choose_attempt, enter, list_attempts, unread, visit};
-use super::listener::{ControlListener, attempt_mark, job_name};
+use super::discovery::{choose, choose_launch, enter, list_launches, unread, visit};
+use super::listener::{ControlListener, job_name, launch_mark};
 use super::packet::{ANSWER, MAX_BYTES, Packet, QUESTION};
 use crate::tuning::{QUEUE_BYTES, RETRY, SHORT_PATIENCE};
 use crate::{fresh_key, join};
@@ -69,14 +69,14 @@ impl Job {
                 format!("no process of job {name} on this machine answers: {pids:?}"),
             )
         })?;
-        let attempt = choose_attempt(&listeners, wanted, &store, &access)?;
-        listeners.retain(|it| it.rank.is_none() || it.attempt == attempt);
+        let launch = choose_launch(&listeners, wanted, &store, &access)?;
+        listeners.retain(|it| it.rank.is_none() || it.launch == launch);
         let mut job = Self::new(name, access.key);
         if listeners.iter().any(|listener| !listener.address.ip().is_loopback()) {
-            let is_its = |name: &String| Some(attempt_mark(access.key, name)) == attempt;
-            let name = attempt.map(|_| {
-                let name = list_attempts(&store, &access)?.into_iter().rfind(is_its);
-                name.ok_or_else(|| unread("the store does not list its attempt"))
+            let is_its = |name: &String| Some(launch_mark(access.key, name)) == launch;
+            let name = launch.map(|_| {
+                let name = list_launches(&store, &access)?.into_iter().rfind(is_its);
+                name.ok_or_else(|| unread("the store does not list its launch"))
             });
             match name.transpose().and_then(|name| job.consult(&store, &access, name)) {
                 Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
@@ -92,10 +92,10 @@ impl Job {
         Ok(job)
     }
 
-    /// The latest job with this store and key, from any machine that can reach its ranks.
+    /// The latest launch with this store and key, from any machine that can reach its ranks.
     pub fn at(store: &str, key: Key) -> Result<Self, Error> {
         let (mut job, access) = (Self::new(job_name(None, key), key), Access::new(key));
-        job.consult(store, &access, list_attempts(store, &access)?.pop()).map(|()| job)
+        job.consult(store, &access, list_launches(store, &access)?.pop()).map(|()| job)
     }
 
     pub(crate) fn new(name: String, key: Key) -> Self {
@@ -107,9 +107,9 @@ impl Job {
         &mut self,
         store: &str,
         access: &Access,
-        attempt: Option<String>,
+        launch: Option<String>,
     ) -> Result<(), Error> {
-        let client = visit(store, access, attempt)?;
+        let client = visit(store, access, launch)?;
         for (rank, (address, alternates)) in join::control_addresses(&client, SHORT_PATIENCE)? {
             self.ranks.insert(rank, address);
             self.alternates.insert(address, alternates);

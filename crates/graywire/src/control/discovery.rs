@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use graywire_store::{Access, Client};
 
-use super::listener::{self, ControlListener, attempt_mark, listed_name};
-use crate::join::attempts;
+use super::listener::{self, ControlListener, launch_mark, listed_name};
+use crate::join::launches;
 use crate::tuning::SHORT_PATIENCE;
 
 /// Any one welcome will do, but some of a machine's processes may be stopped.
@@ -59,9 +59,9 @@ pub fn enter(listeners: &[ControlListener]) -> Option<(Access, String)> {
     turns.filter_map(welcome).next()
 }
 
-/// The mark of the attempt that is meant, since ranks of an earlier one may linger: that of the process that is `wanted`,
+/// The mark of the launch that is meant, since ranks of an earlier one may linger: that of the process that is `wanted`,
 /// or else the latest that has a rank here.
-pub fn choose_attempt(
+pub fn choose_launch(
     listeners: &[ControlListener],
     wanted: Option<&str>,
     store: &str,
@@ -69,28 +69,29 @@ pub fn choose_attempt(
 ) -> Result<Option<u16>, Error> {
     let is_wanted = |it: &&ControlListener| wanted == Some(&it.pid.to_string());
     if let Some(rank) = listeners.iter().filter(|it| it.rank.is_some()).find(is_wanted) {
-        return Ok(rank.attempt);
+        return Ok(rank.launch);
     }
-    let pids = BTreeMap::from_iter(listeners.iter().filter_map(|it| Some((it.attempt?, it.pid))));
+    let pids = BTreeMap::from_iter(listeners.iter().filter_map(|it| Some((it.launch?, it.pid))));
     if pids.len() < 2 {
         return Ok(pids.into_keys().next());
     }
-    let listed = list_attempts(store, access).unwrap_or_default();
+    let listed = list_launches(store, access).unwrap_or_default();
     let latest =
-        listed.iter().map(|it| attempt_mark(access.key, it)).rfind(|it| pids.contains_key(it));
+        listed.iter().map(|it| launch_mark(access.key, it)).rfind(|it| pids.contains_key(it));
     latest.map(Some).ok_or_else(|| {
         let pids = BTreeSet::from_iter(pids.values());
-        let problem = "several attempts of the job have ranks here, and the store does not say which is the latest";
+        let problem = "several launches of the job have ranks here, and the store does not say which is the latest";
         Error::new(ErrorKind::InvalidInput, format!("{problem}; pick a process with --job: {pids:?}"))
     })
 }
 
-pub fn list_attempts(store: &str, access: &Access) -> Result<Vec<String>, Error> {
-    attempts::listed(&visit(store, access, None)?, SHORT_PATIENCE).map_err(unread)
+pub fn list_launches(store: &str, access: &Access) -> Result<Vec<String>, Error> {
+    launches::listed(&visit(store, access, None)?, SHORT_PATIENCE).map_err(unread)
 }
 
-pub fn visit(store: &str, access: &Access, attempt: Option<String>) -> Result<Client, Error> {
-    attempts::connect(store, Access { attempt, is_visitor: true, ..access.clone() }).map_err(unread)
+pub fn visit(store: &str, access: &Access, launch: Option<String>) -> Result<Client, Error> {
+    launches::connect(store, Access { attempt: launch, is_visitor: true, ..access.clone() })
+        .map_err(unread)
 }
 
 pub fn unread(why: impl Display) -> Error {

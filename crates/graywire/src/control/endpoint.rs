@@ -11,7 +11,7 @@ use graywire_wire::{Key, Rank};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use super::Question;
-use super::listener::{ControlListener, attempt_mark, job_name};
+use super::listener::{ControlListener, job_name, launch_mark};
 use super::packet::{ANSWER, MAX_BYTES, PART_BYTES, Packet, QUESTION};
 use crate::fork::Unshared;
 use crate::tuning::MAX_READS;
@@ -24,7 +24,7 @@ const PAUSE: Duration = Duration::from_millis(1);
 pub struct ControlSocket {
     sockets: Vec<Unshared<UdpSocket>>,
     address: SocketAddr,
-    attempt: Option<String>,
+    launch: Option<String>,
 }
 
 /// Answers on a thread of its own, until it is dropped.
@@ -72,13 +72,12 @@ impl ControlSocket {
             socket.set_nonblocking(true)?;
             socket.local_addr().map(|it| (socket, it.port()))
         })?;
-        Ok(Self { sockets, address: (preferred, port).into(), attempt: None })
+        Ok(Self { sockets, address: (preferred, port).into(), launch: None })
     }
 
-    /// The same port, for a rank of this attempt.
-    pub(crate) fn for_attempt(&self, attempt: Option<String>) -> io::Result<Self> {
-        let sockets = self.sockets.iter().map(|it| it.try_clone().map(Unshared::new));
-        Ok(Self { sockets: sockets.collect::<io::Result<_>>()?, address: self.address, attempt })
+    /// Has it answer for a rank of this launch.
+    pub(crate) fn for_launch(self, launch: &str) -> Self {
+        Self { launch: Some(launch.into()), ..self }
     }
 
     /// Where questions must be sent.
@@ -96,14 +95,14 @@ impl ControlSocket {
         store: String,
         answer: impl FnMut(Question) -> Option<Vec<u8>> + Send + 'static,
     ) -> io::Result<ControlEndpoint> {
-        let Self { sockets, address, attempt } = self;
+        let Self { sockets, address, launch } = self;
         let listener = ControlListener {
             job: job_name(job, key),
             mark: key.tag("job mark", &[]) as u16,
             pid: std::process::id(),
             rank,
             address,
-            attempt: attempt.map(|it| attempt_mark(key, &it)),
+            launch: launch.map(|it| launch_mark(key, &it)),
             salt: hex::encode(&fresh_key().map_err(io::Error::other)?.0[..8]),
         };
         let (presence, owner) = UnixStream::pair()?;

@@ -30,8 +30,8 @@ pub struct ControlListener {
     /// `None` for a monitor of switches.
     pub rank: Option<Rank>,
     pub address: SocketAddr,
-    /// The [`attempt_mark`] of a rank that is known to have an attempt.
-    pub attempt: Option<u16>,
+    /// The [`launch_mark`] of a rank that is known to have a launch.
+    pub launch: Option<u16>,
     /// Random, so that no other user can take the socket's name first.
     pub salt: String,
 }
@@ -41,9 +41,9 @@ pub fn job_name(given: Option<&str>, key: Key) -> String {
     given.map_or_else(|| format!("{:08x}", key.tag("job name", &[]) as u32), listed_name)
 }
 
-/// Tells apart the attempts of one key.
-pub fn attempt_mark(key: Key, attempt: &str) -> u16 {
-    key.tag("attempt mark", &[attempt.as_bytes()]) as u16
+/// Tells apart the launches of one key.
+pub fn launch_mark(key: Key, launch: &str) -> u16 {
+    key.tag("launch mark", &[launch.as_bytes()]) as u16
 }
 
 /// A name that is not short and plain is replaced by its digest.
@@ -65,14 +65,14 @@ impl ControlListener {
         let parse = |name: &String| {
             let mut fields = name.split('/');
             let last = fields.next_back()?;
-            let (attempt, salt) = last.split_once('.').unwrap_or(("", last));
+            let (launch, salt) = last.split_once('.').unwrap_or(("", last));
             Some(Self {
                 job: fields.next()?.into(),
                 mark: fields.next()?.parse().ok()?,
                 pid: fields.next()?.parse().ok()?,
                 rank: fields.next()?.parse().ok(),
                 address: fields.next()?.parse().ok()?,
-                attempt: u16::from_str_radix(attempt, 16).ok(),
+                launch: u16::from_str_radix(launch, 16).ok(),
                 salt: salt.into(),
             })
         };
@@ -84,8 +84,8 @@ impl ControlListener {
     fn name(&self) -> String {
         let Self { job, mark, pid, address, salt, .. } = self;
         let rank = self.rank.map_or("-".into(), |rank| rank.to_string());
-        let attempt = self.attempt.map_or(String::new(), |mark| format!("{mark:x}."));
-        let name = format!("{}{job}/{mark}/{pid}/{rank}/{address}/{attempt}{salt}", prefix());
+        let launch = self.launch.map_or(String::new(), |mark| format!("{mark:x}."));
+        let name = format!("{}{job}/{mark}/{pid}/{rank}/{address}/{launch}{salt}", prefix());
         name.chars().take(MAX_SOCKET_NAME_BYTES).collect()
     }
 

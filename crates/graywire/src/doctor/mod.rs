@@ -19,9 +19,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::During;
-use crate::join::attempts;
 use crate::join::bootstrap::Bootstrap;
-use crate::join::{Countdown, absence, decode, encode, membership};
+use crate::join::{Countdown, absence, decode, encode, launches, membership};
 use crate::net::interface;
 use crate::tuning::PATIENCE;
 use crate::{Error, Settings, fresh_key};
@@ -69,8 +68,11 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
         name: nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into(),
         nics: rails.iter().map(|rail| rail.nic.clone()).collect(),
     };
+    // It sums nothing, and tells its runs apart by itself, so it needs no identity.
+    let launch = settings.launch.clone().or(Some("doctor".into()));
+    let settings = &Settings { launch, ..settings.clone() };
     let mut bootstrap = Bootstrap::find(settings, Countdown::start(settings.join_timeout))?;
-    let store = attempts::connect(&bootstrap.store, bootstrap.access(settings));
+    let store = launches::connect(&bootstrap.store, bootstrap.access(settings));
     let store = store.map_err(|error| Error::Settings(error.to_string()))?;
     let (run, plan) = Run::join(&store, &own, settings).map_err(|it| bootstrap.explain(it))?;
     if let Some(absence) = plan.absence {

@@ -20,7 +20,7 @@ use crate::{Error, Settings, now};
 pub type DriverCell = Arc<OnceLock<Weak<Driver>>>;
 
 pub fn open(
-    control_socket: &ControlSocket,
+    control_socket: ControlSocket,
     settings: &Settings,
     bootstrap: &Bootstrap,
     interfaces: Vec<String>,
@@ -46,8 +46,8 @@ pub fn open(
     let store = describe_store(&bootstrap.store, bootstrap.access(settings).credentials);
     let (job, rank) = (settings.job.as_deref(), Some(settings.rank));
     control_socket
-        .for_attempt(bootstrap.attempt.clone())
-        .and_then(|it| it.open(job, rank, bootstrap.key, store, answer))
+        .for_launch(&bootstrap.launch)
+        .open(job, rank, bootstrap.key, store, answer)
         .during("listening for an operator")
 }
 

@@ -21,7 +21,7 @@ use super::placement::Placement;
 use super::restarts::Restarts;
 use super::ring::{self, Ring};
 use super::slot::Completions;
-use super::store_work::{look_up_in, promote_once_joined, tell_once_joined};
+use super::store_work::look_up_in;
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
 use crate::control::{ControlEndpoint, ControlSocket};
 use crate::error::During;
@@ -30,7 +30,7 @@ use crate::fork::{ProcessLocal, Unshared};
 use crate::join::bootstrap::Bootstrap;
 use crate::join::membership::{self, JobMembership, RankInfo};
 use crate::join::place::{self, Ended, Place};
-use crate::join::presence::Presence;
+use crate::join::presence::{Presence, Task};
 use crate::join::{self, Contact, Countdown, Process};
 use crate::net::interface::{self, Interface};
 use crate::net::socket::DatagramSocket;
@@ -100,32 +100,16 @@ impl Driver {
             .within(move || Ports::open(&wanted))
             .during("looking up the master and this machine's interfaces")??;
         settings.policy = ports.rank_info.policy;
-        let (mut bootstrap, driver_cell) =
+        let (bootstrap, driver_cell) =
             (Bootstrap::find(&settings, countdown)?, DriverCell::default());
         (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
+        settings.launch = Some(bootstrap.launch.clone());
         ports.provider.iter_mut().try_for_each(|it| it.admit(bootstrap.key, &mut ports.ofi))?;
         let interfaces = Vec::from_iter(ports.interfaces.iter().map(|own| own.name.clone()));
-        let listen = |bootstrap: &Bootstrap| {
-            answers::open(
-                &control_socket,
-                &settings,
-                bootstrap,
-                interfaces.clone(),
-                driver_cell.clone(),
-            )
-        };
-        let (mut control, named) = (listen(&bootstrap)?, bootstrap.attempt.clone());
-        let Place { own, ended, membership, store, inbox, clash, is_outdated } = Place::take(
-            &settings,
-            &mut bootstrap,
-            &ports.rank_info,
-            ports.rails.clone(),
-            countdown,
-        )?;
-        if bootstrap.attempt != named {
-            control = listen(&bootstrap)?;
-        }
-        let outdated = bootstrap.attempt.clone().filter(|_| is_outdated);
+        let control =
+            answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
+        let Place { own, ended, membership, store, inbox } =
+            Place::take(&settings, &bootstrap, &ports.rank_info, ports.rails.clone(), countdown)?;
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
@@ -153,13 +137,6 @@ impl Driver {
         let run_key = membership.as_ref().map_or(secret, |it| it.run_key(secret));
         let driver = Arc::new(member.assemble(ports, map, ring, control, run_key)?);
         driver_cell.get_or_init(|| Arc::downgrade(&driver));
-        if driver.identity.settings.attempt.as_deref() == Some(join::attempts::NEXT) {
-            driver.observe(tell_once_joined(&store));
-        }
-        if let Some(attempt) = outdated {
-            let promoter = promote_once_joined(&store, attempt, countdown.whole);
-            driver.observe(promoter);
-        }
         let serving = driver.clone();
         let thread = std::thread::Builder::new().name("graywire".into());
         thread.spawn(move || serving.serve()).during("starting the engine's thread")?;
@@ -177,10 +154,6 @@ impl Driver {
         let _ = driver.command(|_, _| ());
         // A server that has been left out may never answer, so this leaves time to join.
         driver.watch(&(0..layout.size()).collect(), PATIENCE.min(countdown.rest() / 2));
-        if let Some(error) = clash {
-            driver.close();
-            return Err(error);
-        }
         // A join that fails leaves some time for the others to be told.
         let rest = countdown.rest();
         *driver.first_join_timeout.lock() = Some(rest - LINGER.min(rest / 10));
@@ -258,7 +231,7 @@ impl Ports {
             nonce: fresh_key()?.0,
             contact: Contact { nics, liveness_connection: (address, port).into() },
             control: control_socket.address(),
-            origin: join::origin::Origin::of_this_process(settings.rank),
+            task: Task::own(),
             machine: join::host::machine(),
             network: join::host::network_namespace(),
             server: membership::server(settings),
@@ -268,7 +241,6 @@ impl Ports {
             size: settings.size,
             libfabric: settings.libfabric.clone(),
             policy,
-            launch: String::new(),
         };
         let (here, rails) = (interface::all(), interface::rails(settings));
         let ports = Self {

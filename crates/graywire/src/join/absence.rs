@@ -73,7 +73,7 @@ fn look(
         count => format!("{count} of {size} ranks ({names} and more)"),
     };
     let text = format!(
-        "{who} did not arrive in {waited:?}: not started, given another key, or unable to reach the store"
+        "{who} did not arrive in {waited:?}: not started, given another key or launch, or unable to reach the store"
     );
     Ok(Some(Absence { count: absent.len(), text }))
 }

@@ -5,19 +5,19 @@
 //! starts another if that one dies, so no rank is special.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use graywire_store::{Access, Client, Credentials};
 use graywire_wire::{Key, Rank};
+use parking_lot::Mutex;
 
-use super::identity::job_name;
+use super::host::{digest, network_namespace};
 use super::lease::Lease;
-use super::{Countdown, Process, attempts};
+use super::{Countdown, Process};
 use crate::error::During;
 use crate::net::interface::resolve;
-use crate::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
+use crate::tuning::LINGER;
 use crate::{Error, Settings};
 
 /// A job's key and store, however they came about.
@@ -27,22 +27,33 @@ pub struct Bootstrap {
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
     lease: Option<Lease>,
-    /// The job's, as far as it is known: one that stands for the [latest](attempts::LATEST) or the next has yet to be looked up.
-    pub attempt: Option<String>,
+    /// The start's [identity](Settings::identity).
+    pub launch: String,
+}
+
+/// How many times this process has joined a job of each name, as each rank, with no key. To join
+/// again is to start a new job, even while the last one's other ranks are still leaving.
+static JOINS: Mutex<BTreeMap<(String, Rank), u32>> = Mutex::new(BTreeMap::new());
+
+/// What the ranks on the master's machine call their store. One that has a fixed port serves every
+/// launch of its key, since ranks of the last may linger.
+fn job_name(settings: &Settings, launch: &str, is_spread: bool) -> u64 {
+    let (port, launch) = (settings.master_port, Some(launch).filter(|_| !is_spread));
+    let name = format!("{launch:?} {port} {}", network_namespace());
+    if let Some(key) = settings.key {
+        return key.tag("home", &[name.as_bytes()]);
+    }
+    let mut joins = JOINS.lock();
+    let count = joins.entry((name.clone(), settings.rank)).or_default();
+    *count += 1;
+    digest(format!("{name} {count}").as_bytes())
 }
 
 impl Bootstrap {
     pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
-        let attempt = settings
-            .attempt
-            .clone()
-            .filter(|it| ![attempts::LATEST, attempts::NEXT].contains(&&it[..]));
-        Ok(Self { attempt, ..Self::locate(settings, countdown)? })
-    }
-
-    fn locate(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
+        let launch = settings.identity()?;
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
-            return Ok(Self { key, store, is_spread: false, lease: None, attempt: None });
+            return Ok(Self { key, store, is_spread: false, lease: None, launch });
         }
         let master = settings.master.clone();
         let mut address =
@@ -60,40 +71,20 @@ impl Bootstrap {
                     store: address.to_string(),
                     is_spread,
                     lease: None,
-                    attempt: None,
+                    launch,
                 });
             }
         }
-        let (name, began) = (job_name(settings), Instant::now());
-        loop {
-            match Self::take_lease(settings, name, address, is_spread, countdown) {
-                // The process that is in the way may be on its way out.
-                Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
-                    if began.elapsed() > PATIENCE || countdown.rest().is_zero() {
-                        return Err(Error::Settings(error.to_string()));
-                    }
-                    std::thread::sleep(POLL_INTERVAL);
-                }
-                result => return result.during("setting up the embedded store"),
-            }
-        }
-    }
-
-    fn take_lease(
-        settings: &Settings,
-        name: u64,
-        address: SocketAddr,
-        is_spread: bool,
-        countdown: Countdown,
-    ) -> io::Result<Self> {
-        let lease = Lease::take(settings, name, address, is_spread, countdown)?;
+        let name = job_name(settings, &launch, is_spread);
+        let lease = Lease::take(settings, name, address, is_spread, countdown)
+            .during("setting up the embedded store")?;
         let store = settings.store.clone().unwrap_or_else(|| lease.address.to_string());
-        Ok(Self { key: lease.key, store, is_spread, lease: Some(lease), attempt: None })
+        Ok(Self { key: lease.key, store, is_spread, lease: Some(lease), launch })
     }
 
     pub fn access(&self, settings: &Settings) -> Access {
         let credentials = settings.etcd.clone().unwrap_or_else(Credentials::from_env);
-        let (attempt, clients) = (self.attempt.clone(), settings.size as usize);
+        let (attempt, clients) = (Some(self.launch.clone()), settings.size as usize);
         Access { key: self.key, attempt, credentials, is_visitor: false, clients }
     }
 
@@ -173,17 +164,14 @@ mod tests {
     /// With the gate held, the other rank would leave only after this one had given up on it.
     #[test]
     fn other_jobs_can_start_while_the_last_rank_here_waits_for_those_elsewhere() {
-        let settings = Settings { key: Some(fresh_key().unwrap()), ..Settings::new(0, 2) };
-        let mut here = Bootstrap::take_lease(
-            &settings,
-            job_name(&settings),
-            ([127, 0, 0, 1], 0).into(),
-            true,
-            Countdown::start(settings.join_timeout),
-        )
-        .unwrap();
-        let runtime_dir =
-            Gate::enter(job_name(&settings), true, PATIENCE).unwrap().runtime_dir().clone();
+        let (key, countdown) = (fresh_key().unwrap(), Countdown::endless());
+        let (settings, name) =
+            (Settings { key: Some(key), ..Settings::new(0, 2) }, key.tag("", &[]));
+        let lease =
+            Lease::take(&settings, name, ([127, 0, 0, 1], 0).into(), true, countdown).unwrap();
+        let (store, launch) = (lease.address.to_string(), String::new());
+        let mut here = Bootstrap { key, store, is_spread: true, lease: Some(lease), launch };
+        let runtime_dir = Gate::enter(name, true, Duration::MAX).unwrap().runtime_dir().clone();
         let [ours, theirs] =
             [(); 2].map(|()| Client::connect(&here.store, here.key, Box::new(drop)).unwrap());
         let patience = std::time::Duration::from_secs(60);

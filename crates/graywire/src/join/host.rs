@@ -1,5 +1,6 @@
-//! Numbers that stand for where this process runs.
+//! Where this process runs, and what started it.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 
 /// Stands for this running kernel, and so for its cores.
@@ -18,4 +19,21 @@ pub fn network_namespace() -> u64 {
 pub fn digest(bytes: &[u8]) -> u64 {
     let hash = blake3::hash(bytes);
     u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))
+}
+
+/// The fields of `/proc/PID/stat` that follow the command's name.
+pub fn stat(pid: u32) -> Option<Vec<String>> {
+    let bytes = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
+    let text = String::from_utf8_lossy(&bytes);
+    Some(text.rsplit_once(')')?.1.split_whitespace().map(Into::into).collect())
+}
+
+/// The variables with which this process was started, and then its ancestors, while they can be read.
+pub fn environments() -> impl Iterator<Item = BTreeMap<String, String>> {
+    let parent = |&pid: &u32| stat(pid)?.get(1)?.parse().ok();
+    std::iter::successors(Some(std::process::id()), parent).map_while(|pid| {
+        let bytes = std::fs::read(format!("/proc/{pid}/environ")).ok()?;
+        let pair = |it: &str| it.split_once('=').map(|(name, value)| (name.into(), value.into()));
+        Some(String::from_utf8_lossy(&bytes).split('\0').filter_map(pair).collect())
+    })
 }

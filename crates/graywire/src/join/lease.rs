@@ -12,7 +12,6 @@ use graywire_wire::Key;
 use parking_lot::Mutex;
 
 use super::Countdown;
-use super::identity::hold_rank;
 use super::marker::Marker;
 use super::membership::ROSTER;
 use super::runtime_dir::{Gate, RuntimeDir, is_removed, lock_within, patiently};
@@ -36,7 +35,6 @@ pub struct Lease {
 
 struct Locks {
     runtime_dir: RuntimeDir,
-    rank: Option<Unshared<File>>,
     presence: Unshared<File>,
     lease: Unshared<File>,
     /// If it would make the directory again, and its store's port is not one that a replacement could know.
@@ -136,7 +134,6 @@ impl Terms {
             let what = "the job's files have been removed, and its ranks have not made them again; are they paused?";
             return Err(io::Error::new(io::ErrorKind::WouldBlock, what));
         }
-        let rank = hold_rank(&runtime_dir, settings, is_first)?;
         // A job that spans machines may live on at the others, and finds its log as it left it.
         if is_first {
             let key = key.map_or_else(fresh_key, Ok).map_err(io::Error::other)?;
@@ -159,11 +156,7 @@ impl Terms {
         presence.read_exact_at(&mut key.0, 0)?;
         presence.read_exact_at(&mut port, 16)?;
         address.set_port(u16::from_le_bytes(port));
-        Ok((
-            Locks { runtime_dir, rank, presence, lease, marker: None, has_left: false },
-            key,
-            address,
-        ))
+        Ok((Locks { runtime_dir, presence, lease, marker: None, has_left: false }, key, address))
     }
 
     fn daemon_args(
@@ -221,9 +214,6 @@ impl Terms {
             }
             let countdown = Countdown::start(RESTART_PATIENCE);
             return self.daemon_args(&runtime_dir, countdown)?.start(countdown).map(drop);
-        }
-        if let Some(locks) = duty.upgrade() {
-            locks.lock().rank = None;
         }
         let (fresh, found, address) =
             self.take(Some(key), Comer::Member, Countdown::start(self.settings.join_timeout))?;

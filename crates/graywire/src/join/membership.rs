@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::absence::{self, Absence};
 use super::host::{digest, network_namespace};
-use super::origin::Origin;
+use super::presence::Task;
 use super::{Countdown, decode, encode};
 use crate::error::During;
 use crate::net::{self, interface::same_subnet};
@@ -39,7 +39,7 @@ pub struct RankInfo {
     pub contact: Contact,
     /// Where it answers an operator.
     pub control: SocketAddr,
-    pub origin: Origin,
+    pub task: Task,
     pub machine: u64,
     /// Its [`network_namespace`].
     pub network: u64,
@@ -51,8 +51,6 @@ pub struct RankInfo {
     pub size: u32,
     pub libfabric: Option<String>,
     pub policy: Policy,
-    /// Its [launch](super::identity::launch_of), which is known only once its attempt is.
-    pub launch: String,
 }
 
 impl RankInfo {
@@ -73,7 +71,6 @@ pub struct JobMembership {
     cross_rail: bool,
     libfabric: Option<String>,
     policy: Policy,
-    launch: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -134,11 +131,6 @@ impl JobMembership {
             .map_err(Error::Settings)
     }
 
-    /// The launch that the job's entry names, if it can be read.
-    pub fn launch_in(roster: &[u8]) -> Option<String> {
-        Some(decode::<Result<Self, String>>(roster, "", "").ok()?.ok()?.launch)
-    }
-
     /// Whether the job began with this very process as `rank`.
     pub fn lists(&self, rank: Rank, rank_info: &RankInfo) -> bool {
         self.slots[rank as usize].mark == rank_info.mark()
@@ -171,12 +163,6 @@ impl JobMembership {
         }
         if let Some(odd) = rank_infos.iter().position(|it| it.libfabric != first.libfabric) {
             return Err(format!("ranks 0 and {odd} differ in GRAYWIRE_LIBFABRIC"));
-        }
-        if let Some(odd) = rank_infos.iter().position(|it| it.launch != first.launch) {
-            let (ours, theirs) = (&first.launch, &rank_infos[odd].launch);
-            return Err(format!(
-                "rank 0 is of the launch {ours}, and rank {odd} of {theirs}; every job needs a fresh key"
-            ));
         }
         let (mut machines, mut servers) = (BTreeMap::new(), BTreeMap::new());
         let slots = rank_infos.iter().map(|rank_info| RankSlot {
@@ -211,14 +197,13 @@ impl JobMembership {
             cross_rail: rank_infos.iter().all(is_near),
             libfabric: first.libfabric.clone(),
             policy: first.policy,
-            launch: first.launch.clone(),
         })
     }
 
     fn admit(self, rank: Rank, rank_info: &RankInfo) -> Result<Self, String> {
-        compare_launches(&self.launch, &rank_info.launch)?;
         if (self.slots.len(), self.policy) != (rank_info.size as usize, rank_info.policy) {
-            Err("this key's job has another size or policy; every job needs a fresh key".into())
+            Err("this launch has another size or policy; each start needs a new GRAYWIRE_LAUNCH"
+                .into())
         } else if self.slots[rank as usize].contact.nics.len() != rank_info.contact.nics.len() {
             Err(format!("rank {rank} had another number of interfaces when the job began"))
         } else if self.libfabric != rank_info.libfabric {
@@ -301,16 +286,6 @@ impl JobMembership {
     }
 }
 
-pub fn compare_launches(first: &str, own: &str) -> Result<(), String> {
-    match first == own {
-        true => Ok(()),
-        false => Err(format!(
-            "this key's job is the launch {first}, and this process is of {own}; every job needs a \
-             fresh key, and a replacement for a rank of that one needs GRAYWIRE_LAUNCH={first}"
-        )),
-    }
-}
-
 /// Numbers labels from 0, in the order met.
 fn number(known: &mut BTreeMap<u64, u32>, label: u64) -> u32 {
     let next = known.len() as u32;
@@ -351,7 +326,7 @@ mod tests {
             libfabric: None,
             contact: Contact { nics: vec![address], liveness_connection: address },
             control: address,
-            origin: Origin::of_this_process(0),
+            task: Task::own(),
             machine: 0,
             network: 0,
             server: nonce.into(),
@@ -360,7 +335,6 @@ mod tests {
             queue_bytes: 1 << 20,
             size: 2,
             policy: Policy::default(),
-            launch: String::new(),
         }
     }
 

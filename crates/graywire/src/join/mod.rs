@@ -1,25 +1,25 @@
 //! Rendezvous: how a process takes its place in a job, through a key-value store as in
 //! `torch.distributed`. Unlike there, one rank can be replaced while the others run on.
 //!
+//! Each [launch](crate::Settings::launch) has a part of the store to itself, so a process never meets
+//! those of another start.
+//!
 //! It claims the first free `member/INCARNATION/RANK` in the store's directory, which makes its
 //! incarnation unique and publishes its addresses. In direct mode rank 0 condenses the first
 //! incarnations into a [`membership`]. A later incarnation tells the job where it is through the log,
 //! ahead of anything that its engine writes there. A process of another [`build`] gets no further than its claim.
 
 pub mod absence;
-pub mod attempts;
 pub mod bootstrap;
 mod build;
 mod countdown;
 pub mod host;
-pub mod identity;
+pub mod launches;
 mod lease;
 mod marker;
 pub mod membership;
-pub mod origin;
 pub mod place;
 pub mod presence;
-mod rivals;
 pub mod runtime_dir;
 pub mod spawn;
 pub mod store_daemon;

@@ -14,11 +14,9 @@ use graywire_store::{Client, Notice};
 use graywire_wire::{Rank, Time};
 
 use super::bootstrap::Bootstrap;
-use super::identity::{LAUNCH, check_launch, launch_of};
 use super::membership::{JobMembership, ROSTER, RankInfo};
-use super::presence::has_left;
-use super::rivals::{Clash, Rivals};
-use super::{ARRIVALS, Countdown, Process, attempts, check_build, decode, encode};
+use super::presence::has_ended;
+use super::{ARRIVALS, Countdown, Process, check_build, decode, encode, launches};
 use crate::driver::{DriverInbox, DriverInput, GaveUp};
 use crate::error::During;
 use crate::net::interface::Interface;
@@ -39,10 +37,6 @@ pub struct Place {
     pub store: Arc<Client>,
     /// Where the log's entries arrive.
     pub inbox: Arc<DriverInbox>,
-    /// Why it must give the rank up as soon as the job knows that it has taken it.
-    pub clash: Clash,
-    /// Whether the store lists another attempt after its own.
-    pub is_outdated: bool,
 }
 
 /// The predecessors that a process can see to have ended.
@@ -58,7 +52,7 @@ impl Place {
     /// If the store loses anything meanwhile, it may have been the last job's, so this begins again.
     pub fn take(
         settings: &Settings,
-        bootstrap: &mut Bootstrap,
+        bootstrap: &Bootstrap,
         rank_info: &RankInfo,
         rails: Vec<Interface>,
         countdown: Countdown,
@@ -66,12 +60,6 @@ impl Place {
         let sources = Arc::new(move |store| {
             rails.iter().filter(|rail| rail.is_near(store)).map(|rail| rail.address).collect()
         });
-        let mut wanted = settings.attempt.as_deref();
-        if wanted == Some(attempts::NEXT)
-            && let Some(settled) = attempts::SETTLED.lock().get(&bootstrap.key.0)
-        {
-            (wanted, bootstrap.attempt) = (None, settled.clone());
-        }
         loop {
             countdown.check().during("coming to the store")?;
             let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
@@ -83,30 +71,15 @@ impl Place {
                 Box::new(on_entry),
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
-            if bootstrap.attempt.is_none() && wanted.is_some() {
-                let latest =
-                    attempts::latest(&store, countdown.rest()).during("finding the latest attempt");
-                bootstrap.attempt = latest.map_err(|error| bootstrap.explain(error))?;
-                if bootstrap.attempt.is_some() {
-                    continue;
-                }
-            }
-            if wanted == Some(attempts::NEXT) {
-                let next = attempts::next(&store, bootstrap.attempt.as_deref(), countdown.rest());
-                if let Some(next) = next.during("finding the latest attempt")? {
-                    bootstrap.attempt = Some(next);
-                    continue;
-                }
-            }
-            match Self::enter(&store, settings, bootstrap, rank_info, inbox, countdown) {
-                Ok(place) => {
-                    if wanted == Some(attempts::NEXT) {
-                        attempts::SETTLED.lock().insert(bootstrap.key.0, bootstrap.attempt.clone());
-                    }
-                    return Ok(place);
-                }
-                Err(_) if store.has_lapsed() => {}
-                Err(error) => return Err(error),
+            let other = launches::list(&store, &bootstrap.launch, countdown)
+                .during("claiming a rank")
+                .map_err(|error| bootstrap.explain(error));
+            let place = other.and_then(|other| {
+                let place = Self::enter(&store, settings, rank_info, inbox, countdown);
+                place.map_err(|error| mention(error, &bootstrap.launch, other))
+            });
+            if place.is_ok() || !store.has_lapsed() {
+                return place;
             }
         }
     }
@@ -114,27 +87,14 @@ impl Place {
     fn enter(
         store: &Arc<Client>,
         settings: &Settings,
-        bootstrap: &Bootstrap,
         rank_info: &RankInfo,
         inbox: Arc<DriverInbox>,
         countdown: Countdown,
     ) -> Result<Self, Error> {
         let Settings { rank, size, .. } = *settings;
         let began = Instant::now();
-        let launch = launch_of(settings, bootstrap.attempt.as_deref()).into();
-        let rank_info = &RankInfo { launch, ..rank_info.clone() };
-        let listed =
-            bootstrap.attempt.as_ref().map_or(Ok(true), |it| attempts::list(store, it, countdown));
-        let is_outdated = !listed
-            .during("listing the launcher's attempt")
-            .map_err(|error| bootstrap.explain(error))?;
-        let rivals = Rivals::new(store, settings, bootstrap.key, rank_info, countdown);
-        let claim = |incarnation, rivals| {
-            claim(store, Process { rank, incarnation }, rank_info, rivals, countdown)
-        };
-        let own = check_launch(store, settings, &rank_info.launch, countdown)
-            .and_then(|()| claim(0, rivals.as_ref()));
-        let (mut own, holders, clash) = own.map_err(|error| bootstrap.explain(error))?;
+        let claim = |incarnation| claim(store, Process { rank, incarnation }, rank_info, countdown);
+        let (mut own, holders) = claim(0)?;
         let mut ended = Ended::default();
         let roster = match settings.fabric {
             Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
@@ -142,7 +102,6 @@ impl Place {
         };
         let membership =
             roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
-        rivals.iter().filter(|_| clash.is_none()).try_for_each(|it| it.check_unmixed(own))?;
         if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
             // A store that has kept this process waiting may only just be back, and the others still refilling it.
             std::thread::sleep(began.elapsed().min(SHORT_PATIENCE).min(countdown.rest()));
@@ -158,7 +117,7 @@ impl Place {
             let taken = Vec::from_iter(known.iter().map(|it| it.0).chain([0]));
             if taken.iter().any(|&it| it >= own.incarnation) {
                 let next = taken.into_iter().max().unwrap_or(0).saturating_add(1);
-                let (later, holders, _) = claim(next, None)?;
+                let (later, holders) = claim(next)?;
                 own = later;
                 claims.extend((next..).zip(holders));
             }
@@ -177,9 +136,7 @@ impl Place {
             ended.first = first_ended(&known, own.incarnation, rank_info);
             ended.unannounced.retain(|&it| it >= ended.first);
         }
-        let roster = roster.as_deref().map(|it| (ROSTER, it));
-        let launch = settings.launch.as_ref().map(|it| (LAUNCH, it.as_bytes()));
-        let charter = Vec::from_iter(launch.into_iter().chain(roster));
+        let charter = Vec::from_iter(roster.as_deref().map(|it| (ROSTER, it)));
         let notices = inbox.clone();
         let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
         let info = rank_info.clone();
@@ -188,7 +145,7 @@ impl Place {
             Box::new(move |entries| is_dropped_history(entries, own, &info)),
         );
         store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
-        Ok(Self { own, ended, membership, store: store.clone(), inbox, clash, is_outdated })
+        Ok(Self { own, ended, membership, store: store.clone(), inbox })
     }
 }
 
@@ -199,14 +156,19 @@ impl Place {
 fn is_dropped_history(entries: &[Vec<u8>], own: Process, info: &RankInfo) -> bool {
     let arrivals = entries.iter().filter_map(|it| arrival(it));
     let mut rivals = arrivals.filter(|it| it.0.incarnation >= own.incarnation).peekable();
-    let is_past =
-        |it: &RankInfo| it.origin.arrived_at < info.origin.arrived_at && has_ended(it, info);
+    let is_past = |it: &RankInfo| it.task.arrived_at < info.task.arrived_at && has_ended(it, info);
     rivals.peek().is_some() && rivals.all(|it| is_past(&it.1))
 }
 
-/// Whether this process can see that the `other` holds its rank no more.
-fn has_ended(other: &RankInfo, own: &RankInfo) -> bool {
-    own.origin.succeeds(other.origin) || has_left(other, own)
+/// Adds to a start's failure that the store knows an `other` launch, which may be the one that was meant.
+fn mention(error: Error, own: &str, other: Option<String>) -> Error {
+    match (error, other) {
+        (Error::Start(what), Some(other)) => Error::Start(format!(
+            "{what}; this process is of the launch {own}, and a replacement for a rank of the \
+             store's other launch needs GRAYWIRE_LAUNCH={other}"
+        )),
+        (error, _) => error,
+    }
 }
 
 /// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.
@@ -223,26 +185,21 @@ fn claim(
     store: &Client,
     mut process: Process,
     rank_info: &RankInfo,
-    rivals: Option<&Rivals<'_>>,
     countdown: Countdown,
-) -> Result<(Process, Vec<Vec<u8>>, Clash), Error> {
-    let (value, mut clash) = (encode(rank_info)?, rivals.map_or(Ok(None), Rivals::check)?);
-    let mut holders = Vec::new();
+) -> Result<(Process, Vec<Vec<u8>>), Error> {
+    let (value, mut holders) = (encode(rank_info)?, Vec::new());
     loop {
         countdown.check().during("claiming a rank")?;
         let holder =
             store.claim(&process.entry(), &value, countdown.rest()).during("claiming a rank")?;
         if holder == value {
-            return Ok((process, holders, clash));
+            return Ok((process, holders));
         }
         let read = |incarnations: Range<u32>| {
             let names = incarnations.map(|incarnation| Process { incarnation, ..process }.entry());
             store.read_each(names, countdown.rest()).during("claiming a rank")
         };
         let later = claims_after(process.incarnation, &value, read)?;
-        if let Some(rivals) = rivals.filter(|_| clash.is_none()) {
-            clash = rivals.check_holder(later.last().unwrap_or(&holder))?;
-        }
         process.incarnation += 1 + later.len() as u32;
         holders.extend([holder].into_iter().chain(later));
     }
@@ -269,9 +226,6 @@ fn claims_after(
 /// Posts the log's entries.
 fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
     move |entry| {
-        if entry == attempts::JOINED.as_bytes() {
-            return;
-        }
         let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
         inbox.post(match (arrival(&entry), moved, gave_up) {

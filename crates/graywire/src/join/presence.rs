@@ -1,19 +1,43 @@
-//! Shows the processes of a network namespace that one of them still holds its rank.
+//! Lets a replacement see that an earlier process of its machine holds their rank no more.
 //!
-//! A replacement in a new container cannot look for its predecessor's id. But it often has the same network, as in a pod,
-//! and an abstract socket there lasts just as long as its owner.
+//! It looks for that process's id. In a new container it cannot, but it often has the same network,
+//! as in a pod, and an abstract socket there lasts just as long as its owner.
 
 use std::io::{self, ErrorKind};
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
-use super::host::digest;
+use graywire_wire::Time;
+use nix::errno::Errno;
+use nix::sys::signal::kill;
+use nix::unistd::Pid;
+use serde::{Deserialize, Serialize};
+
+use super::host::{digest, machine, stat};
 use super::membership::RankInfo;
 use crate::fork::Unshared;
+
+/// Places in [`stat`].
+const FLAGS: usize = 6;
+const START_TICKS: usize = 19;
+/// The kernel's `PF_EXITING`. A large process takes seconds to go.
+const IS_EXITING: u64 = 0x4;
 
 /// It must be there before the process claims a rank, and outlast its engine.
 pub struct Presence {
     _socket: Unshared<UnixDatagram>,
+}
+
+/// A process, as its kernel knows it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Task {
+    /// Stands for the machine and the namespace in which the id means something.
+    namespace: u64,
+    pid: u32,
+    start_ticks: Option<u64>,
+    /// When it began to join, by its machine's monotonic clock.
+    pub arrived_at: Time,
 }
 
 impl Presence {
@@ -24,11 +48,38 @@ impl Presence {
     }
 }
 
-/// Whether this process can see that the `other` holds its rank no more.
-pub fn has_left(other: &RankInfo, own: &RankInfo) -> bool {
+impl Task {
+    pub fn own() -> Self {
+        let namespace = std::fs::metadata("/proc/self/ns/pid").map_or(0, |file| file.ino());
+        let (pid, arrived_at) = (std::process::id(), crate::now());
+        Self {
+            namespace: machine() ^ namespace,
+            pid,
+            start_ticks: field(pid, START_TICKS),
+            arrived_at,
+        }
+    }
+
+    fn has_exited(self) -> bool {
+        match field(self.pid, START_TICKS) {
+            None => kill(Pid::from_raw(self.pid as i32), None) == Err(Errno::ESRCH),
+            ticks if ticks != self.start_ticks => true,
+            _ => field(self.pid, FLAGS).is_none_or(|it| it & IS_EXITING != 0),
+        }
+    }
+}
+
+/// Whether this process can see that the `other` has ended, or is the same and has joined again.
+pub fn has_ended(other: &RankInfo, own: &RankInfo) -> bool {
     let knock = || UnixDatagram::unbound()?.connect_addr(&address(other)?);
-    other.network == own.network
-        && knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
+    let is_refused = || knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);
+    let (theirs, ours) = (other.task, own.task);
+    theirs.namespace == ours.namespace && (theirs.pid == ours.pid || theirs.has_exited())
+        || other.network == own.network && is_refused()
+}
+
+fn field(pid: u32, place: usize) -> Option<u64> {
+    stat(pid)?.get(place)?.parse().ok()
 }
 
 fn address(process: &RankInfo) -> io::Result<SocketAddr> {

@@ -7,7 +7,6 @@
 //! | `log` | The store | The store daemon's, for as long as it lives |
 //! | `heir` | Nothing | That of the rank which is starting the store daemon again |
 //! | `port-N` | Nothing | Shared by the daemons of other jobs that want this store's port |
-//! | `launcher`, `rank-N` | Who started a job that [nothing identifies](super::identity) | The process's that is rank N |
 //!
 //! The kernel drops a process's locks however it ends, and keeps them while it is paused. So no wait for
 //! one is without a limit, and none is shared by different jobs.

@@ -13,7 +13,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use crate::tuning::POLL_INTERVAL;
 
 /// Set for a command that is run to serve a store.
-pub const IS_STORE: &str = "GRAYWIRE_IS_STORE";
+const IS_STORE: &str = "GRAYWIRE_IS_STORE";
 
 static COMMAND: OnceLock<Vec<OsString>> = OnceLock::new();
 

@@ -143,6 +143,7 @@ impl Job {
         let settings = (0..).zip(seats).map(|(rank, server)| {
             let mut settings = Settings {
                 job: Some(name.clone()),
+                launch: Some(name.clone()),
                 server: Some(server.to_string()),
                 deadline: Duration::from_secs(60),
                 join_timeout: Duration::from_secs(60),

@@ -30,6 +30,8 @@ pub fn variables(
         local_rank: Some(nic),
         master: placement.master().ip().to_string(),
         master_port: placement.master().port(),
+        // The key is fresh for each run, and the same on all its machines.
+        launch: Some(format!("fabric-{:016x}", key.tag("launch", &[]))),
         key: Some(key),
         store,
         server: Some(server.to_string()),

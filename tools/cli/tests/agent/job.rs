@@ -22,7 +22,13 @@ impl Job {
         let key = graywire::fresh_key().ok();
         let join = |rank| {
             let (master, interfaces) = ("10.9.0.1".into(), vec!["e0".into(), "e1".into()]);
-            let settings = Settings { key, master, interfaces, ..Settings::new(rank, 2) };
+            let settings = Settings {
+                key,
+                master,
+                interfaces,
+                launch: Some("test".into()),
+                ..Settings::new(rank, 2)
+            };
             host.within(|| Communicator::connect(settings).unwrap())
         };
         std::thread::scope(|scope| {

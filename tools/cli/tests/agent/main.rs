@@ -234,6 +234,7 @@ fn a_job_obeys_a_verdict_for_as_long_as_its_agent_lives() {
     let join = |rank: usize| {
         let lookup = |name: &str| match name {
             "RANK" => Some(rank.to_string()),
+            "GRAYWIRE_LAUNCH" => Some("test".into()),
             "WORLD_SIZE" => Some("2".into()),
             "MASTER_ADDR" => Some("10.9.0.1".into()),
             "GRAYWIRE_KEY" => Some("a secret for this job alone".into()),

@@ -141,6 +141,7 @@ fn a_replacement_tells_of_a_nic_that_has_its_first_address_again() {
             master: "10.0.0.1".into(),
             interfaces: vec!["nic0".into(), "nic1".into()],
             local_rank: Some(0),
+            launch: Some("test".into()),
             ..Settings::new(rank, 2)
         };
         site.hosts[rank as usize].within(|| Communicator::init(settings).unwrap())
@@ -187,6 +188,7 @@ fn a_servers_ranks_can_be_moved_one_by_one() {
             master: "10.0.0.1".into(),
             interfaces: vec!["nic0".into()],
             join_timeout: Duration::from_secs(60),
+            launch: Some("test".into()),
             ..Settings::new(rank, 3)
         };
         site.hosts[host].within(|| Communicator::connect(settings).unwrap())
@@ -217,6 +219,7 @@ fn a_replacement_that_is_placed_apart_from_its_server_is_told_so() {
             master: "10.0.0.1".into(),
             interfaces: vec!["nic0".into()],
             join_timeout: Duration::from_secs(60),
+            launch: Some("test".into()),
             ..Settings::new(rank, 2)
         };
         site.hosts[host].within(|| Communicator::connect(settings).unwrap())

@@ -58,7 +58,7 @@ impl Site {
         let start = |rank: usize| {
             self.hosts[rank / each].start(&format!(
                 "env RANK={rank} LOCAL_RANK={} WORLD_SIZE={} MASTER_ADDR=10.0.0.1 GRAYWIRE_KEY={} GRAYWIRE_FLIGHTS=off \
-                 GRAYWIRE_INTERFACES={interfaces} {variables} $GRAYWIRE {command} >&2",
+                 GRAYWIRE_LAUNCH=test GRAYWIRE_INTERFACES={interfaces} {variables} $GRAYWIRE {command} >&2",
                 rank % each,
                 each * self.hosts.len(),
                 self.key,

@@ -264,7 +264,8 @@ fn another_user_who_takes_the_names_of_dead_ranks_holds_up_no_replacement() {
     let host = &site.hosts[0];
     let key = graywire::fresh_key().ok();
     let join = |rank| {
-        let base = graywire::Settings::new(rank, 3);
+        let base =
+            graywire::Settings { launch: Some("test".into()), ..graywire::Settings::new(rank, 3) };
         let settings = graywire::Settings { key, deadline, join_timeout: deadline, ..base };
         host.within(|| graywire::Communicator::init(settings).unwrap())
     };

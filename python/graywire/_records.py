@@ -1,7 +1,8 @@
 """Records in PyTorch's store, which anyone who can reach it may read and write.
 
 A record is a tag, a space and a JSON list. The tag is an HMAC under ``GRAYWIRE_KEY`` that also covers
-the record's name and scope, so that none can be moved to another rank or group. With no key it is empty.
+the record's name and scope, so that none can be moved to another rank or group. With no key it only
+keeps apart groups and launches that meet by accident.
 """
 
 import contextlib
@@ -15,17 +16,17 @@ from typing import Any
 
 import torch.distributed as dist
 
-from graywire import TimedOut
+from graywire._errors import TimedOut
 
 #: The seconds that a healthy store on a busy machine may take to answer.
 _PATIENCE = 2
 #: The types of the fields of each kind of record.
 FORMS: dict[str, tuple[type, ...]] = {
-    "offer": (str, str),
-    "answer": (str, str, str, str),
+    "offer": (str,),
+    "answer": (str, str, str),
     "job": (str, str, str, int, str),
-    "waiting": (str, str, str),
-    "knock": (str, str, int, str, str),
+    "waiting": (str, str),
+    "knock": (str, str, int, str),
     "welcome": (str, str, str, int, str),
 }
 
@@ -36,8 +37,8 @@ class Records:
     def __init__(self, store: dist.Store, key: bytes | None, scope: str) -> None:
         self._store, self._key, self._scope = store, key, scope
         self._present: set[str] = set()
-        #: The names under which something has been found that was written with another key, or with none.
-        self.foreign: set[str] = set()
+        #: The names under which a stranger's record has been found, and whether that had a key.
+        self.foreign: dict[str, bool] = {}
         self._ends_at: float | None = None
 
     @contextlib.contextmanager
@@ -51,15 +52,15 @@ class Records:
 
     def write(self, name: str, *fields: str | int) -> None:
         body = json.dumps(fields)
-        self._ask(self._store.set, name, f"{self._tag(name, body)} {body}")
+        self.ask(self._store.set, name, f"{self._tag(name, body)} {body}")
         self._present.add(name)
 
     def read(self, names: Sequence[str]) -> list[list[Any] | None]:
         # To read a name that is absent would block.
         for name in set(names) - self._present:
-            self._ask(self._store.compare_set, name, "", "-")
+            self.ask(self._store.compare_set, name, "", "-")
             self._present.add(name)
-        values = self._ask(self._store.multi_get, list(names))
+        values = self.ask(self._store.multi_get, list(names))
         return [self._open(name, it) for name, it in zip(names, values, strict=True)]
 
     def derive(self, *words: str) -> str:
@@ -67,7 +68,7 @@ class Records:
         message = json.dumps([self._scope, *words]).encode()
         return hmac.digest(self._key or b"", message, "sha256").hex()[:32]
 
-    def _ask(self, method: Callable[..., Any], *arguments: Any) -> Any:
+    def ask(self, method: Callable[..., Any], *arguments: Any) -> Any:
         """PyTorch waits without end for a store whose process is paused, so a thread does the waiting."""
         if self._ends_at is None:
             return method(*arguments)
@@ -99,12 +100,12 @@ class Records:
         return answer.result()
 
     def _tag(self, name: str, body: str) -> str:
-        return self.derive("record", name, body) if self._key else ""
+        return ("+" if self._key else "") + self.derive("record", name, body)
 
     def _open(self, name: str, value: bytes) -> list[Any] | None:
         tag, _, body = value.decode("latin-1").partition(" ")
         if not hmac.compare_digest(tag.encode(), self._tag(name, body).encode()):
-            self.foreign |= {name} if body else set()
+            self.foreign |= {name: tag.startswith("+")} if body else {}
             return None
         try:
             fields = json.loads(body)

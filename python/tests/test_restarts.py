@@ -1,4 +1,4 @@
-"""What an operator sees of jobs that share a key and a store, and differ in their attempts."""
+"""Starts that share a key and a store: they stay apart, and an operator finds the latest."""
 
 import contextlib
 import os
@@ -10,7 +10,9 @@ import time
 
 import numpy as np
 import pytest
-from conftest import PATIENCE_S
+import torch.distributed as dist
+from conftest import PATIENCE_S, fork
+from test_rendezvous import free_port
 
 import graywire
 
@@ -59,7 +61,7 @@ def test_an_attempt_is_found_after_the_loss_of_rank_0_and_of_the_stores_disk(job
     await_status(job, "ranks answer")
 
 
-def test_a_replacement_finds_the_latest_attempt_in_a_store_that_is_late(job):
+def test_a_replacement_finds_its_attempt_in_a_store_that_is_late(job):
     job.size = 1
 
     def main(attempt):
@@ -68,7 +70,7 @@ def test_a_replacement_finds_the_latest_attempt_in_a_store_that_is_late(job):
     def second():
         os.kill(job._store.pid, signal.SIGSTOP)
         threading.Timer(5, os.kill, [job._store.pid, signal.SIGCONT]).start()
-        return main("latest")
+        return main("a")
 
     job.run(lambda: main("a"))
     job.signal(0, signal.SIGKILL)
@@ -118,74 +120,61 @@ def test_any_rank_keeps_its_attempt_listed_for_a_replacement_that_comes_before_t
         job.signal(rank, signal.SIGKILL)
         job.await_death(rank)
     job.empty_store()
-    job.variables["GRAYWIRE_ATTEMPT"] = "latest"
     job.start(lambda: kept.append(graywire.init()), 0)
     time.sleep(2)
     job.signal(1, signal.SIGCONT)
     await_status(job, "2 of 4 ranks answer")
 
 
-def test_an_attempt_whose_name_is_used_again_becomes_the_latest(job):
-    kept = []
-
-    def run(attempt, size):
-        job.variables["GRAYWIRE_ATTEMPT"], job.size = attempt, size
-        job.run(lambda: kept.append(graywire.init()))
-
-    for attempt, size in [("a", 1), ("b", 2)]:
-        run(attempt, size)
-        job.signal(0, signal.SIGKILL)
-        job.await_death(0)
-    run("a", 1)
-    await_status(job, "1 of 1 rank")
-
-
-def put_back_an_earlier_run(job):
+def test_a_backup_of_an_earlier_run_does_not_hide_the_one_that_runs(job):
     job.size, kept = 1, []
     job.run(lambda: kept.append(graywire.init()))
     backup = job.back_up_store()
     job.signal(0, signal.SIGKILL)
     job.await_death(0)
     job.empty_store()
+    job.variables["GRAYWIRE_LAUNCH"] = "the next"
+    # The list of launches goes by the second.
+    time.sleep(1)
     job.run(lambda: kept.append(graywire.init()))
     job.restore_store(backup)
-    time.sleep(2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X9403: the store keeps the dead run")
-def test_a_backup_of_an_earlier_run_does_not_hide_the_one_that_runs(job):
-    put_back_an_earlier_run(job)
-    assert "1 of 1 rank" in status(job, "--store", job.variables["GRAYWIRE_STORE"])
-
-
-def test_but_an_empty_disk_then_brings_it_back(job):
-    put_back_an_earlier_run(job)
+    await_status(job, "1 of 1 rank")
     job.empty_store()
     await_status(job, "1 of 1 rank")
 
 
-#: A restart takes this long, in which the store hears that the last attempt has joined.
-RESTART_S = 2
-TORCHRUN = {"TORCHELASTIC_ERROR_FILE": "", "ROLE_WORLD_SIZE": "2"}
+@pytest.fixture
+def torchrun():
+    """The variables of an elastic torchrun's workers, whose agents lend one store to every restart."""
+    port, is_up = free_port(), fork.Event()
+
+    def serve():
+        _store = dist.TCPStore("127.0.0.1", port, None, True)
+        is_up.set()
+        signal.pause()
+
+    (server := fork.Process(target=serve)).start()
+    assert is_up.wait(PATIENCE_S)
+    yield {
+        **{"TORCHELASTIC_ERROR_FILE": "", "TORCHELASTIC_USE_AGENT_STORE": "True"},
+        **{"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(port)},
+    }
+    server.kill()
+    server.join()
+
+
 SLURM = {"SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2"}
 
 
-@pytest.mark.parametrize(
-    "launcher",
-    [TORCHRUN, SLURM, {**SLURM, "GRAYWIRE_ATTEMPT": "latest"}],
-    ids=["torchrun", "slurm", "latest"],
-)
-def test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers(job, launcher):
+@pytest.mark.parametrize("launcher", ["torchrun", "slurm", "slurm with a launch"])
+def test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers(job, torchrun, launcher):
     def main():
         run, rank = divmod(int(os.environ["RANK"]), 2)
-        os.environ |= {
-            **launcher,
-            "RANK": str(rank),
-            "WORLD_SIZE": "2",
-            "GRAYWIRE_SERVER": str(rank),
-        }
-        if run and launcher is not TORCHRUN:
-            os.environ["SLURM_RESTART_COUNT"] = str(run)
+        os.environ |= {"RANK": str(rank), "WORLD_SIZE": "2", "GRAYWIRE_SERVER": str(rank)}
+        requeued = {**SLURM, "SLURM_PROCID": str(rank), "SLURM_RESTART_COUNT": str(run)}
+        os.environ |= torchrun if launcher == "torchrun" else requeued
+        if launcher == "slurm":
+            del os.environ["GRAYWIRE_LAUNCH"]
         time.sleep(rank)
         communicator = graywire.init()
 
@@ -207,13 +196,13 @@ def test_a_restart_of_all_ranks_never_joins_a_rank_that_lingers(job, launcher):
     for run in range(3):
         job.start(main, 2 * run, 2 * run + 1)
         assert job.results(2 * run, 2 * run + 1) == [2 * 1000**run] * 2
-        time.sleep(RESTART_S if launcher is TORCHRUN else 0)
         job.signal(2 * run, signal.SIGKILL)
         job.await_death(2 * run)
 
 
 def test_a_process_of_torchruns_that_starts_again_stays_in_its_attempt(job):
-    job.size, job.variables = 1, {**job.variables, **TORCHRUN, "ROLE_WORLD_SIZE": "1"}
+    job.size = 1
+    job.variables |= {"TORCHELASTIC_ERROR_FILE": "/t/attempt_0/0/e", "LOCAL_WORLD_SIZE": "1"}
 
     def main():
         graywire.init().close()
@@ -222,31 +211,26 @@ def test_a_process_of_torchruns_that_starts_again_stays_in_its_attempt(job):
     assert job.run(main) == [True]
 
 
-X9706 = pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="X9706: nothing tells them apart"
-)
-
-
-@pytest.mark.parametrize("lends_store", ["False", pytest.param("True", marks=X9706)])
-def test_nor_does_torchruns_restart_join_a_rank_that_lingers_in_init(job, lends_store):
+@pytest.mark.parametrize("lends_store", ["False", "True"])
+def test_nor_does_torchruns_restart_join_a_rank_that_lingers_in_init(job, torchrun, lends_store):
+    """A new node that becomes rank 0 brings a store of its own, as every start does if none is lent."""
     job.size = 2
-    job.variables |= {**TORCHRUN, "TORCHELASTIC_USE_AGENT_STORE": lends_store, "MASTER_PORT": "1"}
+    job.variables |= {**torchrun, "TORCHELASTIC_USE_AGENT_STORE": lends_store}
     job.start(lambda: graywire.init().size, 1)
 
     def alone():
+        port = os.environ["MASTER_PORT"] = str(free_port())
+        _store = dist.TCPStore("127.0.0.1", int(port), None, True)
         with pytest.raises(graywire.GraywireError):
             graywire.init(variables={"GRAYWIRE_JOIN_TIMEOUT": "2"})
 
-    if lends_store == "False":
-        job.variables["MASTER_PORT"] = "2"
     job.start(alone, 0)
     job.results(0)
 
 
-@X9706
-def test_nor_one_whose_join_the_store_does_not_know_of(job):
+def test_nor_one_whose_join_the_store_does_not_know_of(job, torchrun):
     job.size = 2
-    job.variables |= {**TORCHRUN, "GRAYWIRE_JOIN_TIMEOUT": "30"}
+    job.variables |= {**torchrun, "GRAYWIRE_JOIN_TIMEOUT": "30"}
 
     def total(communicator, value):
         values = np.array([value])
@@ -269,7 +253,10 @@ def test_nor_one_whose_join_the_store_does_not_know_of(job):
     job.start(lambda: total(graywire.init(), 1000), 0)
     time.sleep(2)
     job.signal(1, signal.SIGCONT)
-    assert job.results(0) != [1001]
+    # The restart's own rank 1 comes last, so the old one has had every chance.
+    time.sleep(2)
+    job.start(lambda: os.environ.update(RANK="1") or total(graywire.init(), 1000), 2)
+    assert job.results(0, 2) == [2000] * 2
 
 
 def test_a_lingering_rank_does_not_make_its_attempt_the_latest_in_a_new_store(job):
@@ -305,7 +292,7 @@ def test_a_start_with_no_launch_does_not_take_an_empty_store_from_the_job(job):
     job.empty_store()
 
     def stranger():
-        with pytest.raises(ValueError, match="needs GRAYWIRE_LAUNCH=7"):
+        with pytest.raises(ValueError, match="GRAYWIRE_LAUNCH"):
             graywire.init(variables={"GRAYWIRE_LAUNCH": "", "GRAYWIRE_JOIN_TIMEOUT": "30"})
 
     job.start(stranger, 0)
@@ -314,41 +301,23 @@ def test_a_start_with_no_launch_does_not_take_an_empty_store_from_the_job(job):
     job.results(0)
 
 
-def refuse_a_stranger(job, theirs):
-    """It comes while the job's first rank waits. Returns what a true rank would run."""
-    kept = []
+def test_a_stranger_is_told_the_jobs_launch_and_leaves_no_trace_in_a_job_that_gathers(job):
+    job.size, kept, launch = 2, [], job.variables["GRAYWIRE_LAUNCH"]
+    job.variables["GRAYWIRE_JOB"] = "a"
 
     def stranger():
-        with pytest.raises(ValueError, match="every job needs a fresh key"):
-            graywire.init(variables={**theirs, "GRAYWIRE_JOIN_TIMEOUT": "30"})
+        with pytest.raises(graywire.GraywireError, match=f"needs GRAYWIRE_LAUNCH={launch}.job=a"):
+            graywire.init(variables={"GRAYWIRE_JOB": "", "GRAYWIRE_JOIN_TIMEOUT": "5"})
 
     job.start(lambda: kept.append(graywire.init()), 0)
     await_status(job, "1 of 2 rank")
     job.start(stranger, 1)
     job.results(1)
     job.signal(1, signal.SIGKILL)
-    return lambda: kept.append(graywire.init())
-
-
-def test_a_stranger_with_no_name_leaves_no_trace_in_a_job_that_gathers(job):
-    job.size, job.variables["GRAYWIRE_JOB"] = 2, "a"
-    job.start(refuse_a_stranger(job, {"GRAYWIRE_JOB": ""}), 1)
+    job.start(lambda: kept.append(graywire.init()), 1)
     job.results()
 
 
-def test_two_runs_of_torchruns_do_not_share_the_next_attempt(job):
-    job.size, job.variables = 2, {**job.variables, **TORCHRUN}
-    kept = []
-    job.run(lambda: kept.append(graywire.init()))
-    time.sleep(RESTART_S)
-    for rank in range(2):
-        job.signal(rank, signal.SIGKILL)
-        job.await_death(rank)
-    job.variables["TORCHELASTIC_RUN_ID"] = "7"
-    refuse_a_stranger(job, {"TORCHELASTIC_RUN_ID": "8"})
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="X9711: its claim stands")
 def test_a_start_with_a_wrong_launch_does_not_keep_the_right_one_out_of_an_empty_store(job):
     job.size = 2
 

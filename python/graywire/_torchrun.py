@@ -1,0 +1,34 @@
+"""``graywire.init`` under a torchrun of several nodes, where only its store tells starts apart."""
+
+import time
+from collections.abc import Mapping, Sequence
+from datetime import timedelta
+
+import torch.distributed as dist
+
+from graywire import _native
+from graywire._communicator import Communicator, start_world
+from graywire._errors import TimedOut
+from graywire._launch import readable
+from graywire._rendezvous import Rendezvous, Scope
+
+
+def meet_and_start(env: Mapping[str, str], without_servers: Sequence[int]) -> Communicator:
+    """Meets the other ranks as PyTorch's backend does, and joins the job that they name."""
+    (rank, size, timeout), began = _native.seat(readable(env)), time.monotonic()
+
+    def spent() -> timedelta:
+        return timedelta(seconds=time.monotonic() - began)
+
+    try:
+        server = dist.TCPStore(env["MASTER_ADDR"], int(env["MASTER_PORT"]), timeout=timeout)
+        store, scope = dist.PrefixStore("graywire.init", server), Scope("", is_launchers=True)
+        rendezvous = Rendezvous(store, rank, size, timeout - spent(), scope, env)
+    except dist.DistError as error:
+        raise TimedOut(f"the ranks could not meet at torchrun's store: {error}") from None
+    found = rendezvous.identity() if env.get("GRAYWIRE_STORE") else rendezvous.variables()
+    with rendezvous.waiting():
+        world = start_world({**env, **found}, without_servers, share=(timeout, spent()))
+    # A member that has failed leads the workers of an agent that has restarted them back to the job.
+    world._resources.enter_context(rendezvous.waiting(lambda: world.failure))
+    return world
