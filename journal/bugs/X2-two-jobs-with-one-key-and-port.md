@@ -1,6 +1,6 @@
 # X2: Two jobs that share a key and a port, with no launcher, become one
 
-**State:** mended wherever anything tells the two apart; the rest is impossible.
+**State:** mended.
 
 **How it showed.** A second job's ranks took the places of a running job's, or filled the gaps in one that was starting, and sums of both jobs' inputs returned OK. So did jobs
 with different names in `GRAYWIRE_JOB`. Two PyTorch jobs with one key, port and group's name could be joined by relaying their records.
@@ -37,3 +37,5 @@ In each the difference is only in the user's intent, which a fresh key or name e
 **Cost.** New fields in claims, the roster and PyTorch's records, and a few more questions to the store for each rank that has no launcher. A job that is started with its spares begins 5 s late. A replacement on another machine waits 0.4 s for the dead holder's answer.
 A running rank is replaced from elsewhere only once it has ended or been stopped. Its replacement waits 2 s for that, and is then refused, so a longer grace period takes a second try.
 Two replacements that are started together for one dead rank look like two jobs, and end the job for good. PyTorch's ranks with a key must reach its store at one address, unless one of the two is on that machine. `GRAYWIRE_LAUNCH` lifts all of these.
+
+**In the end.** The guesses above are gone. A start that nothing identifies is refused, and only jobs that are given one launch can mix. The tests are in `test_launches.py`. See [launch-identity.md](../launch-identity.md).

@@ -1,6 +1,6 @@
 # X9403: A backup of an earlier run bars every replacement, and `status --store` shows the dead run
 
-**State:** open.
+**State:** mended.
 
 **Found by.** An independent tester of operations, with `graywire store` and with etcd.
 
@@ -17,3 +17,5 @@ and a replacement joins the dead run, so that it and the survivors time out. No 
 |---|---|
 | The ranks refill the store all the same | A rank that lingers from an earlier run sees just the same, and would feed its log to the job that has replaced it ([X6215](X6215-a-lingering-rank-feeds-the-restarted-job.md)) |
 | The ranks move to a part of the store of their own, as an attempt | Such a rank would then be the latest attempt, and draw the replacements. They would have to ask which run answers, and choose if both do |
+
+**In the end.** Each run has a launch, and so its own part of the store. The test is in `test_restarts.py`. See [launch-identity.md](../launch-identity.md).

@@ -1,6 +1,6 @@
 # X9706: A restart by torchrun joins a rank that lingers in the last attempt's `init`
 
-**State:** partly mended. It is a hole in the fix of [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md).
+**State:** mended.
 
 **Found by.** An independent tester of that fix, with real processes.
 
@@ -17,3 +17,5 @@ The same befalls an attempt that has joined, if the store does not know it. A re
 **Test.** `python/tests/test_attempts.py`, `test_nor_does_torchruns_restart_join_a_rank_that_lingers_in_init`, whose second case is expected to fail, as is `test_nor_one_whose_join_the_store_does_not_know_of`.
 
 **Cost.** With such ports, a replacement that torchrun did not start needs `GRAYWIRE_ATTEMPT=latest` from the first start on.
+
+**In the end.** `graywire.init` meets at torchrun's store, and a worker gives up if its agent ends. The tests are in `test_restarts.py` and `test_launches.py`. See [launch-identity.md](../launch-identity.md).

@@ -1,6 +1,6 @@
 # X9711: One start with a wrong launch, on an empty store, bars every replacement
 
-**State:** open. It is what is left of [X9702](X9702-a-start-with-no-launch-takes-the-store.md), and is older than that.
+**State:** mended.
 
 **Found by.** An independent tester of that fix, with real processes.
 
@@ -11,3 +11,5 @@
 **What was weighed.** The survivors could refill a store that has no other list of ranks. But a rank that lingers would then bar the next run as it gathers. It was not built.
 
 **Test.** `python/tests/test_attempts.py`, `test_a_start_with_a_wrong_launch_does_not_keep_the_right_one_out_of_an_empty_store`, which is expected to fail.
+
+**In the end.** No launch is claimed any more, since each has its own part of the store. The test is in `test_restarts.py`. See [launch-identity.md](../launch-identity.md).
