@@ -227,11 +227,12 @@ impl Ports {
         let control_socket = ControlSocket::bind_all(address, &addresses, range)
             .during("listening for an operator")?;
         let prefix_bits = interfaces.iter().map(|interface| interface.prefix_bits).max();
+        let nonce = fresh_key()?.0;
         let rank_info = RankInfo {
-            nonce: fresh_key()?.0,
+            nonce,
             contact: Contact { nics, liveness_connection: (address, port).into() },
             control: control_socket.address(),
-            task: Task::own(),
+            task: Task::own(&nonce),
             machine: join::host::machine(),
             network: join::host::network_namespace(),
             server: membership::server(settings),
@@ -251,7 +252,7 @@ impl Ports {
             interfaces,
             here,
             rails,
-            presence: Presence::show(&rank_info).during("listening for successors")?,
+            presence: Presence::show(rank_info.task).during("listening for successors")?,
             rank_info,
         };
         Ok((ports, control_socket))

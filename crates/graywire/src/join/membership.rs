@@ -326,7 +326,7 @@ mod tests {
             libfabric: None,
             contact: Contact { nics: vec![address], liveness_connection: address },
             control: address,
-            task: Task::own(),
+            task: Task::own(&[nonce]),
             machine: 0,
             network: 0,
             server: nonce.into(),

@@ -15,7 +15,6 @@ use graywire_wire::{Rank, Time};
 
 use super::bootstrap::Bootstrap;
 use super::membership::{JobMembership, ROSTER, RankInfo};
-use super::presence::has_ended;
 use super::{ARRIVALS, Countdown, Process, check_build, decode, encode, launches};
 use crate::driver::{DriverInbox, DriverInput, GaveUp};
 use crate::error::During;
@@ -156,7 +155,8 @@ impl Place {
 fn is_dropped_history(entries: &[Vec<u8>], own: Process, info: &RankInfo) -> bool {
     let arrivals = entries.iter().filter_map(|it| arrival(it));
     let mut rivals = arrivals.filter(|it| it.0.incarnation >= own.incarnation).peekable();
-    let is_past = |it: &RankInfo| it.task.arrived_at < info.task.arrived_at && has_ended(it, info);
+    let is_past =
+        |it: &RankInfo| it.task.arrived_at < info.task.arrived_at && info.task.succeeds(it.task);
     rivals.peek().is_some() && rivals.all(|it| is_past(&it.1))
 }
 
@@ -175,7 +175,7 @@ fn mention(error: Error, own: &str, other: Option<String>) -> Error {
 fn first_ended(known: &[(u32, RankInfo)], incarnation: u32, own: &RankInfo) -> u32 {
     let may_run = |&earlier: &u32| {
         let mut holders = known.iter().filter(|it| it.0 == earlier).peekable();
-        holders.peek().is_none() || !holders.all(|it| has_ended(&it.1, own))
+        holders.peek().is_none() || !holders.all(|it| own.task.succeeds(it.1.task))
     };
     (0..incarnation).rfind(may_run).map_or(0, |it| it + 1)
 }

@@ -14,8 +14,7 @@ use nix::sys::signal::kill;
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
-use super::host::{digest, machine, stat};
-use super::membership::RankInfo;
+use super::host::{digest, machine, network_namespace, stat};
 use crate::fork::Unshared;
 
 /// Places in [`stat`].
@@ -35,29 +34,46 @@ pub struct Task {
     /// Stands for the machine and the namespace in which the id means something.
     namespace: u64,
     pid: u32,
+    network: u64,
+    /// Names its [`Presence`] in that network namespace.
+    mark: u64,
     start_ticks: Option<u64>,
     /// When it began to join, by its machine's monotonic clock.
     pub arrived_at: Time,
 }
 
 impl Presence {
-    pub fn show(own: &RankInfo) -> io::Result<Self> {
-        let socket = Unshared::new(UnixDatagram::bind_addr(&address(own)?)?);
+    pub fn show(own: Task) -> io::Result<Self> {
+        let socket = Unshared::new(UnixDatagram::bind_addr(&own.address()?)?);
         socket.shutdown(std::net::Shutdown::Read)?;
         Ok(Self { _socket: socket })
     }
 }
 
 impl Task {
-    pub fn own() -> Self {
+    pub fn own(nonce: &[u8]) -> Self {
         let namespace = std::fs::metadata("/proc/self/ns/pid").map_or(0, |file| file.ino());
-        let (pid, arrived_at) = (std::process::id(), crate::now());
+        let pid = std::process::id();
         Self {
             namespace: machine() ^ namespace,
             pid,
+            network: network_namespace(),
+            mark: digest(nonce),
             start_ticks: field(pid, START_TICKS),
-            arrived_at,
+            arrived_at: crate::now(),
         }
+    }
+
+    /// Whether this process can see that the `other` has ended, or is the same and has joined again.
+    pub fn succeeds(self, other: Self) -> bool {
+        let knock = || UnixDatagram::unbound()?.connect_addr(&other.address()?);
+        let is_refused = || knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);
+        other.namespace == self.namespace && (other.pid == self.pid || other.has_exited())
+            || other.network == self.network && is_refused()
+    }
+
+    fn address(self) -> io::Result<SocketAddr> {
+        SocketAddr::from_abstract_name(format!("graywire-presence-{:x}", self.mark))
     }
 
     fn has_exited(self) -> bool {
@@ -69,19 +85,6 @@ impl Task {
     }
 }
 
-/// Whether this process can see that the `other` has ended, or is the same and has joined again.
-pub fn has_ended(other: &RankInfo, own: &RankInfo) -> bool {
-    let knock = || UnixDatagram::unbound()?.connect_addr(&address(other)?);
-    let is_refused = || knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);
-    let (theirs, ours) = (other.task, own.task);
-    theirs.namespace == ours.namespace && (theirs.pid == ours.pid || theirs.has_exited())
-        || other.network == own.network && is_refused()
-}
-
 fn field(pid: u32, place: usize) -> Option<u64> {
     stat(pid)?.get(place)?.parse().ok()
-}
-
-fn address(process: &RankInfo) -> io::Result<SocketAddr> {
-    SocketAddr::from_abstract_name(format!("graywire-presence-{:x}", digest(&process.nonce)))
 }
