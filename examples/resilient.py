@@ -1,4 +1,4 @@
-"""Training that outlives a killed rank, whose replacement takes its state from a peer.
+"""Training that outlives a killed rank, by a snapshot in the hosts' memory.
 
 graywire launch examples/faults.toml -- python examples/resilient.py
 
@@ -14,19 +14,25 @@ import graywire.torch
 args = parser(__doc__).parse_args()
 
 graywire.torch.init_process_group()
-torch.manual_seed(0)
-model = Transformer(args.width)
-optimizer = torch.optim.AdamW(model.parameters(), lr=3e-3)
 
 
-def backward(wrapped: torch.nn.Module, step: int) -> None:
-    loss = loss_at(wrapped, step)
-    loss.backward()
-    if dist.get_rank() == 0:
-        say(f"step {step} loss {loss.item():.3f}")
+def build() -> graywire.torch.Run:
+    torch.manual_seed(0)
+    model = torch.nn.parallel.DistributedDataParallel(Transformer(args.width))
+    optimizer = torch.optim.AdamW(model.parameters(), lr=3e-3)
+
+    def step(n: int) -> None:
+        loss = loss_at(model, n)
+        loss.backward()
+        optimizer.step()
+        optimizer.zero_grad()
+        if dist.get_rank() == 0:
+            say(f"step {n} loss {loss.item():.3f}")
+
+    return graywire.torch.Run(step, {"model": model, "optimizer": optimizer})
 
 
-graywire.torch.train(model, optimizer, backward, args.steps)
+run = graywire.torch.train(build, args.steps)
 
-say(f"rank {dist.get_rank()} weights {digest(model.parameters())}")
+say(f"rank {dist.get_rank()} weights {digest(run.state['model'].parameters())}")
 dist.destroy_process_group()

@@ -43,11 +43,17 @@ class Model(torch.nn.Module):
         return self.weights @ gradient
 
 
-def train(seed, before_step, after_step):
-    """Never returns. After each step it tells the step, the buffer's count and the weights' digest."""
-    def backward(wrapped, step):
-        before_step()
-        wrapped(torch.from_numpy(oracle.gradient(seed, step, dist.get_rank()))).backward()
-    model = Model()
-    graywire.torch.train(model, torch.optim.SGD(model.parameters(), lr=1, momentum=0.5), backward, 10 ** 9,
-                         after_step=lambda step: after_step(step, int(model.steps), zlib.crc32(model.weights.detach().numpy())))
+def train(seed, every, before_step, after_step):
+    """Never returns. After each step it tells the step, the buffer's count and the weights' digest. Snapshots are where a host that loses power loses them."""
+    def build():
+        model = torch.nn.parallel.DistributedDataParallel(Model())
+        optimizer = torch.optim.SGD(model.parameters(), lr=1, momentum=0.5)
+
+        def step(n):
+            before_step()
+            model(torch.from_numpy(oracle.gradient(seed, n, dist.get_rank()))).backward()
+            optimizer.step()
+            optimizer.zero_grad()
+            after_step(n, int(model.module.steps), zlib.crc32(model.module.weights.detach().numpy()))
+        return graywire.torch.Run(step, dict(model=model, optimizer=optimizer), ignore=[before_step, after_step, "oracle"])
+    graywire.torch.train(build, 10 ** 9, every=every, memory=os.environ["TMPDIR"])

@@ -1,6 +1,6 @@
 # X10301: After a death between calls, a change that only the replacement makes stays
 
-**State:** open.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X9514](X9514-a-change-that-only-a-replacement-makes.md).
 
@@ -13,3 +13,5 @@
 **Why it is open.** The record cannot tell those two apart. Make such decisions in `after_step`, and keep what they go by in a module or in `also`.
 
 **Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_death_between_calls_leaves_no_change_that_only_its_replacement_made`, which is expected to fail.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x10301_a_layers_setting_changes` in `python/tests/test_train_scripts.py`.

@@ -1,6 +1,6 @@
 # X10304: A replacement's copy of a model gets a peer's running statistics
 
-**State:** partly mended. A death just before the copy's first call still loses them.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X9517](X9517-a-copy-made-between-calls.md).
 
@@ -17,3 +17,5 @@
 **Test.** `python/tests/test_train_between_calls.py`, `test_a_copy_has_its_own_ranks_running_statistics`. `test_all_raise_if_a_copys_own_statistics_were_in_no_record` shows the error. `python/tests/test_train_known_issues.py` has `test_known_issue_a_copy_has_its_own_ranks_running_statistics_after_a_death_between_calls`, which is expected to fail.
 
 **Cost.** Those buffers are recorded while the ranks' differ. The error comes even if the copy is never run.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x10304_x10501_x10502_x10503_*` in `python/tests/test_train_scripts.py`.

@@ -1,6 +1,6 @@
 # X10305: A layer that only a replacement swaps in is not noticed if only its function differs
 
-**State:** open.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X9514](X9514-a-change-that-only-a-replacement-makes.md).
 
@@ -13,3 +13,5 @@
 **Why it is open.** Every later layer at that path would need a mark too, which has not been tried. Give each such layer a class of its own.
 
 **Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_function_that_only_a_replacements_new_layer_holds_is_noticed`, which is expected to fail.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x10305_a_layer_is_replaced` in `python/tests/test_train_scripts.py`.

@@ -1,6 +1,6 @@
 # X10306: No replacement enters once the script has pruned or grown its model between calls
 
-**State:** open.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X9515](X9515-a-buffer-without-its-attribute.md).
 
@@ -11,3 +11,5 @@
 **Why it is open.** It was found after the last change to the code. A skipped call could leave out what does not fit, since the call in which the replacement joins gives everything.
 
 **Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_script_may_prune_between_calls_that_a_replacement_skips`, which is expected to fail.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x10306_a_layer_is_pruned` in `python/tests/test_train_scripts.py`.

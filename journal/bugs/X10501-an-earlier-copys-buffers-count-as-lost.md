@@ -1,6 +1,6 @@
 # X10501: With one survivor, an earlier copy's buffers count as lost though they are alike
 
-**State:** open. It came with the fix of [X10304](X10304-a-copy-gets-a-peers-statistics.md), before which such a job came through unchanged.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who compared scripts before and after that fix.
 
@@ -11,3 +11,5 @@
 **Why it is open.** One survivor does not show that the buffers were alike on all ranks, and no fix has been tried. Put the copy in `also` from the first call after it is made.
 
 **Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_lone_survivor_hands_over_an_earlier_copys_statistics`, which is expected to fail.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x10304_x10501_x10502_x10503_*` in `python/tests/test_train_scripts.py`.

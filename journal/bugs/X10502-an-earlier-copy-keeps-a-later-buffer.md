@@ -1,6 +1,6 @@
 # X10502: With one survivor, an earlier copy keeps a replacement's value of a buffer that is not persistent
 
-**State:** open. It is what the fix of [X10303](X10303-a-copys-buffer-passes-for-a-constant.md) has left.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked that fix.
 
@@ -11,3 +11,5 @@
 **Why it is open.** To count such a buffer as lost makes a teacher with a cache raise, as [X10304](X10304-a-copy-gets-a-peers-statistics.md) tells. Nothing else has been tried. Put the copy in `also` from the first call after it is made.
 
 **Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_lone_survivor_hands_over_an_earlier_copys_temperature`, which is expected to fail.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x10304_x10501_x10502_x10503_*` in `python/tests/test_train_scripts.py`.

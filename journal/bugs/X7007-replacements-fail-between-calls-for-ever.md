@@ -1,6 +1,6 @@
 # X7007: Replacements fail for ever if the script makes a collective call between calls of `train`
 
-**State:** partly mended. The job no longer hangs, but ends with an error.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients.
 
@@ -15,3 +15,5 @@ To do better, every result of such a call would have to be kept for as long as t
 **Test.** `python/tests/test_train.py`, `test_survivors_say_why_if_replacements_keep_failing_between_the_calls`. `python/tests/test_train_known_issues.py`, `test_known_issue_a_script_may_make_a_sum_between_calls_that_a_replacement_skips`, is expected to fail.
 
 **Cost.** None.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script keeps its bits: `x7007_*` in `python/tests/test_train_scripts.py`.

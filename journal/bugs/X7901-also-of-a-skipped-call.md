@@ -1,6 +1,6 @@
 # X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped
 
-**State:** partly mended. The weights are no longer wrong, but `train` still raises in some cases.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients.
 
@@ -15,3 +15,5 @@
 **Test.** `python/tests/test_train.py`, `test_they_may_come_back_to_a_scheduler_whose_call_was_skipped`. `python/tests/test_train_known_issues.py`, `test_known_issue_they_may_come_back_to_a_new_object_around_a_skipped_calls_state`, is expected to fail.
 
 **Cost.** A replacement holds those objects until a call is given them again.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script keeps its bits: `x7901_*` in `python/tests/test_train_scripts.py`.

@@ -1,6 +1,6 @@
 # X8309: A retry with other data ends the training
 
-**State:** partly mended. It remains if the retry has other data.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fixes of [X7201](X7201-a-rollback-leaves-its-flag-behind.md) and of what followed it.
 
@@ -13,3 +13,5 @@
 **Why the rest is open.** A length that the retry reads and leaves alone looks just like a setting that was made once and is now lost ([X8312](X8312-a-change-that-is-made-once-is-lost.md)). Without the check that is a wrong answer. Draw each batch from the step and the rank.
 
 **Test.** `python/tests/test_train_record.py`, `test_a_step_may_fail_while_a_flag_is_switched_or_a_list_is_filled`. `python/tests/test_train_known_issues.py`, `test_known_issue_a_retry_may_have_a_shorter_batch_than_the_failed_try`, is expected to fail.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x8309_*` in `python/tests/test_train_scripts.py`.

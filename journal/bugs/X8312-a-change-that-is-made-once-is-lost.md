@@ -1,6 +1,6 @@
 # X8312: A hook or a tensor that `backward` sets once is rolled back for good
 
-**State:** partly mended. The weights are no longer wrong, but `train` raises.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fixes of [X7201](X7201-a-rollback-leaves-its-flag-behind.md) and of what followed it.
 
@@ -15,3 +15,5 @@
 **Cost.** Availability: more cases like [X8309](X8309-a-retry-with-other-data-raises.md) raise, now with buffers and lists too.
 
 **Test.** `python/tests/test_train_attributes.py`, `test_all_raise_if_a_change_that_backward_makes_once_is_lost`. `python/tests/test_train_known_issues.py`, `test_known_issue_a_change_that_backward_makes_once_stays_made`, is expected to fail. Both have a hook, a tensor and a list.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x8312_*` in `python/tests/test_train_scripts.py`.

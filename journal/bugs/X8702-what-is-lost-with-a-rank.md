@@ -1,6 +1,6 @@
 # X8702: `train` raises if a replacement needs what could not be recorded
 
-**State:** open.
+**State:** mended.
 
 **Found by.** A developer, while mending [X8310](X8310-a-ranks-own-attribute-beside-a-buffer.md).
 
@@ -13,3 +13,5 @@ The loss is harmless if the replacement writes the attribute before it reads it,
 **Why it is open.** A closure cannot be sent, and an update cannot be run again on one rank alone. Sending each rank's large tensors to one other rank, and not to all, would lift the bound on size. That was not built.
 
 **Test.** `python/tests/test_train_record.py` requires the errors. `python/tests/test_train_known_issues.py`, `test_known_issue_an_object_that_each_step_makes_from_the_last_is_handed_over`, is expected to fail.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared: `x8702_*` in `python/tests/test_train_scripts.py`.

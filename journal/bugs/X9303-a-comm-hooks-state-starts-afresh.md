@@ -1,6 +1,6 @@
 # X9303: A communication hook's state starts afresh at each recovery
 
-**State:** partly mended. The weights are no longer wrong, but `train` raises.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients.
 
@@ -15,3 +15,5 @@
 **Test.** `python/tests/test_train_holders.py`, `test_all_raise_if_a_communication_hooks_state_is_lost`. `python/tests/test_train_known_issues.py`, `test_known_issue_a_communication_hooks_state_outlives_a_recovery`, is expected to fail.
 
 **Cost.** Availability: such a job outlives no failed step, even if its hook only counts in its state.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, so PowerSGD cannot be used: `x9303_*` in `python/tests/test_train_scripts.py`.

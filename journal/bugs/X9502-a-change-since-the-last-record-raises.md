@@ -1,6 +1,6 @@
 # X9502: `train` raises over lost state on which no weight depends
 
-**State:** open. X9503 and X9510 are other forms of it.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X8310](X8310-a-ranks-own-attribute-beside-a-buffer.md) and what followed it.
 
@@ -12,3 +12,5 @@ One form is older: if training replaces a frozen parameter that the optimizer ho
 **Why it is open.** A cache that only rank 0 grows looks just like the counter of [X9506](X9506-own-state-that-parts-in-an-update.md), for which a guess gave wrong weights. A replacement could run the script between two calls from its rank's recorded values, and so have the right ones. That was not built.
 
 **Test.** `python/tests/test_train_known_issues.py`, `test_known_issue_a_rank_may_die_while_another_grows_a_cache`, which is expected to fail.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script is refused with no fault, and keeps its bits once the state is declared or the cache ignored: `x9502_*` in `python/tests/test_train_scripts.py`.

@@ -1,6 +1,6 @@
 # X9508: A `backward` that writes to the momentum makes every fault fatal
 
-**State:** partly mended.
+**State:** mended.
 
 **Found by.** An independent tester of the Python clients, who attacked the fix of [X8310](X8310-a-ranks-own-attribute-beside-a-buffer.md) and what followed it.
 
@@ -15,3 +15,5 @@
 **What is left.** All still raise if the very first such step fails. Only a copy of that state at every step, in every job, would mend that.
 
 **Cost.** A second copy of the state, in jobs that write to it.
+
+**The end of it.** All the above is of the `train` that [has been replaced](../declared-state.md). The script keeps its bits: `x9508_*` in `python/tests/test_train_scripts.py`.

@@ -205,8 +205,7 @@ TORCH_CALLS = {
 
 
 def train():
-    model = nn.Linear(1, 1)
-    graywire.torch.train(model, torch.optim.SGD(model.parameters()), lambda *_: None, 1)
+    graywire.torch.train(lambda: graywire.torch.Run(print, {}), 1)
 
 
 def test_pytorchs_calls(job):

@@ -43,5 +43,5 @@ def test_a_gray_link_a_dead_link_and_a_killed_rank_change_no_bit_of_the_weights(
     faults, calm = EXAMPLES / "faults.toml", tmp_path / "calm.toml"
     calm.write_text(faults.read_text().split("[[event]]")[0])
     output = launch(faults, "resilient.py")
-    assert re.search(r"taking the state after 2\d steps", output), output
+    assert re.search(r"recovering: .*step 2\d failed", output), output
     assert weights_in(output, ranks=4) == weights_in(launch(calm, "ddp.py"), ranks=4)

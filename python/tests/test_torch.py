@@ -1,5 +1,6 @@
 """The backend. PyTorch's own suite, which python/checks runs, covers the calls more widely."""
 
+import gc
 import os
 import random
 import signal
@@ -14,9 +15,12 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
 import graywire.torch
+from graywire.torch import Run
 
 
 def init() -> int:
+    # Otherwise each collection in `train` goes through all that has been imported.
+    gc.freeze()
     torch.set_num_threads(1)
     graywire.torch.init_process_group()
     return dist.get_rank()
@@ -128,22 +132,26 @@ def trainer(deaths):
 
     def main():
         rank = init()
-        torch.manual_seed(0)
-        model = nn.Sequential(nn.Linear(8, 64), nn.BatchNorm1d(64), nn.Dropout(), nn.Linear(64, 1))
-        optimizer = torch.optim.Adam(model.parameters())
-        schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
 
-        def backward(wrapped, step):
-            torch.manual_seed(4 * step + rank)
-            loss = wrapped(torch.randn(5, 8)).square().mean()
-            if (rank, step) in died and not died[rank, step].is_set():
-                died[rank, step].set()
-                os.kill(os.getpid(), signal.SIGKILL)
-            loss.backward()
+        def build():
+            torch.manual_seed(0)
+            layers = nn.Linear(8, 64), nn.BatchNorm1d(64), nn.Dropout(), nn.Linear(64, 1)
+            model = DistributedDataParallel(nn.Sequential(*layers))
+            optimizer = torch.optim.Adam(model.parameters())
+            schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9)
 
-        graywire.torch.train(
-            model, optimizer, backward, 8, after_step=lambda _: schedule.step(), also=[schedule]
-        )
+            def step(n):
+                torch.manual_seed(4 * n + rank)
+                loss = model(torch.randn(5, 8)).square().mean()
+                if (rank, n) in died and not died[rank, n].is_set():
+                    died[rank, n].set()
+                    os.kill(os.getpid(), signal.SIGKILL)
+                loss.backward()
+                optimizer.step(), optimizer.zero_grad(), schedule.step()
+
+            return Run(step, dict(model=model, optimizer=optimizer, it=schedule), ignore=[died])
+
+        model = graywire.torch.train(build, 8).state["model"].module
         return [p.tolist() for p in model.parameters()], int(model[1].num_batches_tracked)
 
     return main
@@ -166,24 +174,27 @@ def test_kills_during_recovery_with_overlapping_groups_change_no_bit(job):
     def main():
         rank = init()
         pair, _ = dist.new_subgroups_by_enumeration([[0, 2], [1, 3]])
-        torch.manual_seed(0)
-        model = nn.Sequential(nn.Linear(8, 300), nn.Tanh(), nn.Linear(300, 1))
 
-        def backward(wrapped, step):
-            torch.manual_seed(4 * step + rank)
-            dist.all_reduce(batch := torch.randn(5, 8), group=pair)
-            (wrapped(batch) - 1).square().mean().backward()
+        def build():
+            torch.manual_seed(0)
+            layers = nn.Linear(8, 300), nn.Tanh(), nn.Linear(300, 1)
+            model = DistributedDataParallel(nn.Sequential(*layers))
+            optimizer = torch.optim.Adam(model.parameters())
 
-        def after_step(step):
-            progress[rank] = step
-            time.sleep(0.02 if killing.value else 0)
-            # The job must not end before the last kill, however late that is.
-            while killing.value and step >= 110:
-                time.sleep(0.02)
+            def step(n):
+                torch.manual_seed(4 * n + rank)
+                dist.all_reduce(batch := torch.randn(5, 8), group=pair)
+                (model(batch) - 1).square().mean().backward()
+                optimizer.step(), optimizer.zero_grad()
+                progress[rank] = max(progress[rank], n)
+                time.sleep(0.02 if killing.value else 0)
+                # The job must not end before the last kill, however late that is.
+                while killing.value and n >= 110:
+                    time.sleep(0.02)
 
-        graywire.torch.train(
-            model, torch.optim.Adam(model.parameters()), backward, 120, after_step=after_step
-        )
+            return Run(step, dict(model=model, optimizer=optimizer), ignore=[progress, killing])
+
+        model = graywire.torch.train(build, 120, every=2).state["model"]
         return [p.tolist() for p in model.parameters()]
 
     expected = undisturbed(main)
@@ -195,7 +206,7 @@ def test_kills_during_recovery_with_overlapping_groups_change_no_bit(job):
         while min(progress) <= step + 1:
             assert time.monotonic() < give_up, "the job did not recover"
             time.sleep(0.01)
-        # One rank is spared each time, since somebody must keep the state.
+        # One rank is spared each time, since somebody must know which run this is.
         for victim in chance.choices(chance.sample(range(4), 3), k=3):
             job.signal(victim, signal.SIGKILL)
             job.await_death(victim)
@@ -211,24 +222,30 @@ def test_a_rank_paused_past_the_deadline_catches_up(job):
 
     def main():
         rank = init()
-        model = nn.Linear(4, 1)
-        optimizer, steps = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9), []
 
-        def backward(wrapped, step):
-            loss = wrapped(torch.full((4,), 1.0 + rank)).square().sum()
-            work = dist.barrier(async_op=True)
-            if (rank, step) == (3, 2) and not paused.is_set():
-                paused.set()
-                os.kill(os.getpid(), signal.SIGSTOP)
-            try:
-                work.wait()
-                loss.backward()
-            except RuntimeError:
-                failed.set()
-                raise
+        def build():
+            model = DistributedDataParallel(nn.Linear(4, 1))
+            optimizer, steps = torch.optim.SGD(model.parameters(), 0.1, momentum=0.9), []
 
-        graywire.torch.train(model, optimizer, backward, 5, after_step=steps.append)
-        return model.weight.tolist(), steps
+            def step(n):
+                loss = model(torch.full((4,), 1.0 + rank)).square().sum()
+                work = dist.barrier(async_op=True)
+                if (rank, n) == (3, 2) and not paused.is_set():
+                    paused.set()
+                    os.kill(os.getpid(), signal.SIGSTOP)
+                try:
+                    work.wait()
+                    loss.backward()
+                except RuntimeError:
+                    failed.set()
+                    raise
+                optimizer.step(), optimizer.zero_grad(), steps.append(n)
+
+            state = dict(model=model, optimizer=optimizer, steps=steps)
+            return Run(step, state, ignore=[paused, failed])
+
+        state = graywire.torch.train(build, 5).state
+        return state["model"].module.weight.tolist(), state["steps"]
 
     job.start(main)
     assert failed.wait(PATIENCE_S)

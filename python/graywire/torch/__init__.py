@@ -3,14 +3,46 @@
 PyTorch finds the backend by itself: ``init_process_group("graywire")`` needs no import of this.
 """
 
+import importlib
+from typing import TYPE_CHECKING, Any
+
 from graywire._plugin import check_torch, register
 
 # The modules below may not even import on an older PyTorch.
 check_torch()
 
-from graywire.torch._job import communicator, init_process_group, label, recover  # noqa: E402
-from graywire.torch._training import train  # noqa: E402
+from graywire.torch._job import (  # noqa: E402
+    abandon,
+    communicator,
+    has_failed,
+    init_process_group,
+    label,
+    recover,
+)
 
-__all__ = ["communicator", "init_process_group", "label", "recover", "register", "train"]
+if TYPE_CHECKING:
+    from graywire.torch._train import Run, train
+    from graywire.torch._train.agreement import Refused
+
+__all__ = [
+    "Refused",
+    "Run",
+    "abandon",
+    "communicator",
+    "has_failed",
+    "init_process_group",
+    "label",
+    "recover",
+    "register",
+    "train",
+]
+
+
+def __getattr__(name: str) -> Any:
+    """``train`` needs FSDP2, whose import would add 0.7 s to the start of every other job."""
+    if name not in __all__:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module("graywire.torch._train"), name)
+
 
 register()

@@ -11,7 +11,6 @@ copies the input, while the caller runs ahead and earlier calls are being exchan
 import contextlib
 import functools
 import itertools
-import threading
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -26,14 +25,6 @@ from graywire.torch._untraced import untraced
 T = TypeVar("T")
 
 untraced(Watcher)
-
-
-class _Observer(threading.local):
-    #: Is called whenever this thread makes a call or waits for one.
-    look: Callable[[], None] | None = None
-
-
-observer = _Observer()
 
 
 class Stream:
@@ -52,8 +43,6 @@ class Stream:
         then: Callable[[], None] = lambda: None,
     ) -> None:
         """A blocking call waits here. Whatever else belongs to making the call is done by ``then``."""
-        if observer.look:
-            observer.look()
 
         def run() -> None:
             waits = blocking or self._is_interrupted()
@@ -80,8 +69,6 @@ class Stream:
 
     def wait(self, operations: Sequence[Operation], timeout: float | None) -> bool:
         """Whether these calls finish in time."""
-        if observer.look:
-            observer.look()
         # A forked child may find the locks held. The engine refuses it, and `check` says so.
         if have_finished(operations) or self._communicator._native.is_inherited:
             return True

@@ -1,0 +1,25 @@
+"""How the ranks tell each other what they have found, so that all go on or all refuse."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import torch.distributed as dist
+
+from graywire import GraywireError
+
+
+class Refused(GraywireError):
+    """``train`` cannot keep its promise for this script. Every rank raises this, as would a restart."""
+
+
+def gather(value: Any) -> list[Any]:
+    rows = [None] * dist.get_world_size()
+    dist.all_gather_object(rows, value)
+    return rows
+
+
+def refuse_if_any(complaints: Sequence[str], step: int | None = None) -> None:
+    when = "" if step is None else f"by step {step}, "
+    for rank, complaint in enumerate(complaints):
+        if complaint:
+            raise Refused(f"{when}rank {rank}: {complaint}")

@@ -1,0 +1,257 @@
+"""Lists the parts of any object, so that a change to one of them shows."""
+
+import collections
+import contextlib
+import dis
+import functools
+import gc
+import io
+import logging
+import os
+import pathlib
+import sys
+import threading
+import types
+import weakref
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch.distributed.fsdp import FSDPModule
+from torch.nn import Module
+from torch.optim import Optimizer
+
+from graywire import Communicator
+from graywire.torch._train.pieces import local, name_of, pack
+from graywire.torch._train.state import State, is_loader
+
+#: The key that says that an object has state which cannot be listed.
+OPAQUE = object()
+#: Their globals and classes are not looked into. Their instances are.
+_PACKAGES = {*sys.stdlib_module_names, "graywire", "numpy", "torch", "torchdata", "transformers"}
+_VALUES = {type(None), bool, int, float, complex, str, bytes, range, pathlib.PosixPath}
+_VALUES |= {torch.dtype, torch.device, torch.Size, *np.ScalarType} - {memoryview, np.void}
+#: These hold nothing of the training's from one step to the next.
+_MACHINERY = (
+    *(dist.ProcessGroup, dist.DeviceMesh, dist.Store, dist.Reducer, dist.Logger, Communicator),
+    *(logging.Logger, type(threading.Lock()), type(threading.RLock()), types.CodeType),
+    *(types.GetSetDescriptorType, types.MemberDescriptorType, types.WrapperDescriptorType),
+    *(types.MethodDescriptorType, types.ClassMethodDescriptorType, torch.Stream),
+)
+_MACHINERY_IN = (
+    "torch._dynamo",
+    "torch.distributed.fsdp._fully_shard",
+    "torch.distributed.tensor._dtensor_spec",
+)
+#: Native types whose whole state the garbage collector can list.
+_LISTED = {object, types.CellType, types.MethodType, types.SimpleNamespace, functools.partial}
+_LISTED |= {property, classmethod, staticmethod, types.BuiltinFunctionType, types.UnionType}
+_LISTED |= {types.MappingProxyType, types.MethodWrapperType, types.GenericAlias}
+_LISTED |= {functools._lru_cache_wrapper}
+#: The bookkeeping of Python, optimizers, DDP, FSDP2 and Dynamo.
+_NOISE = {"_abc_impl", "__slotnames__", "__annotations__", "_opt_called", "_has_rebuilt_buckets"}
+_NOISE |= {"_lazy_init_ran", "_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}
+_NOISE |= {"modules_buffers", "named_module_buffers", "_static_graph_delay_allreduce_enqueued"}
+_NOISE |= {"_module_parameters", "_dynamo_static_input_type"}
+
+
+class Settings:
+    """Stands for the process's environment and PyTorch's settings."""
+
+    def parts(self, ignored: set[str]) -> dict[Any, Any]:
+        # `torch.compile` notes where its caches are.
+        parts: dict[Any, Any] = {
+            f"$os.environ[{name!r}]": value
+            for name, value in sorted(os.environ.items())
+            if name not in ignored and not name.startswith(("TORCHINDUCTOR_", "TRITON_"))
+        }
+        names = "get_default_dtype get_default_device is_grad_enabled get_num_threads"
+        names += " are_deterministic_algorithms_enabled get_float32_matmul_precision"
+        for name in names.split():
+            # PyTorch's newer settings of precision make the last one raise.
+            with contextlib.suppress(RuntimeError):
+                parts[f"$torch.{name}()"] = getattr(torch, name)()
+        return parts
+
+
+class Inspector:
+    def __init__(self, ignored: set[str], state: State, is_inside: bool = False) -> None:
+        """One that ``is_inside`` looks at objects that save themselves."""
+        self.ignored, self.packages = ignored, _PACKAGES | ignored
+        self.saved, self.is_inside = state.saved, is_inside
+        self.tensors = set(map(id, state.tensors))
+        self.loaders = {name: it for name, it in state.selves.items() if is_loader(it)}
+
+    def parts(self, it: Any) -> dict[Any, Any]:
+        """An object's parts, by name. Where it has bytes of its own, their digest is one."""
+        parts = self._parts(it)
+        # A declared loader saves its present iterator, whichever object that is.
+        for name, loader in () if self.is_inside else self.loaders.items():
+            if (now := loader._iterator) is not None:
+                parts |= {key: f"iter({name})" for key, part in parts.items() if part is now}
+        return parts
+
+    def is_a_librarys(self, it: Any) -> bool:
+        """Whether this is an object in which a library may keep handles and the like."""
+        is_data = isinstance(it, torch.Tensor | np.ndarray) or type(it).__module__ == "builtins"
+        return not is_data and self._is_trusted(type(it).__module__)
+
+    def _is_trusted(self, module: Any) -> bool:
+        return str(module).partition(".")[0] in self.packages
+
+    def _parts(self, it: Any) -> dict[Any, Any]:
+        kind: Any = type(it)
+        if kind in (dict, collections.OrderedDict, list, tuple, set):
+            return _members(it) if it else {}
+        if kind is Settings:
+            return dict(it.parts(self.ignored))
+        if issubclass(kind, types.ModuleType):
+            return {} if self._is_trusted(it.__name__) else _globals(vars(it), None)
+        if issubclass(kind, type):
+            own = {k: v for k, v in vars(it).items() if k not in _NOISE}
+            parts = {"__bases__": it.__bases__} | {f"${it.__name__}.{k}": own[k] for k in own}
+            return {} if self._is_trusted(it.__module__) else parts
+        if kind is types.FunctionType:
+            return self._variables(it)
+        if issubclass(kind, weakref.ref):
+            return {"<target>": it()}
+        if issubclass(kind, io.IOBase) and (it.closed or not it.readable()):
+            return {}
+        if self.is_inside and is_loader(it, "_StatefulBaseDataLoaderIter"):
+            return _digest(it.state_dict())
+        if self.is_inside and kind.__module__ == torch.amp.GradScaler.__module__:
+            # It makes its tensors at its first use, from the numbers that were loaded.
+            return dict(it.state_dict())
+        saved = self.saved.get(id(it), ())
+        attributes = dict(vars(it)) if kind.__dictoffset__ else {}
+        for name, slot in _slots(kind):
+            with contextlib.suppress(AttributeError):
+                attributes[name] = slot.__get__(it)
+        parts = {k: v for k, v in attributes.items() if k not in _NOISE and k not in saved}
+        return parts | {"__class__": kind} | self._native_parts(it, kind)
+
+    def _native_parts(self, it: Any, kind: Any) -> dict[Any, Any]:
+        if isinstance(it, torch.Tensor):
+            hooks = {"hooks": it._backward_hooks, "late_hooks": it._post_accumulate_grad_hooks}
+            if id(it) in self.tensors:
+                return hooks | {"shape": it.shape, "dtype": it.dtype}
+            return (
+                hooks
+                | _digest(None if it.is_meta else local(it))
+                | {"grad": it.is_leaf and it.grad}
+            )
+        if isinstance(it, np.ndarray) and not it.dtype.hasobject:
+            if isinstance(it, np.memmap) and it.mode == "r":
+                return {}
+            data = np.ascontiguousarray(it).reshape(-1).view(np.uint8)
+            return {"<data>": f"{name_of([data])} {it.dtype} {it.shape}"}
+        if isinstance(it, np.random.Generator | np.random.RandomState):
+            return _digest(
+                it.bit_generator.state if isinstance(it, np.random.Generator) else it.get_state()
+            )
+        if isinstance(it, Optimizer):
+            groups = [[id(p) for p in group["params"]] for group in it.param_groups]
+            return {"params": repr(groups)} if id(it) in self.saved else {}
+        if isinstance(it, FSDPModule):
+            return _held_by_fsdp(it)
+        if isinstance(it, dict | list | tuple | set | frozenset | collections.deque):
+            return _members(it)
+        if not (natives := _native_bases(kind)):
+            return {}
+        parts = {} if natives <= _LISTED else _digest(it)
+        return parts if OPAQUE in parts else parts | dict(enumerate(gc.get_referents(it)))
+
+    def _variables(self, function: types.FunctionType) -> dict[Any, Any]:
+        parts: dict[Any, Any] = {"<code>": function.__code__}
+        parts |= {"<defaults>": function.__defaults__, "<keywords>": function.__kwdefaults__}
+        for name, cell in zip(
+            function.__code__.co_freevars, function.__closure__ or (), strict=True
+        ):
+            with contextlib.suppress(ValueError):
+                parts[f"${name}"] = cell.cell_contents
+        if self._is_trusted(function.__globals__.get("__name__")):
+            return parts
+        names, imports = _names_in(function.__code__)
+        parts |= {f"${it}": sys.modules.get(it) for it in imports if not self._is_trusted(it)}
+        return parts | _members(vars(function)) | _globals(function.__globals__, names)
+
+
+def is_value(it: Any) -> bool:
+    return type(it) in _VALUES
+
+
+def is_machinery(it: Any) -> bool:
+    is_inner = str(type(it).__module__).startswith(_MACHINERY_IN) and not isinstance(it, Module)
+    return is_inner or issubclass(type(it), _MACHINERY)
+
+
+def _digest(it: Any) -> dict[Any, Any]:
+    try:
+        return {"<data>": name_of(pack(it))}
+    except Exception:
+        return {OPAQUE: None}
+
+
+def _members(it: Any) -> dict[Any, Any]:
+    if isinstance(it, dict):
+        if all(map(is_value, it)):
+            return dict(it.items())
+        it = [part for item in it.items() for part in item]
+    if len(it) > 64 and _VALUES.issuperset(map(type, it)):
+        return _digest(it)
+    return dict(enumerate(sorted(it, key=repr) if isinstance(it, set | frozenset) else it))
+
+
+def _globals(namespace: dict[str, Any], names: frozenset[str] | None) -> dict[Any, Any]:
+    """Python and `torch.compile` keep their own there, under names that begin with ``__``."""
+    module = namespace.get("__name__")
+    prefix = "$" if module == "__main__" else f"${module}."
+    wanted = [it for it in namespace if not it.startswith("__")] if names is None else names
+    return {prefix + it: namespace[it] for it in sorted(wanted) if it in namespace}
+
+
+def _held_by_fsdp(layer: FSDPModule) -> dict[Any, Any]:
+    """FSDP2 keeps the gradients that it has not yet reduced to itself."""
+    state = layer._get_fsdp_state()
+    groups = getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
+    held, settings = [], []
+    for group in groups:
+        settings.append((group.reduce_grads, group.all_reduce_grads, group.gradient_divide_factor))
+        held += [group._partial_reduce_output]
+        for it in group.fsdp_params:
+            held += [it.unsharded_accumulated_grad]
+            held += [getattr(getattr(it, "_unsharded_param", None), "grad", None)]
+    has_any = any(it is not None for it in held)
+    return {"<unreduced gradients>": has_any, "<FSDP2's settings>": repr(settings)}
+
+
+@functools.lru_cache(4096)
+def _names_in(code: types.CodeType) -> tuple[frozenset[str] | None, tuple[str, ...]]:
+    """The globals that this code names, or ``None`` if it can reach any; and what it imports."""
+    codes, names, imports = [code], set(), set()
+    for each in codes:
+        codes += [it for it in each.co_consts if isinstance(it, types.CodeType)]
+        for it in dis.get_instructions(each):
+            if it.opname == "IMPORT_NAME":
+                imports.add(it.argval)
+            elif it.opname.endswith(("_GLOBAL", "_NAME")):
+                names.add(it.argval)
+    is_any = names & {"globals", "eval", "exec"} or ("sys" in names and "modules" in code.co_names)
+    return None if is_any else frozenset(names), tuple(sorted(imports))
+
+
+@functools.lru_cache(1024)
+def _slots(kind: type) -> list[tuple[str, Any]]:
+    items = (it for base in kind.__mro__ if "__slots__" in vars(base) for it in vars(base).items())
+    return [it for it in items if isinstance(it[1], types.MemberDescriptorType)]
+
+
+@functools.lru_cache(1024)
+def _native_bases(kind: type) -> set[type]:
+    def is_native(base: type) -> bool:
+        is_heap_type, is_immutable = base.__flags__ & 1 << 9, base.__flags__ & 1 << 8
+        has_native_new = isinstance(vars(base).get("__new__"), types.BuiltinFunctionType)
+        return bool(not is_heap_type or is_immutable or has_native_new)
+
+    return set(filter(is_native, kind.__mro__[:-1]))

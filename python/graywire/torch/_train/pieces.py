@@ -1,0 +1,135 @@
+"""Values as bytes, such that equal values give equal bytes, in pieces named by their digests."""
+
+import copy
+import hashlib
+import io
+import pickle
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+import numpy.typing as npt
+import torch
+from torch.distributed.tensor import DeviceMesh, DTensor
+
+Bytes = npt.NDArray[np.uint8]
+#: Bytes that follow each other. Parts may be views of live tensors.
+Stream = list[Bytes]
+
+#: Replicas share out about this many pieces of a stream, which stay within these sizes.
+_PIECES, _LEAST_BYTES, _MOST_BYTES = 16, 1 << 20, 1 << 28
+
+
+def local(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor._local_tensor if isinstance(tensor, DTensor) else tensor
+
+
+def raw(tensor: torch.Tensor) -> Bytes:
+    """A view of a dense tensor in the host's memory, and a copy of any other."""
+    plain = local(tensor).detach().cpu().resolve_conj().resolve_neg().contiguous()
+    return plain.as_strided((plain.numel(),), (1,)).view(torch.uint8).numpy()
+
+
+def name_of(piece: Stream) -> str:
+    digest = hashlib.sha256()
+    for part in piece:
+        digest.update(part.data)
+    return f"{digest.hexdigest()[:32]}-{sum(map(len, piece))}"
+
+
+def size_of(name: str) -> int:
+    return int(name.rpartition("-")[2])
+
+
+def cut(stream: Stream) -> list[Stream]:
+    size = min(max(-(-sum(map(len, stream)) // _PIECES), _LEAST_BYTES), _MOST_BYTES)
+    pieces: list[Stream] = []
+    room = 0
+    for part in stream:
+        while len(part):
+            if not room:
+                pieces.append([])
+                room = size
+            pieces[-1].append(head := part[:room])
+            part, room = part[room:], room - len(head)
+    return pieces
+
+
+class _Pickler(pickle._Pickler):
+    def memoize(self, it: Any) -> None:
+        """Only what can change in place is the same object again, wherever else it was held."""
+        if isinstance(it, list | dict | np.ndarray) or type(it).__dictoffset__:
+            super().memoize(it)  # type: ignore[misc]
+
+
+def pack(value: Any, known: Sequence[Any] = ()) -> Stream:
+    """A pickle, and then the tensors' data. Objects in ``known`` are referred to by their places."""
+    head, data, met = io.BytesIO(), [], list(known)
+    meshes = [it for it in known if isinstance(it, DeviceMesh)]
+    places = {id(it): place for place, it in enumerate(known)}
+
+    def describe(it: Any) -> Any:
+        if id(it) in places:
+            return "known", places[id(it)]
+        if type(it) in (set, frozenset):
+            # Their order differs from process to process.
+            return "set", type(it), sorted(it, key=repr)
+        if not isinstance(it, torch.Tensor):
+            return None
+        if isinstance(it, DTensor):
+            mesh = next((mesh for mesh in meshes if mesh == it.device_mesh), None)
+            # As bytes, so that it does not show which tensors share their placements.
+            layout = pickle.dumps([*map(copy.copy, it.placements), tuple(it.shape), it.stride()])
+            return "shard", local(it), it.device_mesh if mesh is None else mesh, layout
+        if it.is_sparse:
+            return "sparse", it._indices(), it._values(), it.shape, it.is_coalesced()
+        data.append(raw(it))
+        places[id(it)] = len(met)
+        met.append(it)
+        strides = None if it.is_contiguous() else torch.empty_like(it, device="meta").stride()
+        wants_gradient = it.requires_grad and it.is_leaf
+        return "dense", it.dtype, it.shape, strides, it.device.type, wants_gradient
+
+    pickler = _Pickler(head, protocol=4)
+    pickler.persistent_id = describe  # type: ignore[method-assign, assignment]
+    pickler.dump(value)
+    return [np.frombuffer(head.tell().to_bytes(8, "little") + head.getvalue(), np.uint8), *data]
+
+
+def unpack(stream: Stream, known: Sequence[Any] = ()) -> Any:
+    parts, known = stream[::-1], list(known)
+
+    def fill(out: Bytes) -> Bytes:
+        at = 0
+        while at < len(out):
+            part, room = parts.pop(), len(out) - at
+            out[at : at + len(part)] = part[:room]
+            at += len(part)
+            if len(part) > room:
+                parts.append(part[room:])
+        return out
+
+    def make(description: Any) -> Any:
+        match description:
+            case "known", place:
+                return known[place]
+            case "set", kind, members:
+                return kind(members)
+            case "shard", shard, mesh, layout:
+                *placements, shape, stride = pickle.loads(layout)
+                return DTensor.from_local(
+                    shard, mesh, placements, shape=torch.Size(shape), stride=stride
+                )
+            case "sparse", indices, values, shape, is_coalesced:
+                return torch.sparse_coo_tensor(indices, values, shape, is_coalesced=is_coalesced)
+        _, dtype, shape, strides, device, wants_gradient = description
+        fill(raw(tensor := torch.empty(shape, dtype=dtype, device="cpu")))
+        if strides:
+            tensor = torch.empty_strided(shape, strides, dtype=dtype, device="cpu").copy_(tensor)
+        known.append(tensor.to(device).requires_grad_(wants_gradient))
+        return known[-1]
+
+    length = int.from_bytes(fill(np.empty(8, np.uint8)).data, "little")
+    unpickler = pickle.Unpickler(io.BytesIO(fill(np.empty(length, np.uint8)).data))
+    unpickler.persistent_load = make  # type: ignore[method-assign]
+    return unpickler.load()

@@ -1,0 +1,487 @@
+"""Each way of keeping state is either refused by name with no fault, or keeps its bits through faults.
+
+A name that begins with a bug's is the script of that bug, as it reads with `build` and `Run`.
+"""
+
+import copy
+import functools
+import itertools
+import os
+import random
+import time
+from collections import Counter
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
+from torch.nn.utils import prune
+from training import Drill, assert_refused, assert_same_bits
+
+from graywire.torch import Run
+
+pytestmark = pytest.mark.filterwarnings("ignore:`broadcast_buffers`")
+REFUSED, KEPT = {}, {}
+CALLS = 0
+#: A host is lost in mid-run, and a rank in the last step, just before it would write a checkpoint.
+FAULTS = [(0, "update", 7, "host"), (2, "end", 11, "rank")]
+
+
+class Applying(nn.Module):
+    calls = 0
+
+    def __init__(self, function):
+        super().__init__()
+        self.function = function
+
+    def forward(self, x):
+        return self.function(x)
+
+
+def make_model():
+    layers = nn.Linear(8, 8), nn.BatchNorm1d(8), Applying(torch.tanh), nn.Dropout(0.1)
+    model = nn.Sequential(*layers, nn.Linear(8, 1))
+    model.register_buffer("heat", torch.ones(1), persistent=False)
+    return model
+
+
+def script_of(case):
+    """The case adds to the script, and returns a function of the step whose result scales the loss."""
+
+    def script(trip):
+        def build():
+            model, rank = make_model(), dist.get_rank()
+            wrapped = nn.parallel.DistributedDataParallel(model, broadcast_buffers=False)
+            optimizer = torch.optim.SGD(model.parameters(), 0.01, 0.9)
+            torch.manual_seed(rank)
+
+            def step(n):
+                scale = besides(n) or 1
+                (wrapped(torch.randn(4, 8)).square().mean() * scale).backward()
+                trip("update", n)
+                optimizer.step()
+                optimizer.zero_grad()
+                trip("end", n)
+
+            run = Run(step, {"model": wrapped, "optimizer": optimizer}, ignore=[])
+            besides = case(run, model)
+            return run
+
+        return build
+
+    return script
+
+
+def refused(*words):
+    return lambda case: REFUSED.update({case.__name__: (case, words)})
+
+
+def kept(case):
+    KEPT[case.__name__] = case
+
+
+def at(step, change):
+    return lambda n: change() and None if n == step else None
+
+
+@refused("`lengths` has changed")
+def x8309_batches_come_from_an_iterator(run, model):
+    lengths = iter(list(range(1, 99)))
+    return lambda n: 1 / next(lengths)
+
+
+@refused("`model.module.longest` has changed")
+def x8309_a_layer_notes_the_longest_batch(run, model):
+    model.longest = 4
+    return at(5, lambda: setattr(model, "longest", 9))
+
+
+@refused("`model.module.0.weight.hooks` has changed")
+def x8312_a_hook_is_added_once(run, model):
+    return at(5, lambda: model[0].weight.register_hook(lambda gradient: gradient / 2))
+
+
+@refused("`model.module.scale` has changed")
+def x8312_a_tensor_is_filled_once(run, model):
+    model.scale = torch.ones(())
+    return at(5, lambda: model.scale.fill_(0.5))
+
+
+@refused("`model.module.stages.0` has changed")
+def x8312_a_list_grows_once(run, model):
+    model.stages = []
+    return at(5, lambda: model.stages.append(5))
+
+
+@refused("`model.module.state`")
+def x8701_a_count_is_inside_an_object(run, model):
+    model.state = itertools.count(1)
+    return lambda n: 1 / next(model.state)
+
+
+@refused("`model.module.settings.rate` has changed")
+def x8701_settings_hold_a_path(run, model):
+    model.settings = SimpleNamespace(path=Path("."), rate=1.0)
+    return lambda n: setattr(model.settings, "rate", len(str(model.settings.path)) / 2)
+
+
+@refused("rank 0: `model.module.shift` has changed")
+def x8701_only_one_rank_changes_an_attribute(run, model):
+    model.shift = 0
+    return at(5, lambda: setattr(model, "shift", int(dist.get_rank() == 0)))
+
+
+@refused("`model.module.link` has changed")
+def x8702_each_step_makes_an_object_from_the_last(run, model):
+    model.link = SimpleNamespace(count=0)
+    return lambda n: setattr(model, "link", SimpleNamespace(count=model.link.count + 1))
+
+
+@refused("_comm_hooks")
+def x9303_a_communication_hook_has_state(run, model):
+    state = powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)
+    run.state["model"].register_comm_hook(state, powerSGD_hook.powerSGD_hook)
+    return lambda n: None
+
+
+@refused("rank 1: `model.module.table` has changed")
+def x9502_one_rank_grows_a_cache(run, model):
+    model.table = torch.ones(4)
+    return at(5, lambda: dist.get_rank() == 1 and setattr(model, "table", torch.ones(9)))
+
+
+@refused("`box.optimizer` has changed")
+def x9519_an_optimizer_is_made_later(run, model):
+    box = SimpleNamespace()
+    return at(5, lambda: setattr(box, "optimizer", torch.optim.SGD(model.parameters())))
+
+
+@refused("`model.module.3.p` has changed")
+def x10301_a_layers_setting_changes(run, model):
+    return at(5, lambda: setattr(model[3], "p", 0.3))
+
+
+@refused("`box.teacher` has changed")
+def x10304_x10501_x10502_x10503_the_model_is_copied_later(run, model):
+    box = SimpleNamespace(teacher=None)
+    return at(5, lambda: setattr(box, "teacher", copy.deepcopy(model)))
+
+
+@refused("`model.module.2` has changed")
+def x10305_a_layer_is_replaced(run, model):
+    return at(5, lambda: model.__setitem__(2, Applying(torch.sin)))
+
+
+@refused("`model.module.0.weight` has changed")
+def x10306_a_layer_is_pruned(run, model):
+    return at(5, lambda: prune.l1_unstructured(model[0], "weight", 0.5))
+
+
+@refused("`calls` has changed, and is not declared")
+def a_closure_is_read_only_much_later(run, model):
+    calls = 0
+
+    def count(n):
+        nonlocal calls
+        calls += 1
+        return 1 + (calls > 10)
+
+    return count
+
+
+@refused("CALLS` has changed")
+def a_global(run, model):
+    def count(n):
+        global CALLS
+        CALLS += 1
+
+    return count
+
+
+@refused("`Applying.calls` has changed")
+def an_attribute_of_a_class(run, model):
+    return lambda n: setattr(Applying, "calls", Applying.calls + 1)
+
+
+@refused("`os.environ['CALLS']` has changed")
+def the_environment(run, model):
+    return at(5, lambda: os.environ.update(CALLS="1"))
+
+
+@refused("`torch.get_num_threads()` has changed")
+def a_setting_of_pytorchs(run, model):
+    return at(5, lambda: torch.set_num_threads(2))
+
+
+@refused("`numbers` is a generator")
+def a_generator(run, model):
+    numbers = (1 / it for it in range(1, 99))
+    return lambda n: next(numbers)
+
+
+@refused("`generator")
+def a_random_generator(run, model):
+    generator = np.random.default_rng(0)
+    return lambda n: generator.random()
+
+
+@refused("`total` has changed")
+def a_tensor_that_is_written_through_its_data(run, model):
+    total = torch.ones(1)
+    return lambda n: total.data.add_(1).item()
+
+
+@refused("`batches")
+def a_plain_loaders_iterator(run, model):
+    batches = iter(torch.utils.data.DataLoader(range(1, 99)))
+    return lambda n: 1 / next(batches).item()
+
+
+@refused("`notes.", "has changed")
+def a_value_in_a_functions_cache(run, model):
+    notes = functools.cache(lambda: {"count": 0})
+    notes()
+    return at(5, lambda: notes().update(count=1))
+
+
+@refused("`box.count` has changed")
+def start_sets_a_variable(run, model):
+    box = SimpleNamespace(count=0)
+    run.start = lambda: setattr(box, "count", 1) or 0
+    return lambda n: 1 + box.count * (n > 10)
+
+
+@refused("`start` gave the ranks different first steps")
+def ranks_start_from_different_checkpoints(run, model):
+    run.start = dist.get_rank
+    return lambda n: None
+
+
+@refused("`order` came out otherwise")
+def build_draws_an_unseeded_constant_that_is_read_only_much_later(run, model):
+    order = np.random.default_rng().random(4)
+    return lambda n: n > 10 and order[0]
+
+
+@refused("gave other bits", "`compare=False`")
+def a_clock(run, model):
+    return lambda n: 1 + time.time() % 1
+
+
+class Forgetful:
+    count = 0
+
+    def state_dict(self):
+        return {}
+
+    def load_state_dict(self, state):
+        pass
+
+
+@refused("`it.count` is not brought back")
+def a_state_dict_omits_a_count(run, model):
+    run.state["it"] = it = Forgetful()
+    return lambda n: setattr(it, "count", it.count + 1)
+
+
+@refused("is not brought back")
+def declared_state_shares_a_list_that_a_load_would_part(run, model):
+    late = []
+    run.state["notes"] = notes = {"late": late}
+    return lambda n: n > 10 and (notes["late"].append(n) or len(late))
+
+
+@refused("`notes.late.<memory>` is not brought back")
+def declared_state_holds_a_view_that_a_load_would_part(run, model):
+    late = torch.ones(2)
+    run.state["notes"] = notes = {"late": late[0]}
+    return lambda n: n > 10 and notes["late"].add_(1) and late.sum().item()
+
+
+@refused("`count` cannot be saved", "has no `state_dict`")
+def a_number_is_declared(run, model):
+    run.state["count"] = 0
+    return lambda n: None
+
+
+@refused("`notes` cannot be saved")
+def declared_state_cannot_be_pickled(run, model):
+    run.state["notes"] = notes = {}
+    return at(5, lambda: notes.update(function=lambda: 0))
+
+
+@refused("`build` made a process group")
+def a_group_is_made_in_build(run, model):
+    dist.new_group()
+    return lambda n: None
+
+
+@kept
+def x8309_x8312_x8701_x8702_x10301_x10305_declared(run, model):
+    run.state["notes"] = notes = {"p": 0.1, "sin": False, "longest": 0, "link": None, "stages": []}
+    model[2].function = lambda x: x.sin() if notes["sin"] else x.tanh()
+    model[3].forward = lambda x: nn.functional.dropout(x, notes["p"])
+    model[0].weight.register_hook(lambda gradient: gradient / (1 + len(notes["stages"])))
+
+    def decide(n):
+        notes["longest"] = max(notes["longest"], torch.randint(99, ()).item())
+        notes["p"] += 0.1 * ((dist.get_rank(), n) in [(0, 5), (0, 7)])
+        notes["sin"] |= n == 5
+        notes["stages"] += [n] * (n == 7)
+        notes["link"] = SimpleNamespace(count=n and notes["link"].count + 1)
+        return 1 + (notes["longest"] + notes["link"].count) / 99
+
+    return decide
+
+
+@kept
+def x7007_steps_make_a_sum_at_the_end_of_an_epoch(run, model):
+    run.state["score"] = score = torch.ones(1)
+    return lambda n: n % 3 == 0 and (dist.all_reduce(score) or 1 / score.item())
+
+
+@kept
+def x7901_an_object_saves_itself_and_is_used_only_in_some_epochs(run, model):
+    counts = {"steps": 0}
+    holder = SimpleNamespace(state_dict=counts.copy, load_state_dict=counts.update)
+    run.state |= {"holder": holder, "counts": counts}
+    return lambda n: (n // 3 != 2 and counts.update(steps=n)) or 1 / (1 + counts["steps"])
+
+
+@kept
+def x9502_a_cache_is_ignored(run, model):
+    model.cache = {}
+    run.ignore.append(model.cache)
+    return lambda n: model.cache.setdefault(n * dist.get_rank(), 1)
+
+
+@kept
+def x9508_a_step_writes_to_the_momentum(run, model):
+    state = run.state["optimizer"].state
+    return lambda n: n >= 7 and state[model[0].bias]["momentum_buffer"].mul_(0.5) is None
+
+
+@kept
+def x9519_x10306_declared(run, model):
+    model.register_buffer("mask", torch.ones(8, 8))
+    run.state["head"] = head = nn.Linear(8, 1).requires_grad_(False)
+    run.state["late"] = late = torch.optim.Adam(head.parameters())
+
+    def switch(n):
+        with torch.no_grad():
+            if n == 3:
+                model.mask.copy_(model[0].weight.abs() > 0.1)
+                head.requires_grad_()
+            model[0].weight.mul_(model.mask)
+        if n >= 3:
+            head(torch.randn(8)).square().backward()
+            late.step()
+
+    return switch
+
+
+@kept
+def x10304_x10501_x10502_x10503_declared(run, model):
+    run.state["teacher"] = teacher = copy.deepcopy(model).eval().requires_grad_(False)
+
+    def distil(n):
+        model.heat.mul_(0.9)
+        if n == 3:
+            teacher.load_state_dict(model.state_dict())
+            teacher.heat.copy_(model.heat)
+        return n > 8 and 1 + (teacher(torch.ones(1, 8)).abs() * teacher.heat).item()
+
+    return distil
+
+
+@kept
+def generators_and_containers(run, model):
+    own = np.random.default_rng(0), random.Random(0), torch.Generator().manual_seed(0)
+    seen, losses = Counter(), []
+    notes = {"words": set(), "layout": torch.ones(2, 3).t(), "sparse": torch.eye(2).to_sparse()}
+    run.state |= dict(zip("abc", own, strict=True), seen=seen, losses=losses, notes=notes)
+
+    def draw(n):
+        if n == 0:
+            random.seed(0), np.random.seed(0)
+        seen[n % 3] += 1
+        notes["words"].add(str(n))
+        losses.append(own[0].random() + own[1].random() + torch.rand((), generator=own[2]).item())
+        return (losses[-1] + random.random() + np.random.rand()) / 9 / notes["layout"].stride(1)
+
+    return draw
+
+
+@kept
+def extra_state(run, model):
+    class Counting(nn.Identity):
+        count = 0
+
+        def get_extra_state(self):
+            return self.count
+
+        def set_extra_state(self, count):
+            self.count = count
+
+    model.append(counting := Counting())
+    counting.count = 0
+    return lambda n: setattr(counting, "count", counting.count + 1) or 1 / counting.count
+
+
+@kept
+def a_scheduler_and_master_weights(run, model):
+    master = torch.ones(3, dtype=torch.bfloat16, requires_grad=True)
+    run.state["other"] = other = torch.optim.SGD([master], 0.1)
+    group = run.state["optimizer"].param_groups[0]
+    run.state["scheduler"] = scheduler = torch.optim.lr_scheduler.LambdaLR(
+        run.state["optimizer"], lambda n: 1 / (1 + n)
+    )
+
+    def both(n):
+        master.square().sum().backward()
+        other.step()
+        sum_ = other.state[master].setdefault("sum", torch.zeros((), dtype=torch.float64))
+        if n:
+            scheduler.step()
+        return sum_.add_(group["lr"] / 3).item() + master[0].item()
+
+    return both
+
+
+@kept
+def a_variable_and_the_environment_are_ignored_by_name(run, model):
+    began = time.time()
+    run.ignore += ["began", "LAST_STEP"]
+
+    def log(n):
+        nonlocal began
+        began, os.environ["LAST_STEP"] = time.time(), str(n)
+
+    return log
+
+
+@kept
+def start_reads_a_checkpoint(run, model):
+    run.start = lambda: (nn.init.ones_(model[0].bias), 3)[1]
+    return lambda n: None
+
+
+@pytest.fixture(scope="module")
+def ends(tmp_path_factory):
+    scripts = {name: (script_of(case), FAULTS) for name, case in KEPT.items()}
+    scripts |= {name: (script_of(case), []) for name, (case, _) in REFUSED.items()}
+    return Drill(tmp_path_factory.mktemp("scripts"), scripts).run()
+
+
+@pytest.mark.parametrize("name", REFUSED)
+def test_with_no_fault_it_is_refused(ends, name):
+    assert_refused(ends[name], *REFUSED[name][1])
+
+
+@pytest.mark.parametrize("name", KEPT)
+def test_through_faults_it_keeps_its_bits(ends, name):
+    assert_same_bits(ends[name])
