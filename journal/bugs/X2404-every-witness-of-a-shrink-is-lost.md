@@ -1,6 +1,6 @@
 # X2404: A rank that was left out goes on once every witness and the store are lost
 
-**State:** mended. For a shrunk job whose processes are all new, and whose store has gone back, it is impossible.
+**State:** mended.
 
 **How it showed.** Ranks 0 and 1 shrink rank 2 away while it is paused, work, and exit. The store comes back empty, or never had their claim. Rank 2 sees the exits, shrinks, and goes on from its older state. Its sums are right, and no other job runs beside it.
 
@@ -15,10 +15,11 @@ So the votes also have the epoch in which the claim left the whole job, and one 
 
 To count every reset as silence was considered. One process that is killed with a byte unread would then block the rest.
 
-*What is left.* A job shrinks to one server, after the other ranks' exits. Its store's disk is copied. In one run that server now loses power, and returns with new processes and that disk. In another the job first grows whole, loses that server and shrinks to the rest, which are
+*The old disk.* A job shrinks to one server, after the other ranks' exits. Its store's disk is copied. In one run that server now loses power, and returns with new processes and that disk. In another the job first grows whole, loses that server and shrinks to the rest, which are
 then cut off as it returns with the same disk. The new processes have the same input in both. "A job survives the loss and return of any one host" makes them go on in the first, and "the winner is chosen whatever the store forgets" forbids it in the second.
+The first promise gave way: only a running member now lets a replacement into a shrunk job, and the error says to start anew. A job of new processes has no state to hand over, so it loses nothing by that. See [the decision](../one-step-once.md).
 
-**Test.** `crates/engine/tests/job/succession.rs`: `a_rank_that_was_left_out_does_not_go_on_once_every_witness_and_the_store_are_lost`, the one after it, `a_rank_that_was_left_out_does_not_take_new_votes_for_those_of_its_own_shrink`, and `known_issue_a_shrunk_job_of_new_processes_believes_an_old_disk`.
+**Test.** `crates/engine/tests/job/succession.rs`: `a_rank_that_was_left_out_does_not_go_on_once_every_witness_and_the_store_are_lost`, the one after it, `a_rank_that_was_left_out_does_not_take_new_votes_for_those_of_its_own_shrink`, and `a_shrunk_job_of_new_processes_does_not_believe_an_old_disk`. `python/tests/test_second_jobs.py`, `test_an_old_disk_lets_nobody_into_a_shrunk_job`.
 `a_close_shows_the_last_votes_and_a_reset_shows_none` and the one after it in `crates/graywire/src/watch/liveness_connection/tests.rs`, and `one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed` in `crates/graywire/tests/faults.rs`.
 With real processes: `a_rank_that_was_left_out_unawares_does_not_go_on_after_the_winners_have_died` in `crates/graywire/tests/store.rs`.
 

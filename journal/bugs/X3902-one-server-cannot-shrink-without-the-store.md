@@ -1,6 +1,6 @@
 # X3902: Most of a job cannot shrink without the store if it is all on one server
 
-**State:** impossible, without a second job. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
+**State:** open. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
 
 **How it showed.** In a job of engines, the first server had one rank and the store, and lost power. The second had two ranks, and its shrink timed out, though "if most of them answer, a shrink needs no store".
 
@@ -12,7 +12,7 @@ the worse bug, and which a server that has no store on its side now escapes.
 
 A second reader found the argument sound. Of three things one must go: this shrink, the return of any one host, and that replacements do not go on beside the old processes. The shrink costs least, since it only waits for the store.
 It timed out before this was found, too, so the exception in the guarantees corrects a sentence that was false. No frozen promise says that a shrink needs no store, but this case does miss D24, and so stays among the known issues.
-The same holds for [one host that has several servers](X5001-the-loss-of-one-host-bars-a-job.md).
+The return of any one host [has since been given up](../one-step-once.md), so the argument no longer holds. One host that has several servers now shrinks without the store. One server still cannot, since it cannot end the epoch that it leaves.
 
 **Test.** `crates/engine/tests/job/doubles.rs`, `known_issue_most_of_a_job_cannot_shrink_without_the_store_if_it_is_one_server`.
 

@@ -1,6 +1,6 @@
 # X5001: The loss and return of one host bars a job for good
 
-**State:** mended. It came with [X2405](X2405-a-majority-goes-on-beside-its-replacements.md)'s fix.
+**State:** by design. Its fix let one step commit twice, and [was taken out](../one-step-once.md) with its tests. Such a host's replacements need the launcher's word.
 
 **How it showed.** With six real processes, each in namespaces of its own, and a file over the kernel's boot id. In two cases every join timed out after one host had returned, with the embedded store and with etcd.
 In the first the host had three containers with networks of their own, and so three servers. In the second it had one rank, and the other five were ended and started again meanwhile, as a supervisor does with a script that exits when a step fails.

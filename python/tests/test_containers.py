@@ -120,9 +120,11 @@ def test_or_that_they_have_not_and_say_what_to_do(job, silence):
     assert all("GRAYWIRE_PREDECESSORS_STOPPED=true" in it for it in job.run(refusal))
 
 
-def test_a_host_that_has_several_servers_is_lost_and_returns(job, silence, tmp_path):
+def test_one_host_may_only_be_cut_off(job, silence, tmp_path, monkeypatch):
     first, second = new_boot(tmp_path), new_boot(tmp_path)
     silence(lambda _: first)
+    assert all(job.run(lambda: refusal(second)))
+    monkeypatch.setenv("GRAYWIRE_PREDECESSORS_STOPPED", "true")
     assert all(job.run(lambda: rejoin(second)))
 
 

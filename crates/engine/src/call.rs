@@ -282,6 +282,14 @@ pub enum Error {
     /// later one has taken the place of.
     #[error("the job has shrunk, and gone on without this rank")]
     LeftOut,
+    /// The job may have shrunk, and committed steps without this rank, in processes that have all been replaced since.
+    /// One join is refused so, and the next takes the job back to this rank's state.
+    #[error(
+        "the job may have shrunk and gone on without this rank, in processes that have since been replaced, so steps \
+         may have committed that no running rank has; start the job again from its last checkpoint, or resync again \
+         to go on from this rank's older state"
+    )]
+    Outlived,
     /// A join, a send or a receive found no partner in time.
     #[error("timed out after {0:?}")]
     TimedOut(Duration),

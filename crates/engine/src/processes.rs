@@ -45,6 +45,8 @@ struct History {
     shared: BTreeSet<u32>,
     /// The launcher has said that all before this one have ended.
     stopped_before: u32,
+    /// The latest's place among all ranks' replacements, from 1.
+    last_replacement: u64,
 }
 
 impl History {
@@ -87,8 +89,8 @@ pub(crate) struct Processes {
     histories: BTreeMap<Rank, History>,
     /// Those with a replaced process that still matters, and whose votes are not known.
     in_doubt: BTreeSet<Rank>,
-    /// The hosts of those processes that the driver has told of.
-    hosts: BTreeMap<(Rank, u32), u64>,
+    /// How many announcements of replacements it has read.
+    replacements: u64,
     /// Exits seen here, each with when to put it in the log and whether it was orderly.
     unreported: BTreeMap<(Rank, u32), (Time, bool)>,
 }
@@ -116,25 +118,13 @@ impl Processes {
         self.in_doubt.iter().copied().filter(|rank| self.histories[rank].doubles().next().is_some())
     }
 
-    pub fn note_hosts(&mut self, hosts: impl IntoIterator<Item = ((Rank, u32), u64)>) {
-        self.hosts.extend(hosts);
+    pub fn replacements(&self) -> u64 {
+        self.replacements
     }
 
-    pub fn host_of(&self, rank: Rank, incarnation: u32) -> Option<u64> {
-        let is_shared =
-            self.histories.get(&rank).is_some_and(|it| it.shared.contains(&incarnation));
-        self.hosts.get(&(rank, incarnation)).copied().filter(|_| !is_shared)
-    }
-
-    /// The one that has all the old processes of these ranks that may still run, if each rank has some.
-    pub fn host_of_doubles(&self, ranks: &[Rank]) -> Option<u64> {
-        let mut hosts = BTreeSet::new();
-        for &rank in ranks {
-            let mut doubles = self.histories.get(&rank)?.doubles().peekable();
-            doubles.peek()?;
-            hosts.extend(doubles.map(|it| self.host_of(rank, it)));
-        }
-        hosts.pop_first().filter(|_| hosts.is_empty())?
+    /// Whether the rank has been replaced since there had been so many `replacements`.
+    pub fn is_replaced_since(&self, rank: Rank, replacements: u64) -> bool {
+        self.histories.get(&rank).is_some_and(|it| it.last_replacement > replacements)
     }
 
     /// Whether a process that has exited or been replaced as `rank` may have accepted a claim in this `contest`.
@@ -205,7 +195,12 @@ impl Processes {
         started: Time,
         predecessors: &Predecessors,
     ) -> bool {
+        let next = self.replacements + 1;
+        self.replacements = next;
         self.change(rank, |it| {
+            if incarnation > it.stage.incarnation {
+                it.last_replacement = next;
+            }
             if *it.started.entry(incarnation).or_insert(started) != started {
                 it.shared.insert(incarnation);
             }

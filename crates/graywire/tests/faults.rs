@@ -346,7 +346,11 @@ fn most_of_a_job_is_killed_at_once_and_replaced() {
                 ids[1..].iter().for_each(|&id| kill(Pid::from_raw(id), signal).unwrap());
             }
             world.barrier().unwrap_err();
-            world.recover().unwrap();
+            // Unless a stop came late, so many have ended unseen that they could have shrunk the job first.
+            if let Err(error) = world.recover() {
+                assert_eq!(error, Error::Outlived);
+                world.recover().unwrap();
+            }
         }
         step(&world, 1, ELEMENTS).unwrap();
     });

@@ -23,7 +23,7 @@ pub fn raise(error: Error) -> PyErr {
         }
         Error::Fenced { step } => Fenced::new_err((message, step)),
         Error::Superseded => Superseded::new_err(message),
-        Error::LeftOut => LeftOut::new_err(message),
+        Error::LeftOut | Error::Outlived => LeftOut::new_err(message),
         Error::TimedOut(_) | Error::NotJoined(_) => TimedOut::new_err(message),
         Error::StreamBroken { .. } => StreamBroken::new_err(message),
         Error::Invalid(_) | Error::Settings(_) => PyValueError::new_err(message),

@@ -114,6 +114,8 @@ impl Engine {
     }
 
     fn apply(&mut self, mut entry: LogEntry) {
+        // A join that has been answered does not cover a replacement that is read after it.
+        self.follow_joins();
         if let LogEntry::Replaced { rank, incarnation, started, .. } = &mut entry
             && (*rank, *incarnation) == (self.config.rank, self.config.incarnation)
             && *started != self.started

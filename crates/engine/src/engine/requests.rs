@@ -76,14 +76,17 @@ impl Engine {
         if let Request::Collective(..) = request {
             self.note_call(group);
         }
+        if let Request::Join | Request::Resync = request
+            && let Err(error) = self.check_join(group)
+        {
+            self.release_messages(group);
+            self.effects.complete(ticket, Err(error), None);
+            return ticket;
+        }
         match (self.groups.get_mut(group), request) {
             (Some(_), Request::Shrink { origin, ranks }) => {
                 self.shrinks.add(Shrink::new(ticket, [origin, group], ranks, called_at, deadline));
                 self.has_work = true;
-            }
-            (Some(_), Request::Join | Request::Resync) if self.shrinks.is_retired(group) => {
-                self.release_messages(group);
-                self.effects.complete(ticket, Err(Error::LeftOut), None);
             }
             (Some(group), request) => {
                 group.submit(ticket, request, called_at, deadline, &mut self.effects)

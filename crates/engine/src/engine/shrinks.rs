@@ -7,12 +7,13 @@
 //!
 //! Only a member of the last winner may claim the next generation, unless one of its ancestors has been whole
 //! since, and its members have [been told so](regrowths). A process that has taken over a rank and joined nothing yet
-//! may take part, but cannot claim. What else holds for replacements is in [`enquiry`] and [`doubles`].
+//! may take part, but cannot claim. What else holds for replacements is in [`enquiry`], [`doubles`] and [`outlived`].
 
 mod detours;
 mod doubles;
 mod election;
 mod enquiry;
+mod outlived;
 mod regrowths;
 mod succession;
 
@@ -25,9 +26,12 @@ use self::detours::Stay;
 use self::election::Candidacy;
 use super::Engine;
 use crate::entry::{Ancestor, Claim, Runs};
-use crate::outcome::Intent;
 use crate::outcome::paxos::Acceptor;
+use crate::outcome::{Instance, Intent};
 use crate::{Done, Error, GroupId, Ticket, Votes};
+
+const NO_MEMBER: &str = "timed out: only a running member can let a replacement into a shrunk job, and none has \
+    answered; if none is left, stop all of the job's processes, and start it anew from its last checkpoint";
 
 /// The name under which [`Engine::open`] finds the communicator that a shrink has made.
 pub fn shrunk_name(origin: GroupId, generation: u32) -> String {
@@ -50,10 +54,19 @@ pub(super) struct Shrinks {
     /// Those that this process has asked for before it was [known](Engine::is_known), until it may reopen them. The same
     /// name may have won long ago, with other processes.
     unvouched: BTreeSet<GroupId>,
+    /// By their origins, for the lineages that the caller has joined.
+    outlooks: BTreeMap<GroupId, Outlook>,
     votes: Votes,
     /// Whether the barred ranks have changed since the requests to join were last pursued.
     has_bar_moved: bool,
     has_told_of_admission: bool,
+}
+
+/// How things stood when the caller last joined a communicator of a lineage, or was [refused](outlived).
+#[derive(Clone, Copy, Default)]
+struct Outlook {
+    replacements: u64,
+    store: Option<Instance>,
 }
 
 #[derive(Default)]
@@ -66,6 +79,8 @@ struct Lineage {
     asked_at: Option<Time>,
     /// The ranks that have answered this process's enquiries, each with whether it has vouched for the last winner.
     replies: BTreeMap<Rank, bool>,
+    /// Whether one of those is in the last winner.
+    has_member: bool,
     /// The communicator in which a member has last replied that it [waits](Engine::awaited_in).
     awaited_in: Option<GroupId>,
     /// Whether this process had sealed another claim when it heard of the last winner.
@@ -112,6 +127,8 @@ pub(super) struct Shrink {
     candidacy: Option<Candidacy>,
     /// When it next asks whether the last winner is still the job, if it waits to hear that.
     enquires_at: Option<Time>,
+    /// Whether it is waiting for any member of the last winner to answer that.
+    lacks_member: bool,
 }
 
 impl Shrink {
@@ -122,7 +139,7 @@ impl Shrink {
         called_at: Time,
         deadline: Duration,
     ) -> Self {
-        let (child, generation, candidacy, enquires_at) = Default::default();
+        let (child, generation, candidacy, enquires_at, lacks_member) = Default::default();
         Self {
             ticket,
             parent,
@@ -134,6 +151,7 @@ impl Shrink {
             generation,
             candidacy,
             enquires_at,
+            lacks_member,
         }
     }
 }
@@ -145,6 +163,10 @@ impl Shrinks {
 
     pub fn is_retired(&self, group: GroupId) -> bool {
         self.retired.contains(&group)
+    }
+
+    fn origin_of(&self, group: GroupId) -> GroupId {
+        self.origins.get(&group).copied().unwrap_or(group)
     }
 
     pub fn next_wake(&self) -> Time {
@@ -233,6 +255,7 @@ impl Engine {
                     self.shrinks.requests.push(shrink);
                     continue;
                 }
+                Ok(None) if shrink.lacks_member => Err(Error::NotJoined(NO_MEMBER.into())),
                 result => result.and_then(|it| it.ok_or(Error::TimedOut(shrink.deadline))),
             };
             self.end_shrink(shrink, result);
@@ -249,6 +272,7 @@ impl Engine {
 
     /// Takes a shrink as far as it can go now. What it should join may change as the log is read.
     fn pursue(&mut self, shrink: &mut Shrink) -> Result<Option<Done>, Error> {
+        shrink.lacks_member = false;
         if self.is_superseded() {
             return Err(Error::Superseded);
         }
@@ -276,6 +300,7 @@ impl Engine {
             && self.id_of(&shrunk_name(shrink.origin, generation), &shrink.ranks) == winner
         {
             self.stand_down(shrink);
+            self.check_outlived(shrink.origin)?;
             let has_joined = self.may_reopen(shrink)
                 && self.join_child(shrink, generation, last_parent)?.is_some();
             return Ok(has_joined.then_some(Done::Shrunk { generation }));
@@ -390,6 +415,7 @@ impl Engine {
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
         if let Some(child) = shrink.child.filter(|_| result.is_ok()) {
             self.arrive(child, false);
+            self.renew_outlook(child);
             self.shrinks.lineages.entry(shrink.origin).or_default().awaited_in = None;
         }
         let chain = self.shrinks.lineages.entry(shrink.origin).or_default().chain(shrink.origin);

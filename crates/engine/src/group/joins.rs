@@ -119,6 +119,11 @@ impl Group {
         !self.joiners.is_empty()
     }
 
+    /// Whether the caller waits to be told of a join.
+    pub fn is_awaited(&self) -> bool {
+        self.joiners.iter().any(|it| it.ticket.is_some())
+    }
+
     /// Whether it is being joined for a shrink.
     pub(super) fn is_joining_for_shrink(&self) -> bool {
         self.joiners.iter().any(|it| it.ticket.is_none())
@@ -185,9 +190,9 @@ impl Group {
         !self.participant.has_voted_to_join()
     }
 
-    /// Leaves it for good, since the job has gone on without it.
-    pub fn retire(&mut self, effects: &mut Effects) {
-        self.answer_joiners(|_| true, Err(Error::LeftOut), effects);
+    /// Leaves it, and ends the requests to join with this `error`, since the job may have gone on without it.
+    pub fn dismiss(&mut self, error: Error, effects: &mut Effects) {
+        self.answer_joiners(|_| true, Err(error), effects);
         self.leave(effects);
     }
 

@@ -172,11 +172,6 @@ impl<V: Clone> Proposer<V> {
         self.answers.get(&rank) == Some(&true)
     }
 
-    /// Whether it has that rank's answer to its present question.
-    pub fn has_answered(&self, rank: Rank) -> bool {
-        self.answers.contains_key(&rank)
-    }
-
     /// Takes a quorum's support. After the last phase its value is chosen, and after the others it has a new question.
     pub fn advance(&mut self, support: Support) -> Option<V> {
         self.phase = match self.phase {

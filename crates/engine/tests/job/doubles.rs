@@ -8,7 +8,7 @@ use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD};
 use crate::harness::{DEADLINE, Job};
-use crate::shrinks::{assert_sums, cut_apart, shrink};
+use crate::shrinks::{assert_outlived, assert_sums, cut_apart, shrink};
 
 fn replace_unseen(job: &mut Job, ranks: &[Rank]) {
     job.replaces_blindly = true;
@@ -22,8 +22,9 @@ fn resyncs(job: &mut Job, group: GroupId, ranks: &[Rank]) -> bool {
     tickets.into_iter().filter(|&it| job.wait(it).result.is_ok()).count() > 0
 }
 
+/// The callers try again, so that only a bar can stop them.
 fn grows_whole(job: &mut Job) -> bool {
-    resyncs(job, WORLD, &job.ranks())
+    (0..2).any(|_| resyncs(job, WORLD, &job.ranks()))
 }
 
 #[test]
@@ -93,6 +94,7 @@ fn nor_one_rank_that_others_may_have_chosen_before_they_exited() {
 fn a_join_that_is_barred_goes_on_as_soon_as_an_exit_is_seen() {
     let mut job = Job::new(3, 1);
     replace_unseen(&mut job, &[1, 2]);
+    assert_outlived(&mut job, WORLD, &[0]);
     let joins = [0, 1, 2].map(|rank| job.submit(rank, WORLD, Request::Resync));
     job.run_for(DEADLINE / 2);
     let now = job.now;
@@ -106,6 +108,7 @@ fn so_it_does_on_the_word_of_the_launcher() {
     replace_unseen(&mut job, &[1, 2]);
     job.replaces_blindly = false;
     (1..3).for_each(|rank| job.start(rank));
+    assert_outlived(&mut job, WORLD, &[0]);
     assert!(grows_whole(&mut job));
 }
 
@@ -164,22 +167,23 @@ fn a_process_that_reads_of_its_successor_says_that_it_has_ended() {
 }
 
 #[test]
-fn any_one_server_and_any_minority_can_be_replaced_unseen_again_and_again() {
-    let cases: [(u32, u32, &[&[Rank]]); 3] =
-        [(1, 2, &[&[0, 1]]), (2, 2, &[&[2, 3], &[0, 1]]), (5, 1, &[&[0, 1], &[2, 3], &[0, 4]])];
+fn any_minority_can_be_replaced_unseen_again_and_again() {
+    let cases: [(u32, u32, &[&[Rank]]); 2] =
+        [(2, 2, &[&[2, 3]]), (5, 1, &[&[0, 1], &[2, 3], &[0, 4]])];
     for (servers, nics, losses) in cases {
         let mut job = Job::new(servers, nics);
         for ranks in losses.repeat(2) {
             replace_unseen(&mut job, ranks);
-            assert!(grows_whole(&mut job), "{ranks:?}");
             let all = job.ranks();
+            assert!(resyncs(&mut job, WORLD, &all), "{ranks:?}");
             assert_sums(&mut job, WORLD, &all);
         }
     }
 }
 
+/// It may have seen their exits, and gone on alone.
 #[test]
-fn so_can_one_server_whose_loss_has_ended_the_rest_unless_they_chose_it_first() {
+fn one_server_whose_loss_has_ended_the_rest_is_replaced_only_once_it_is_known_to_have_ended() {
     for has_shrunk in [false, true] {
         let mut job = Job::new(3, 1);
         job.store_is_down = true;
@@ -193,74 +197,45 @@ fn so_can_one_server_whose_loss_has_ended_the_rest_unless_they_chose_it_first() 
         job.power_off(0);
         (0..2).for_each(|rank| job.start(rank));
         replace_unseen(&mut job, &[2]);
-        assert_eq!(grows_whole(&mut job), !has_shrunk);
-    }
-}
-
-fn place(job: &mut Job, incarnation: u32, hosts: &[u64]) {
-    let hosts = || (0..).zip(hosts).map(|(rank, &host)| ((rank, incarnation), host));
-    job.ranks().into_iter().for_each(|rank| job.engine(rank).handle_hosts(hosts()));
-}
-
-#[test]
-fn so_can_one_host_that_has_several_servers() {
-    // The hosts of the first two ranks' processes, by their incarnations.
-    let cases: [(&[[u64; 2]], bool); 5] = [
-        (&[[7, 7], [9, 9]], true),
-        (&[[7, 7], [7, 7]], false),
-        (&[[7, 8], [9, 9]], false),
-        (&[[7, 8], [9, 9], [5, 5]], false),
-        (&[[7, 7], [9, 9], [5, 5]], false),
-    ];
-    for (hosts, goes_on) in cases {
-        let mut job = Job::new(4, 1);
-        hosts[1..].iter().for_each(|_| replace_unseen(&mut job, &[0, 1]));
-        (0..).zip(hosts).for_each(|(incarnation, hosts)| place(&mut job, incarnation, hosts));
-        assert_eq!(grows_whole(&mut job), goes_on, "{hosts:?}");
+        assert!(!grows_whole(&mut job), "both go on");
+        job.config.predecessors_stopped = true;
+        job.start(2);
+        assert!(grows_whole(&mut job));
     }
 }
 
 #[test]
-fn so_such_a_host_shrinks_only_with_the_store_or_another_host() {
-    // The hosts, whether the store answers, and whether rank 3 does.
-    let cases = [
-        ([7, 7, 7, 8, 9], false, false, false),
-        ([7, 7, 7, 8, 9], true, false, true),
-        ([7, 7, 7, 8, 9], false, true, true),
-        ([7, 7, 7, 7, 7], false, false, true),
-    ];
-    for (hosts, has_store, is_heard, shrinks) in cases {
-        let mut job = Job::new(5, 1);
-        place(&mut job, 0, &hosts);
-        job.set_paused(3, !is_heard);
-        job.set_paused(4, true);
-        job.store_is_down = !has_store;
-        assert_eq!(shrink(&mut job, WORLD, &[0, 1, 2]).is_ok(), shrinks, "{hosts:?}");
-    }
-}
-
-#[test]
-fn so_can_the_ranks_that_a_shrink_has_left_out() {
+fn the_ranks_that_a_shrink_has_left_out_can_be_replaced_unseen() {
     let mut job = Job::new(5, 1);
     shrink(&mut job, WORLD, &[0, 1]).unwrap();
     replace_unseen(&mut job, &[2, 3, 4]);
     assert!(grows_whole(&mut job));
 }
 
-/// The first server holds the store, and is cut off. Another takes its place, and the second refills that one's store.
+/// The first server is the whole job, or can shrink to itself. It is cut off, and another takes its place.
 #[test]
-#[should_panic(expected = "both go on")]
-fn known_issue_one_server_goes_on_beside_its_replacements() {
-    let mut replaced = Job::new(2, 2);
-    replace_unseen(&mut replaced, &[0, 1]);
-    assert!(grows_whole(&mut replaced));
-
+fn one_server_does_not_go_on_beside_its_replacements() {
     let mut cut_off = Job::new(2, 2);
     (2..4).for_each(|rank| cut_off.set_paused(rank, true));
-    assert!(shrink(&mut cut_off, WORLD, &[0, 1]).is_err(), "both go on");
+    shrink(&mut cut_off, WORLD, &[0, 1]).unwrap();
+
+    for servers in [1, 2] {
+        let mut job = Job::new(servers, 2);
+        for _ in 0..2 {
+            job.config.predecessors_stopped = false;
+            replace_unseen(&mut job, &[0, 1]);
+            assert!(!grows_whole(&mut job), "both go on");
+            assert!(job.engine(0).barred().iter().eq(&[0, 1]));
+            job.config.predecessors_stopped = true;
+            replace_unseen(&mut job, &[0, 1]);
+            assert!(grows_whole(&mut job));
+            let all = job.ranks();
+            assert_sums(&mut job, WORLD, &all);
+        }
+    }
 }
 
-/// If it could, it would also go on when it is only cut off, beside its replacements.
+/// To end the epoch that it leaves takes the store or a second server.
 #[test]
 #[should_panic(expected = "TimedOut")]
 fn known_issue_most_of_a_job_cannot_shrink_without_the_store_if_it_is_one_server() {

@@ -5,7 +5,7 @@ use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD};
 use crate::harness::Job;
-use crate::shrinks::{assert_sums, cut_apart, resync, shrink};
+use crate::shrinks::{assert_outlived, assert_sums, cut_apart, resync, shrink};
 
 /// The `new` processes ask for the shrunk job of these `ranks`, and the rest recover it. It returns what those are told.
 fn recover(
@@ -64,7 +64,7 @@ fn nor_if_their_exits_are_seen_after_the_replacements_have_come() {
         job.engine(2).handle_exit_with(now, (rank, 0), false, Some(votes));
     }
     assert_eq!(recover(&mut job, first, &[0, 1, 2], &[0, 1]), [Err(Error::LeftOut)]);
-    assert_eq!(job.wait(waiting).result, Err(Error::LeftOut));
+    assert_eq!(job.wait(waiting).result, Err(Error::Outlived));
 }
 
 #[test]
@@ -127,6 +127,7 @@ fn a_subgroup_shrinks_once_it_has_grown_whole_with_the_replacements_of_winners_t
     job.start(0);
     let now = job.now;
     let [origin, _] = [0, 1].map(|rank| job.engine(rank).open(now, "pair", &[0, 1]).unwrap());
+    assert_outlived(&mut job, origin, &[1]);
     resync(&mut job, origin, &[0, 1]);
     let ticket = job.submit(1, origin, Request::Shrink { origin, ranks: vec![1] });
     assert_eq!(job.wait(ticket).result, Ok(Done::Shrunk { generation: 2 }));

@@ -207,7 +207,7 @@ fn a_replaced_winners_try_at_a_regrowth_lapses_once_the_whole_job_has_made_a_cal
     (1..5).for_each(|rank| job.kill_in_sight_of_all(rank));
     job.set_paused(0, false);
     (1..5).for_each(|rank| job.start(rank));
-    job.run_for(MOMENT);
+    crate::shrinks::assert_outlived(&mut job, WORLD, &[0, 5, 6]);
     resync(&mut job, WORLD, &[0, 1, 2, 3, 4, 5, 6]);
     assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4, 5, 6]);
     (0..5).for_each(|rank| job.kill_in_sight_of_all(rank));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use graywire_engine::{Append, Done, Event, GroupId, Request, Ticket, shrunk_name};
+use graywire_engine::{Append, Done, Error, Event, GroupId, Request, Ticket, shrunk_name};
 use graywire_wire::Rank;
 
 use crate::counting::{WORLD, add};
@@ -30,6 +30,8 @@ struct Callers {
     /// How many sums have succeeded, and the last of them whose result each process has, unless it is new.
     sums: u32,
     states: BTreeMap<Rank, u32>,
+    /// The processes that have been told, since their last sum, that the job may have gone on without them.
+    warned: BTreeSet<Rank>,
     /// The epochs in which the origin has been joined.
     whole_in: BTreeSet<u32>,
     /// Whether all have been asked to grow whole since the last of those.
@@ -59,7 +61,7 @@ impl Callers {
         }
         let states = job.ranks().into_iter().map(|it| (it, 0)).collect();
         let teams = job.ranks().into_iter().map(|it| (it, Some((origin, job.ranks())))).collect();
-        let (waiting, backup, whole_in, last_job, story) = Default::default();
+        let (waiting, backup, warned, whole_in, last_job, story) = Default::default();
         Self {
             job,
             origin,
@@ -70,6 +72,7 @@ impl Callers {
             backup,
             sums: 0,
             states,
+            warned,
             whole_in,
             is_regrowing: false,
             last_job,
@@ -80,6 +83,7 @@ impl Callers {
 
     fn start(&mut self, rank: Rank) {
         self.job.start(rank);
+        self.warned.remove(&rank);
         if self.origin != WORLD {
             open_subgroup(&mut self.job, rank);
         }
@@ -271,6 +275,9 @@ impl Callers {
             let result = self.job.wait((rank, ticket)).result;
             self.note(format!("  {rank} in {ranks:?}: {result:?}"));
             self.follow_timeouts(rank, result.is_err());
+            if matches!(result, Err(Error::LeftOut | Error::Outlived)) {
+                self.warned.insert(rank);
+            }
             if let Ok(Done::Shrunk { generation }) = result {
                 let (now, name) = (self.job.now, shrunk_name(origin, generation));
                 id = self.job.engine(rank).open(now, &name, &ranks).unwrap();
@@ -282,6 +289,7 @@ impl Callers {
     }
 
     /// A job that has grown whole goes on from whichever state its callers choose, of those that there were by then.
+    /// If the newest has been lost, some caller must have been warned.
     fn follow_regrowths(&mut self) {
         for (_, event) in std::mem::take(&mut self.job.events) {
             if let Event::Joined { group, epoch } = event
@@ -289,6 +297,9 @@ impl Callers {
                 && self.whole_in.insert(epoch)
                 && std::mem::take(&mut self.is_regrowing)
             {
+                let is_lost = self.states.values().max().is_some_and(|&it| it < self.sums);
+                let is_told = self.states.keys().any(|it| self.warned.contains(it));
+                assert!(!is_lost || is_told, "sums are lost unsaid:\n{}", self.story.join("\n"));
                 let is_in_job = |rank| {
                     self.states.get(rank) == Some(&self.sums)
                         && self.teams.get(rank).is_some_and(|team| {
@@ -321,7 +332,8 @@ impl Callers {
     /// Tries to go on as it is, as the whole job, and as each of these sets of ranks.
     fn go_on(&mut self, plans: &[Vec<Rank>]) -> Option<Vec<Rank>> {
         let origin = self.origin;
-        for plan in [None].into_iter().chain(plans.iter().map(Some)) {
+        // The first resync may be refused, only to warn its caller.
+        for plan in [None, None].into_iter().chain(plans.iter().map(Some)) {
             if let Some((_, ranks)) = self.jobs().pop() {
                 return Some(ranks);
             }
@@ -365,6 +377,7 @@ impl Callers {
                     );
                     (self.sums, self.last_job) = (self.sums + 1, ranks.clone());
                     self.regrowth = None;
+                    self.warned.retain(|it| !ranks.contains(it));
                     self.states.extend(ranks.iter().map(|&it| (it, self.sums)));
                 }
             }
@@ -444,7 +457,7 @@ fn run_both_sides(seed: u64) -> bool {
         old_job.iter().flatten().filter(|it| voters.contains(it)).map(|&it| layout.server_of(it)),
     );
     let story = [old.story, new.story].concat().join("\n");
-    assert!(servers.len() < 2 || new_job.is_none(), "{old_job:?} and {new_job:?} go on:\n{story}");
+    assert!(servers.is_empty() || new_job.is_none(), "{old_job:?} and {new_job:?} go on:\n{story}");
     servers.len() > 1
 }
 

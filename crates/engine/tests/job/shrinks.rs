@@ -47,6 +47,22 @@ pub fn resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
     }
 }
 
+#[track_caller]
+pub fn assert_lacks_a_member(result: Result<GroupId, Error>) {
+    let is_told =
+        matches!(&result, Err(Error::NotJoined(it)) if it.contains("only a running member"));
+    assert!(is_told, "{result:?}");
+}
+
+/// These ranks are told that they may have outlived the job, so that they can go back to their state.
+#[track_caller]
+pub fn assert_outlived(job: &mut Job, group: GroupId, ranks: &[Rank]) {
+    job.run_for(MOMENT);
+    for ticket in Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync))) {
+        assert_eq!(job.wait(ticket).result, Err(Error::Outlived));
+    }
+}
+
 #[test]
 fn only_one_side_of_a_cut_goes_on() {
     for gap in [Duration::ZERO, MOMENT / 50, MOMENT] {
@@ -429,15 +445,18 @@ fn a_replacement_does_not_reopen_a_winner_that_the_job_has_outgrown() {
 }
 
 #[test]
-fn replacements_reopen_a_winner_once_all_other_ranks_have_exited() {
+fn replacements_alone_do_not_reopen_a_winner_though_all_other_ranks_have_exited() {
     let mut job = Job::new(3, 1);
     job.kill(0);
-    let group = shrink(&mut job, WORLD, &[1, 2]).unwrap();
+    shrink(&mut job, WORLD, &[1, 2]).unwrap();
     for rank in [1, 2] {
         job.kill(rank);
         job.start(rank);
     }
-    assert_eq!(shrink(&mut job, WORLD, &[1, 2]), Ok(group));
+    assert_lacks_a_member(shrink(&mut job, WORLD, &[1, 2]));
+    job.start(0);
+    resync(&mut job, WORLD, &[0, 1, 2]);
+    assert_sums(&mut job, WORLD, &[0, 1, 2]);
 }
 
 /// Ranks 0 to 2 are new, and have been through a join, but the store has lost the first shrink and is not refilled.

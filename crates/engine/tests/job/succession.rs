@@ -7,7 +7,10 @@ use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD};
 use crate::harness::{DEADLINE, Job};
-use crate::shrinks::{assert_sums, cut_apart, regrow_without_telling, resync, shrink};
+use crate::shrinks::{
+    assert_lacks_a_member, assert_outlived, assert_sums, cut_apart, regrow_without_telling, resync,
+    shrink,
+};
 
 /// Kills a member of the shrunk job, and says whether its replacement gets in.
 fn replace(job: &mut Job, rank: Rank, group: GroupId, ranks: &[Rank]) -> bool {
@@ -107,6 +110,7 @@ fn replacements_alone_do_not_go_on_beside_a_rank_that_grows_whole_without_them()
     job.cut.clear();
     job.set_paused(2, false);
     (0..2).for_each(|rank| job.start(rank));
+    assert_outlived(&mut job, WORLD, &[2]);
     resync(&mut job, WORLD, &[0, 1, 2]);
     assert_sums(&mut job, WORLD, &[0, 1, 2]);
     assert!(!goes_on, "both go on");
@@ -239,6 +243,9 @@ fn recover_with_replacements(has_shrunk_again: bool, shows_votes: bool) -> Resul
     let recovery = job.submit(2, first, Request::Join);
     let result = job.wait(recovery).result;
     entries.into_iter().for_each(|it| _ = job.wait(it));
+    if result.is_err() {
+        assert_outlived(&mut job, WORLD, &[3]);
+    }
     resync(&mut job, WORLD, &[0, 1, 2, 3]);
     result
 }
@@ -246,14 +253,15 @@ fn recover_with_replacements(has_shrunk_again: bool, shows_votes: bool) -> Resul
 #[test]
 fn nor_do_the_winners_replacements_bring_back_the_shrunk_job_that_it_is_in() {
     assert_eq!(recover_with_replacements(true, true), Err(Error::LeftOut));
-    [true, false].into_iter().for_each(|it| _ = recover_with_replacements(false, it).unwrap());
+    recover_with_replacements(false, true).unwrap();
 }
 
-/// The third rank has the same input as if they had not shrunk again.
+/// The third rank has the same input whether or not they have shrunk again.
 #[test]
-#[should_panic(expected = "it goes on")]
-fn known_issue_they_do_if_nobody_has_seen_the_winners_votes() {
-    assert!(recover_with_replacements(true, false).is_err(), "it goes on");
+fn nor_if_nobody_has_seen_the_winners_votes() {
+    for has_shrunk_again in [true, false] {
+        assert_eq!(recover_with_replacements(has_shrunk_again, false), Err(Error::Outlived));
+    }
 }
 
 #[test]
@@ -272,8 +280,7 @@ fn a_rank_outlives_voters_whose_choice_it_knows_and_a_few_whose_votes_it_does_no
 
 /// Rank 0 cannot tell this from a run in which its server lost power just after the disk was copied.
 #[test]
-#[should_panic(expected = "both go on")]
-fn known_issue_a_shrunk_job_of_new_processes_believes_an_old_disk() {
+fn a_shrunk_job_of_new_processes_does_not_believe_an_old_disk() {
     let mut job = Job::new(3, 1);
     (1..3).for_each(|rank| job.kill_in_sight_of_all(rank));
     shrink(&mut job, WORLD, &[0]).unwrap();
@@ -289,7 +296,7 @@ fn known_issue_a_shrunk_job_of_new_processes_believes_an_old_disk() {
     job.wipe_store();
     job.write(old_disk);
     job.start(0);
-    assert!(shrink(&mut job, WORLD, &[0]).is_err(), "both go on");
+    assert_lacks_a_member(shrink(&mut job, WORLD, &[0]));
 }
 
 #[test]

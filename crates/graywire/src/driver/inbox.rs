@@ -34,8 +34,6 @@ pub enum DriverInput {
     /// An entry of the log that is the engine's.
     Entry(Vec<u8>),
     Arrival(Process, Contact),
-    /// The running kernel that a process is on.
-    Machine(Process, u64),
     /// The network namespace that a replacement runs in.
     Namespace(Process, u64),
     GaveUp(GaveUp),

@@ -65,8 +65,6 @@ struct Ports {
 /// What a rank knows of the job.
 struct Map {
     nics: Arc<NicMap>,
-    /// For [`Engine::handle_hosts`].
-    hosts: Vec<((Rank, u32), u64)>,
     network: Network,
     route: Destination,
     datagram_bytes: usize,
@@ -289,7 +287,6 @@ impl Map {
         let layout = Layout::uniform(fabric.servers, fabric.nics, fabric.servers_per_leaf);
         Ok(Self {
             nics: Arc::new(NicMap::one_each(Arc::new(layout))),
-            hosts: Vec::new(),
             network: attachment.network,
             route: Destination::Leaf(attachment.leaf, fabric.attachment(rank).0, attachment.port),
             datagram_bytes: rank_info.datagram_bytes,
@@ -309,7 +306,6 @@ impl Map {
         }
         Self {
             nics,
-            hosts: membership.machines().map(|(rank, machine)| ((rank, 0), machine)).collect(),
             network: membership.network(),
             route: Destination::Direct(addresses),
             datagram_bytes: membership.datagram_bytes,
@@ -329,8 +325,7 @@ impl Registration {
     ) -> Result<Driver, Error> {
         let Self { settings, own, ended, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
-        let Map { nics, mut hosts, network, route, datagram_bytes, spin } = map;
-        hosts.push(((own.rank, own.incarnation), ports.rank_info.machine));
+        let Map { nics, network, route, datagram_bytes, spin } = map;
         let layout = nics.ranks().clone();
         let (key, Process { rank, incarnation }) = (bootstrap.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -397,8 +392,7 @@ impl Registration {
             policy: settings.policy,
             network,
         };
-        let mut engine = Engine::new(config, Arc::new(heap.clone()), peers.peer_view(), now());
-        engine.handle_hosts(hosts);
+        let engine = Engine::new(config, Arc::new(heap.clone()), peers.peer_view(), now());
         let (log, size) = (Log::new(rank, nics.clone()), settings.size);
         let recorder = Recorder::new(&settings, key, own, &nics);
         let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);

@@ -64,8 +64,6 @@ pub struct JobMembership {
     /// A digest of every first process's nonce. Some may be an earlier run's, if the store has gone back to a backup.
     salt: [u8; 16],
     slots: Vec<RankSlot>,
-    /// By their numbers in the slots.
-    machines: BTreeMap<u32, u64>,
     pub datagram_bytes: usize,
     queue_bytes: usize,
     cross_rail: bool,
@@ -172,7 +170,6 @@ impl JobMembership {
             server: number(&mut servers, rank_info.server),
         });
         let slots = Vec::from_iter(slots);
-        let machines = machines.into_iter().map(|(id, at)| (at, id)).collect();
         let least =
             |of: fn(&RankInfo) -> usize| rank_infos.iter().map(of).min().unwrap_or_default();
         let queue_bytes = least(|rank_info| rank_info.queue_bytes);
@@ -190,7 +187,6 @@ impl JobMembership {
         Ok(Self {
             salt: bytemuck::cast(["salt", "salt 2"].map(|it| Key(first.nonce).tag(it, &nonces))),
             slots,
-            machines,
             datagram_bytes: least(|rank_info| rank_info.datagram_bytes)
                 .min(queue_bytes / MIN_QUEUE_FRAMES),
             queue_bytes,
@@ -273,12 +269,6 @@ impl JobMembership {
         self.slots.iter().map(|slot| &slot.contact)
     }
 
-    /// The machine of each rank's first process.
-    pub fn machines(&self) -> impl Iterator<Item = (Rank, u64)> {
-        let slots = (0..).zip(&self.slots);
-        slots.filter_map(|(rank, slot)| Some((rank, *self.machines.get(&slot.machine)?)))
-    }
-
     /// How many ranks compete for the cores of `rank`'s machine.
     pub fn ranks_beside(&self, rank: Rank) -> usize {
         let machine = self.slots[rank as usize].machine;
@@ -349,14 +339,6 @@ mod tests {
     fn nor_do_runs_that_share_only_rank_0s_claim() {
         let run = |nonce| JobMembership::of(&[rank_info(0), rank_info(nonce)]).unwrap();
         assert_ne!(run(1).run_key(Key([1; 16])), run(2).run_key(Key([1; 16])));
-    }
-
-    /// A replacement may come to any of them, and they must then be told from its own.
-    #[test]
-    fn machines_are_listed_though_each_has_one_server() {
-        let on = |machine: u8| RankInfo { machine: machine.into(), ..rank_info(machine) };
-        let membership = JobMembership::of(&[on(7), on(8)]).unwrap();
-        assert_eq!(Vec::from_iter(membership.machines()), [(0, 7), (1, 8)]);
     }
 
     proptest! {

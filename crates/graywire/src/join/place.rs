@@ -229,9 +229,8 @@ fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
         let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
         inbox.post(match (arrival(&entry), moved, gave_up) {
-            (Some((process, RankInfo { contact, machine, network, .. })), ..) => {
+            (Some((process, RankInfo { contact, network, .. })), ..) => {
                 inbox.post(DriverInput::Namespace(process, network));
-                inbox.post(DriverInput::Machine(process, machine));
                 DriverInput::Arrival(process, contact)
             }
             (_, Some((process, index, address)), _) => DriverInput::Moved(process, index, address),

@@ -25,7 +25,7 @@ pub(super) const TURN: Duration = Duration::from_millis(100);
 pub(super) struct Candidacy {
     since: Time,
     proposer: Option<Proposer<Claim>>,
-    /// Whether the log has been given a claim that had no majority, or one on a single host.
+    /// Whether the log has been given a claim that only it can confirm.
     is_logged: bool,
     pub wake: Time,
 }
@@ -107,8 +107,9 @@ impl Engine {
                 has_question = true;
                 continue;
             };
-            let is_alone = |it: &Vec<Rank>| self.is_host_alone(it, |it| proposer.has_answered(it));
-            if support == Support::Majority && !electorates.iter().any(is_alone) {
+            // Whoever outlives a subgroup's first winners needs the log for a sign of them.
+            let needs_log = origin != GroupId::WORLD && chosen.generation == 1;
+            if support == Support::Majority && !needs_log {
                 return self.announce(chosen);
             }
             // The others may have replaced these ranks, or gone on without them and finished. Only the log can say.
@@ -182,6 +183,7 @@ impl Engine {
                     lineage.awaited_in = awaited_in.or(lineage.awaited_in);
                 }
                 *lineage.replies.entry(from).or_default() |= vouches;
+                lineage.has_member |= is_in;
                 if is_in && self.has_joined(winner) {
                     self.shrinks.unvouched.remove(&winner);
                 }

@@ -4,8 +4,9 @@
 //! once they have seen all the processes exit that they do know, they may shrink in their turn. Those processes are
 //! the lineage's *founders*: each is its rank's first, or has been through a join of the whole.
 //!
-//! So a replacement opens the last winner only once a founder among its members has *vouched* that it is still the job,
-//! or else all the ranks outside it that have not exited. And only a founder claims before those ranks have replied.
+//! So a replacement opens the last winner only once a running member has *vouched* that it is still the job. The log
+//! will not do, since it may have gone back. Unless that member is a founder, all the ranks outside that have not
+//! exited must vouch too. And only a founder claims before those ranks have replied.
 //!
 //! The job may also have gone back to an earlier winner. A replacement enters that only if a founder waits for it there.
 
@@ -21,11 +22,14 @@ impl Engine {
     pub(super) fn may_reopen(&mut self, shrink: &mut Shrink) -> bool {
         let lineage = self.shrinks.lineages.entry(shrink.origin).or_default();
         let (winner, replies) = (lineage.winner(shrink.origin), lineage.replies.clone());
+        let has_member = lineage.has_member;
         let has_vouched = |rank: &Rank| replies.get(rank) == Some(&true);
         let mut awaited = self.outsiders(shrink.origin);
         awaited.retain(|it| !has_vouched(it));
-        let may_reopen =
-            awaited.is_empty() || shrink.ranks.iter().any(has_vouched) || self.has_entered(winner);
+        let may_reopen = has_member && awaited.is_empty()
+            || shrink.ranks.iter().any(has_vouched)
+            || self.has_entered(winner);
+        shrink.lacks_member = !may_reopen && !has_member;
         if may_reopen {
             self.shrinks.unvouched.remove(&winner);
         }

@@ -7,7 +7,7 @@ use super::Lineage;
 use crate::entry::Claim;
 use crate::group::Position;
 use crate::outcome::paxos::Support;
-use crate::{Engine, GroupId};
+use crate::{Engine, Error, GroupId};
 
 impl Engine {
     /// Sets a `claim` aside, and says so, if the last winner came after it and its voters had not heard of it. Whoever
@@ -126,7 +126,7 @@ impl Engine {
     pub(super) fn retire(&mut self, id: GroupId) {
         self.shrinks.retired.insert(id);
         if let Some(group) = self.groups.fetch(id, &mut self.effects) {
-            group.retire(&mut self.effects);
+            group.dismiss(Error::LeftOut, &mut self.effects);
         }
     }
 
