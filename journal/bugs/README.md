@@ -1,7 +1,7 @@
 # Bugs
 
 One file for each bug that the review of `5ce9171` found, and for each that has been found since (X). It says how the bug showed, what caused it,
-how it was fixed, which test shows it and what the fix cost. The [README](../../README.md#known-issues) describes the open ones for users.
+how it was fixed, which test shows it and what the fix cost. [Known issues](../../docs/known-issues.md) describes the open ones for users.
 `scripts/bug-index` writes this page.
 
 ## Open
