@@ -65,8 +65,8 @@ class Job:
         program, agent = self.hosts.folder / "mpi_rank", self.hosts.folder / "enter"
         addresses = [f"10.0.0.{host + 1}" for host in range(len(self.hosts.hosts))]
         if not program.exists():
-            build = ["mpicc", "-O3", "-march=native", _HERE / "mpi_rank.c", "-o", program, "-lm"]
-            subprocess.run(build, check=True)
+            source, flags = _HERE / "mpi_rank.c", ["-O3", "-march=native", "-lm"]
+            subprocess.run(["mpicc", source, "-o", program, *flags], check=True)
             # mpirun starts each host's daemon through this script, as it would through ssh.
             choices = "".join(
                 f'{address}) exec {shlex.join(self.hosts.on(host))} sh -c "$*";;\n'

@@ -52,7 +52,7 @@ def under_torchft(rounds: int) -> list[str]:
     faults = {"killed": "A replica is killed", "paused": "A replica is paused"}
     faults |= {"gray": "A NIC loses 5%", "dead": "A NIC dies"}
     with tempfile.NamedTemporaryFile() as file:
-        command = [sys.executable, ROOT / "benchmarks/torchft/measure.py", "--faults", *faults]
+        command = [sys.executable, f"{ROOT}/benchmarks/torchft/measure.py", "--faults", *faults]
         command += ["--runs", str(rounds), "--steps", "20", "--timeout", "5", "--json", file.name]
         subprocess.run(command, check=True, stdout=sys.stderr)
         runs = json.loads(Path(file.name).read_text())

@@ -24,7 +24,7 @@ mod study;
 
 use std::ffi::OsString;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use graywire_lab::Program;
 
 use failure::Failure;
@@ -40,6 +40,38 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Test every rail's reach, MTU, loss and rate; run it under the job's launcher
+    Doctor(doctor::Doctor),
+    /// Show a running job, its problems first
+    Status(operate::Show),
+    /// Take a link out of service without stopping the job
+    Drain(operate::Drain),
+    /// Let a drained link return
+    Undrain(operate::Drain),
+    /// Print a running job's metrics, or serve them to Prometheus
+    Metrics(operate::Metrics),
+    /// Merge ranks' flight records into a trace for Perfetto
+    Trace(operate::Trace),
+    /// Judge this machine's links from counts at their two ends, and tell running jobs
+    Agent(agent::Agent),
+    /// Serve one job's store, for ranks that are given its address
+    Store(store::Store),
+    /// Time a collective over a range of sizes, with the flags and columns of nccl-tests
+    Perf(graywire_perf::Args),
+    #[command(flatten)]
+    Lab(Lab),
+    /// Be one of the lab's own processes
+    #[command(hide = true)]
+    Internal {
+        role: String,
+        #[arg(last = true)]
+        command: Vec<OsString>,
+    },
+}
+
+/// The laboratory's commands, which no real job needs.
+#[derive(Subcommand)]
+enum Lab {
     /// Run a small job through a gray link, or another of the scenarios that are built in
     Demo(demo::Demo),
     /// Run a scenario and its fault-free twin as real processes, and check every result and promise
@@ -54,24 +86,6 @@ enum Command {
     Launch(run::Launch),
     /// Apply an event to the running fabric, or end one with the kind `clear`
     Fault(fault::Fault),
-    /// Show a running job, its problems first
-    Status(operate::Show),
-    /// Test every rail's reach, MTU, loss and rate; run it under the job's launcher
-    Doctor(doctor::Doctor),
-    /// Take a link out of service without stopping the job
-    Drain(operate::Drain),
-    /// Let a drained link return
-    Undrain(operate::Drain),
-    /// Print a running job's metrics, or serve them to Prometheus
-    Metrics(operate::Metrics),
-    /// Judge this machine's links from counts at their two ends, and tell running jobs
-    Agent(agent::Agent),
-    /// Merge ranks' flight records into a trace for Perfetto
-    Trace(operate::Trace),
-    /// Serve one job's store, for ranks that are given its address
-    Store(store::Store),
-    /// Time a collective over a range of sizes, with the flags and columns of nccl-tests
-    Perf(graywire_perf::Args),
     /// Judge recorded histories against the promises
     Check(check::Check),
     /// Kill, pause and partition real processes at random, and judge the histories
@@ -82,13 +96,18 @@ enum Command {
     Regret(regret::Regret),
     /// Show an earlier report again, or draw it as a page or a chart
     Render(render::Render),
-    /// Be one of the lab's own processes
-    #[command(hide = true)]
-    Internal {
-        role: String,
-        #[arg(last = true)]
-        command: Vec<OsString>,
-    },
+}
+
+/// The command line, whose help lists the laboratory's commands under a heading of their own.
+fn command_line() -> clap::Command {
+    let mut line = Cli::command().subcommand_help_heading("Running and operating a job");
+    let mut listed = String::from("The laboratory:");
+    for each in Lab::augment_subcommands(clap::Command::new("lab")).get_subcommands() {
+        let about = each.get_about().cloned().unwrap_or_default();
+        listed += &format!("\n  {:10}{about}", each.get_name());
+        line = line.mut_subcommand(each.get_name(), |it| it.hide(true));
+    }
+    line.after_help(listed)
 }
 
 /// Runs the command with `args`, the first of which is the program's name, and returns its status.
@@ -103,7 +122,8 @@ pub fn main(args: impl IntoIterator<Item = impl Into<OsString>>) -> u8 {
 /// running `program` with further arguments, so it must lead here: `python -m graywire`, say.
 pub fn main_as(program: Vec<OsString>, args: impl IntoIterator<Item = impl Into<OsString>>) -> u8 {
     graywire::set_store_command([&program[..], &["store".into(), "--job".into()]].concat());
-    match Cli::try_parse_from(args.into_iter().map(Into::into)) {
+    let matches = command_line().try_get_matches_from(args.into_iter().map(Into::into));
+    match matches.and_then(|it| Cli::from_arg_matches(&it)) {
         Ok(cli) => execute(cli.command, Program(program)).unwrap_or_else(Failure::complain),
         Err(error) => {
             let _ = error.print();
@@ -114,13 +134,13 @@ pub fn main_as(program: Vec<OsString>, args: impl IntoIterator<Item = impl Into<
 
 fn execute(command: Command, program: Program) -> Result<u8, Failure> {
     match command {
-        Command::Demo(demo) => demo.execute(program),
-        Command::Run(run) => run.execute(program),
-        Command::Sim(sim) => sim.execute(),
-        Command::Sweep(sweep) => sweep.execute(program),
-        Command::Compare(compare) => compare.execute(program),
-        Command::Launch(launch) => launch.execute(program),
-        Command::Fault(fault) => fault.execute(),
+        Command::Lab(Lab::Demo(demo)) => demo.execute(program),
+        Command::Lab(Lab::Run(run)) => run.execute(program),
+        Command::Lab(Lab::Sim(sim)) => sim.execute(),
+        Command::Lab(Lab::Sweep(sweep)) => sweep.execute(program),
+        Command::Lab(Lab::Compare(compare)) => compare.execute(program),
+        Command::Lab(Lab::Launch(launch)) => launch.execute(program),
+        Command::Lab(Lab::Fault(fault)) => fault.execute(),
         Command::Status(show) => show.execute(),
         Command::Doctor(doctor) => doctor.execute(),
         Command::Drain(drain) => drain.execute(true),
@@ -130,11 +150,11 @@ fn execute(command: Command, program: Program) -> Result<u8, Failure> {
         Command::Trace(trace) => trace.execute(),
         Command::Store(store) => store.execute(),
         Command::Perf(args) => Ok(u8::from(!graywire_perf::run(&args)?)),
-        Command::Check(check) => check.execute(),
-        Command::Chaos(chaos) => chaos.execute(&program),
-        Command::Campaign(campaign) => campaign.execute(),
-        Command::Regret(regret) => regret.execute(program),
-        Command::Render(render) => render.execute(),
+        Command::Lab(Lab::Check(check)) => check.execute(),
+        Command::Lab(Lab::Chaos(chaos)) => chaos.execute(&program),
+        Command::Lab(Lab::Campaign(campaign)) => campaign.execute(),
+        Command::Lab(Lab::Regret(regret)) => regret.execute(program),
+        Command::Lab(Lab::Render(render)) => render.execute(),
         Command::Internal { role, command } => {
             Ok(graywire_lab::serve(&role, &Program(command)).map(|()| 0)?)
         }

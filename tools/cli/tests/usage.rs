@@ -64,3 +64,11 @@ fn a_bad_variable_starts_nothing() {
         assert!(status == Some(2) && text.contains(name), "{text}");
     }
 }
+
+#[test]
+fn the_help_lists_the_laboratorys_commands_apart() {
+    let (_, help) = said(Bench::new(&[]).output("--help"));
+    let (job, laboratory) = help.split_once("The laboratory:").unwrap();
+    assert!(job.contains("\n  status ") && !job.contains("\n  sim "), "{help}");
+    assert!(laboratory.contains("\n  sim ") && !laboratory.contains("\n  status "), "{help}");
+}
