@@ -92,7 +92,7 @@ class Client:
         )
         if out:
             self.has_shrunk(known={0})
-        self.joined()
+        self.begin()
         if self.job.get("steady"):
             threading.Thread(target=self.watch_links, daemon=True).start()
         while True:
@@ -131,10 +131,16 @@ class Client:
         self.epoch = f"{self.group}.{self.epochs()[self.group]}"
         self.log.write("joined", epoch=self.epoch, size=self.comm.size, servers=self.comm.servers)
 
+    def begin(self) -> None:
+        if self.comm.must_resync:
+            self.recover()
+        else:
+            self.joined()
+
     def recover(self) -> None:
         while True:
             try:
-                self.comm.resync()
+                self.comm.resync(0)  # Whoever resyncs makes a roll call next.
                 return self.joined()
             except (graywire.TimedOut, graywire.StepFailed, graywire.Fenced) as error:
                 self.log.write("unrecovered", text=repr(error))
@@ -143,7 +149,7 @@ class Client:
         known = set(self.epochs())
         self.comm = self.comm.shrink([self.comm.servers[-1]])
         self.has_shrunk(known)
-        self.joined()
+        self.begin()
 
     def has_shrunk(self, known: set[int]) -> None:
         (self.group,) = set(self.epochs()) - known

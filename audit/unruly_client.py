@@ -1,6 +1,7 @@
 """One rank of `unruly.py`: it calls, and after an error does whatever the documents let a caller do.
 
-It never compares notes with another rank, and never calls `resync`.
+It never compares notes with another rank, and calls `resync` only because a rank has been replaced.
+The step that all then give names an era, in which each counts its calls from 0.
 """
 
 import json
@@ -23,7 +24,7 @@ FOLDER, LIFE = Path(sys.argv[1]), int(sys.argv[2])
 JOB = json.loads((FOLDER / "job.json").read_text())
 RANK = int(os.environ["RANK"])
 LOG = Writer(FOLDER, f"rank-{RANK}")
-ERRORS = (graywire.StepFailed, graywire.Fenced, graywire.TimedOut)
+ERRORS = (graywire.StepFailed, graywire.Fenced, graywire.TimedOut, graywire.ResyncNeeded)
 
 
 def unruly() -> bool:
@@ -35,11 +36,26 @@ class Caller:
         self.name, self.comm, self.made, self.sent = name, comm, 0, 0
         self.random = random.Random(f"{JOB['seed']} {name} {LIFE}")
         self.retries: list[tuple[int, np.ndarray]] = []
-        self.write("joined", first=not comm.is_replacement, size=comm.size)
+        self.era, self.must_resync = 0, comm.is_replacement
         self.awaited: tuple[np.ndarray, graywire.Handle] | None = None
 
     def write(self, event: str, **fields: object) -> None:
-        LOG.write(event, comm=self.name, id=LIFE, **fields)
+        LOG.write(event, comm=self.name, id=LIFE, era=self.era, **fields)
+
+    def resync(self) -> None:
+        """Each proposes the time, and the latest is taken."""
+        step = time.monotonic_ns()
+        while True:
+            try:
+                self.comm.resync(step)
+                break
+            except graywire.StepMismatch as error:
+                step = error.highest
+            except ERRORS as error:
+                self.write("no recovery", why=str(error))
+                step = time.monotonic_ns()
+        self.era, self.made, self.must_resync = step, 0, False
+        self.retries, self.awaited = [], None
 
     def prepare(self) -> tuple[int, int, np.ndarray]:
         """The head of the array has a slot for each member, which says whose call it is, and which."""
@@ -61,6 +77,7 @@ class Caller:
         try:
             wait()
         except ERRORS as error:
+            self.must_resync |= "has asked to resync" in str(error)
             told = {key: getattr(error, key, None) for key in ("step", "committed")}
             intact = zlib.crc32(array.data) == before
             self.write("end", n=n, how=type(error).__name__, intact=intact, why=str(error), **told)
@@ -131,6 +148,8 @@ class Caller:
     def run(self) -> None:
         try:
             while True:
+                if self.must_resync or self.comm.must_resync:
+                    self.resync()
                 self.random.choice([self.block, self.overlap])()
                 if self.comm.failure:
                     self.react()

@@ -21,6 +21,7 @@ def add(comm, step):
         comm.all_reduce(data, step=step)
     except graywire.StepFailed as error:
         board[FAILED, comm.rank] += 1
+        comm.resync(step)
         return (error.step, error.rank) == (1, victim) and (data == mine).all() and add(comm, step)
     return (data == np.arange(1000) * (size * (size + 1) // 2) + step * size).all()
 
@@ -37,6 +38,8 @@ def start(rank):
             assert add(comm, 0)
             board[SUMMED, rank] = 1
             time.sleep(1e6 * (rank == victim))
+        else:
+            comm.resync(1)
         assert add(comm, 1) and add(comm, 2)
         board[AGAIN, rank] = 1
         time.sleep(1e6)

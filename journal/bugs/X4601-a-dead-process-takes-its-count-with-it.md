@@ -1,7 +1,7 @@
 # X4601: A call that failed on a process which then died can succeed with its replacement
 
-**State:** partly mended. It is mended where another member on the dead process's server lives on, or where one of two members on other servers could be reached before it died.
-It is open for a process that died cut off, with its whole server, and impossible if its machine is then lost too. It is the second sentence of limit 4, and only a caller that ignores the first gets a wrong sum by it.
+**State:** mended. [No count outlives a process](../no-count-outlives-a-process.md) now: after a replacement no collective runs until all have given one step, and the next calls are new ones.
+The keepers and the shared header that this file describes are deleted. The test is `a_call_that_failed_on_a_process_that_died_cut_off_is_not_added_to_the_next`, in `crates/engine/tests/job/replacements.rs`.
 
 **How it showed.** The model and the unruly callers' judge both leave such calls out, by rules that were added after they had failed. With four real ranks: step 0 fails on all, rank 3 alone calls step 1,
 is told that it failed, and is killed. Its replacement and the other three then make call 1, and it is OK. So one process was told Failed of a place in the count that is OK on others.

@@ -24,3 +24,5 @@ To tell every member of a nomination that has carried would make it rarer, and h
 **Test.** `lab/sim/tests/known_failures.rs`: `a_close_without_the_deciders_has_their_cause_and_its_names_in_order`, `a_member_asks_the_deciders_before_it_writes_a_close`, `the_deciders_are_given_time_to_agree_when_the_store_comes_back`, and for the rest `known_issue_a_store_that_forgets_costs_a_cause`.
 
 **Cost.** Where the store is slow and the deciders answer but do not agree, a failure is known up to two fifths of the margin later, and the store has that much less time before the fence.
+
+Seed 65001829 has passed since its workers have had to [give a step after a replacement](../no-count-outlives-a-process.md). That only changed its timing.

@@ -1,6 +1,6 @@
 # X7302: A call that failed on a process which then died can succeed after a shrink
 
-**State:** mended. It was a hole in the fix of [X4601](X4601-a-dead-process-takes-its-count-with-it.md), and has that one's limits.
+**State:** mended. Its cause has gone, with the mechanism that this file describes: [no count outlives a process](../no-count-outlives-a-process.md).
 
 **Found by.** An independent tester of that fix, with real processes.
 

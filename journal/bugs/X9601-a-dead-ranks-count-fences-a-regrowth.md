@@ -1,6 +1,6 @@
 # X9601: A shrunk-away process's failed calls fence the job when it grows whole by `recover`
 
-**State:** mended. The keepers of [X4601](X4601-a-dead-process-takes-its-count-with-it.md) had brought it to ranks of other servers.
+**State:** mended. Its cause has gone, with the mechanism that this file describes: [no count outlives a process](../no-count-outlives-a-process.md).
 
 **Found by.** An independent tester of the fixes of counts, with real processes.
 

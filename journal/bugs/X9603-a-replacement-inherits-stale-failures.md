@@ -1,6 +1,6 @@
 # X9603: A replacement in a shrunk job inherits failures that the old communicator had after the shrink
 
-**State:** mended. The fix of [X7302](X7302-a-shrink-forgets-a-dead-processs-count.md) had brought it.
+**State:** mended. Its cause has gone, with the mechanism that this file describes: [no count outlives a process](../no-count-outlives-a-process.md).
 
 **Found by.** An independent tester of the fixes of counts, with real processes.
 

@@ -1,6 +1,6 @@
 # X9604: A call that timed out on a process which exits at once succeeds with its replacement
 
-**State:** mended, but for the end of the margin, which is listed with [X4601](X4601-a-dead-process-takes-its-count-with-it.md).
+**State:** mended. Its cause has gone, with the mechanism that this file describes: [no count outlives a process](../no-count-outlives-a-process.md).
 
 **Found by.** An independent tester of the fixes of counts, with real processes.
 

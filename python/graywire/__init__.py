@@ -8,6 +8,9 @@
         except graywire.StepFailed:
             pass  # It failed on every rank, and `gradients` is intact.
 
+That mends a pause or a cut. Once a rank has been replaced it raises :class:`ResyncNeeded`, until
+every rank has said where it is with ``comm.resync(step)``.
+
 For PyTorch, pass ``"graywire"`` to ``init_process_group``; see :mod:`graywire.torch`.
 """
 
@@ -23,7 +26,9 @@ from graywire._errors import (
     FencedCall,
     GraywireError,
     LeftOut,
+    ResyncNeeded,
     StepFailed,
+    StepMismatch,
     StreamBroken,
     Superseded,
     TimedOut,
@@ -55,7 +60,9 @@ __all__ = [
     "Handle",
     "LeftOut",
     "Op",
+    "ResyncNeeded",
     "StepFailed",
+    "StepMismatch",
     "StreamBroken",
     "Superseded",
     "TimedOut",

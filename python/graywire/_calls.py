@@ -68,8 +68,9 @@ class Calls(ABC, Generic[Result]):
     """Every member must make the same calls in the same order.
 
     Arrays are C-contiguous NumPy arrays, or any other objects of the buffer protocol. They are not
-    copied, and must be left alone until the call ends. A result is written only once the call has
-    succeeded everywhere. ``step`` labels the call in errors and logs.
+    copied, and must be left alone until the call ends: a call that overlaps an open one, where either
+    writes, raises ``ValueError``. A result is written only once the call has succeeded everywhere.
+    ``step`` labels the call in errors and logs.
     """
 
     #: This rank's number in the communicator.

@@ -65,6 +65,35 @@ class FencedCall(NamedTuple):
     committed: bool | None
 
 
+class ResyncNeeded(GraywireError):
+    """A rank has been replaced, and nothing shows that its next call is the same as the others'.
+
+    Collectives raise this on every member until all, replacements included, have called
+    :meth:`Communicator.resync` with the same step. To retry the call does not help.
+    """
+
+
+class StepMismatch(ResyncNeeded):
+    """The members gave different steps to a resync. All of them are told the same."""
+
+    args: tuple[str, int, int, int]
+
+    @property
+    def lowest(self) -> int:
+        """The lowest step that a member gave."""
+        return self.args[1]
+
+    @property
+    def highest(self) -> int:
+        """The highest step that a member gave."""
+        return self.args[2]
+
+    @property
+    def leader(self) -> int:
+        """The first member that gave the highest, from which the others can take their state."""
+        return self.args[3]
+
+
 class Superseded(GraywireError):
     """Another process holds this rank, or the job holds this one to have exited. It can do no more."""
 

@@ -5,6 +5,7 @@ and its replacement then waits for this rank in another, which had been whole a 
 waits here keeps rejoining all the others. That hides no failure, as a recovery keeps the count of calls.
 """
 
+import contextlib
 import time
 from collections.abc import Callable, Iterable, Sequence
 from datetime import timedelta
@@ -12,7 +13,7 @@ from datetime import timedelta
 from graywire import _native
 from graywire._calls import describe
 from graywire._communicator import Communicator
-from graywire._errors import Fenced, StepFailed
+from graywire._errors import Fenced, ResyncNeeded, StepFailed
 
 _REJOIN_PERIOD = timedelta(milliseconds=50)
 
@@ -34,18 +35,18 @@ def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | Non
     """Like ``parent.shrink``, for callers that go on from here whichever calls each had made."""
     rest = _countdown(timeout or parent._native.join_timeout)
     shrunk = Communicator(parent._native.shrink(members, rest()))
-    shrunk._native.resync(rest()).result()
+    # With a replacement among them, its collectives say that they must give their step.
+    with contextlib.suppress(ResyncNeeded):
+        shrunk._native.resync(None, rest()).result()
     return shrunk
 
 
 def recover_all(
-    communicators: Sequence[Communicator], timeout: timedelta, may_lack_others: bool
-) -> bool:
+    communicators: Sequence[Communicator], step: int | None, timeout: timedelta
+) -> None:
     """Returns once every member of the first, which spans the others, has them all whole.
 
-    All of them go on from here, whichever calls each had made, so every communicator is resynced.
-    But if any member may lack some of the others, and makes them later, only the first is, and this
-    returns ``False``.
+    All of them go on from ``step``, whichever calls each had made, so every one is resynced.
     """
     world, others = communicators[0], communicators[1:]
     rest = _countdown(timeout)
@@ -57,18 +58,16 @@ def recover_all(
                 communicator.abandon()
         try:
             rejoiner = _Rejoiner(others)
-            rejoiner.wait(world._native.resync(rest())).result()
-            # A replacement's first join has answered that, and it comes here only once it has made its
-            # groups, which may take longer than a step. Its own resync then fails this barrier.
-            is_partial = all(_meet(world, rest(), rejoiner, may_lack_others, bool(others)))
-            resyncs = [] if is_partial else [each._native.resync(rest()) for each in others]
+            rejoiner.wait(world._native.resync(step, rest())).result()
+            _meet(world, rest(), rejoiner)
+            resyncs = [each._native.resync(step, rest()) for each in others]
             if all(_ends_while_whole(resync, world) for resync in resyncs):
                 for resync in resyncs:
                     resync.result()
             # Nobody leaves before all are through, not even a rank that is in no other communicator.
             # If the world has failed, so does this.
-            _meet(world, rest(), _Rejoiner(()), False, False)
-            return not is_partial
+            _meet(world, rest(), _Rejoiner(()))
+            return
         except (StepFailed, Fenced):
             if not rest():
                 raise
@@ -80,17 +79,13 @@ def _countdown(timeout: timedelta) -> Callable[[], timedelta]:
     return lambda: max(timeout - timedelta(seconds=time.monotonic() - began), timedelta())
 
 
-def _meet(
-    world: Communicator, patience: timedelta, rejoiner: "_Rejoiner", *flags: bool
-) -> bytearray:
-    """A barrier that also tells, for each flag, whether any member has set it."""
+def _meet(world: Communicator, patience: timedelta, rejoiner: "_Rejoiner") -> None:
     # Ranks may be at different steps, and a replacement at none. No caller's call may pair with this.
-    told = bytearray(flags)
+    told = bytearray(1)
     call = describe("all_reduce", told, told, op="max")._replace(meaning="in a recovery")
     barrier = world.start.within(patience.total_seconds())._make(call, 0)
     rejoiner.wait(barrier._native)
     barrier.wait()
-    return told
 
 
 def _ends_while_whole(handle: _native.Handle, world: Communicator) -> bool:

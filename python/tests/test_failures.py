@@ -19,7 +19,7 @@ def die():
 
 
 @pytest.mark.parametrize("victim", [0, 3])
-def test_a_plain_retry_loop_outlives_a_killed_rank(job, victim):
+def test_a_retry_loop_that_gives_its_step_outlives_a_killed_rank(job, victim):
     joined = fork.Barrier(job.size)
 
     def main():
@@ -36,6 +36,9 @@ def test_a_plain_retry_loop_outlives_a_killed_rank(job, victim):
             except graywire.StepFailed as error:
                 assert (data == comm.rank + 1).all()
                 errors.append((error.step, error.rank, error.server))
+            except graywire.ResyncNeeded:
+                assert (data == comm.rank + 1).all()
+                comm.resync(812)
 
     job.start(main)
     job.await_death(victim)
@@ -82,7 +85,7 @@ def test_a_call_that_failed_on_a_process_that_then_died_succeeds_nowhere(job, is
             comm.recover()
         try:
             comm.barrier()
-        except graywire.StepFailed:
+        except graywire.ResyncNeeded:
             return None
         return comm.calls - 1
 
@@ -108,22 +111,21 @@ def test_nor_does_it_succeed_after_a_shrink(job):
         return call(comm.shrink([1])) if comm.rank == 0 else comm.rank
 
     def call(comm):
-        # The survivor is behind, and its resync fails the replacement's call.
-        with pytest.raises(graywire.StepFailed if comm.is_replacement else graywire.Fenced):
+        with pytest.raises(graywire.ResyncNeeded):
             comm.barrier()
-        comm.resync()
+        comm.resync(2)
         comm.barrier()
         return comm.calls - 1
 
     job.start(first)
     job.await_death(1)
     job.start(lambda: call(graywire.init(without_servers=[1])), 1)
-    assert job.results(0, 1) == [3] * 2
+    assert job.results(0, 1) == [2] * 2
 
 
 @pytest.mark.parametrize("is_alone", [False, True])
 @pytest.mark.parametrize("is_labelled", [False, True])
-def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
+def test_its_replacement_mixes_no_steps_by_labels_or_by_asking_for_the_count(
     job, is_labelled, is_alone
 ):
     """The loop skips what fails. With labels, the replacement goes on from where its predecessor was."""
@@ -149,20 +151,14 @@ def test_its_replacement_mixes_no_steps_if_it_labels_them_or_asks_for_the_count(
     def attempt(comm, step):
         try:
             comm.all_reduce(data := np.array([10**step]), step=step if is_labelled else None)
-        except graywire.StepFailed as error:
-            return None if is_labelled else str(error)
+        except graywire.ResyncNeeded:
+            return None
         return data[0]
 
     job.start(main)
     job.await_death(3)
     job.start(main, 3)
-    results = job.results()
-    assert results == [results[0]] * 4
-    first, second = results[0]
-    if is_labelled:
-        assert first is second is None
-    else:
-        assert str(first).startswith("step 1 failed") and second == 400
+    assert job.results() == [[None, None]] * 4
 
 
 def test_a_rank_of_a_shrunk_job_can_be_replaced(job):
@@ -183,11 +179,15 @@ def test_a_rank_of_a_shrunk_job_can_be_replaced(job):
             die()
         with pytest.raises(graywire.StepFailed, match="rank 3"):
             total(smaller)
-        return total(smaller)
+        return go_on(smaller)
+
+    def go_on(comm):
+        comm.resync(0)
+        return total(comm)
 
     job.start(main)
     job.await_death(3)
-    job.start(lambda: total(graywire.init(without_servers=[0])), 3)
+    job.start(lambda: go_on(graywire.init(without_servers=[0])), 3)
     assert job.results(2, 3) == [3, 3]
 
 
@@ -206,6 +206,8 @@ def test_a_silent_server_that_was_left_out_keeps_no_replacement_from_starting(jo
         while True:
             with contextlib.suppress(graywire.GraywireError):
                 smaller.barrier()
+            with contextlib.suppress(graywire.GraywireError):
+                smaller.recover()
             time.sleep(0.05)
 
     def second():
@@ -306,7 +308,7 @@ def test_a_fenced_rank_never_rejoins_by_itself(job):
     job.run(main)
 
 
-def test_a_wait_that_times_out_leaves_the_call_running(job):
+def test_a_look_that_times_out_leaves_the_call_running(job):
     timed_out = fork.Event()
 
     def main():
@@ -314,8 +316,7 @@ def test_a_wait_that_times_out_leaves_the_call_running(job):
         assert comm.rank == 0 or timed_out.wait(PATIENCE_S)
         handle = comm.start.barrier()
         if comm.rank == 0:
-            with pytest.raises(graywire.TimedOut):
-                handle.wait(timeout=0.05)
+            assert not handle.done(within=0.05)
             timed_out.set()
         handle.wait()
 

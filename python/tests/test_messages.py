@@ -137,7 +137,9 @@ def test_it_breaks_the_stream_with_a_replacement_that_has_yet_to_come(job, kind,
                 getattr(comm, kind)(data, 1)
             del comm.recover
             timed_out.set()
-            (comm.resync if resyncs else comm.recover)()
+            comm.recover()
+        if resyncs:
+            comm.resync(0)
         sends = (comm.rank == 0) == (kind == "send")
         try:
             (comm.send if sends else comm.receive)(data, 1 - comm.rank)

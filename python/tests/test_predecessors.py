@@ -31,7 +31,7 @@ def start(job):
                     comm.barrier()
                     time.sleep(0.05)
             with contextlib.suppress(graywire.GraywireError):
-                comm.resync()
+                comm.resync(0)
 
     def start(*ranks):
         job.start(main, *ranks)

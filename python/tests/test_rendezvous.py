@@ -133,13 +133,13 @@ def test_a_job_of_torchruns_with_a_store_given_survives_its_head(job, way):
         if way == "shrink":
             dist.shrink_group([0], shrink_flags=dist.distributed_c10d.SHRINK_ABORT)
         else:
-            graywire.torch.recover()
+            graywire.torch.recover(1)
         return total()
 
     def second():
         os.environ["GRAYWIRE_LAUNCH"] = launch.value.decode()
         graywire.torch.init_process_group(timeout=TIMEOUT)
-        graywire.torch.recover()
+        graywire.torch.recover(1)
         return total()
 
     job.start(first)
@@ -164,7 +164,7 @@ def test_a_new_process_meets_the_survivors(job, init, victim, survivors):
         # So the new process comes while the old job is still there.
         assert is_replaced.wait(PATIENCE_S)
         if survivors == "recover":
-            graywire.torch.recover()
+            graywire.torch.recover(1)
         else:
             dist.destroy_process_group()
             init()
@@ -173,7 +173,7 @@ def test_a_new_process_meets_the_survivors(job, init, victim, survivors):
     def second():
         is_replaced.set()
         if is_replacement := init():
-            graywire.torch.recover()
+            graywire.torch.recover(1)
         return is_replacement, total()
 
     job.start(first)

@@ -161,7 +161,7 @@ def test_an_old_disk_lets_nobody_into_a_shrunk_job(hosts):
     tell([first], "comm.recover()")
     assert ask([second], "(comm := graywire.init()).size") == ["2"]
     hear([first])
-    ask([first, second], "comm.resync()")
+    ask([first, second], "comm.resync(0)")
     assert ask([first, second], "total(comm, 1)") == ["2", "2"]
     kill(first)
     assert ask([second], "total(rest := comm.shrink([0]), 1000)") == ["1000"]
@@ -190,11 +190,11 @@ def test_a_rank_that_outlives_the_winners_unawares_is_told(hosts, size):
 
     ranks[:2] = [hosts.rank(rank, size, rank + 5, has_word=True) for rank in range(2)]
     tell(ranks[:2], f"(comm := graywire.init(without_servers={out})).size")
-    (answer,) = ask(ranks[2:], "comm.resync()")
+    (answer,) = ask(ranks[2:], "comm.resync(0)")
     assert answer.startswith("LeftOut") and "from its last checkpoint" in answer
 
     # Nothing else was in the way: a caller that asks again goes back, and repeats that step.
-    ask(ranks[2:], "comm.resync()")
+    ask(ranks[2:], "comm.recover()")
     assert hear(ranks[:2]) == ["3", "3"]
-    ask(ranks, "comm.resync()")
+    ask(ranks, "comm.resync(0)")
     assert ask(ranks, "total(comm, 100, step=7)") == ["300"] * 3

@@ -68,7 +68,7 @@ def test_a_labelled_loop_with_subgroups_takes_a_replacement(job):
                 os.kill(os.getpid(), signal.SIGKILL)
             with pytest.raises(graywire.StepFailed):
                 total(1)
-        graywire.torch.recover()
+        graywire.torch.recover(3)
         graywire.torch.label(3)
         return total(1), total(1, pairs[rank in (1, 2)])
 

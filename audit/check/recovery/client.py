@@ -89,7 +89,7 @@ class Caller:
         note("misdeed", kind="resync")
         if asks:
             self.asked[0] = now()
-        if good := Act("resync", join_timeout).end(self.comm.resync):
+        if good := Act("resync", join_timeout).end(lambda: self.comm.resync(0)):  # Whoever resyncs begins a new era.
             self.fenced, self.synced = False, now()
         return good
 
@@ -159,6 +159,8 @@ class Looper(Caller):
         calls = [self.Call(self.comm, [self.era, self.made + i], [self.era, first + i], blocks=len(shapes) == 1, label=self.origin + self.made + i, **shape) for i, shape in enumerate(shapes)]
         good = [call.finish() for call in calls]
         self.made, self.done, self.sound = self.made + len(calls), self.done + sum(good), all(good)
+        if any(call.outcome == "ResyncNeeded" for call in calls):
+            self.era = None
         self.fenced |= any(call.outcome in ("Fenced", "TimedOut") for call in calls)
         time.sleep(job["pause"])
 
@@ -204,7 +206,7 @@ class Looper(Caller):
 
 class Postman(Caller):
     """Sends numbered messages round a ring, both ways, between all-reduces, and often leaves them unread for a while. A failure is followed by a plain recovery.
-    It resyncs only when a stream is broken. Now and then it waits too briefly for a message, or closes with messages under way."""
+    It resyncs only when a stream is broken, or a rank has been replaced. Now and then it waits too briefly for a message, or closes with messages under way."""
 
     def __init__(self, comm):
         super().__init__(comm)
@@ -222,7 +224,8 @@ class Postman(Caller):
                 self.send()
                 Act("close", 2 * deadline + 1).end(self.comm.close)
                 leave()
-            if not self.Call(self.comm, None, ["any"], "all_reduce", 0, 61, blocks=False).finish():
+            if not (call := self.Call(self.comm, None, ["any"], "all_reduce", 0, 61, blocks=False)).finish():
+                self.broken += call.outcome == "ResyncNeeded"  # Messages to and from a replacement go on for some rounds first.
                 self.send(), self.receive()
                 if self.recover() and self.comm.fenced_calls and self.acknowledge() is None:
                     self.broken = 7

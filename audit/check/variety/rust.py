@@ -42,12 +42,12 @@ class Communicator:
     def calls(self):
         return self.ask("calls")
 
-    def recover(self, verb="recover"):
-        self.ask(verb)
+    def recover(self, verb="recover", *words):
+        self.ask(verb, *words)
         self.failure = None
 
-    def resync(self):
-        self.recover("resync")
+    def resync(self, step):
+        self.recover("resync", step)
 
     def acknowledge(self):
         return [graywire.FencedCall(*call) for call in self.ask("acknowledge")]

@@ -55,6 +55,9 @@ pub trait Buffers: Any + Send {
         ""
     }
 
+    /// A driver calls this once the engine has let go, before anyone can see that the request has ended.
+    fn release(&mut self) {}
+
     /// The buffer that is both the input and the output, if they are all of a shared one.
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         None
@@ -107,15 +110,18 @@ pub enum Request {
     ///
     /// Each member's n-th collective runs with every other's n-th, whether or not earlier ones failed. So
     /// if a member has made fewer than another when they join, its next ones fail until it has made as many.
+    /// A replacement has no such count, so once one has joined they end as [`Error::ResyncNeeded`].
     Join,
     /// Waits until every member has asked the same, and counts them all as having made as many collectives. It is
     /// for callers that go on from one place whatever each had reached, as by agreeing on the step.
     ///
-    /// If the communicator is whole, its calls that are under way fail, as do those of members that only join. A
-    /// process that has never joined has no place to keep, so its `Join` will do.
+    /// If the communicator is whole, its calls that are under way fail, as do those of members that only join.
     ///
     /// It discards the messages that were sent before it.
     Resync,
+    /// A `Resync` in which each caller says at which step it is. Only this lets collectives run
+    /// after a replacement has joined. If the steps differ it ends as [`Error::StepMismatch`].
+    ResyncAt(u64),
     /// Leaves the communicator, and joins another of these `ranks`, which goes on with its count of calls. Of
     /// requests for different ranks, one succeeds at most, and the others' end as [`Error::LeftOut`].
     Shrink {
@@ -176,13 +182,28 @@ impl Request {
                 Some(StreamEnd::To(to, tag))
             }
             Self::Receive { from, tag, .. } => Some(StreamEnd::From(from, tag)),
-            Self::Join | Self::Resync | Self::Shrink { .. } | Self::Collective(..) => None,
+            Self::Join
+            | Self::Resync
+            | Self::ResyncAt(_)
+            | Self::Shrink { .. }
+            | Self::Collective(..) => None,
+        }
+    }
+
+    /// Its memory, unless it is a join or a shrink.
+    pub fn buffers_mut(&mut self) -> Option<&mut Box<dyn Buffers>> {
+        match self {
+            Self::Join | Self::Resync | Self::ResyncAt(_) | Self::Shrink { .. } => None,
+            Self::Collective(_, buffers)
+            | Self::Send { buffers, .. }
+            | Self::Deliver { buffers, .. }
+            | Self::Receive { buffers, .. } => Some(buffers),
         }
     }
 
     pub(crate) fn into_buffers(self) -> Option<Box<dyn Buffers>> {
         match self {
-            Self::Join | Self::Resync | Self::Shrink { .. } => None,
+            Self::Join | Self::Resync | Self::ResyncAt(_) | Self::Shrink { .. } => None,
             Self::Collective(_, buffers)
             | Self::Send { buffers, .. }
             | Self::Deliver { buffers, .. }
@@ -270,6 +291,28 @@ pub enum Error {
     Fenced {
         /// The call's label.
         step: u64,
+    },
+    /// The callers are not known to be at one place. Every member's collectives end in this way,
+    /// as does a resync with no step, until all have made a [`Request::ResyncAt`] with one step.
+    #[error(
+        "a rank has been replaced, or the ranks have not given one step, so their next calls might \
+         not match; every member, replacements included, must call `resync(step)` with the step \
+         that it will do next (`graywire.torch.recover(step)` under PyTorch, `resync_at` in Rust)"
+    )]
+    ResyncNeeded,
+    /// The members gave different steps in a resync. All of them are told the same.
+    #[error(
+        "the ranks are at different steps, from {lowest} to {highest}; those that are behind must \
+         take their state from member {leader}, or all go back to a checkpoint, and every member \
+         must call `resync(step)` again with one step (`graywire.torch.recover(step)` under PyTorch)"
+    )]
+    StepMismatch {
+        /// The lowest step that a member gave.
+        lowest: u64,
+        /// The highest.
+        highest: u64,
+        /// The first member that gave the highest.
+        leader: Member,
     },
     /// Another process holds this rank now, or the others have been told that this one has exited. It can do
     /// nothing more.

@@ -1,6 +1,6 @@
 //! The one place where the engine's parts leave their output.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -41,10 +41,6 @@ pub(crate) struct Effects {
     pub missed_joins: Vec<GroupId>,
     /// Those of whose join the caller has just been told, each with whether that was a resync.
     pub answered_joins: Vec<(GroupId, bool)>,
-    /// Those in which the caller has just been told of a failure, each with how many calls it had then made.
-    pub failures: BTreeMap<GroupId, u64>,
-    /// The most that other ranks have said so of theirs. It outlasts a communicator that is dropped.
-    pub failures_heard: BTreeMap<(GroupId, Rank), u64>,
     pub completions: VecDeque<Completion>,
     pub returns: Returns,
     pub orders: Orders,

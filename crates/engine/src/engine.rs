@@ -1,6 +1,5 @@
 //! The engine's entry points, which pass its input to the links and the communicators.
 
-mod failures;
 mod log;
 mod requests;
 mod shrinks;
@@ -286,7 +285,6 @@ impl Engine {
         }
         self.advance_shrinks();
         self.groups.pass_on_first_cause(self.self_test.deadline(), &mut self.effects);
-        self.send_failure_notices();
         let Self { links, groups, effects, .. } = self;
         self.has_work |= effects.garbage.collect();
         groups.compact();
@@ -341,9 +339,7 @@ impl Engine {
 
     /// When to run the loop again if no input comes; in the past if there is work now.
     pub fn next_wake(&self) -> Time {
-        let has_news = self.has_opened
-            || self.links.multipath.has_output()
-            || !self.effects.failures.is_empty();
+        let has_news = self.has_opened || self.links.multipath.has_output();
         let Effects { messages, orders, compute, returns, now, .. } = &self.effects;
         if self.has_work || has_news || !messages.is_empty() || !orders.is_empty() {
             return Time::ZERO;

@@ -68,8 +68,6 @@ pub(crate) enum MessageKind {
         idle: Duration,
         has_holdup: bool,
     },
-    /// The sender's caller is told of the failure of the last of so many calls. Its epoch may have ended.
-    FailedCalls(u64),
     Replan(ReplanPhase),
     /// The body says what keeps the sender's caller away, in place of any earlier version.
     Excuse {
@@ -211,7 +209,6 @@ const SMALL_SEND_BYTES: u64 = 256 << 10;
 /// communicator or election has this number.
 const MESSAGES_STREAM: u64 = 4;
 
-const FAILED_CALLS: u8 = 0x33;
 const PIECE: u8 = 0x10;
 const PARTIAL: u8 = 1;
 const STAGED: u8 = 2;
@@ -246,7 +243,6 @@ impl MessageKind {
             Self::Unreadable { number } => (0x49, 0, number, 0),
             Self::Splits { number } => (0x4a, 0, number, 0),
             Self::Election => (0x32, 0, 0, 0),
-            Self::FailedCalls(calls) => (FAILED_CALLS, 0, calls, 0),
             Self::Excuse { version } => (0x22, 0, version, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
@@ -288,7 +284,6 @@ impl MessageKind {
             0x49 => Self::Unreadable { number: first },
             0x4a => Self::Splits { number: first },
             0x32 => Self::Election,
-            FAILED_CALLS => Self::FailedCalls(first),
             0x22 => Self::Excuse { version: first },
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
@@ -316,9 +311,7 @@ impl Message {
                     if it.content.bytes() <= SMALL_SEND_BYTES { Class::Small } else { Class::Bulk };
                 class(MESSAGES_STREAM)
             }
-            MessageKind::Ping(_) | MessageKind::Pong(_) | MessageKind::FailedCalls(_) => {
-                Class::Probe
-            }
+            MessageKind::Ping(_) | MessageKind::Pong(_) => Class::Probe,
             _ => Class::Urgent(self.group.0),
         }
     }
@@ -364,12 +357,6 @@ impl Message {
             body: message.body,
             chosen_class: Class::Bulk,
         })
-    }
-
-    /// Whether it is a notice of at most so many failed `calls` in this communicator.
-    pub fn tells_of(header: &[u8; HEADER_BYTES], group: GroupId, calls: u64) -> bool {
-        let head: Head = zerocopy::transmute!(*header);
-        head.kind == FAILED_CALLS && head.group.get() == group.0 && head.first.get() <= calls
     }
 
     /// Whether it is of no use once `epoch` has begun.

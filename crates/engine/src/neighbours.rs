@@ -3,8 +3,6 @@
 use graywire_multipath::Board;
 use graywire_wire::Rank;
 
-use crate::GroupId;
-
 /// What a rank can see of the other ranks of its server without asking them.
 pub trait Neighbours: Board {
     /// Whether [`read`](Self::read) works for `peer`.
@@ -21,13 +19,5 @@ pub trait Neighbours: Board {
     /// `secret` *afterwards*.
     fn read(&self, _peer: Rank, _address: u64, _out: &mut [u8], _guard: u64, _secret: u64) -> bool {
         false
-    }
-
-    /// Leaves word, which outlasts this process, that its caller is told of the failure of the last of so many `calls`.
-    fn publish_failure(&self, _group: GroupId, _calls: u64) {}
-
-    /// The most that each neighbour has published, whether or not it still runs. It may be too few.
-    fn failed_calls(&self, _group: GroupId) -> Vec<(Rank, u64)> {
-        Vec::new()
     }
 }

@@ -67,7 +67,8 @@ impl Communicator {
     /// Joins the job, and returns the communicator of all its ranks once they have all joined.
     ///
     /// If another process held this rank before, this one replaces it, and returns once the
-    /// survivors have called [`recover`](Self::recover).
+    /// survivors have called [`recover`](Self::recover) or [`resync_at`](Self::resync_at). No
+    /// collective then runs until every member, this one included, has called `resync_at`.
     pub fn init(settings: Settings) -> Result<Self, Error> {
         let world = Self::connect(settings)?;
         world.recover().inspect_err(|_| world.give_up())?;
@@ -212,9 +213,8 @@ impl Communicator {
 
     /// Starts any request, to end within `deadline`.
     pub fn submit_within(&self, request: Request, deadline: Duration) -> Handle {
-        let driver = self.driver().clone();
-        let slot = driver.submit(self.group, self.label(request), deadline);
-        Handle { driver, slot }
+        let is_message = request.stream().is_some();
+        self.handle(self.driver().submit(self.group, self.label(request), deadline), is_message)
     }
 
     /// Runs any request to its end. It is quicker than `submit` and `wait`, since the caller does
@@ -226,13 +226,17 @@ impl Communicator {
     /// Like [`run`](Self::run), but returns after `patience` even if the request is still under way,
     /// so that the caller can look for signals.
     pub fn run_for(&self, request: Request, patience: Duration) -> Handle {
-        let (driver, deadline) = (self.driver().clone(), self.deadline_for(&request));
+        let (deadline, is_message) = (self.deadline_for(&request), request.stream().is_some());
         let mut request = self.label(request);
-        let slot = match self.check(&mut request) {
-            Ok(()) => driver.run(self.group, request, deadline, now() + patience),
-            Err(error) => CompletionSlot::refused(request, error),
-        };
-        Handle { driver, slot }
+        if let Err(error) = self.check(&mut request) {
+            return self.refuse(request, error);
+        }
+        self.handle(self.driver().run(self.group, request, deadline, now() + patience), is_message)
+    }
+
+    /// Ends a request with this `error`, without starting or counting it.
+    pub fn refuse(&self, request: Request, error: Error) -> Handle {
+        self.handle(CompletionSlot::refused(request, error), false)
     }
 
     /// Waits until every member, or its replacement, has called this too. After [`Error::Failed`] or
@@ -304,21 +308,26 @@ impl Communicator {
     /// then run together, however many each has made. The caller must see to it that they are the same one, as
     /// by agreeing on the step first.
     ///
-    /// Meanwhile the others' collectives fail. A replacement's first join counts as a resync of its own.
+    /// Meanwhile the others' collectives fail. After a replacement it is [`Error::ResyncNeeded`].
     pub fn resync(&self) -> Result<u64, Error> {
         self.join(Request::Resync)
     }
 
+    /// A [`resync`](Self::resync) in which each member says which `step` it will do next. If they
+    /// differ, all get [`Error::StepMismatch`], which tells a replacement where the others are.
+    pub fn resync_at(&self, step: u64) -> Result<u64, Error> {
+        self.join(Request::ResyncAt(step))
+    }
+
+    /// Whether collectives end as [`Error::ResyncNeeded`], as they do once a replacement has
+    /// joined, until every member has called [`resync_at`](Self::resync_at) with one step.
+    pub fn must_resync(&self) -> Result<bool, Error> {
+        self.driver().command(|engine, _| engine.must_resync(self.group))
+    }
+
     /// Ends this communicator's unfinished calls at once: here as fenced, and elsewhere as failed.
     pub fn abandon(&self) {
-        // A result that is being copied out has to be finished first, and ordinary turns do that.
-        let attempt = |engine: &mut Engine, now| {
-            (!engine.is_copying_out(self.group)).then(|| engine.abandon(now, self.group))
-        };
-        // A stopped engine has no unfinished calls.
-        while self.driver().command(attempt) == Ok(None) {
-            std::thread::sleep(Duration::from_millis(1));
-        }
+        self.driver().abandon(self.group);
     }
 
     /// Takes the access link that the job's rank `link` prefers out of service for the whole job, or ends that.
@@ -426,13 +435,17 @@ impl Communicator {
         &self.process.0
     }
 
+    fn handle(&self, slot: Arc<CompletionSlot>, is_message: bool) -> Handle {
+        Handle { driver: self.driver().clone(), slot, group: self.group, is_message }
+    }
+
     fn identity(&self) -> &Identity {
         self.driver().identity()
     }
 
     fn deadline_for(&self, request: &Request) -> Duration {
         match request {
-            Request::Join | Request::Resync | Request::Shrink { .. } => {
+            Request::Join | Request::Resync | Request::ResyncAt(_) | Request::Shrink { .. } => {
                 self.driver().take_join_timeout()
             }
             _ => self.deadline,

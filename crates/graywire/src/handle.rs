@@ -6,7 +6,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Buffers, Done};
+use graywire_engine::{Buffers, Done, GroupId};
 use graywire_wire::Time;
 
 use crate::buffers::Owned;
@@ -18,6 +18,8 @@ use crate::{Element, Error, now};
 pub struct Handle {
     pub(crate) driver: Arc<Driver>,
     pub(crate) slot: Arc<CompletionSlot>,
+    pub(crate) group: GroupId,
+    pub(crate) is_message: bool,
 }
 
 impl Handle {
@@ -30,9 +32,26 @@ impl Handle {
         }
     }
 
-    /// Blocks until the request ends, or gives `None` after `timeout`. The request is not affected.
+    /// Blocks until the request ends, or ends it after `timeout` and gives `None`.
+    ///
+    /// If the request went on, the caller's next try would run with the others' next call. So a send
+    /// or a receive then times out, which breaks its stream. Anything else is
+    /// [abandoned](crate::Communicator::abandon), which fences this rank.
     pub fn wait_timeout(&self, timeout: Duration) -> Option<Result<Done, Error>> {
-        self.driver.wait(&self.slot, now() + timeout)
+        if self.is_done_within(timeout) {
+            return Some(self.wait());
+        }
+        match self.is_message {
+            true => self.driver.limit(self.group, &self.slot, Duration::ZERO),
+            false => self.driver.abandon(self.group),
+        }
+        Some(self.wait()).filter(|it| !matches!(it, Err(Error::Fenced { .. } | Error::TimedOut(_))))
+    }
+
+    /// Whether the request ends within `time`, so that [`wait`](Self::wait) will not block. The
+    /// request is not affected.
+    pub fn is_done_within(&self, time: Duration) -> bool {
+        self.driver.wait(&self.slot, now() + time).is_some()
     }
 
     /// Whether the request has ended.

@@ -40,6 +40,11 @@ const CASES: &[Case] = &[
         let ended = patient.start_all_reduce(vec![1], Op::Sum).wait_timeout(DEADLINE);
         ended.map(drop).ok_or(Error::TimedOut(DEADLINE))
     }),
+    ("is_done_within", DEADLINE, |it| {
+        let patient = it.with_deadline(Duration::from_secs(600));
+        let is_done = patient.start_all_reduce(vec![1], Op::Sum).is_done_within(DEADLINE);
+        is_done.then_some(()).ok_or(Error::TimedOut(DEADLINE))
+    }),
     ("run_for", DEADLINE, |it| {
         it.run_for(Request::Resync, DEADLINE)
             .is_done()
@@ -56,6 +61,7 @@ const CASES: &[Case] = &[
     }),
     ("recover", JOIN_TIMEOUT, |it| it.barrier().or_else(|_| it.recover().map(drop))),
     ("resync", JOIN_TIMEOUT, |it| it.resync().map(drop)),
+    ("resync_at", JOIN_TIMEOUT, |it| it.resync_at(7).map(drop)),
     ("run", JOIN_TIMEOUT, |it| it.run(Request::Resync).map(drop)),
     ("subgroup", JOIN_TIMEOUT, |it| it.subgroup("new", &[1, 0]).map(drop)),
     ("shrink", JOIN_TIMEOUT, |it| it.shrink(&[]).map(drop)),

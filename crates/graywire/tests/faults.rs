@@ -19,6 +19,9 @@ const ELEMENTS: usize = 100_000;
 /// an `Exited` or `Restarted` cause shows that nobody waited for it.
 fn outlive(world: &Communicator, victims: &[u32], before_dying: impl Fn()) {
     let (mut next, mut failures) = (if world.is_replacement() { 3 } else { 0 }, 0);
+    if world.is_replacement() {
+        world.resync_at(next).unwrap();
+    }
     while next < 6 {
         if next == 3 && victims.contains(&world.rank()) && !world.is_replacement() {
             // Until the others have certainly been told of step 2.
@@ -35,7 +38,7 @@ fn outlive(world: &Communicator, victims: &[u32], before_dying: impl Fn()) {
             }) => {
                 assert!(victims.contains(&who.rank));
                 failures += 1;
-                assert_eq!(world.recover(), Ok(3));
+                assert_eq!(world.resync_at(next), Ok(3));
             }
             Err(other) => panic!("{other:?}"),
         }
@@ -352,6 +355,7 @@ fn most_of_a_job_is_killed_at_once_and_replaced() {
                 world.recover().unwrap();
             }
         }
+        world.resync_at(1).unwrap();
         step(&world, 1, ELEMENTS).unwrap();
     });
 }
@@ -368,5 +372,33 @@ fn one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed() {
                 shrunk.shrink(&[0, 1]).unwrap().barrier().unwrap();
             }
         }
+    });
+}
+
+/// If the call went on, rank 1's first would be OK, and rank 0's retry would be added to its second.
+#[test]
+fn a_wait_that_times_out_ends_the_call() {
+    Job::of(&[1, 1]).run(|world| {
+        let side = world.subgroup("side", &[0, 1]).unwrap();
+        if world.rank() == 0 {
+            let call = world.start_all_reduce(vec![1], graywire::Op::Sum);
+            assert!(!call.is_done_within(Duration::from_millis(20)));
+            assert_eq!(call.wait_timeout(Duration::from_millis(20)), None);
+            assert!(call.is_done());
+        }
+        side.barrier().unwrap();
+        if world.rank() == 1 {
+            let error = world.all_reduce(&mut [1], graywire::Op::Sum).unwrap_err();
+            assert!(matches!(error, Error::Failed { cause: Cause::Abandoned(_), .. }), "{error}");
+        }
+        world.recover().unwrap();
+        assert_eq!(world.acknowledge().unwrap().len(), 1 - world.rank() as usize);
+        step(&world, 0, 10).unwrap();
+
+        let buffers = Box::new(vec![0]);
+        let receive = world.submit(graywire::Request::Receive { from: None, tag: 3, buffers });
+        assert_eq!(receive.wait_timeout(Duration::from_millis(20)), None);
+        assert_eq!(world.receive(&mut [0_u8], None, 3), Err(Error::StreamBroken { tag: 3 }));
+        step(&world, 1, 10).unwrap();
     });
 }

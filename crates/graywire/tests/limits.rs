@@ -126,8 +126,8 @@ fn lack_descriptors(spare: usize) {
             hoard();
             std::thread::sleep(Duration::from_secs(1));
             drop(files);
-            world.resync().unwrap();
         }
+        world.resync_at(1).unwrap();
         step(&world, 1, 10).unwrap();
     });
 }

@@ -326,8 +326,8 @@ fn a_replacement_that_comes_before_the_files_are_back_waits_for_them() {
             world.receive(&mut [0_u8], Some(1), 0).unwrap();
             pause();
             world.barrier().unwrap_err();
-            world.recover().unwrap();
         }
+        world.resync_at(0).unwrap();
         step(&world, 0, ELEMENTS).unwrap();
     });
 }
@@ -379,6 +379,8 @@ fn a_first_host_that_returns_with_nothing_joins_the_old_job() {
             survivor.recover().unwrap();
             zero = replacement.join().unwrap();
             assert_eq!(zero.incarnation(), incarnation);
+            let resync = zero.submit(graywire::Request::ResyncAt(0));
+            survivor.resync_at(0).and(resync.wait()).unwrap();
         }
     });
 }

@@ -118,11 +118,6 @@ impl<C: Carrier> Multipath<C> {
             .cancel(|class, message| class.stream() == Some(stream) && pick(&message.header));
     }
 
-    /// The same for messages of [`Class::Probe`].
-    pub fn cancel_probes(&mut self, pick: impl Fn(&[u8; HEADER_BYTES]) -> bool) {
-        self.router.cancel(|class, it| class == Class::Probe && !it.is_control && pick(&it.header));
-    }
-
     /// Takes a packet from a rank of this server. They must come in the order sent.
     pub fn handle_local(&mut self, now: Time, from: Rank, packet: Packet) {
         match RelayOp::decode(packet, &self.map, [from, self.rank]) {

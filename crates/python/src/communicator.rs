@@ -108,6 +108,11 @@ impl Communicator {
     }
 
     #[getter]
+    fn must_resync(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.0.must_resync()) == Ok(true)
+    }
+
+    #[getter]
     fn fenced_calls(&self, py: Python<'_>) -> PyResult<Vec<Fenced>> {
         watch::settle(py)?;
         let calls = py.detach(|| self.0.fenced_calls()).map_err(raise)?;
@@ -150,7 +155,7 @@ impl Communicator {
         self.abandon(py);
         if counts {
             let counted = calls.iter().map(Py::get).filter(|call| call.stream.is_none());
-            counted.for_each(|call| call.start(py, false));
+            counted.for_each(|call| call.start(py, false, true));
             self.abandon(py);
         }
         for call in calls.iter().map(Py::get).filter(|call| call.stream.is_some()) {
@@ -183,17 +188,23 @@ impl Communicator {
     fn join(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<Handle> {
         let handle = self.prepare(Request::Join, None)?;
         timeout.inspect(|&time| handle.allow(time));
-        handle.start(py, false);
+        handle.start(py, false, false);
         Ok(handle)
     }
 
     /// So has this, unless it is `lazy`.
-    #[pyo3(signature = (timeout = None, lazy = false))]
-    fn resync(&self, py: Python<'_>, timeout: Option<Duration>, lazy: bool) -> PyResult<Handle> {
-        let handle = self.prepare(Request::Resync, None)?;
+    #[pyo3(signature = (step, timeout = None, lazy = false))]
+    fn resync(
+        &self,
+        py: Python<'_>,
+        #[pyo3(from_py_with = in_range)] step: Option<u64>,
+        timeout: Option<Duration>,
+        lazy: bool,
+    ) -> PyResult<Handle> {
+        let handle = self.prepare(step.map_or(Request::Resync, Request::ResyncAt), None)?;
         timeout.inspect(|&time| handle.allow(time));
         if !lazy {
-            handle.start(py, false);
+            handle.start(py, false, false);
         }
         Ok(handle)
     }

@@ -8,6 +8,8 @@ use pyo3::prelude::*;
 import_exception!(graywire._errors, GraywireError);
 import_exception!(graywire._errors, StepFailed);
 import_exception!(graywire._errors, Fenced);
+import_exception!(graywire._errors, ResyncNeeded);
+import_exception!(graywire._errors, StepMismatch);
 import_exception!(graywire._errors, Superseded);
 import_exception!(graywire._errors, LeftOut);
 import_exception!(graywire._errors, TimedOut);
@@ -22,6 +24,10 @@ pub fn raise(error: Error) -> PyErr {
             StepFailed::new_err((message, step, committed, rank, server))
         }
         Error::Fenced { step } => Fenced::new_err((message, step)),
+        Error::ResyncNeeded => ResyncNeeded::new_err(message),
+        Error::StepMismatch { lowest, highest, leader } => {
+            StepMismatch::new_err((message, lowest, highest, leader))
+        }
         Error::Superseded => Superseded::new_err(message),
         Error::LeftOut | Error::Outlived => LeftOut::new_err(message),
         Error::TimedOut(_) | Error::NotJoined(_) => TimedOut::new_err(message),

@@ -1,17 +1,23 @@
 //! Waiting, in a way that other threads and Ctrl-C can live with.
 
 use std::cell::Cell;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
 use std::time::{Duration, Instant};
 
-use graywire::{Done, Request, StreamEnd};
+use graywire::{Done, Error, Request, StreamEnd};
 use pyo3::prelude::*;
 
 use crate::error::{GraywireError, raise};
+use crate::memory::PinnedBuffers;
 use crate::standing::Standing;
 
 /// How often a waiting thread lets the interpreter run its signal handlers.
 pub const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
+
+const IN_USE: &str = "the array overlaps one in a call that is still under way, and one of the two \
+    calls writes it; wait for that call first, or use another array";
 
 thread_local! {
     static RUNS_HANDLERS: Cell<bool> = const { Cell::new(true) };
@@ -57,14 +63,24 @@ pub struct Handle {
     /// How many recoveries there had been when the request started.
     recoveries: OnceLock<u64>,
     started: OnceLock<graywire::Handle>,
+    is_refused: AtomicBool,
 }
 
 #[pymethods]
 impl Handle {
-    /// Starts the request, unless it has started.
-    #[pyo3(signature = (is_awaited = false))]
-    pub fn start(&self, py: Python<'_>, is_awaited: bool) {
-        self.started(py, is_awaited);
+    /// Starts the request, unless it has started. One whose memory is in use is refused.
+    ///
+    /// If it `counts`, its caller may make other calls before it is told of that, so the refused
+    /// request keeps its place: a collective fences this rank, and a message breaks its stream.
+    #[pyo3(signature = (is_awaited = false, counts = false))]
+    pub fn start(&self, py: Python<'_>, is_awaited: bool, counts: bool) {
+        self.started(py, is_awaited, counts);
+    }
+
+    /// The error of a request that has been refused as it started.
+    #[getter]
+    fn refusal(&self) -> Option<PyErr> {
+        self.is_refused.load(Relaxed).then(|| raise(Error::Invalid(IN_USE.into())))
     }
 
     /// How long a collective or a message may take, once it has started.
@@ -102,7 +118,7 @@ impl Handle {
     /// are abandoned first, so that no array changes behind the back of the code that catches it.
     fn wait(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<bool> {
         let start = Instant::now();
-        let handle = self.started(py, timeout.is_none());
+        let handle = self.started(py, timeout.is_none(), false);
         while !handle.is_done() {
             py.check_signals().inspect_err(|_| py.detach(|| self.communicator.abandon()))?;
             let left =
@@ -112,7 +128,7 @@ impl Handle {
             }
             // A forked child is given an error here, though its copy of the request never ends.
             let turn = if RUNS_HANDLERS.get() { left.min(SIGNAL_PERIOD) } else { left };
-            if py.detach(|| handle.wait_timeout(turn)).is_some() {
+            if py.detach(|| handle.is_done_within(turn)) {
                 break;
             }
         }
@@ -132,7 +148,7 @@ impl Handle {
         // An old handle's error says nothing about a communicator that has recovered since.
         if self.recoveries.get() == Some(&self.standing.recoveries()) {
             error.iter().for_each(|error| self.standing.note_error(error));
-            if self.stream.is_some() && matches!(error, Some(graywire::Error::Failed { .. })) {
+            if self.stream.is_some() && matches!(error, Some(Error::Failed { .. })) {
                 self.standing.note_failed_transfer();
             }
         }
@@ -158,9 +174,9 @@ impl Handle {
         standing: Arc<Standing>,
         request: Request,
     ) -> Self {
-        let (allowed, recoveries, started) = Default::default();
+        let (allowed, recoveries, started, is_refused) = Default::default();
         let (stream, request) = (request.stream(), Mutex::new(request));
-        Self { communicator, standing, request, stream, allowed, recoveries, started }
+        Self { communicator, standing, request, stream, allowed, recoveries, started, is_refused }
     }
 
     /// The request, if it has started.
@@ -170,25 +186,44 @@ impl Handle {
 
     /// If the caller is about to wait, it does the engine's work itself for a while, which saves waking
     /// the engine's thread and being woken in turn.
-    fn started(&self, py: Python<'_>, is_awaited: bool) -> &graywire::Handle {
+    fn started(&self, py: Python<'_>, is_awaited: bool, counts: bool) -> &graywire::Handle {
+        if let Some(handle) = self.started.get() {
+            return handle;
+        }
+        let request = || self.request.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_free = request().buffers_mut().is_none_or(|it| PinnedBuffers::claim(py, &mut **it));
         let start = || {
-            let mut slot = self.request.lock().unwrap_or_else(PoisonError::into_inner);
             // This runs once, so what is left in the request's place is never used.
-            let request = std::mem::replace(&mut *slot, Request::Join);
+            let request = std::mem::replace(&mut *request(), Request::Join);
             let allowed = *self.allowed.lock().unwrap_or_else(PoisonError::into_inner);
             match allowed {
+                _ if !is_free => self.refuse(request, counts),
                 Some(time) => self.communicator.submit_within(request, time),
                 None if is_awaited => self.communicator.run_for(request, SIGNAL_PERIOD),
                 None => self.communicator.submit(request),
             }
         };
         self.recoveries.get_or_init(|| self.standing.recoveries());
-        self.started.get().unwrap_or_else(|| py.detach(|| self.started.get_or_init(start)))
+        py.detach(|| self.started.get_or_init(start))
     }
 
-    pub fn outcome(&self, py: Python<'_>) -> PyResult<Result<Done, graywire::Error>> {
+    fn refuse(&self, mut request: Request, counts: bool) -> graywire::Handle {
+        self.is_refused.store(true, Relaxed);
+        match self.stream {
+            Some(stream) if counts => self.communicator.break_stream(stream),
+            None if counts => {
+                // A fenced member counts a collective, and never touches its memory.
+                self.communicator.abandon();
+                _ = self.communicator.submit(std::mem::replace(&mut request, Request::Join)).wait();
+            }
+            _ => {}
+        }
+        self.communicator.refuse(request, Error::Invalid(IN_USE.into()))
+    }
+
+    pub fn outcome(&self, py: Python<'_>) -> PyResult<Result<Done, Error>> {
         self.wait(py, None)?;
         // The request has ended, so this does not block.
-        Ok(self.started(py, true).wait())
+        Ok(self.started(py, true, false).wait())
     }
 }

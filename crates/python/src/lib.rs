@@ -3,6 +3,7 @@
 //! It is kept thin: it pins memory, lets go of the interpreter's lock whenever it may block, and turns
 //! errors into exceptions. What a user sees is in `python/graywire`.
 
+mod claims;
 mod communicator;
 mod error;
 mod handle;

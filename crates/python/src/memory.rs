@@ -2,7 +2,9 @@
 
 #![allow(unsafe_code)]
 
+use std::any::Any;
 use std::ffi::{c_int, c_void};
+use std::ops::Range;
 use std::ptr::{NonNull, null, with_exposed_provenance_mut};
 
 use graywire::Buffers;
@@ -10,6 +12,8 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyMemoryView;
 use pyo3::{ffi, intern};
+
+use crate::claims::{self, Claim};
 
 unsafe extern "C" {
     /// The one way to a buffer's address that the stable ABI had before Python 3.11. It stays in that ABI.
@@ -68,6 +72,8 @@ pub struct PinnedBuffers {
     input: Option<Py<Memory>>,
     output: Option<Py<Memory>>,
     meaning: String,
+    /// From when its request starts until that ends.
+    claims: Option<Vec<Claim>>,
 }
 
 impl PinnedBuffers {
@@ -75,13 +81,27 @@ impl PinnedBuffers {
         if output.as_ref().is_some_and(|output| !output.get().writable) {
             return Err(PyValueError::new_err("the array for the result is read-only"));
         }
-        Ok(Box::new(Self { input, output, meaning: String::new() }))
+        Ok(Box::new(Self { input, output, meaning: String::new(), claims: None }))
     }
 
     pub fn with_meaning(mut self: Box<Self>, meaning: String) -> Box<Self> {
         self.meaning = meaning;
         self
     }
+
+    /// Claims these `buffers` for a request that is about to start, and says whether they were free.
+    pub fn claim(py: Python<'_>, buffers: &mut dyn Any) -> bool {
+        buffers.downcast_mut().is_none_or(|Self { input, output, claims, .. }| {
+            if claims.is_none() {
+                *claims = claims::claim(py, range_of(input.as_ref()), range_of(output.as_ref()));
+            }
+            claims.is_some()
+        })
+    }
+}
+
+fn range_of(memory: Option<&Py<Memory>>) -> Range<usize> {
+    memory.map(Py::get).map_or(0..0, |it| it.address..it.address.saturating_add(it.bytes))
 }
 
 fn bytes_of(memory: Option<&Py<Memory>>) -> NonNull<[u8]> {
@@ -107,5 +127,9 @@ impl Buffers for PinnedBuffers {
 
     fn meaning(&self) -> &str {
         &self.meaning
+    }
+
+    fn release(&mut self) {
+        self.claims = None;
     }
 }

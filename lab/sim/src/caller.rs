@@ -220,7 +220,9 @@ impl Caller {
         self.is_settled |= result.is_ok() && self.moves > self.script.unruly_moves;
         match result {
             Err(Error::Fenced { .. }) => self.last.was_fenced |= place >= self.acknowledged,
-            Err(Error::Failed { cause: Cause::Resync(_), .. }) => self.last.was_resyncing = true,
+            Err(Error::Failed { cause: Cause::Resync(_), .. } | Error::ResyncNeeded) => {
+                self.last.was_resyncing = true
+            }
             _ => {}
         }
         let bytes = buffers.and_then(|it| (it as Box<dyn Any>).downcast::<Vec<u8>>().ok());
@@ -312,7 +314,7 @@ impl Caller {
 
     fn join(&mut self, now: Time, patience: Duration, engine: &mut Engine) {
         let is_resync = self.last.was_resyncing && self.joins.is_empty();
-        let request = if is_resync { Request::Resync } else { Request::Join };
+        let request = if is_resync { Request::ResyncAt(0) } else { Request::Join };
         self.joins.push((engine.submit(now, self.last.group, request, patience), is_resync));
     }
 

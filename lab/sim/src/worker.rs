@@ -209,8 +209,10 @@ impl Worker {
     }
 
     pub fn handle_completion(&mut self, completion: Completion, context: &mut Context<'_>) {
-        self.resyncs |=
-            matches!(completion.result, Err(Error::Failed { cause: Cause::Resync(_), .. }));
+        self.resyncs |= matches!(
+            completion.result,
+            Err(Error::Failed { cause: Cause::Resync(_), .. } | Error::ResyncNeeded)
+        );
         if let Phase::Prelude { turn, .. } = self.phase {
             return match self.workload.prelude.after(self.place(), turn, completion) {
                 Some(turn) => self.play(turn, context),
@@ -226,11 +228,13 @@ impl Worker {
                 self.attempt =
                     context.attempts.map_or(epoch, |it| it.number(self.group, epoch, roster));
                 // It agrees on the step next, and so need not know how its fenced calls ended.
-                if context.engine.acknowledge(self.group).is_err() {
+                if context.engine.acknowledge(self.group).is_err()
+                    || context.engine.must_resync(self.group)
+                {
                     self.resyncs = true;
                     return self.join(context);
                 }
-                if std::mem::take(&mut self.resyncs) || self.incarnation > 0 && self.era == 0 {
+                if std::mem::take(&mut self.resyncs) {
                     (self.era, self.transferred) = (epoch, 0);
                 }
                 self.catch_up(context);
@@ -294,7 +298,8 @@ impl Worker {
     }
 
     fn join(&mut self, context: &mut Context<'_>) {
-        let request = if self.resyncs { Request::Resync } else { Request::Join };
+        // All that resync are at the same place, and agree on the step next.
+        let request = if self.resyncs { Request::ResyncAt(0) } else { Request::Join };
         self.phase = Phase::Joining(self.submit(request, context));
     }
 

@@ -79,22 +79,25 @@ def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicato
     return backend.communicator
 
 
-def recover() -> None:
+def recover(step: int | None = None) -> None:
     """After a failed step, waits until all the process groups of this rank are whole again.
 
     Every survivor must call it, and so must a replacement, once it has made its groups as the first
     process did. Calls that are still under way in other groups are abandoned, and the callbacks of
     their futures are waited for.
+
+    ``step`` is the one that this rank will do next. If the ranks' differ, all get
+    :class:`graywire.StepMismatch`, which tells a replacement where the others are, and must call
+    this again. After a replacement, to give none raises :class:`graywire.ResyncNeeded`.
     """
-    rejoin(may_lack_groups=False)
+    _rejoin(step)
     reset_wrappers()
 
 
-def rejoin(may_lack_groups: bool) -> bool:
-    """A recovery, but only of the default group if any rank may lack others. Returns whether of all."""
+def _rejoin(step: int | None) -> None:
     rest = end_calls()
     with _waiting():
-        return recover_all([group.communicator for group in _live()], rest, may_lack_groups)
+        recover_all([group.communicator for group in _live()], step, rest)
 
 
 def end_calls() -> timedelta:
@@ -115,8 +118,8 @@ def end_calls() -> timedelta:
     return timedelta(seconds=max(until - time.monotonic(), 0))
 
 
-def meet() -> bool:
-    """Waits for every rank as long as :func:`rejoin` would, but is that only if something has failed.
+def meet() -> None:
+    """Waits for every rank as long as :func:`recover` would, but is that only if something has failed.
 
     A recovery fails the calls of ranks that have yet to come, and discards their messages.
     """
@@ -126,7 +129,8 @@ def meet() -> bool:
         world = communicator()
         with contextlib.suppress(graywire.StepFailed, graywire.Fenced):
             world.start.within(world._native.join_timeout.total_seconds()).barrier().wait()
-    return not has_failed() or rejoin(may_lack_groups=False)
+    if has_failed():
+        _rejoin(0)
 
 
 def abandon() -> None:
@@ -142,8 +146,8 @@ def label(step: int | None) -> None:
 
 
 def has_failed() -> bool:
-    """Whether any process group has raised an error that calls for :func:`recover`."""
-    return any(group.communicator.failure for group in _live())
+    """Whether any process group has raised an error, or taken a replacement, and needs :func:`recover`."""
+    return any(it.communicator.failure or it.communicator.must_resync for it in _live())
 
 
 def _live() -> list[Group]:

@@ -76,7 +76,7 @@ class Operation:
         native, left = self.handle._native, self.due - time.monotonic()
         if not self.is_posted_ahead and left < native.deadline.total_seconds() - _TICK:
             native.allow(timedelta(seconds=max(left, _TICK)))
-        native.start(is_awaited)
+        native.start(is_awaited, counts=True)
         self.has_started = True
 
     def finish(self, until: float) -> bool:
@@ -142,8 +142,11 @@ class Operation:
             time.sleep(min((now - began) / 8, _TICK))
 
     def _give_up(self, error: Exception | None) -> None:
-        """If the call has not started it is then counted and refused, so the next cannot take its place."""
-        self.handle._communicator.abandon()
+        """If the call has not started it is then counted and refused, so the next cannot take its place.
+
+        If it has committed, it is listed among the fenced calls, since its caller gets an error.
+        """
+        self.handle._communicator._native.interrupt([self.handle._native], False)
         with self._lock:
             self._copy_error, self._is_read, self.source, self.target = error, True, None, None
 

@@ -52,10 +52,10 @@ fn as_a_rank() {
         if let Err(error) = world.at_step(step).all_reduce(&mut [1_i32; 100], Op::Sum) {
             assert!(matches!(error, Error::Failed { .. }) && step >= 3, "{error}");
             println!("{error}");
-            world.recover().unwrap();
             break;
         }
     }
+    world.resync_at(0).unwrap();
     let mut ones = [1_i32];
     world.all_reduce(&mut ones, Op::Sum).unwrap();
     assert_eq!(ones, [6]);

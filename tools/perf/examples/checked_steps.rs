@@ -73,7 +73,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 tables = Tables::new(world.size(), Op::Sum, world.sum());
             }
             (Err(_), _) => {
-                world.resync()?;
+                world.resync_at(0)?;
                 step = agree_on_step(&world, step)?;
             }
         }
@@ -89,7 +89,7 @@ fn agree_on_step(world: &Communicator, step: usize) -> Result<usize, Error> {
         let mut steps = [step as i64];
         match world.all_reduce(&mut steps, Op::Max) {
             Ok(()) => return Ok(steps[0] as usize),
-            Err(_) => world.resync()?,
+            Err(_) => world.resync_at(0)?,
         };
     }
 }

@@ -27,13 +27,34 @@ impl Engine {
                 Arc::clone(&self.heap),
                 Arc::clone(&self.neighbours),
             );
+            // A replacement may be anywhere in its program, also by the time that it joins the job.
+            let is_replacement = self.config.incarnation > 0;
+            let world = self.groups.get_mut(GroupId::WORLD);
+            world.into_iter().for_each(|it| it.set_adrift(is_replacement));
             let group = self.groups.add(id, group, &mut self.effects);
+            group.set_adrift(is_replacement);
             for message in self.unopened.extract_if(.., |message| message.group == id) {
                 group.handle_message(message, &mut self.effects);
             }
         }
         self.groups.hold(id);
         self.has_opened = true;
+        Ok(id)
+    }
+
+    /// Opens a communicator of some of the `parent`'s members. If those are known to be at one
+    /// place, and it is new to them all, it needs no [step](Request::ResyncAt) for replacements.
+    pub fn open_within(
+        &mut self,
+        now: Time,
+        parent: GroupId,
+        name: &str,
+        ranks: &[Rank],
+    ) -> Result<GroupId, Error> {
+        let id = self.open(now, name, ranks)?;
+        if self.has_joined(parent) && !self.must_resync(parent) {
+            self.groups.get_mut(id).into_iter().for_each(|it| it.set_adrift(false));
+        }
         Ok(id)
     }
 
@@ -76,7 +97,7 @@ impl Engine {
         if let Request::Collective(..) = request {
             self.note_call(group);
         }
-        if let Request::Join | Request::Resync = request
+        if let Request::Join | Request::Resync | Request::ResyncAt(_) = request
             && let Err(error) = self.check_join(group)
         {
             self.release_messages(group);
@@ -146,6 +167,11 @@ impl Engine {
     /// Whether this process has ever been through a join of the communicator.
     pub fn has_joined(&self, group: GroupId) -> bool {
         self.groups.get(group).is_some_and(Group::has_joined)
+    }
+
+    /// Whether the communicator's collectives end as [`Error::ResyncNeeded`].
+    pub fn must_resync(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::must_resync)
     }
 
     /// A digest of the processes that took part in its latest join of the communicator.

@@ -18,8 +18,8 @@ use super::timing::settling_margin;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::message::{Message, MessageKind, Purpose};
-use crate::outcome::{CommitMessage, Intent, MemberState, Start};
-use crate::{Done, Error, Event, GroupId, Ticket};
+use crate::outcome::{Agreement, CommitMessage, Count, Intent, MemberState, Start};
+use crate::{Done, Error, Event, Ticket};
 
 /// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
 const FREE_ROUNDS: u32 = 8;
@@ -49,8 +49,7 @@ pub(super) struct Joiner {
 
 /// Where a caller is among its calls.
 pub(crate) struct Position {
-    group: GroupId,
-    pub count: Option<u64>,
+    pub count: Count,
     fence: Fence,
     /// Whether other callers may be counting from another place.
     pub is_in_doubt: bool,
@@ -94,10 +93,16 @@ impl Group {
         (called_at, deadline): (Time, Duration),
         effects: &mut Effects,
     ) {
-        let is_spent = self.participant.has_quit()
-            || intent == Intent::Resync && self.participant.has_voted_to_join();
+        let is_resync = intent != Intent::Recover;
+        let is_rival = |it: &Joiner| ![intent, Intent::Recover].contains(&it.intent);
+        if let Some(ticket) = ticket.filter(|_| is_resync && self.joiners.iter().any(is_rival)) {
+            let error = Error::Invalid("a resync at another step is under way".into());
+            return effects.complete(ticket, Err(error), None);
+        }
+        let is_spent =
+            self.participant.has_quit() || is_resync && self.participant.has_voted_to_join();
         let epoch = self.epoch.number + u32::from(is_spent);
-        if intent == Intent::Resync {
+        if is_resync {
             self.doubts.resynced_in.get_or_insert(epoch);
         }
         self.joiners.push(Joiner {
@@ -124,9 +129,16 @@ impl Group {
         self.joiners.iter().any(|it| it.ticket.is_some())
     }
 
-    /// Whether it is being joined for a shrink.
-    pub(super) fn is_joining_for_shrink(&self) -> bool {
-        self.joiners.iter().any(|it| it.ticket.is_none())
+    /// Whether its collectives are refused until all members have given one step.
+    pub fn must_resync(&self) -> bool {
+        self.participant.must_resync()
+    }
+
+    /// Says whether its caller may be elsewhere than at its first call. It is ignored once there is a count.
+    pub fn set_adrift(&mut self, is_adrift: bool) {
+        if self.participant.count().calls.is_none() {
+            self.participant.begin_with(Count { calls: None, is_adrift });
+        }
     }
 
     /// Whether this process has ever been through a join.
@@ -199,18 +211,16 @@ impl Group {
     pub fn position(&self) -> Position {
         let is_in_doubt =
             self.doubts.resynced_in.is_some_and(|it| self.may_have_been_whole_since(it));
-        let (group, count) = (self.membership.id, self.participant.count());
-        Position { group, count, fence: self.fence.clone(), is_in_doubt }
+        Position { count: self.participant.count(), fence: self.fence.clone(), is_in_doubt }
     }
 
     /// Goes on from where the communicator that it is shrunk from had got to, unless it has been used already.
     pub fn inherit(&mut self, position: Position) {
-        self.parent = self.is_unused().then_some(position.group);
         if !self.has_joined() {
-            self.participant.inherit(position.count);
+            self.participant.begin_with(position.count);
             self.fence = position.fence;
         }
-        if position.is_in_doubt && position.count.is_some() && self.is_unused() {
+        if position.is_in_doubt && position.count.calls.is_some() && self.is_unused() {
             self.fence.require_resync();
         }
     }
@@ -233,6 +243,10 @@ impl Group {
     pub fn pursue_joins(&mut self, effects: &mut Effects) {
         self.heed_bar(effects);
         self.follow_outcome(effects);
+        if self.must_resync() {
+            let has_no_step = |it: &Joiner| it.intent == Intent::Resync(None);
+            self.answer_joiners(has_no_step, Err(Error::ResyncNeeded), effects);
+        }
         let participant = &mut self.participant;
         if participant.member_state() == MemberState::Superseded {
             return self.answer_joiners(|_| true, Err(Error::Superseded), effects);
@@ -242,12 +256,12 @@ impl Group {
             && (participant.ledger().is_troubled() || participant.has_quit())
             && self.epoch.executor.pressing().is_none();
         match intent_of(&self.joiners) {
-            Some(Intent::Resync) if self.joiners.iter().any(|it| it.resumes_at.is_some()) => {
+            Some(Intent::Resync(_)) if self.joiners.iter().any(|it| it.resumes_at.is_some()) => {
                 if participant.present_start().is_some() {
                     self.freeze(FaultReport::Resync, effects)
                 }
             }
-            Some(Intent::Resync) if participant.resync() => {
+            Some(Intent::Resync(step)) if participant.resync(step) => {
                 self.freeze(FaultReport::Resync, effects)
             }
             Some(Intent::Recover) if !is_ending => participant.join(),
@@ -268,7 +282,6 @@ impl Group {
     pub(super) fn heed_bar(&mut self, effects: &Effects) {
         let is_member = |&rank: &Rank| self.membership.member_of(rank).is_some();
         self.participant.set_barred(effects.barred.iter().any(is_member));
-        self.recall_failures(effects);
     }
 
     /// Follows a join of this member's, which may have committed some epochs ago.
@@ -298,21 +311,18 @@ impl Group {
             self.fence = Fence::default();
         }
         let is_awaited =
-            self.joiners.iter().any(|it| it.intent == Intent::Resync && is_answered(it));
-        let is_lost = match is_first {
-            // The members of a shrink had stopped at different calls, and may mean to go on or to start again.
-            true => self.participant.calls() < start.resumed_at(),
-            // Its caller has been told that the resync did not happen.
-            false => start.is_resync() && !is_awaited,
-        };
+            self.joiners.iter().any(|it| it.intent != Intent::Recover && is_answered(it));
+        // Its caller has been told that the resync did not happen.
+        let has_missed_resync = start.is_resync() && !is_awaited;
         if start.is_resync() {
-            self.point_to_point.has_missed_resync = is_lost && !is_first;
+            self.point_to_point.has_missed_resync = has_missed_resync;
         }
-        if is_lost && !is_first {
+        if has_missed_resync {
             // The calls that it has made since still count.
             self.participant.count_at_least(self.next_place);
         }
-        if is_lost {
+        // The members of a shrink had stopped at different calls, and may mean to go on or to start again.
+        if has_missed_resync || is_first && self.participant.calls() < start.calls {
             self.fence.require_resync();
         }
         if !self.joiners.iter().any(is_answered) {
@@ -410,7 +420,16 @@ impl Group {
             effects.answered_joins.push((self.membership.id, is_resync));
         }
         let committed = self.snapshot().committed;
-        self.answer_joiners(which, Ok(Done::Joined { epoch, committed }), effects);
+        let joined = Ok(Done::Joined { epoch, committed });
+        let resynced = match self.latest_start().map(|it| it.agreement) {
+            Some(Agreement::Agreed) => joined.clone(),
+            Some(Agreement::Differs { lowest, highest, leader }) => {
+                Err(Error::StepMismatch { lowest, highest, leader })
+            }
+            _ => Err(Error::ResyncNeeded),
+        };
+        self.answer_joiners(|it| which(it) && it.intent == Intent::Recover, joined, effects);
+        self.answer_joiners(which, resynced, effects);
     }
 
     fn answer_joiners(

@@ -1,5 +1,6 @@
 //! A communicator's members.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use graywire_plan::{Layout, Member};
@@ -14,6 +15,11 @@ use crate::{Cause, Config, FailedRank, GroupId};
 #[derive(Clone)]
 pub(crate) struct Membership {
     pub id: GroupId,
+    members: Arc<Members>,
+}
+
+/// What the communicators of the same ranks share.
+pub(crate) struct Members {
     /// This rank.
     pub me: Member,
     /// This process's.
@@ -24,17 +30,25 @@ pub(crate) struct Membership {
     pub tree: Arc<Tree>,
     job: Arc<Layout>,
     /// `None` for the whole job, whose members are its ranks.
-    subset: Option<Arc<Subset>>,
+    subset: Option<Subset>,
 }
 
 type Subset = (Vec<Rank>, FxHashMap<Rank, Member>);
+
+impl Deref for Membership {
+    type Target = Members;
+    fn deref(&self) -> &Members {
+        &self.members
+    }
+}
 
 impl Membership {
     pub fn world(config: &Config) -> Self {
         let (&Config { rank, incarnation, .. }, job) = (config, config.layout());
         let (layout, job) = (Arc::clone(job), Arc::clone(job));
         let tree = Arc::new(Tree::new(&layout, rank));
-        Self { id: GroupId::WORLD, me: rank, incarnation, layout, tree, job, subset: None }
+        let members = Members { me: rank, incarnation, layout, tree, job, subset: None };
+        Self { id: GroupId::WORLD, members: Arc::new(members) }
     }
 
     pub fn subset(id: GroupId, ranks: &[Rank], config: &Config) -> Result<Self, String> {
@@ -48,15 +62,15 @@ impl Membership {
         }
         let me = *members.get(&rank).ok_or(format!("rank {rank} is not among the members"))?;
         let layout = Arc::new(job.subset(ranks));
-        Ok(Self {
-            id,
+        let members = Members {
             me,
             incarnation,
             tree: Arc::new(Tree::new(&layout, me)),
             layout,
             job: Arc::clone(job),
-            subset: Some(Arc::new((ranks.to_vec(), members))),
-        })
+            subset: Some((ranks.to_vec(), members)),
+        };
+        Ok(Self { id, members: Arc::new(members) })
     }
 
     /// The same members, as another communicator.
@@ -69,11 +83,11 @@ impl Membership {
     }
 
     pub fn rank_of(&self, member: Member) -> Rank {
-        self.subset.as_deref().map_or(member, |(ranks, _)| ranks[member as usize])
+        self.subset.as_ref().map_or(member, |(ranks, _)| ranks[member as usize])
     }
 
     pub fn member_of(&self, rank: Rank) -> Option<Member> {
-        match self.subset.as_deref() {
+        match self.subset.as_ref() {
             Some((_, members)) => members.get(&rank).copied(),
             None => (rank < self.size()).then_some(rank),
         }

@@ -11,7 +11,7 @@
 //! | [`entries`], [`termination`], [`bypass`], [`timing`] | Settling it after a fault, through the log or past it |
 //! | [`diagnosis`], [`passing_on`], [`causes`] | Whose fault that was, here or elsewhere, and which calls it failed |
 //! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
-//! | [`joins`], [`orphans`] | Recovering and resyncing, and the calls that only a dead process had made |
+//! | [`joins`] | Recovering and resyncing |
 //! | [`predecessors`] | Keeping out the processes that have been replaced |
 //! | [`results`], [`copy_out`] | Holding results, and handing them over |
 //! | [`point_to_point`] | Send and receive |
@@ -33,7 +33,6 @@ mod fence;
 mod joins;
 mod membership;
 mod offer;
-mod orphans;
 mod passing_on;
 mod point_to_point;
 mod predecessors;
@@ -80,7 +79,7 @@ use crate::effects::Effects;
 use crate::entry::{FaultReport, LogEntry};
 use crate::message::{Message, MessageKind};
 use crate::outcome::{CallDigest, MemberState, Output, Participant, Record, Start};
-use crate::{Cause, Config, Event, GroupId, GroupSnapshot, Neighbours};
+use crate::{Cause, Config, Event, GroupSnapshot, Neighbours};
 use resources::Resources;
 
 /// Everything that is thrown away when an epoch ends.
@@ -131,8 +130,6 @@ pub(crate) struct Group {
     copy_out: CopyOut,
     point_to_point: PointToPoint,
     joiners: Vec<Joiner>,
-    /// The communicator whose count the last shrink to this one was to go on from.
-    parent: Option<GroupId>,
     /// Whether a request to join has timed out since the last join.
     has_timed_out: bool,
     /// The last epoch to have ended in which a collective committed, as far as it remembers.
@@ -183,7 +180,6 @@ impl Group {
             postponed_entries: Vec::new(),
             copy_out: CopyOut::default(),
             joiners: Vec::new(),
-            parent: None,
             has_timed_out: false,
             used_in: None,
             doubts: Doubts::default(),
@@ -219,9 +215,6 @@ impl Group {
     }
 
     pub fn handle_message(&mut self, message: Message, effects: &mut Effects) {
-        if let MessageKind::FailedCalls(calls) = message.kind {
-            return self.hear_of_failure(message.from, message.epoch, calls, effects);
-        }
         self.level_epochs(&message, effects);
         if message.epoch > self.epoch.number {
             return self.premature.push(message);
@@ -276,7 +269,6 @@ impl Group {
             }
             MessageKind::Entry(_)
             | MessageKind::Election
-            | MessageKind::FailedCalls(_)
             | MessageKind::Ping(_)
             | MessageKind::Pong(_)
             | MessageKind::Stream(_) => {}

@@ -26,7 +26,10 @@ impl Group {
                 self.join(Some(ticket), Intent::Recover, (called_at, deadline), effects)
             }
             Request::Resync => {
-                self.join(Some(ticket), Intent::Resync, (called_at, deadline), effects)
+                self.join(Some(ticket), Intent::Resync(None), (called_at, deadline), effects)
+            }
+            Request::ResyncAt(step) => {
+                self.join(Some(ticket), Intent::Resync(Some(step)), (called_at, deadline), effects)
             }
             Request::Shrink { .. } => {
                 unreachable!("it concerns several communicators, so the engine keeps it")
@@ -74,11 +77,6 @@ impl Group {
         self.participant.calls()
     }
 
-    /// By how much its count is ahead of the collectives that have committed. Each call that is not OK adds one.
-    pub fn uncommitted_calls(&self) -> u64 {
-        self.calls().wrapping_sub(self.snapshot().committed)
-    }
-
     pub fn require_resync(&mut self) {
         self.fence.require_resync();
     }
@@ -110,7 +108,6 @@ impl Group {
             effects.garbage.add(result);
             self.recall_shares(number, workers, effects);
             let error = self.refusal(place, call.step);
-            self.publish_failure(place, &error, effects);
             self.note_failed_call(&error);
             if let Error::Fenced { step } = error {
                 self.fence.add_undecided(place, step, number);
@@ -139,7 +136,6 @@ impl Group {
                 // Nothing commits unless every member has run it.
                 self.fence.add(FencedCall { place, step, committed: Some(false) });
             }
-            self.publish_failure(place, &error, effects);
             self.note_failed_call(&error);
             return effects.complete(ticket, Err(error), Some(buffers));
         }
@@ -181,6 +177,8 @@ impl Group {
     ) -> Result<(), Error> {
         let fenced = Error::Fenced { step: label.unwrap_or(place) };
         match self.participant.call() {
+            Admission::Unagreed if self.fence.is_up() => Err(fenced),
+            Admission::Unagreed => Err(Error::ResyncNeeded),
             // Its caller may make more before it hears of this, and the others may have joined and be running it.
             Admission::Refused if self.participant.member_state() == MemberState::New => {
                 self.fence.require_resync();

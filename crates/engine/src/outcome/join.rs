@@ -5,7 +5,13 @@
 //! in place of the first's: the others may have made calls in between. So each [`Ballot`] says which joins its
 //! voters have not heard the end of, and **no join commits while some voter has missed an earlier one.** The root
 //! repeats that one instead.
+//!
+//! A count of calls ends with its process, and nothing shows which call a replacement's caller
+//! will make next. So a join also says whether the callers are known to be at one place.
 
+use std::cmp::Reverse;
+
+use graywire_plan::Member;
 use serde::{Deserialize, Serialize};
 
 /// What a member wants of a join.
@@ -13,8 +19,35 @@ use serde::{Deserialize, Serialize};
 pub enum Intent {
     /// To go on from its own place in the count of calls.
     Recover,
-    /// To go on from one place with all the others.
-    Resync,
+    /// To go on from one place with all the others, which its caller may have named as a step.
+    Resync(Option<u64>),
+}
+
+/// Whether a join has shown that the callers are at one place. No collective runs unless it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Agreement {
+    /// All have kept their counts, or all are at their first call, or all have given one step.
+    Agreed,
+    /// Some caller's place is unknown, and not all have given a step.
+    Unknown,
+    /// They have given different steps.
+    Differs {
+        /// The lowest of the steps.
+        lowest: u64,
+        /// The highest of the steps.
+        highest: u64,
+        /// The first member that gave the highest.
+        leader: Member,
+    },
+}
+
+/// What a member brings to a join.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Count {
+    /// How many calls its caller has made. A process has no count until it first joins.
+    pub calls: Option<u64>,
+    /// Whether its caller may be at another place than that, or than the first call.
+    pub is_adrift: bool,
 }
 
 /// A join that has committed.
@@ -26,20 +59,15 @@ pub struct Start {
     pub roster: u64,
     /// The most calls that any caller had made.
     pub calls: u64,
-    /// How many of those only a caller that has died since had made.
-    pub orphaned: u32,
     /// The most collectives that any member knew to have committed.
     pub collectives: u64,
     /// The epoch of the latest join that was a resync, which may be this one.
     pub resynced_in: Option<u32>,
+    /// Whether collectives may run.
+    pub agreement: Agreement,
 }
 
 impl Start {
-    /// The most calls among the callers that joined, which is where one that has no count begins.
-    pub fn resumed_at(&self) -> u64 {
-        self.calls.saturating_sub(self.orphaned.into())
-    }
-
     /// Whether every member counts as having made [`calls`](Self::calls).
     pub fn is_resync(&self) -> bool {
         self.resynced_in == Some(self.epoch)
@@ -47,53 +75,60 @@ impl Start {
 }
 
 /// The votes of some members for a join.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
     /// The most calls that any of their callers has made.
-    calls: u64,
-    /// The most that any knows to have been made by a caller that may have died since.
-    failed_calls: u64,
+    calls: Option<u64>,
+    /// Whether any has no count.
+    has_newcomer: bool,
+    is_adrift: bool,
     /// The most collectives that any of them knows to have committed.
     collectives: u64,
-    /// Whether any wants to keep its place. One that has none yet takes whichever it is given.
-    recovers: bool,
+    /// Whether all want a resync.
     resyncs: bool,
+    /// The lowest step, if all have given one.
+    lowest: Option<u64>,
+    /// The highest step, and the first member to give it.
+    highest: Option<(u64, Reverse<Member>)>,
     /// The latest join that any knows to have committed.
     latest: Option<Start>,
     /// The first epoch whose join any may have voted for, and not heard the end of.
-    unheard_from: Option<u32>,
+    unheard_from: u32,
 }
 
 impl Ballot {
     pub(super) fn new(
-        intent: Intent,
-        (calls, failed_calls): (Option<u64>, u64),
+        (member, intent): (Member, Intent),
+        Count { calls, is_adrift }: Count,
         collectives: u64,
         latest: Option<Start>,
         unheard_from: u32,
     ) -> Self {
+        let step = if let Intent::Resync(step) = intent { step } else { None };
         Self {
-            calls: calls.unwrap_or(0),
-            failed_calls,
+            calls,
+            has_newcomer: calls.is_none(),
+            is_adrift,
             collectives,
-            recovers: intent == Intent::Recover && calls.is_some(),
-            resyncs: intent == Intent::Resync,
+            resyncs: intent != Intent::Recover,
+            lowest: step,
+            highest: step.map(|it| (it, Reverse(member))),
             latest,
-            unheard_from: Some(unheard_from),
+            unheard_from,
         }
     }
 
     pub(super) fn merge(self, other: Self) -> Self {
         Self {
             calls: self.calls.max(other.calls),
-            failed_calls: self.failed_calls.max(other.failed_calls),
+            has_newcomer: self.has_newcomer || other.has_newcomer,
+            is_adrift: self.is_adrift || other.is_adrift,
             collectives: self.collectives.max(other.collectives),
-            recovers: self.recovers || other.recovers,
-            resyncs: self.resyncs || other.resyncs,
+            resyncs: self.resyncs && other.resyncs,
+            lowest: self.lowest.min(other.lowest),
+            highest: self.highest.max(other.highest),
             latest: self.latest.max(other.latest),
-            unheard_from: self.unheard_from.into_iter().chain(other.unheard_from).min(),
+            unheard_from: self.unheard_from.min(other.unheard_from),
         }
     }
 
@@ -101,14 +136,23 @@ impl Ballot {
     ///
     /// A resync takes effect for all or for none, so it is only a recovery if any member wants that.
     pub(super) fn outcome(self, epoch: u32, roster: u64) -> Start {
-        let missed = self.latest.filter(|it| Some(it.epoch) >= self.unheard_from);
-        let resynced_in = match self.resyncs && !self.recovers {
-            true => Some(epoch),
-            false => self.latest.and_then(|it| it.resynced_in),
-        };
-        let (calls, collectives) = (self.calls.max(self.failed_calls), self.collectives);
-        let orphaned = if self.recovers { calls - self.calls } else { 0 };
-        let orphaned = orphaned.try_into().unwrap_or(u32::MAX);
-        missed.unwrap_or(Start { epoch, roster, calls, orphaned, collectives, resynced_in })
+        let missed = self.latest.filter(|it| it.epoch >= self.unheard_from);
+        let resynced_in =
+            if self.resyncs { Some(epoch) } else { self.latest.and_then(|it| it.resynced_in) };
+        let (calls, collectives) = (self.calls.unwrap_or(0), self.collectives);
+        let agreement = self.agreement();
+        missed.unwrap_or(Start { epoch, roster, calls, collectives, resynced_in, agreement })
+    }
+
+    fn agreement(self) -> Agreement {
+        let is_adrift = self.is_adrift || self.has_newcomer && self.calls.is_some();
+        match (self.lowest, self.highest.filter(|_| self.resyncs)) {
+            (Some(lowest), Some((highest, _))) if lowest == highest => Agreement::Agreed,
+            (Some(lowest), Some((highest, Reverse(leader)))) => {
+                Agreement::Differs { lowest, highest, leader }
+            }
+            (_, None) if !is_adrift => Agreement::Agreed,
+            _ => Agreement::Unknown,
+        }
     }
 }

@@ -30,6 +30,7 @@
 //! included, and the join agrees on the highest count. **The epoch's first collective is the call after
 //! that one on every member.** A member that is behind refuses the calls in between, which some other
 //! caller has already seen fail. One that is given a call beyond them, without a new join, ends the epoch.
+//! A replacement has no count, so after its join all calls are refused until all give one step.
 //!
 //! Nothing here knows the time. Freezing, refusing, closing and fencing are safe at any moment; when they are
 //! *wise* is decided elsewhere. That is what lets a model checker explore this very code.
@@ -45,7 +46,7 @@ mod tree;
 mod voter;
 
 pub use evidence::Evidence;
-pub use join::{Ballot, Intent, Start};
+pub use join::{Agreement, Ballot, Count, Intent, Start};
 pub use ledger::{Fact, Ledger, Record};
 pub use motion::{Instance, Motion, Ruling};
 pub use participant::{Admission, MemberState, Output, Participant};

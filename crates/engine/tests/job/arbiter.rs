@@ -92,7 +92,7 @@ fn a_job_that_loses_a_side_and_its_arbiter_resyncs() {
             lost.iter().for_each(|&rank| job.start(rank));
             let ranks = job.ranks().into_iter();
             for ticket in
-                Vec::from_iter(ranks.map(|it| job.submit(it, GroupId::WORLD, Request::Resync)))
+                Vec::from_iter(ranks.map(|it| job.submit(it, GroupId::WORLD, Request::ResyncAt(0))))
             {
                 job.wait(ticket).result.unwrap();
             }

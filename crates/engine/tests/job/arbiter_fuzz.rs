@@ -161,7 +161,7 @@ impl Trial {
         let goes_on = self.calls.len() == self.members.len()
             && self.fenced.is_empty()
             && self.outcomes.values().all(|&it| it);
-        let request = |goes_on| if goes_on { Request::Join } else { Request::Resync };
+        let request = |goes_on| if goes_on { Request::Join } else { Request::ResyncAt(0) };
         let members = self.members.iter();
         let joins = members.map(|&it| self.job.submit(it, self.group, request(goes_on)));
         let joins = Vec::from_iter(joins);

@@ -157,9 +157,12 @@ fn input_is_staged_once_a_peer_cannot_read_it_even_in_mid_call() {
 /// Opens a subgroup of all ranks, and has them meet in it.
 fn use_subgroup(job: &mut Job, name: &str) -> GroupId {
     let (ranks, now) = (job.ranks(), job.now);
-    let group =
-        ranks.iter().map(|&rank| job.engine(rank).open(now, name, &ranks).unwrap()).max().unwrap();
-    job.join(group, &ranks);
+    let group = ranks
+        .iter()
+        .map(|&rank| job.engine(rank).open_within(now, WORLD, name, &ranks).unwrap())
+        .max()
+        .unwrap();
+    job.admit(group, &ranks);
     for ticket in Vec::from_iter(ranks.iter().map(|&rank| job.submit(rank, group, barrier()))) {
         assert_eq!(job.wait(ticket).result, Ok(Done::Finished));
     }
@@ -362,6 +365,8 @@ fn a_subgroup_that_is_opened_after_a_replacement_costs_one_write() {
     let mut job = Job::new(2, 1);
     job.kill(1);
     job.start(1);
+    job.run_for(DEADLINE);
+    job.admit(WORLD, &[0, 1]);
     job.run_for(DEADLINE);
     let appends = job.appends;
     use_subgroup(&mut job, "new");

@@ -11,7 +11,6 @@ use graywire_wire::Rank;
 
 use crate::counting::WORLD;
 use crate::harness::{DEADLINE, Ended, Job, buffers, call, like_etcd};
-use crate::probes::Failures;
 use crate::rivals::seeds;
 use crate::shrinks::cut_apart;
 
@@ -20,7 +19,7 @@ type Place = [i32; 2];
 
 #[derive(Clone, Debug)]
 enum Act {
-    /// The greatest of all inputs, and of their negatives. A caller that has no place takes the others'.
+    /// The greatest of all inputs, and of their negatives.
     Sum(Option<Place>),
     Recover,
     Resync,
@@ -36,7 +35,7 @@ struct Caller {
     ranks: Vec<Rank>,
     /// The communicators that it has been shrunk from, and their ranks.
     earlier: BTreeMap<GroupId, Vec<Rank>>,
-    /// A replacement has none until it has resynced, or taken part in a call.
+    /// A replacement has none until it has resynced.
     place: Option<Place>,
     under_way: Option<(Act, Ticket)>,
     /// A sum that it has made beside that.
@@ -67,14 +66,9 @@ struct Run {
 
 impl Run {
     fn new(seed: u64, varies: bool) -> Self {
-        Self::with(seed, varies, None)
-    }
-
-    fn with(seed: u64, varies: bool, failures: Option<Failures>) -> Self {
         let mut rng = Rng::with_seed(seed);
         let job = Job::adjusted(rng.u32(2..=5), rng.u32(1..=3) / 3 + 1, |job| {
             job.store_instance.take_if(|_| varies && rng.bool());
-            job.failures = failures;
         });
         let mut members = job.ranks();
         if members.len() > 2 && rng.bool() {
@@ -150,14 +144,14 @@ impl Run {
                 (group, Request::Collective(call, buffers(&input(*place), 4)))
             }
             Act::Return(group, _) if !caller.earlier.contains_key(group) => return,
-            Act::Return(group, true) => (*group, Request::Resync),
+            Act::Return(group, true) => (*group, Request::ResyncAt(0)),
             Act::Return(group, false) => (*group, Request::Join),
             Act::Recover if self.resumes && self.job.engine(rank).resume(group) => {
                 return self.note(format!("{rank} resumes"));
             }
             Act::Recover => (group, Request::Join),
-            Act::Resync => (group, Request::Resync),
-            Act::Regrow => (origin, Request::Resync),
+            Act::Resync => (group, Request::ResyncAt(0)),
+            Act::Regrow => (origin, Request::ResyncAt(0)),
             Act::Shrink(ranks) => (group, Request::Shrink { origin, ranks: ranks.clone() }),
         };
         let (now, deadline) = (self.job.now, DEADLINE / [1, 1, 1, 10][self.rng.usize(..4)]);
@@ -185,8 +179,8 @@ impl Run {
                 self.callers.remove(&rank);
                 self.job.kill(rank);
             }
-            (Act::Sum(None), Ok(_)) if output[0] > i32::MIN => {
-                caller.place = Some([output[0], output[1] + 1])
+            (Act::Sum(None), Ok(_)) => {
+                self.check(output == input(None), "a replacement's call was added to another's")
             }
             (Act::Sum(Some(place)), result @ (Ok(_) | Err(Error::Failed { .. }))) => {
                 let is_ok = result.is_ok();
@@ -337,9 +331,6 @@ impl Run {
             }
             5 | 7 if self.callers.remove(&one).is_some() => {
                 self.job.kill(one);
-                // The calls that it alone has made may yet succeed, unless others can read of them.
-                let are_forgotten = self.varies && self.job.failures.is_none();
-                self.outcomes.retain(|_, &mut is_ok| is_ok || !are_forgotten);
                 format!("kill {one}")
             }
             6 if !self.callers.contains_key(&one) => {
@@ -468,9 +459,9 @@ fn nor_without_an_arbiter() {
 }
 
 #[test]
-fn a_call_that_failed_on_a_dead_process_succeeds_nowhere_if_others_can_read_of_it() {
+fn a_call_that_failed_on_a_dead_process_succeeds_nowhere() {
     // In these three, such a call once succeeded.
-    for seed in [104, 1247, 1499].into_iter().chain(seeds()) {
-        play(Run::with(seed, true, Some(Failures::default())));
+    for seed in [104, 1247, 1499] {
+        run(seed, true);
     }
 }

@@ -76,8 +76,10 @@ fn a_replacement_counts_from_the_start_in_a_communicator_that_is_new() {
     job.kill(1);
     job.start(1);
     job.run_for(MOMENT);
+    job.admit(WORLD, &[0, 1]);
     let now = job.now;
-    let [group, _] = [0, 1].map(|rank| job.engine(rank).open(now, "new", &[0, 1]).unwrap());
+    let [group, _] =
+        [0, 1].map(|rank| job.engine(rank).open_within(now, WORLD, "new", &[0, 1]).unwrap());
     job.run_for(MOMENT);
     miss_an_epoch(&mut job, group);
     assert_fails(&mut job, 1, group);

@@ -18,7 +18,8 @@ fn replace_unseen(job: &mut Job, ranks: &[Rank]) {
 }
 
 fn resyncs(job: &mut Job, group: GroupId, ranks: &[Rank]) -> bool {
-    let tickets = Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync)));
+    let tickets =
+        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::ResyncAt(0))));
     tickets.into_iter().filter(|&it| job.wait(it).result.is_ok()).count() > 0
 }
 
@@ -95,7 +96,7 @@ fn a_join_that_is_barred_goes_on_as_soon_as_an_exit_is_seen() {
     let mut job = Job::new(3, 1);
     replace_unseen(&mut job, &[1, 2]);
     assert_outlived(&mut job, WORLD, &[0]);
-    let joins = [0, 1, 2].map(|rank| job.submit(rank, WORLD, Request::Resync));
+    let joins = [0, 1, 2].map(|rank| job.submit(rank, WORLD, Request::ResyncAt(0)));
     job.run_for(DEADLINE / 2);
     let now = job.now;
     job.engine(0).handle_exit_with(now, (2, 0), false, Some(Votes::default()));

@@ -113,7 +113,7 @@ fn a_replacement_that_finds_an_empty_store_spoils_no_outcome_and_joins_once_it_i
     job.run_for(DEADLINE / 4);
     job.write(forgotten);
     job.run_for(DEADLINE / 4);
-    let tickets = [0, 1, 2].map(|rank| job.submit(rank, GroupId::WORLD, Request::Resync));
+    let tickets = [0, 1, 2].map(|rank| job.submit(rank, GroupId::WORLD, Request::ResyncAt(0)));
     tickets.into_iter().for_each(|ticket| assert!(job.wait(ticket).result.is_ok()));
     for ticket in start_all_but(&mut job, &[]) {
         assert_eq!(job.wait(ticket).output[0], 3);

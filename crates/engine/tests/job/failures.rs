@@ -25,7 +25,7 @@ pub fn assert_all_fail(job: &mut Job, tickets: Vec<(Rank, Ticket)>, message: &st
 #[track_caller]
 pub fn assert_recovers(job: &mut Job) {
     let ranks = job.ranks();
-    job.join(GroupId::WORLD, &ranks);
+    job.admit(GroupId::WORLD, &ranks);
     for &rank in &ranks {
         job.engine(rank).acknowledge(GroupId::WORLD).unwrap();
     }

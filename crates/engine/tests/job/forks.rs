@@ -70,7 +70,8 @@ fn the_count_of_committed_calls_is_the_most_that_any_member_knows() {
     let result = job.wait(next).result;
     assert!(matches!(result, Err(Error::Failed { committed: 1, .. })), "{result:?}");
     crate::shrinks::assert_outlived(&mut job, GroupId::WORLD, &[1, 3]);
-    for ticket in [0, 1, 2, 3, 4].map(|rank| job.submit(rank, GroupId::WORLD, Request::Resync)) {
+    for ticket in [0, 1, 2, 3, 4].map(|rank| job.submit(rank, GroupId::WORLD, Request::ResyncAt(0)))
+    {
         let result = job.wait(ticket).result;
         assert!(matches!(result, Ok(Done::Joined { committed: 1, .. })), "{result:?}");
     }

@@ -15,7 +15,7 @@ use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::{FrameKind, Key, Rank, Time};
 
 use crate::crew::Hand;
-use crate::probes::{self, Failures, Revocable};
+use crate::probes::{self, Revocable};
 
 pub const DEADLINE: Duration = Duration::from_secs(2);
 const WIRE: Duration = Duration::from_micros(100);
@@ -64,8 +64,6 @@ pub struct Job {
     pub hides_votes: bool,
     /// Whether replacements are on other machines, with no word that their predecessors have ended.
     pub replaces_blindly: bool,
-    /// If the ranks can read each other's.
-    pub failures: Option<Failures>,
     log: Vec<(Time, Append)>,
     /// Writes asked of the store, repeats included.
     pub appends: usize,
@@ -183,7 +181,6 @@ impl Job {
             last_votes: BTreeMap::new(),
             hides_votes: false,
             replaces_blindly: false,
-            failures: None,
             log: Vec::new(),
             appends: 0,
             store_instance: (!IS_LIKE_ETCD.get()).then_some(Instance::MIN),
@@ -223,12 +220,8 @@ impl Job {
         let config = Config { rank, incarnation, ended_from, ..self.config.clone() };
         // Only some ranks can read their peers, so that offers and staging are mixed.
         let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
-        let mut engine = Engine::new(
-            config,
-            Arc::new(PrivateHeap),
-            Arc::new(Revocable(memory, self.failures.clone().map(|it| (rank, it)))),
-            self.now,
-        );
+        let mut engine =
+            Engine::new(config, Arc::new(PrivateHeap), Arc::new(Revocable(memory)), self.now);
         let hire = |_| {
             let worker = engine.add_worker(Arc::new(PrivateHeap), self.now).unwrap();
             Hand { worker, orders: VecDeque::new(), inbox: VecDeque::new() }
@@ -346,6 +339,23 @@ impl Job {
             ranks.iter().map(|&rank| self.submit(rank, group, Request::Join)).collect();
         for ticket in tickets {
             self.wait(ticket).result.unwrap();
+        }
+    }
+
+    /// Joins, and then has all give one step if there is a replacement among them.
+    pub fn admit(&mut self, group: GroupId, ranks: &[Rank]) {
+        self.join(group, ranks);
+        self.give_step(group, ranks);
+    }
+
+    /// What callers must do once a replacement has joined.
+    #[track_caller]
+    pub fn give_step(&mut self, group: GroupId, ranks: &[Rank]) {
+        if self.engine(ranks[0]).must_resync(group) {
+            let resync = |&rank| self.submit(rank, group, Request::ResyncAt(0));
+            for ticket in Vec::from_iter(ranks.iter().map(resync)) {
+                self.wait(ticket).result.unwrap();
+            }
         }
     }
 

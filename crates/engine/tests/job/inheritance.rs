@@ -5,7 +5,6 @@ use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD, add, assert_fails};
 use crate::harness::{DEADLINE, Job};
-use crate::probes::Failures;
 use crate::shrinks::{assert_sums, cut_apart, outcome, regrow_without_telling, resync, shrink};
 
 #[track_caller]
@@ -139,7 +138,7 @@ fn winners_that_have_gone_on_cannot_come_back_by_a_recovery() {
 }
 
 #[test]
-fn they_can_if_they_have_made_no_call_or_the_rest_are_replacements() {
+fn they_can_if_they_have_made_no_call_or_give_a_step_with_replacements() {
     for calls in [0, 2] {
         let mut job = job_without_rank_2(calls);
         if calls > 0 {
@@ -147,7 +146,7 @@ fn they_can_if_they_have_made_no_call_or_the_rest_are_replacements() {
             job.start(2);
             job.run_for(MOMENT);
         }
-        job.join(WORLD, &[0, 1, 2]);
+        job.admit(WORLD, &[0, 1, 2]);
         assert_sums(&mut job, WORLD, &[0, 1, 2]);
     }
 }
@@ -198,14 +197,10 @@ fn orphan_a_call(job: &mut Job) {
     job.kill(2);
 }
 
-fn job_of_neighbours() -> Job {
-    Job::adjusted(3, 1, |job| job.failures = Some(Failures::default()))
-}
-
 #[test]
-fn members_that_are_behind_a_dead_process_are_fenced_after_a_shrink_with_its_replacement() {
+fn members_that_are_behind_a_dead_process_must_resync_after_a_shrink_with_its_replacement() {
     for has_asked_first in [false, true] {
-        let mut job = job_of_neighbours();
+        let mut job = Job::new(3, 1);
         let request = || Request::Shrink { origin: WORLD, ranks: vec![1, 2] };
         let early = has_asked_first.then(|| job.submit(1, WORLD, request()));
         job.run_for(MOMENT);
@@ -219,30 +214,28 @@ fn members_that_are_behind_a_dead_process_are_fenced_after_a_shrink_with_its_rep
 }
 
 #[test]
-fn they_are_not_if_its_rank_is_shrunk_away() {
-    let mut job = job_of_neighbours();
+fn they_need_not_if_its_rank_is_shrunk_away() {
+    let mut job = Job::new(3, 1);
     orphan_a_call(&mut job);
     let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
     assert_sums(&mut job, group, &[0, 1]);
 }
 
 #[test]
-fn nor_when_the_job_grows_whole_by_a_recovery_though_that_call_then_fails() {
-    let mut job = job_of_neighbours();
+fn they_must_when_the_job_grows_whole_by_a_recovery() {
+    let mut job = Job::new(3, 1);
     orphan_a_call(&mut job);
     let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
     assert_sums(&mut job, group, &[0, 1]);
     job.start(2);
     job.run_for(MOMENT);
     job.join(WORLD, &[0, 1, 2]);
-    (0..3).for_each(|rank| _ = assert_fails(&mut job, rank, WORLD));
-    job.join(WORLD, &[0, 1, 2]);
-    assert_sums(&mut job, WORLD, &[0, 1, 2]);
+    assert_needs_resync(&mut job, WORLD, &[0, 1, 2]);
 }
 
 #[test]
 fn a_replacement_brings_no_failures_that_the_parent_had_after_the_shrink() {
-    let mut job = job_of_neighbours();
+    let mut job = Job::new(3, 1);
     let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
     (0..3).for_each(|_| _ = assert_fails(&mut job, 0, WORLD));
     job.kill(1);
@@ -254,5 +247,6 @@ fn a_replacement_brings_no_failures_that_the_parent_had_after_the_shrink() {
     let (now, name) = (job.now, graywire_engine::shrunk_name(WORLD, 1));
     job.engine(1).open(now, &name, &[0, 1]).unwrap();
     job.wait(recovery).result.unwrap();
+    job.give_step(group, &[0, 1]);
     assert_sums(&mut job, group, &[0, 1]);
 }

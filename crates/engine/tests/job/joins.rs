@@ -43,12 +43,11 @@ fn a_rank_that_misses_a_joins_commit_takes_its_place_from_that_join() {
             job.kill(1);
             job.start(1);
         }
-        let missed =
-            job.submit(1, WORLD, if is_replaced { Request::Join } else { Request::Resync });
+        let missed = job.submit(1, WORLD, Request::ResyncAt(0));
         job.run_for(MOMENT);
         job.deaf.insert(1);
         job.lagging.extend((!reads_the_log).then_some((1, 4 * MOMENT)));
-        let resync = job.submit(0, WORLD, Request::Resync);
+        let resync = job.submit(0, WORLD, Request::ResyncAt(0));
         let joined = job.wait(resync).result.unwrap();
 
         // Rank 0's first call fails, and it is recovering when rank 1 hears again.
@@ -186,7 +185,7 @@ fn a_rank_that_reads_of_its_own_exit_is_superseded_and_can_be_replaced() {
     assert_eq!(job.wait(join).result, Err(Error::Superseded));
     job.kill(1);
     job.start(1);
-    job.join(WORLD, &[0, 1]);
+    job.admit(WORLD, &[0, 1]);
     assert_in_step(&mut job, WORLD);
 }
 
@@ -268,7 +267,7 @@ fn retry_in_turn(mut job: Job, resyncs: bool) {
     let size = job.ranks().len() as u32;
     job.kill(0);
     job.start(0);
-    let request = || if resyncs { Request::Resync } else { Request::Join };
+    let request = || if resyncs { Request::ResyncAt(0) } else { Request::Join };
     let (began, mut joins, mut joined) = (job.now, Vec::new(), 0);
     while joined < size {
         assert!(job.now < began + 4 * DEADLINE, "{size} never met");

@@ -198,7 +198,7 @@ fn a_second_fault_has_its_own_name_once_the_first_is_over_or_if_it_was_of_no_con
         let now = job.now;
         job.engine(7).open(now, "", &[6, 7]).unwrap();
         job.run_for(DEADLINE / 20);
-        job.join(inner, &[6, 7]);
+        job.admit(inner, &[6, 7]);
     };
     for how in ["recovered", "went on", "had finished", "never shared"] {
         let mut job = Job::new(4, 2);

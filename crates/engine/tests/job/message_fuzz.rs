@@ -85,7 +85,7 @@ impl Run {
             }
             Act::Sum => Request::Collective(call(Collective::AllReduce, 1), buffers(&[1], 1)),
             Act::Recover => Request::Join,
-            Act::Resync => Request::Resync,
+            Act::Resync => Request::ResyncAt(0),
         };
         let ticket = self.job.engine(rank).submit(now, WORLD, request, deadline);
         caller.under_way.insert(act, (rank, ticket));
@@ -177,7 +177,9 @@ impl Run {
                                 self.callers.iter_mut().for_each(|it| it.wants_resync = true);
                             }
                         }
-                        Error::Failed { cause: Cause::Resync(_), .. } => caller.wants_resync = true,
+                        Error::Failed { cause: Cause::Resync(_), .. } | Error::ResyncNeeded => {
+                            caller.wants_resync = true
+                        }
                         _ => caller.is_joined = false,
                     }
                 }
@@ -362,8 +364,7 @@ fn nor_does_one_beside_collectives_and_sends_that_are_confirmed() {
 }
 
 #[test]
-#[should_panic = "TimedOut"]
-fn known_issue_the_last_recovery_of_one_seed_times_out() {
+fn the_last_recovery_of_a_rare_seed_ends_in_time() {
     run(230, true);
 }
 

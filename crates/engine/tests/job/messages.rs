@@ -61,7 +61,7 @@ impl Job {
         let now = self.now;
         self.engine(0).abandon(now, WORLD);
         self.run_for(MOMENT);
-        let resync = |rank| self.submit(rank, WORLD, Request::Resync);
+        let resync = |rank| self.submit(rank, WORLD, Request::ResyncAt(0));
         for ticket in Vec::from_iter((0..3).map(resync)) {
             self.wait(ticket).result.unwrap();
         }
@@ -453,11 +453,11 @@ fn a_replacement_on_an_empty_store_gets_none_of_its_predecessors_messages() {
 fn a_rank_that_was_told_that_a_resync_timed_out_does_not_go_on_with_its_old_streams() {
     let mut job = Job::new(2, 1);
     job.send_all(1, 0, 0..2);
-    let lost = job.submit(1, WORLD, Request::Resync);
+    let lost = job.submit(1, WORLD, Request::ResyncAt(0));
     job.run_for(MOMENT);
     job.deaf.insert(1);
     job.lagging.insert(1, 2 * DEADLINE);
-    let resync = job.submit(0, WORLD, Request::Resync);
+    let resync = job.submit(0, WORLD, Request::ResyncAt(0));
     job.wait(resync).result.unwrap();
     assert_eq!(job.wait(lost).result, Err(Error::TimedOut(DEADLINE)));
     job.deaf.clear();
@@ -466,7 +466,7 @@ fn a_rank_that_was_told_that_a_resync_timed_out_does_not_go_on_with_its_old_stre
     assert_eq!(job.send(1, 0, 0, 2), Err(Error::StreamBroken { tag: 0 }));
     assert_eq!(job.receive(1, 0, 1), Err(Error::StreamBroken { tag: 1 }));
 
-    for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync)) {
+    for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::ResyncAt(0))) {
         job.wait(ticket).result.unwrap();
     }
     job.send_all(1, 0, 0..1);

@@ -29,7 +29,7 @@ fn it_is_told_once_whatever_it_has_seen_and_whether_or_not_it_is_already_waiting
         job.store_is_down = !is_logged;
         let winner = shrink(&mut job, WORLD, &[0, 1]).unwrap();
         assert_sums(&mut job, winner, &[0, 1]);
-        let waiting = is_waiting.then(|| job.submit(2, WORLD, Request::Resync));
+        let waiting = is_waiting.then(|| job.submit(2, WORLD, Request::ResyncAt(0)));
         replace(&mut job, &[0, 1], is_seen);
         let join = waiting.unwrap_or_else(|| job.submit(2, WORLD, Request::Join));
         assert_eq!(job.wait(join).result, Err(Error::Outlived), "{case}");
@@ -89,7 +89,7 @@ fn outlive_a_subgroup(is_seen: bool, is_forgotten: bool) -> Result<(), Error> {
     job.lagging.clear();
     replace(&mut job, &[1, 2], is_seen);
     open(&mut job);
-    let [.., join] = ranks.map(|rank| job.submit(rank, origin, Request::Resync));
+    let [.., join] = ranks.map(|rank| job.submit(rank, origin, Request::ResyncAt(0)));
     job.wait(join).result.map(drop)
 }
 

@@ -5,12 +5,10 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, Mutex};
 
-use graywire_engine::{GroupId, Neighbours};
+use graywire_engine::Neighbours;
 use graywire_wire::Rank;
 
 thread_local! {
@@ -68,10 +66,7 @@ unsafe impl GlobalAlloc for Counting {
 }
 
 /// Reads through `/proc/self/mem`, if it has that, and only while [`READS_LEFT`] lasts.
-pub struct Revocable(pub Option<File>, pub Option<(Rank, Failures)>);
-
-/// What all of a job's processes have published of their failed calls, as if they were all neighbours.
-pub type Failures = Arc<Mutex<BTreeMap<GroupId, BTreeMap<Rank, u64>>>>;
+pub struct Revocable(pub Option<File>);
 
 impl graywire_engine::Board for Revocable {
     fn publish(&self, _: usize, _: u64) {}
@@ -95,18 +90,5 @@ impl Neighbours for Revocable {
         let mut word = [0; 8];
         let read = |out, at| self.0.as_ref().is_some_and(|it| it.read_exact_at(out, at).is_ok());
         is_allowed && read(out, address) && read(&mut word, guard) && word == secret.to_ne_bytes()
-    }
-
-    fn publish_failure(&self, group: GroupId, calls: u64) {
-        if let Some((rank, failures)) = &self.1 {
-            let mut failures = failures.lock().unwrap();
-            let most = failures.entry(group).or_default().entry(*rank).or_default();
-            *most = calls.max(*most);
-        }
-    }
-
-    fn failed_calls(&self, group: GroupId) -> Vec<(Rank, u64)> {
-        let ranks = self.1.as_ref().and_then(|it| it.1.lock().unwrap().get(&group).cloned());
-        Vec::from_iter(ranks.unwrap_or_default())
     }
 }

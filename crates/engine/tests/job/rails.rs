@@ -149,7 +149,7 @@ fn a_restarted_rank_sends_nothing_into_a_link_that_the_job_has_left() {
             job.lagging.insert(rank, Duration::from_millis(lag_ms));
             job.start(rank);
         }
-        job.join(GroupId::WORLD, &job.ranks());
+        job.admit(GroupId::WORLD, &job.ranks());
         assert!(step(&mut job) < DEADLINE / 20, "{victims:?}, {lag_ms}");
         let sent = [3, 5, 7].map(|link| job.payload_frames.get(&link));
         assert_eq!(sent, [None; 3], "{victims:?}, {lag_ms}");
@@ -170,7 +170,7 @@ fn nor_does_it_when_its_communicator_is_ready_before_most_of_the_job_has_heard_o
     let now = job.now;
     let [group, ..] = members.map(|rank| job.engine(rank).open(now, "half", &members).unwrap());
     job.run_for(Duration::from_millis(5));
-    job.join(group, &members);
+    job.admit(group, &members);
     let sum = || Request::Collective(call(Collective::AllReduce, N), buffers(&[1; N], N));
     for ticket in members.map(|rank| job.submit(rank, group, sum())) {
         assert!(job.wait(ticket).output == [4; N]);

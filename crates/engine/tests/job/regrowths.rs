@@ -73,7 +73,7 @@ fn nor_once_the_winners_have_exited() {
 fn nor_if_they_exit_while_they_wait() {
     let mut job = Job::new(5, 1);
     let group = shrink(&mut job, WORLD, &WINNERS).unwrap();
-    WINNERS.into_iter().for_each(|rank| _ = job.submit(rank, WORLD, Request::Resync));
+    WINNERS.into_iter().for_each(|rank| _ = job.submit(rank, WORLD, Request::ResyncAt(0)));
     assert_sums(&mut job, group, &WINNERS);
     job.run_for(MOMENT);
     WINNERS.into_iter().for_each(|rank| job.set_paused(rank, true));
@@ -132,7 +132,7 @@ fn a_regrowth_that_is_known_to_have_failed_leaves_no_vote() {
     let mut job = Job::new(4, 1);
     let first = shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
     let second = shrink(&mut job, first, &[1, 2]).unwrap();
-    for ticket in [1, 2].map(|rank| job.submit(rank, first, Request::Resync)) {
+    for ticket in [1, 2].map(|rank| job.submit(rank, first, Request::ResyncAt(0))) {
         assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
     }
     resync(&mut job, second, &[1, 2]);
@@ -169,7 +169,7 @@ fn a_regrowth_that_timed_out_does_not_count_against_a_later_one() {
     let mut job = Job::new(5, 1);
     shrink(&mut job, WORLD, &WINNERS).unwrap();
     job.set_paused(0, true);
-    for ticket in WINNERS.map(|rank| job.submit(rank, WORLD, Request::Resync)) {
+    for ticket in WINNERS.map(|rank| job.submit(rank, WORLD, Request::ResyncAt(0))) {
         assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
     }
     job.set_paused(0, false);
@@ -185,7 +185,7 @@ fn nor_does_one_of_a_job_that_was_itself_shrunk() {
     let first = shrink(&mut job, WORLD, &[0, 1, 2, 3]).unwrap();
     shrink(&mut job, first, &[1, 2, 3]).unwrap();
     job.set_paused(0, true);
-    for ticket in [1, 2, 3].map(|rank| job.submit(rank, first, Request::Resync)) {
+    for ticket in [1, 2, 3].map(|rank| job.submit(rank, first, Request::ResyncAt(0))) {
         assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
     }
     job.set_paused(0, false);
@@ -201,7 +201,7 @@ fn a_replaced_winners_try_at_a_regrowth_lapses_once_the_whole_job_has_made_a_cal
     let first = shrink(&mut job, WORLD, &[0, 1, 2, 3, 4, 5]).unwrap();
     shrink(&mut job, first, &[1, 2, 3, 4, 5]).unwrap();
     job.set_paused(0, true);
-    for ticket in [1, 2, 3, 4, 5].map(|rank| job.submit(rank, first, Request::Resync)) {
+    for ticket in [1, 2, 3, 4, 5].map(|rank| job.submit(rank, first, Request::ResyncAt(0))) {
         assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
     }
     (1..5).for_each(|rank| job.kill_in_sight_of_all(rank));

@@ -10,7 +10,9 @@ use crate::failures::assert_recovers;
 use crate::harness::{DEADLINE, Job, buffers};
 
 fn resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
-    for ticket in Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync))) {
+    for ticket in
+        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::ResyncAt(0))))
+    {
         job.wait(ticket).result.unwrap();
     }
 }
@@ -18,7 +20,7 @@ fn resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
 fn open_pair(job: &mut Job) -> GroupId {
     let now = job.now;
     let [pair, _] = [0, 1].map(|rank| job.engine(rank).open(now, "pair", &[0, 1]).unwrap());
-    job.join(pair, &[0, 1]);
+    job.admit(pair, &[0, 1]);
     pair
 }
 
@@ -135,7 +137,7 @@ fn closes_of_a_rack() -> Vec<Append> {
     rack.store_is_down = true;
     [0, 2].into_iter().for_each(|rank| rack.power_off(rank));
     for _ in 0..6 {
-        for ticket in [1, 3].map(|rank| rack.submit(rank, WORLD, Request::Resync)) {
+        for ticket in [1, 3].map(|rank| rack.submit(rank, WORLD, Request::ResyncAt(0))) {
             assert!(rack.wait(ticket).result.is_err());
         }
     }

@@ -32,22 +32,25 @@ fn ask_for_four() -> Request {
     Request::Shrink { origin: WORLD, ranks: FOUR.to_vec() }
 }
 
-/// Replaces these ranks, while the others resync the communicator of `four`.
+/// Replaces these ranks, while the others resync the communicator of `four`, as the new ones then do.
 fn replace(job: &mut Job, four: GroupId, new: &[Rank]) -> Result<GroupId, Error> {
     new.iter().for_each(|&rank| job.kill_in_sight_of_all(rank));
     new.iter().for_each(|&rank| job.start(rank));
     job.run_for(MOMENT);
     let tickets = FOUR.map(|rank| match new.contains(&rank) {
         true => job.submit(rank, WORLD, ask_for_four()),
-        false => job.submit(rank, four, Request::Resync),
+        false => job.submit(rank, four, Request::ResyncAt(0)),
     });
     let mut group = four;
-    for ticket in tickets {
-        if let Done::Shrunk { generation } = job.wait(ticket).result? {
-            let now = job.now;
-            group = job.engine(ticket.0).open(now, &shrunk_name(WORLD, generation), &FOUR)?;
-        }
+    let (entries, mut resyncs): (Vec<_>, Vec<_>) =
+        tickets.iter().partition(|it| new.contains(&it.0));
+    for ticket in entries {
+        let Done::Shrunk { generation } = job.wait(ticket).result? else { panic!() };
+        let now = job.now;
+        group = job.engine(ticket.0).open(now, &shrunk_name(WORLD, generation), &FOUR)?;
+        resyncs.push(job.submit(ticket.0, group, Request::ResyncAt(0)));
     }
+    resyncs.into_iter().try_for_each(|it| job.wait(it).result.map(drop))?;
     Ok(group)
 }
 
@@ -81,6 +84,7 @@ fn a_replacement_follows_members_that_turn_to_a_new_shrink() {
     tickets.extend([0, 2, 3].map(|rank| job.submit(rank, four, ask_for_four())));
     tickets.sort_unstable();
     let next = outcome(&mut job, tickets).unwrap();
+    job.give_step(next, &FOUR);
     assert_sums(&mut job, next, &FOUR);
 }
 

@@ -150,7 +150,7 @@ impl Callers {
             }
             14..=17 => {
                 self.is_regrowing |= self.teams.len() == all.len();
-                self.ask(&(origin, all), || Request::Resync);
+                self.ask(&(origin, all), || Request::ResyncAt(0));
                 let span = Duration::from_micros(self.rng.u64(..8000) >> self.rng.u32(..6));
                 self.run_for(span);
                 let is_cut = self.rng.u32(..3) == 0;
@@ -253,7 +253,7 @@ impl Callers {
             match self.teams.get(&rank) {
                 _ if self.waiting.contains_key(&rank) => {}
                 Some(Some(own)) if own == team => {
-                    let (_, ticket) = self.job.submit(rank, team.0, Request::Resync);
+                    let (_, ticket) = self.job.submit(rank, team.0, Request::ResyncAt(0));
                     self.waiting.insert(rank, (ticket, team.clone()));
                 }
                 Some(None) if team.0 != origin => {
@@ -342,7 +342,7 @@ impl Callers {
                     origin,
                     ranks: ranks.clone(),
                 }),
-                None => self.ask(&(origin, self.job.ranks()), || Request::Resync),
+                None => self.ask(&(origin, self.job.ranks()), || Request::ResyncAt(0)),
             }
             self.run_for(DEADLINE);
         }
@@ -360,7 +360,7 @@ impl Callers {
                 let job = &mut self.job;
                 if *id != origin {
                     let joins = Vec::from_iter(
-                        ranks.iter().map(|&it| job.submit(it, *id, Request::Resync)),
+                        ranks.iter().map(|&it| job.submit(it, *id, Request::ResyncAt(0))),
                     );
                     joins.into_iter().for_each(|it| _ = job.wait(it));
                 }

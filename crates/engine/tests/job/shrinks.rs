@@ -42,7 +42,9 @@ pub fn assert_sums(job: &mut Job, group: GroupId, ranks: &[Rank]) {
 }
 
 pub fn resync(job: &mut Job, group: GroupId, ranks: &[Rank]) {
-    for ticket in Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync))) {
+    for ticket in
+        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::ResyncAt(0))))
+    {
         job.wait(ticket).result.unwrap();
     }
 }
@@ -58,7 +60,9 @@ pub fn assert_lacks_a_member(result: Result<GroupId, Error>) {
 #[track_caller]
 pub fn assert_outlived(job: &mut Job, group: GroupId, ranks: &[Rank]) {
     job.run_for(MOMENT);
-    for ticket in Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync))) {
+    for ticket in
+        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::ResyncAt(0))))
+    {
         assert_eq!(job.wait(ticket).result, Err(Error::Outlived));
     }
 }
@@ -135,6 +139,7 @@ fn a_replacement_finds_the_shrunk_job_and_cannot_start_one_of_its_own() {
     job.start(1);
     assert_eq!(shrink(&mut job, WORLD, &[1]), Err(Error::TimedOut(DEADLINE)));
     let group = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+    job.give_step(group, &[0, 1]);
     assert_sums(&mut job, group, &[0, 1]);
 
     job.kill(1);
@@ -361,7 +366,7 @@ pub fn regrow_to_without_telling(
     rest: &[Rank],
 ) {
     let resyncs = |job: &mut Job, ranks: &[Rank]| {
-        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::Resync)))
+        Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::ResyncAt(0))))
     };
     let missed = resyncs(job, uninformed);
     job.run_for(MOMENT);

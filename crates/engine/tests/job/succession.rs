@@ -24,6 +24,7 @@ fn replace(job: &mut Job, rank: Rank, group: GroupId, ranks: &[Rank]) -> bool {
     let Ok(Done::Shrunk { generation }) = job.wait(entry).result else { return false };
     let (now, name) = (job.now, graywire_engine::shrunk_name(WORLD, generation));
     assert_eq!(job.engine(rank).open(now, &name, ranks), Ok(group));
+    job.give_step(group, ranks);
     true
 }
 
@@ -127,6 +128,7 @@ fn replacements_alone_take_another_along_while_the_rank_that_they_leave_out_is_s
     job.start(3);
     job.run_for(MOMENT);
     let second = shrink(&mut job, WORLD, &ranks[..4]).unwrap();
+    job.give_step(second, &ranks[..4]);
     assert_sums(&mut job, second, &ranks[..4]);
 }
 
@@ -190,7 +192,7 @@ fn a_member_that_may_have_missed_the_regrowth_lets_no_replacement_in() {
 #[test]
 fn a_regrowth_that_is_known_to_have_failed_keeps_no_replacement_out() {
     let (mut job, group) = job_without_a_silent_rank();
-    for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync)) {
+    for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::ResyncAt(0))) {
         assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
     }
     for _ in 0..2 {

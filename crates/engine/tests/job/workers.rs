@@ -283,7 +283,7 @@ fn a_replacement_has_workers_that_the_others_accept() {
         tickets.pop();
         assert_failures(&mut job, tickets);
         job.start(2);
-        let resync = |rank| job.submit(rank, GroupId::WORLD, Request::Resync);
+        let resync = |rank| job.submit(rank, GroupId::WORLD, Request::ResyncAt(0));
         let tickets = Vec::from_iter((0..3).map(resync));
         assert!(wait(&mut job, tickets).iter().all(|it| it.result.is_ok()));
         let tickets = all_reduce(&mut job);

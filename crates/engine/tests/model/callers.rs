@@ -25,13 +25,6 @@ impl Caller {
         self.since = (epoch + 1, 0);
     }
 
-    /// A rank's second process takes up the count where its first join says, unless it has resynced.
-    pub fn take_up(&mut self, calls: u64) {
-        if self.incarnation > 0 && self.since == (0, 0) {
-            self.since.1 = calls;
-        }
-    }
-
     pub fn is_first(&self) -> bool {
         self.incarnation == 0
     }
@@ -74,17 +67,10 @@ impl Calls {
         })
     }
 
-    /// Whether calls that run together are their callers' n-th alike. A rank's second process may
-    /// begin anywhere, but must then stay the same distance from each other caller, until they resync.
+    /// Whether calls that run together are their callers' n-th alike. A rank's second process
+    /// counts from its own start, as a script does that has been started again.
     pub fn are_paired(&self) -> bool {
-        let mut distances = std::collections::BTreeMap::new();
         let pairs = self.admitted.iter().flat_map(|a| self.admitted.iter().map(move |b| (a, b)));
-        pairs.filter(|(a, b)| a.0 == b.0).all(|((_, a), (_, b))| {
-            let distance = a.since.1.wrapping_sub(b.since.1);
-            let are_alike = [a, b].iter().all(|it| it.incarnation == 0 || it.since.0 > 0);
-            let pair = [a, b].map(|it| (it.member, it.incarnation, it.since.0));
-            *distances.entry(pair).or_insert(distance) == distance
-                && (!are_alike || a.since == b.since)
-        })
+        pairs.filter(|(a, b)| a.0 == b.0).all(|((_, a), (_, b))| a.since == b.since)
     }
 }

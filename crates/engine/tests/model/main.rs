@@ -199,7 +199,7 @@ impl Protocol {
             participant.join();
         } else {
             // If the epoch has to end first, that is for another step to do.
-            let _ = participant.resync();
+            let _ = participant.resync(Some(0));
         }
     }
 
@@ -365,7 +365,11 @@ impl Protocol {
             Step::Resync | Step::Withdraw => {
                 process.resyncs = step == Step::Resync;
                 let participant = &mut process.participant;
-                if if process.resyncs { participant.resync() } else { participant.withdraw() } {
+                if if process.resyncs {
+                    participant.resync(Some(0))
+                } else {
+                    participant.withdraw()
+                } {
                     self.take(state, index, Step::Freeze(u64::MAX));
                 }
             }
@@ -383,10 +387,10 @@ impl Protocol {
     fn call(&self, state: &mut State, index: usize) {
         let process = &mut state.processes[index];
         let epoch = process.participant.ledger().epoch();
-        process.caller.take_up(process.participant.calls());
         let (nth, by) = (process.caller.count(), self.replaceable(process));
         let admission = process.participant.call();
-        if process.participant.member_state() == MemberState::Joined {
+        let is_joined = process.participant.member_state() == MemberState::Joined;
+        if is_joined && admission != Admission::Unagreed {
             let (_, open) = process.joined.get_or_insert((epoch, 1..1));
             state.calls.admit(process.caller, (epoch, open.end));
             open.end += 1;
@@ -395,7 +399,7 @@ impl Protocol {
             Admission::Refused if process.participant.member_state() == MemberState::Failed => {
                 state.calls.failed.insert((nth, by));
             }
-            Admission::Admitted | Admission::Refused => {}
+            Admission::Admitted | Admission::Refused | Admission::Unagreed => {}
             Admission::OutOfStep => {
                 let known = process.participant.freeze(u64::MAX);
                 process.has_frozen = true;
@@ -446,7 +450,7 @@ impl Protocol {
                         } else if start.is_resync() {
                             process.is_lost = !is_first;
                         } else if process.resyncs {
-                            let _ = process.participant.resync();
+                            let _ = process.participant.resync(Some(0));
                         }
                     }
                     Output::Committed(count) => {
@@ -480,7 +484,7 @@ impl Protocol {
                     Output::Ended(_) => {
                         (process.has_evidence, process.has_frozen) = (false, false);
                         if process.resyncs {
-                            let _ = process.participant.resync();
+                            let _ = process.participant.resync(Some(0));
                         }
                     }
                     // It freezes at once, as the engine does. Another step writes that, however late.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use graywire_engine::{Done, Request, shrunk_name};
+use graywire_engine::{Done, Engine, Request, shrunk_name};
 use graywire_plan::Member;
 use graywire_wire::Rank;
 
@@ -84,7 +84,8 @@ impl Communicator {
 
     fn open_ranks(&self, name: &str, members: Arc<[Rank]>) -> Result<Self, Error> {
         let member = self.own_place(&members)?;
-        let group = self.driver().command(|engine, now| engine.open(now, name, &members))??;
+        let open = |engine: &mut Engine, now| engine.open_within(now, self.group, name, &members);
+        let group = self.driver().command(open)??;
         self.driver().watch(&members, SHORT_PATIENCE);
         let _group_guard = Some(Arc::new(GroupGuard(self.driver().clone(), group)));
         Ok(Self { group, origin: group, _group_guard, members, member, ..self.clone() })

@@ -183,14 +183,6 @@ impl Deadlines {
         any
     }
 
-    /// Whether each request that is in its margin has a quarter of it left, even after the waits for a core that are to be expected.
-    pub fn has_time(&self, now: Time) -> bool {
-        let then = now + self.settling_delay(now);
-        let pressing = self.margins.iter().take_while(|it| it.0 <= now);
-        let mut pressing = pressing.filter_map(|(_, ticket)| self.open.get(ticket));
-        pressing.all(|it| then + settling_margin(it.deadline) / 4 < it.called_at + it.deadline)
-    }
-
     /// When the first open request's margin begins, or began.
     pub fn first_margin(&self) -> Time {
         self.margins.first().map_or(Time::NEVER, |&(at, _)| at)
@@ -206,15 +198,6 @@ mod tests {
 
     fn recurring(wait: Duration) -> Waits {
         Waits([wait; _])
-    }
-
-    #[test]
-    fn there_is_time_to_tell_of_a_failure_until_the_last_quarter_of_the_margin() {
-        let mut deadlines = Deadlines::default();
-        add(&mut deadlines, 1, Vec::new());
-        let has_time =
-            |ms| deadlines.has_time(deadlines.first_margin() + Duration::from_millis(ms));
-        assert_eq!([0, 180, 190].map(has_time), [true, true, false]);
     }
 
     /// Returns the engine's deadline, in milliseconds.

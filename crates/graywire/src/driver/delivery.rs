@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire_engine::{Delivery, GroupId};
+use graywire_engine::{Delivery, Engine, GroupId};
 use graywire_wire::Time;
 
 use super::core::Core;
@@ -37,6 +37,18 @@ impl Driver {
                 }
             }
             std::thread::sleep(POLL_PERIOD);
+        }
+    }
+
+    /// See [`Engine::abandon`].
+    pub fn abandon(&self, group: GroupId) {
+        // A result that is being copied out has to be finished first, and ordinary turns do that.
+        let attempt = |engine: &mut Engine, now| {
+            (!engine.is_copying_out(group)).then(|| engine.abandon(now, group))
+        };
+        // A stopped engine has no unfinished calls.
+        while self.command(attempt) == Ok(None) {
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 

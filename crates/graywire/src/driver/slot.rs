@@ -56,7 +56,7 @@ impl CompletionSlot {
     /// A request that never started.
     pub fn refused(mut request: Request, error: Error) -> Arc<Self> {
         let slot = Self { outcome: (Err(error), now()).into(), ..Self::default() };
-        slot.held.lock().buffers = buffers_of(&mut request).map(take);
+        slot.held.lock().buffers = request.buffers_mut().map(take);
         Arc::new(slot)
     }
 
@@ -142,6 +142,7 @@ impl Buffers for LentBuffers {
 
 impl Drop for LentBuffers {
     fn drop(&mut self) {
+        self.buffers.iter_mut().for_each(|buffers| buffers.release());
         if let Some(slot) = &self.promise.slot {
             slot.held.lock().buffers = self.buffers.take();
         }
@@ -167,7 +168,7 @@ impl Completions {
             result: OnceLock::new(),
             completions: self.clone(),
         });
-        if let Some(buffers) = buffers_of(&mut request) {
+        if let Some(buffers) = request.buffers_mut() {
             *buffers =
                 Box::new(LentBuffers { buffers: Some(take(buffers)), promise: promise.clone() });
         }
@@ -197,16 +198,6 @@ impl Completions {
 
     fn defer(&self, deferred_call: DeferredCall) {
         let _ = self.deferred_calls.send(deferred_call);
-    }
-}
-
-fn buffers_of(request: &mut Request) -> Option<&mut Box<dyn Buffers>> {
-    match request {
-        Request::Join | Request::Resync | Request::Shrink { .. } => None,
-        Request::Collective(_, buffers)
-        | Request::Send { buffers, .. }
-        | Request::Deliver { buffers, .. }
-        | Request::Receive { buffers, .. } => Some(buffers),
     }
 }
 

@@ -7,7 +7,6 @@
 //! Since nobody writes another's memory and nobody takes a lock, a rank that is killed or paused at
 //! any instruction can neither corrupt nor block its neighbours.
 
-mod failures;
 pub mod heap;
 pub mod mapping;
 pub mod peers;

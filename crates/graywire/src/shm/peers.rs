@@ -17,12 +17,11 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
 use bytes::Bytes;
-use graywire_engine::{BOARD_WORDS, Block, Board, GroupId, HEAD_BYTES, Neighbours, Packet, Votes};
+use graywire_engine::{BOARD_WORDS, Block, Board, HEAD_BYTES, Neighbours, Packet, Votes};
 use graywire_wire::Rank;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use super::failures::{self, Remembered};
 use super::heap::SharedHeap;
 use super::mapping::Mapping;
 use super::private_block::PrivateBlock;
@@ -45,9 +44,7 @@ pub enum Header {
 const VOTES_AT: usize = 192;
 /// And then its words of the [`Board`].
 const BOARD_AT: usize = VOTES_AT + 8 * Votes::WORDS;
-/// And its [`failures`].
-const FAILURES_AT: usize = BOARD_AT + 8 * BOARD_WORDS;
-const _: () = assert!(FAILURES_AT + 8 * failures::SLOTS <= super::heap::HEADER_BYTES);
+const _: () = assert!(BOARD_AT + 8 * BOARD_WORDS <= super::heap::HEADER_BYTES);
 
 impl Header {
     pub fn of(self, mapping: &Mapping) -> &AtomicU64 {
@@ -132,7 +129,6 @@ pub struct PeerView {
     rank: Rank,
     heap: SharedHeap,
     lenders: Mutex<FxHashMap<Rank, Arc<Lender>>>,
-    failures: Mutex<Remembered>,
 }
 
 impl Board for PeerView {
@@ -165,16 +161,6 @@ impl Neighbours for PeerView {
     fn read(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
         self.reach(peer).and_then(|it| it.read(address, out, guard)) == Some(secret)
     }
-
-    fn publish_failure(&self, group: GroupId, calls: u64) {
-        failures::publish(self.heap.mapping().words(FAILURES_AT), group, calls);
-    }
-
-    fn failed_calls(&self, group: GroupId) -> Vec<(Rank, u64)> {
-        let lenders = self.lenders.lock();
-        let tables = lenders.iter().map(|(&rank, it)| (rank, it.mapping.words(FAILURES_AT)));
-        self.failures.lock().most(group, tables)
-    }
 }
 
 impl PeerView {
@@ -194,8 +180,8 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(rank: Rank, heap: SharedHeap) -> Self {
-        let (lenders, failures) = Default::default();
-        let peer_view = Arc::new(PeerView { rank, heap: heap.clone(), lenders, failures });
+        let lenders = Default::default();
+        let peer_view = Arc::new(PeerView { rank, heap: heap.clone(), lenders });
         let unmapping = Background::new("graywire-unmap", usize::MAX);
         Self {
             heap,
@@ -256,7 +242,6 @@ impl Peers {
         self.peer_view.lenders.lock().retain(|_, lender| !Arc::ptr_eq(lender, &gone.lender));
         gone.receive(&self.heap, &mut deliver);
         let mapping = &gone.lender.mapping;
-        self.peer_view.failures.lock().keep(process.rank, mapping.words(FAILURES_AT));
         let votes = mapping.words(VOTES_AT).each_ref().map(|it| it.load(Relaxed));
         Exit {
             is_clean: Header::Goodbye.of(mapping).load(Relaxed) != 0,

@@ -196,6 +196,9 @@ pub fn step(group: &Communicator, step: u64, elements: usize) -> Result<(), Erro
 /// Takes as many steps as there are ranks. Each rank dies before the step of its own number, and is replaced.
 pub fn die_in_turn(world: &Communicator, elements: usize, before_dying: impl Fn()) {
     let mut next = if world.is_replacement() { world.rank() } else { 0 };
+    if world.is_replacement() {
+        world.resync_at(next.into()).unwrap();
+    }
     while next < world.size() {
         if next == world.rank() && !world.is_replacement() {
             // Until the others have certainly been told of the last step.
@@ -207,7 +210,7 @@ pub fn die_in_turn(world: &Communicator, elements: usize, before_dying: impl Fn(
             Ok(()) => next += 1,
             Err(Error::Failed { cause, .. }) => {
                 assert_eq!(cause.culprit().map(|who| who.rank), Some(next));
-                assert_eq!(world.recover(), Ok(next.into()));
+                assert_eq!(world.resync_at(next.into()), Ok(next.into()));
             }
             Err(other) => panic!("{other:?}"),
         }

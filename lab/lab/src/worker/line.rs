@@ -152,8 +152,8 @@ impl Commands {
 
     pub fn await_call(&self, call: &Handle) -> Result<Result<Done, graywire::Error>, Stopped> {
         loop {
-            if let Some(result) = call.wait_timeout(GLANCE) {
-                return Ok(result);
+            if call.is_done_within(GLANCE) {
+                return Ok(call.wait());
             }
             while self.listen(Time::ZERO)? {}
         }

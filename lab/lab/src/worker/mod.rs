@@ -138,7 +138,8 @@ impl Worker {
         use graywire::Error::{Failed, Fenced, TimedOut};
         let deadline = self.scenario.job.deadline.max(LEAST_AGREEMENT_DEADLINE);
         loop {
-            let epoch = match commands.await_call(&self.world.submit(Request::Resync))? {
+            // Every rank is at the same place, this function, and they agree on the step next.
+            let epoch = match commands.await_call(&self.world.submit(Request::ResyncAt(0)))? {
                 Ok(Done::Joined { epoch: 0, .. }) => return Ok(Turn::default()),
                 Ok(Done::Joined { epoch, .. }) => epoch,
                 Ok(_) | Err(Failed { .. } | Fenced { .. } | TimedOut(_)) => continue,

@@ -30,6 +30,7 @@ impl Tally {
     ) -> Result<(), String> {
         let (mut distances, mut ok, mut failed) = (BTreeMap::new(), Vec::new(), BTreeSet::new());
         let (mut latest, mut lives, mut jobs) = (BTreeMap::new(), BTreeSet::new(), BTreeMap::new());
+        let has_replacement = script.members.iter().any(|&it| incarnations[it as usize] > 0);
         for &Ending { call: made, ref told, .. } in endings {
             let Made { nth: call, generation, .. } = made;
             let inputs = if script.collective == Collective::AllReduce { made.size } else { 1 };
@@ -38,6 +39,7 @@ impl Tally {
             lives.insert(life(call));
             match told {
                 Told::Result(Err(Error::Fenced { .. })) => self.fenced += 1,
+                Told::Result(Err(Error::ResyncNeeded)) if has_replacement => {}
                 Told::Result(other) if made.was_fenced => {
                     return Err(format!("{call:?} was not fenced, but ended as {other:?}"));
                 }

@@ -127,7 +127,7 @@ class _Training:
     def run(self, most_retries: int) -> Run:
         _job.label(0)
         # The survivors wait for a replacement in a recovery.
-        _job.recover() if _job.communicator().is_replacement else _job.meet()
+        _job.recover(0) if _job.communicator().is_replacement else _job.meet()
         while True:
             try:
                 if run := self.attempt():
@@ -146,7 +146,7 @@ class _Training:
                 world = _job.communicator()._native
                 time.sleep(min(world.shortened_for(), world.join_timeout / 2).total_seconds())
             _job.label(0)
-            _job.recover()
+            _job.recover(0)
 
     def attempt(self) -> Run | None:
         """Returns nothing to ask for the rehearsal, which is a recovery with no fault."""

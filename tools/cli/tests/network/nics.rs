@@ -152,6 +152,7 @@ fn a_replacement_tells_of_a_nic_that_has_its_first_address_again() {
         site.hosts[1].shell(&format!("ip address flush dev nic1; ip address {change}"));
         let recover = || first.barrier().or_else(|_| first.recover().map(drop)).unwrap();
         ((), second) = together(recover, || join(1));
+        together(|| first.resync_at(0).unwrap(), || second.resync_at(0).unwrap());
     }
     site.hosts[1].shell("ip address add 10.2.0.2/24 dev nic1");
     site.filter(&kill_link("h1-nic0"));

@@ -285,10 +285,12 @@ fn another_user_who_takes_the_names_of_dead_ranks_holds_up_no_replacement() {
         let new = std::thread::scope(|scope| {
             for survivor in &ranks {
                 scope.spawn(|| {
-                    survivor.barrier().or_else(|_| survivor.recover().map(drop)).unwrap()
+                    survivor.barrier().or_else(|_| survivor.resync_at(0).map(drop)).unwrap()
                 });
             }
-            join(rank as u32)
+            let new = join(rank as u32);
+            new.resync_at(0).unwrap();
+            new
         });
         ranks.insert(rank, new);
     }

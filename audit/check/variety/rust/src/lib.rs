@@ -38,7 +38,7 @@ fn answer(words: &[&str]) -> Result<Value, Error> {
     match words[0] {
         "calls" => comm.calls().map(Value::from),
         "recover" => comm.recover().map(Value::from),
-        "resync" => comm.resync().map(Value::from),
+        "resync" => comm.resync_at(number(2) as u64).map(Value::from),
         "acknowledge" => Ok(comm
             .acknowledge()?
             .iter()
@@ -111,6 +111,7 @@ fn describe(error: Error) -> Value {
         }
         Error::Fenced { step } => ("Fenced", json!([words, step])),
         Error::TimedOut(_) | Error::NotJoined(_) => ("TimedOut", json!([words])),
+        Error::ResyncNeeded => ("ResyncNeeded", json!([words])),
         Error::Superseded => ("Superseded", json!([words])),
         _ => ("GraywireError", json!([words])),
     };

@@ -5,9 +5,7 @@
 //! its next call or resync. If it comes to any other, by a shrink or a recovery, its next call might run with one that is
 //! many steps earlier or later, and so it is fenced there until all resync.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use graywire_wire::Rank;
+use std::collections::BTreeSet;
 
 use super::Shrinks;
 use crate::{Engine, GroupId};
@@ -18,15 +16,13 @@ pub(super) struct Stay {
     /// The generation and the epoch that its exit [shows](super::regrowths) for as long as it stays there.
     pub vote: Option<(u32, u32)>,
     fresh: BTreeSet<GroupId>,
-    /// Whether it has made a call there, since it came or last resynced.
-    has_called: bool,
-    /// That communicator's, at that time.
-    uncommitted_calls: u64,
-    /// Those of the ranks that had been replaced when it came.
-    incarnations: BTreeMap<Rank, u32>,
 }
 
 impl Stay {
+    fn new(group: GroupId, fresh: BTreeSet<GroupId>) -> Self {
+        Self { group, vote: None, fresh }
+    }
+
     fn is_up_to_date(&self, id: GroupId) -> bool {
         id == self.group || self.fresh.contains(&id)
     }
@@ -43,7 +39,6 @@ impl Engine {
     pub(in crate::engine) fn note_call(&mut self, id: GroupId) {
         self.follow_joins();
         if let Some(stay) = self.shrinks.stay_of(id).filter(|it| it.group == id) {
-            stay.has_called = true;
             stay.fresh.clear();
         }
     }
@@ -62,7 +57,7 @@ impl Engine {
     /// Notes that the caller asks for the `child`, which goes on from the count of its `parent`, if it has any.
     pub(super) fn note_child(&mut self, origin: GroupId, child: GroupId, parent: Option<GroupId>) {
         if self.shrinks.origins.insert(origin, origin).is_none() {
-            let stay = self.stay_in(origin, BTreeSet::new());
+            let stay = Stay::new(origin, BTreeSet::new());
             self.shrinks.stays.insert(origin, stay);
         }
         self.shrinks.origins.insert(child, origin);
@@ -84,52 +79,20 @@ impl Engine {
         let position = left.position();
         // A shrink hands these on by itself.
         let is_lost = is_recovery && (position.is_in_doubt || left.fenced_calls().is_some());
-        let is_up_to_date =
-            stay.is_up_to_date(id) || is_recovery && self.brings_every_count(&stay, id);
-        if position.count.is_some()
-            && (is_lost || !is_up_to_date)
+        if position.count.calls.is_some()
+            && (is_lost || !stay.is_up_to_date(id))
             && let Some(group) = self.groups.fetch(id, &mut self.effects)
         {
             group.require_resync();
         }
         stay.fresh.insert(stay.group);
-        let stay = self.stay_in(id, stay.fresh);
-        self.shrinks.stays.insert(origin, stay);
+        self.shrinks.stays.insert(origin, Stay::new(id, stay.fresh));
     }
 
     fn arrive_by_resync(&mut self, id: GroupId) {
-        if self.shrinks.origins.contains_key(&id) {
-            let mut next = self.stay_in(id, BTreeSet::new());
-            let Some(stay) = self.shrinks.stay_of(id) else { return };
-            if stay.group == id {
-                next.vote = stay.vote;
-                next.incarnations = std::mem::take(&mut stay.incarnations);
-            }
-            *stay = next;
+        if let Some(stay) = self.shrinks.stay_of(id) {
+            let vote = stay.vote.filter(|_| stay.group == id);
+            *stay = Stay { vote, ..Stay::new(id, BTreeSet::new()) };
         }
-    }
-
-    /// Whether all members of `id` that have a count there come from the same call of this `stay`, and find the same count.
-    /// A replacement has none, and takes any.
-    fn brings_every_count(&mut self, stay: &Stay, id: GroupId) -> bool {
-        let Some(left) = self.groups.fetch(stay.group, &mut self.effects) else { return false };
-        let is_in_step = stay.has_called && left.uncommitted_calls() == stay.uncommitted_calls;
-        let fellows = BTreeSet::from_iter(left.ranks());
-        let is_replaced = |rank| {
-            self.processes.stage_of(rank).incarnation
-                > stay.incarnations.get(&rank).copied().unwrap_or(0)
-        };
-        is_in_step
-            && self.groups.fetch(id, &mut self.effects).is_some_and(|group| {
-                group.latest_start().is_some_and(|it| it.resumed_at() == group.calls())
-                    && group.ranks().all(|it| fellows.contains(&it) || is_replaced(it))
-            })
-    }
-
-    fn stay_in(&mut self, id: GroupId, fresh: BTreeSet<GroupId>) -> Stay {
-        let group = self.groups.fetch(id, &mut self.effects);
-        let uncommitted_calls = group.map_or(0, |it| it.uncommitted_calls());
-        let incarnations = self.processes.incarnations().collect();
-        Stay { group: id, vote: None, fresh, has_called: false, uncommitted_calls, incarnations }
     }
 }

@@ -7,7 +7,7 @@ use crate::compute::fill;
 use crate::entry::encode;
 use crate::group::bandwidths::Bandwidths;
 use crate::group::context::SendContext;
-use crate::group::membership::Membership;
+use crate::group::membership::{Members, Membership};
 use crate::group::offer::{InputLease, LEAST_OFFERED_BYTES, Unread};
 use crate::group::results::ResultBuffer;
 use crate::group::run::{Run, Terms};
@@ -118,8 +118,8 @@ impl Executor {
         is_only_share: bool,
         context: &mut SendContext<'_>,
     ) -> Box<Run> {
-        let (Membership { id, me, layout, .. }, number) =
-            (context.membership, self.dataflow.planned());
+        let Members { me, layout, .. } = &**context.membership;
+        let (Membership { id, .. }, number) = (context.membership, self.dataflow.planned());
         let (resources, buffers) = (&self.resources, &pending.buffers);
         let ([input_bytes, output_bytes], scale) = (buffers.lengths(), resources.network.scale);
         let has_input = !pending.call.is_rendezvous();
@@ -176,7 +176,7 @@ impl Executor {
 
     /// Tells the local peers whose memory this rank can read that they need not stage for it.
     pub fn announce_reading(&self, context: &mut SendContext<'_>) {
-        let Membership { layout, me, .. } = context.membership;
+        let (layout, me) = (&context.membership.layout, &context.membership.me);
         for &peer in layout.members_of(layout.server_of(*me)) {
             if peer != *me && self.resources.neighbours.can_read(context.membership.rank_of(peer)) {
                 context.say(peer, MessageKind::Reader);

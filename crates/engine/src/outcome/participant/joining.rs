@@ -1,7 +1,9 @@
 //! A participant's part in joins, and its count of calls.
 
 use super::{MemberState, Output, Participant};
-use crate::outcome::{Ballot, CallDigest, CommitMessage, Evidence, Intent, Start};
+use crate::outcome::{
+    Agreement, Ballot, CallDigest, CommitMessage, Count, Evidence, Intent, Start,
+};
 
 /// What becomes of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -13,18 +15,17 @@ pub enum Admission {
     /// Other members may be running it, but this one must not, and must freeze. If it is then `Joined`, the call
     /// takes the next number and ends as the record says. Otherwise it ends as fenced.
     OutOfStep,
+    /// It is refused, as it is on every member, until all have given one step.
+    Unagreed,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Joining {
-    /// What its caller is waiting for.
-    pub intent: Option<Intent>,
-    /// How many calls its caller has made. A process has no count until it first joins.
+    /// What its caller is waiting for. It is boxed, since most communicators are at rest.
+    pub intent: Option<Box<Intent>>,
+    /// See [`Count`].
     calls: Option<u64>,
-    /// The most that it knows another caller to have made, and to have seen fail.
-    failed_calls: u64,
-    /// Whether that was before a shrink.
-    are_inherited: bool,
+    is_adrift: bool,
     /// The latest join of its own that it knows to have committed.
     latest: Option<Start>,
     /// The latest epoch whose join it knows to have committed, with or without this process.
@@ -34,7 +35,7 @@ pub(super) struct Joining {
     /// Whether a collective is known to have committed since the latest join, so that no member has missed that.
     is_heard_by_all: bool,
     /// What it has asked of the present epoch's join, unless that vote has been answered or withdrawn.
-    asked: Option<Intent>,
+    asked: Option<Box<Intent>>,
     /// Its children's votes for the present epoch's join, until it has passed them on.
     ballot: Option<Box<Ballot>>,
     /// Whether its own among them is known to count for nothing.
@@ -67,9 +68,10 @@ impl Participant {
 
     /// As [`join`](Self::join), for a resync. That always begins an epoch, so it says whether the present one has to end first.
     #[must_use]
-    pub fn resync(&mut self) -> bool {
-        let must_end = self.has_voted_to_join() && self.joining.asked != Some(Intent::Resync);
-        self.ask(Intent::Resync);
+    pub fn resync(&mut self, step: Option<u64>) -> bool {
+        let must_end = self.has_voted_to_join()
+            && self.joining.asked.as_deref() != Some(&Intent::Resync(step));
+        self.ask(Intent::Resync(step));
         must_end
     }
 
@@ -85,13 +87,9 @@ impl Participant {
         self.joining.is_barred = is_barred;
     }
 
-    /// Learns that some caller has seen the last of so many calls fail, so that no join goes on from fewer.
-    ///
-    /// Those that are `inherited` failed in the communicator that this one is shrunk from, whose causes it cannot give.
-    /// They count as a living member's, so that the members that are behind are fenced.
-    pub fn note_failed_calls(&mut self, calls: u64, inherited: u64) {
-        self.joining.failed_calls = calls.max(inherited);
-        self.joining.are_inherited = inherited > calls;
+    /// Whether its latest join has left the callers' places in doubt.
+    pub fn must_resync(&self) -> bool {
+        self.joining.latest.is_some_and(|start| start.agreement != Agreement::Agreed)
     }
 
     /// Whether it takes part in the present epoch, or has asked to.
@@ -118,6 +116,8 @@ impl Participant {
         let has_voted = self.voter.voted > 0 && !self.joining.is_void;
         self.joining.calls = self.joining.calls.map(|calls| calls.saturating_add(1));
         match self.member_state {
+            MemberState::Superseded => Admission::Refused,
+            _ if self.must_resync() => Admission::Unagreed,
             MemberState::Joined if !is_behind => Admission::Admitted,
             // Its caller went on after the last of the calls that it was behind by.
             MemberState::Failed if is_first && self.is_in_epoch() => {
@@ -139,15 +139,15 @@ impl Participant {
         self.joining.calls.unwrap_or(0)
     }
 
-    /// The same, unless it has no count yet.
-    pub fn count(&self) -> Option<u64> {
-        self.joining.calls
+    /// What it would bring to a join.
+    pub fn count(&self) -> Count {
+        Count { calls: self.joining.calls, is_adrift: self.joining.is_adrift }
     }
 
-    /// Goes on with the count of the communicator that this one, which has never been joined, is shrunk from.
-    pub fn inherit(&mut self, count: Option<u64>) {
+    /// Sets that, in a communicator that it has never joined.
+    pub fn begin_with(&mut self, count: Count) {
         debug_assert!(self.joining.latest.is_none());
-        self.joining.calls = count;
+        (self.joining.calls, self.joining.is_adrift) = (count.calls, count.is_adrift);
     }
 
     /// Takes back the count that a resync has lowered. Its caller must be fenced until the next.
@@ -209,7 +209,7 @@ impl Participant {
     }
 
     pub(super) fn handle_ballot(&mut self, child: u32, ballot: Ballot) {
-        let all = self.joining.ballot.get_or_insert_default();
+        let all = self.joining.ballot.get_or_insert_with(|| Box::new(ballot));
         **all = all.merge(ballot);
         self.voter.handle_vote(child, 0, CallDigest::default());
         self.vote();
@@ -225,15 +225,14 @@ impl Participant {
 
     /// Adds its own vote to those of its subtree, which have all come.
     pub(super) fn cast_ballot(&mut self) {
-        let Joining { asked, calls, failed_calls, latest, ref unheard, .. } = self.joining;
+        let Joining { ref asked, latest, ref unheard, .. } = self.joining;
         let (epoch, roster) = (self.ledger.epoch(), self.ledger.roster());
         let unheard_from = unheard.first().map_or(epoch, |&(first, _)| first);
         let (intent, collectives) =
-            (asked.unwrap_or(Intent::Recover), self.ledger.earlier_collectives());
-        let calls =
-            calls.map(|it| if self.joining.are_inherited { it.max(failed_calls) } else { it });
-        let own = Ballot::new(intent, (calls, failed_calls), collectives, latest, unheard_from);
-        let all = self.joining.ballot.take().unwrap_or_default().merge(own);
+            (*asked.as_deref().unwrap_or(&Intent::Recover), self.ledger.earlier_collectives());
+        let own =
+            Ballot::new((self.member, intent), self.count(), collectives, latest, unheard_from);
+        let all = self.joining.ballot.take().map_or(own, |it| it.merge(own));
         match self.tree.parent {
             Some(_) => self.send_up(CommitMessage::Join(all, roster)),
             None => self.handle_sent_start(all.outcome(epoch, roster)),
@@ -250,7 +249,7 @@ impl Participant {
             // Its commit may have been lost with the last epoch's messages.
             self.send_start(start);
         }
-        if let Some(intent) = self.joining.intent {
+        if let Some(&intent) = self.joining.intent.as_deref() {
             self.ask(intent);
         }
     }
@@ -262,7 +261,8 @@ impl Participant {
         let is_wanted = joining.intent.take().is_some();
         joining.is_heard_by_all = false;
         if start.is_resync() || joining.calls.is_none() {
-            joining.calls = Some(start.resumed_at());
+            joining.calls = Some(start.calls);
+            joining.is_adrift = start.agreement != Agreement::Agreed;
         }
         // A member that has outrun the count, or withdrawn, is frozen.
         let may_call = is_present && is_wanted && joining.calls <= Some(start.calls);
@@ -285,10 +285,10 @@ impl Participant {
     }
 
     fn ask(&mut self, intent: Intent) {
-        self.joining.intent = Some(intent);
+        self.joining.intent = Some(Box::new(intent));
         let is_free = !self.ledger.is_troubled() && !self.joining.is_barred;
         if self.may_go_on() && !self.has_voted_to_join() && is_free {
-            self.joining.asked = Some(intent);
+            self.joining.asked = Some(Box::new(intent));
             let vote = (self.ledger.epoch(), self.ledger.roster());
             self.joining.unheard = self.joining.unheard.iter().copied().chain([vote]).collect();
             self.hold(0, CallDigest::default());
