@@ -304,3 +304,45 @@ fn calls_that_differ_are_found_whichever_share_shows_it() {
     assert_failures(&mut job, tickets);
     assert!(job.now - began < DEADLINE / 8);
 }
+
+/// Each seed opens three calls, and then has workers, sums, links and ranks stall for a while.
+#[test]
+fn whatever_stalls_every_call_is_right_or_untouched_and_all_ranks_agree() {
+    let seeds = std::env::var("GRAYWIRE_TEST_SEEDS").map_or(24, |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut job = crewed(random.u32(3..5), random.u32(1..3));
+        let size = job.ranks().len() as u32;
+        let moods = Vec::from_iter((0..size).map(|rank| delay(&mut job, rank, MS)));
+        let calls = [(); 3].map(|()| all_reduce(&mut job));
+        for _ in 0..random.u32(1..4) {
+            job.run_for(Duration::from_micros(random.u64(..4000)));
+            let rank = random.u32(..size);
+            match random.u32(..4) {
+                0 => _ = job.stuck.insert((rank, random.usize(..2))),
+                1 => job.dead_links = [random.u32(..6)].into(),
+                2 => job.set_paused(rank, true),
+                _ => moods[rank as usize].is_stuck.store(true, Relaxed),
+            }
+        }
+        job.run_for([10 * MS, DEADLINE - 300 * MS, 2 * DEADLINE][random.usize(..3)]);
+        job.stuck.clear();
+        for rank in 0..size {
+            moods[rank as usize].is_stuck.store(false, Relaxed);
+            job.set_paused(rank, false);
+            job.engine(rank);
+        }
+        let expected = sum(&job, N);
+        for tickets in calls {
+            let ends = wait(&mut job, tickets);
+            let is_ok = ends.iter().any(|it| it.result.is_ok());
+            for Ended { result, output, .. } in ends {
+                match result {
+                    Ok(_) => assert!(output == expected, "seed {seed}"),
+                    Err(Error::Failed { .. }) if is_ok => panic!("seed {seed}: the ranks disagree"),
+                    Err(_) => assert!(output.iter().all(|&it| it == 0), "seed {seed}"),
+                }
+            }
+        }
+    }
+}
