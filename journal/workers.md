@@ -61,7 +61,7 @@ no design can give back memory that is being read. Pieces are copies, so no NIC 
 
 ## What the seams do not cover yet
 
-- A send copies its input on the processor, on the engine's thread, and so does the answer to an offer that could not be read. Receives go through `Compute`.
+- Sends and receives go through `Compute`, but use no worker. The answer to an offer that could not be read is copied by the processor, since only its memory is ever offered.
 - The simulator gives its ranks one NIC and no workers. The engine's own tests give them two NICs and two workers.
 - W multiplies a rank's flows, though not its windows.
 - Losses that a worker sees are not evidence for the monitors. They have the engine's share and their own probes.

@@ -7,7 +7,7 @@ use graywire_plan::Action;
 use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
 use graywire_wire::Time;
 
-use super::{Compute, Finished, Halt, Job, JobId, Product, Source};
+use super::{Compute, Finished, Halt, Job, JobId, Product, Purpose, Source};
 use crate::loan::Loan;
 use crate::{Buffers, GroupId};
 
@@ -145,7 +145,11 @@ impl<R: Rig> Trial<R> {
     ) -> Vec<Result<Product, Halt>> {
         let (count, limit, mut ends) = (jobs.len(), self.now + PATIENCE, Vec::new());
         for (task, (action, sources)) in jobs.into_iter().enumerate() {
-            let id = JobId { group: GroupId::WORLD, epoch: 0, number: 1, task };
+            let id = JobId {
+                group: GroupId::WORLD,
+                purpose: Purpose::Collective { epoch: 0, number: 1 },
+                index: task,
+            };
             let (sources, packing) = (sources.into(), Packing::Quick);
             let job = Job { id, action, sources, elements, reduction, packing };
             ends.extend(self.rig.compute().start(self.now, job));
@@ -153,8 +157,8 @@ impl<R: Rig> Trial<R> {
         while ends.len() < count {
             ends.extend(self.wait(limit));
         }
-        ends.sort_by_key(|it| it.id.task);
-        assert!(ends.iter().map(|it| it.id.task).eq(0..count), "a job ended twice");
+        ends.sort_by_key(|it| it.id.index);
+        assert!(ends.iter().map(|it| it.id.index).eq(0..count), "a job ended twice");
         ends.into_iter().map(|it| it.outcome).collect()
     }
 

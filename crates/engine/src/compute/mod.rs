@@ -11,15 +11,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use graywire_plan::Action;
-use graywire_sum::{Operand, Packing, Reduction};
+use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
 use graywire_wire::Time;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 pub use self::processor::Processor;
 pub(crate) use self::processor::fill;
-use crate::GroupId;
 pub use crate::group::Offered;
 pub use crate::loan::{Claim, Reading, Writing};
+use crate::{GroupId, Ticket};
 
 /// Something that sums and copies. Every implementation must pass [`contract::check`].
 ///
@@ -43,9 +43,19 @@ pub trait Compute: Send {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct JobId {
     pub(crate) group: GroupId,
-    pub(crate) epoch: u32,
-    pub(crate) number: u64,
-    pub(crate) task: usize,
+    pub(crate) purpose: Purpose,
+    /// Which of the call's tasks, or of the message's pieces.
+    pub(crate) index: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    Collective {
+        epoch: u32,
+        number: u64,
+    },
+    /// A send, which outlasts epochs.
+    Send(Ticket),
 }
 
 /// The making of one piece.
@@ -62,6 +72,20 @@ pub struct Job {
     pub reduction: Reduction,
     /// Whether a partial sum should spare the processor or the links.
     pub packing: Packing,
+}
+
+impl Job {
+    /// The copying of these bytes of a caller's input.
+    pub(crate) fn copy(id: JobId, input: &Claim, bytes: Range<usize>) -> Self {
+        Self {
+            id,
+            action: Action::Copy,
+            elements: bytes.len(),
+            sources: smallvec![Source::Input(input.clone(), bytes)],
+            reduction: Reduction { dtype: Dtype::U8, op: Op::Sum, mode: SumMode::Exact, ranks: 1 },
+            packing: Packing::Quick,
+        }
+    }
 }
 
 /// Where an operand lies.

@@ -53,8 +53,7 @@ impl Engine {
     pub(super) fn collect_work(&mut self) {
         let Self { groups, effects, .. } = self;
         while let Some(finished) = effects.compute.poll(effects.now) {
-            let group = groups.get_mut(finished.id.group);
-            if let Some(group) = group.filter(|it| it.epoch() == finished.id.epoch) {
+            if let Some(group) = groups.get_mut(finished.id.group) {
                 group.handle_finished(finished, effects);
             }
         }

@@ -6,7 +6,7 @@ use super::executor::PendingCall;
 use crate::effects::Effects;
 use crate::loan::{Loan, Pieces};
 use crate::worker::Command;
-use crate::{Buffers, Done, Event, GroupId, Ticket};
+use crate::{Done, Event, GroupId, Ticket};
 
 struct Committed {
     /// `None` for a message.
@@ -34,14 +34,7 @@ impl CopyOut {
         self.queue.push_back(Committed { seq: Some(seq), done: Done::Finished, ticket, buffers });
     }
 
-    pub fn push_message(
-        &mut self,
-        ticket: Ticket,
-        buffers: Box<dyn Buffers>,
-        pieces: Pieces,
-        done: Done,
-    ) {
-        let buffers = Loan::new(buffers);
+    pub fn push_message(&mut self, ticket: Ticket, buffers: Loan, pieces: Pieces, done: Done) {
         buffers.commit(pieces);
         self.queue.push_back(Committed { seq: None, done, ticket, buffers });
     }

@@ -15,7 +15,7 @@ use super::deferred::DeferredSends;
 use super::run::{Arrival, Piece, Run, Setback};
 use super::runnable::Runnable;
 use crate::Network;
-use crate::compute::{Finished, Halt, JobId, Product};
+use crate::compute::{Finished, Halt, JobId, Product, Purpose};
 use crate::entry::encode;
 use crate::garbage::Garbage;
 use crate::message::{Label, MessageKind};
@@ -183,10 +183,13 @@ impl Dataflow {
         }
     }
 
-    /// Takes the end of a job that did not finish at once.
+    /// Takes the end of a job that did not finish at once, unless its call or its epoch has ended.
     pub fn handle_finished(&mut self, finished: Finished, context: &mut SendContext<'_>) {
-        let Finished { id: JobId { number, task, .. }, outcome } = finished;
-        if let Some(index) = self.index_of(number) {
+        let Finished { id: JobId { purpose, index: task, .. }, outcome } = finished;
+        if let Purpose::Collective { epoch, number } = purpose
+            && epoch == context.epoch
+            && let Some(index) = self.index_of(number)
+        {
             // The next turn's budget counts what this sends.
             let budget = &mut Budget { work_bytes: 0, network_bytes: 0, packing: Packing::Quick };
             self.finish(index, task, outcome.map(Some), budget, context);
@@ -269,8 +272,8 @@ impl Dataflow {
             let peers = run.task(task).to.iter().filter(|&&to| to != context.membership.me);
             peers.for_each(|&to| *self.staged.entry(to).or_default() += bytes);
         }
-        let id =
-            JobId { group: context.membership.id, epoch: context.epoch, number: *number, task };
+        let purpose = Purpose::Collective { epoch: context.epoch, number: *number };
+        let id = JobId { group: context.membership.id, purpose, index: task };
         let outcome = match run.job(id, budget.packing) {
             None => Ok(None),
             Some(job) => match context.effects.compute.start(context.effects.now, job) {

@@ -317,7 +317,7 @@ impl Run {
 
     /// What must be computed for a task that has begun. `None` if its piece is there already.
     pub fn job(&self, id: JobId, packing: Packing) -> Option<Job> {
-        let (Task { action, elements, ref inputs, .. }, first_slot) = self.tasks[id.task];
+        let (Task { action, elements, ref inputs, .. }, first_slot) = self.tasks[id.index];
         let (reduction, mut slots) = (self.terms.reduction, self.slots[first_slot..].iter());
         match (action, &inputs[..], slots.as_slice()) {
             (Action::Copy, [Input::Piece { .. }], [PieceSlot::Filled(_), ..]) => return None,

@@ -3,7 +3,7 @@
 use graywire_plan::Member;
 
 use super::{Group, SendContext};
-use crate::compute::Finished;
+use crate::compute::{Finished, Purpose};
 use crate::effects::Effects;
 use crate::loan::Pieces;
 use crate::worker::{Command, Epoch, Share};
@@ -37,11 +37,16 @@ impl Group {
         self.epoch.executor.handle_share(number, outcome, &mut effects.garbage);
     }
 
-    /// Takes the end of one of this epoch's jobs.
+    /// Takes the end of a job that did not finish at once.
     pub fn handle_finished(&mut self, finished: Finished, effects: &mut Effects) {
         let context =
             &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
-        self.epoch.executor.dataflow.handle_finished(finished, context);
+        match finished.id.purpose {
+            Purpose::Collective { .. } => {
+                self.epoch.executor.dataflow.handle_finished(finished, context)
+            }
+            Purpose::Send(_) => self.point_to_point.handle_finished(finished),
+        }
     }
 
     /// Frees what the workers have of a call that has failed.

@@ -121,8 +121,7 @@ impl Worker {
         }
         let Self { links, groups, effects, config, .. } = self;
         while let Some(finished) = effects.compute.poll(now) {
-            let found = groups.get_mut(&finished.id.group);
-            if let Some((epoch, dataflow)) = found.filter(|it| it.0.number == finished.id.epoch) {
+            if let Some((epoch, dataflow)) = groups.get_mut(&finished.id.group) {
                 dataflow.handle_finished(finished, &mut context(epoch, effects));
             }
         }

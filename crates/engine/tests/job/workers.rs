@@ -346,3 +346,24 @@ fn whatever_stalls_every_call_is_right_or_untouched_and_all_ranks_agree() {
         }
     }
 }
+
+#[test]
+fn messages_keep_their_order_when_copies_finish_late_and_time_out_when_they_never_do() {
+    let mut job = Job::new(2, 1);
+    let mood = [0, 1].map(|rank| delay(&mut job, rank, MS))[0].clone();
+    let send = |job: &mut Job, elements| {
+        let buffers = buffers(&input(0, elements), 0);
+        job.submit(0, GroupId::WORLD, Request::Send { to: 1, tag: 0, buffers })
+    };
+    let sizes = [N, 1, 0, 70_000];
+    let sends = Vec::from(sizes.map(|elements| send(&mut job, elements)));
+    for elements in sizes {
+        let request = Request::Receive { from: Some(0), tag: 0, buffers: buffers(&[], elements) };
+        let ticket = job.submit(1, GroupId::WORLD, request);
+        assert!(job.wait(ticket).output == input(0, elements));
+    }
+    assert!(wait(&mut job, sends).iter().all(|it| it.result.is_ok()));
+    mood.is_stuck.store(true, Relaxed);
+    let ticket = send(&mut job, N);
+    assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+}

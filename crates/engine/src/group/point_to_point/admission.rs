@@ -11,6 +11,7 @@ use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogEntry, LogRecord};
 use crate::group::Group;
 use crate::group::context::SendContext;
+use crate::loan::Loan;
 use crate::message::{Message, MessageKind};
 use crate::outcome::MemberState;
 use crate::probes::Probe;
@@ -26,7 +27,7 @@ impl Group {
         deadline: Duration,
         effects: &mut Effects,
     ) {
-        let size = self.membership.size();
+        let (group, size) = (self.membership.id, self.membership.size());
         if let Some(peer) = peer_of(&request).filter(|&peer| peer >= size) {
             let error = Error::Invalid(format!("there is no member {peer} among {size}"));
             return effects.complete(ticket, Err(error), request.into_buffers());
@@ -45,13 +46,15 @@ impl Group {
             }
             Request::Send { to: peer, tag, buffers }
             | Request::Deliver { to: peer, tag, buffers } => {
-                let sender = Transfer { ticket, peer, tag, buffers, called_at, deadline };
+                let buffers = Loan::new(buffers);
+                let sender = Transfer { group, ticket, peer, tag, buffers, called_at, deadline };
                 outbox.send(sender, confirms, effects);
             }
             Request::Receive { from: peer, tag, buffers } => {
+                let buffers = Loan::new(buffers);
                 let membership = &self.membership;
                 mailbox.receive(
-                    Transfer { ticket, peer, tag, buffers, called_at, deadline },
+                    Transfer { group, ticket, peer, tag, buffers, called_at, deadline },
                     |from| failure(Cause::Restarted(membership.culprit(membership.rank_of(from)))),
                     streams,
                     &mut SendContext { membership, epoch: self.epoch.number, effects },

@@ -261,11 +261,11 @@ impl Mailbox {
     fn deliver(
         &mut self,
         reassembly: Reassembly,
-        mut receiver: Receiver,
+        receiver: Receiver,
         streams: &mut Streams,
         context: &mut SendContext<'_>,
     ) -> Option<Reassembly> {
-        let (Reassembly { from, tag, .. }, room) = (&reassembly, receiver.buffers.output().len());
+        let (Reassembly { from, tag, .. }, room) = (&reassembly, receiver.buffers.lengths()[1]);
         let error = match reassembly.content {
             Content::Data(bytes) if bytes == room as u64 => {
                 streams.take(&reassembly, context);

@@ -38,6 +38,7 @@ use self::streams::Streams;
 use self::transfer::Departure;
 use super::Resources;
 use super::context::SendContext;
+use crate::compute::Finished;
 use crate::effects::Effects;
 use crate::garbage::Garbage;
 use crate::message::StreamMessage;
@@ -123,6 +124,10 @@ impl PointToPoint {
             && self.departures.is_empty()
             && self.pending_breaks.is_empty()
             && !self.is_disturbed
+    }
+
+    pub fn handle_finished(&mut self, finished: Finished) {
+        self.outbox.handle_finished(finished);
     }
 
     pub fn is_copying_out(&self) -> bool {

@@ -9,17 +9,16 @@
 //! If the probe comes back, the ranks of a cycle are all sending first, and the one that it came back to goes on.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::ops::Range;
 
 use bytes::Bytes;
 use graywire_plan::Member;
-use graywire_transport::Heap;
 use graywire_wire::Time;
 
 use super::stream::{ENVELOPE_BYTES, PeerStream};
 use super::streams::Streams;
 use super::transfer::{Departure, Transfer, extract};
-use crate::compute::fill;
+use crate::compute::{Finished, Job, JobId, Purpose};
 use crate::effects::Effects;
 use crate::group::Resources;
 use crate::group::context::SendContext;
@@ -37,7 +36,29 @@ struct Copying {
     sender: Sender,
     /// Whether it ends only once its message is whole at the receiver.
     confirms: bool,
+    /// One for each piece whose copying has begun. It is empty until that has finished.
     bodies: VecDeque<Bytes>,
+    unfinished: usize,
+}
+
+impl Copying {
+    /// The bytes of the next piece to begin.
+    fn next_piece(&self, piece_bytes: usize) -> Option<Range<usize>> {
+        let (start, end) = (self.bodies.len() * piece_bytes, self.sender.buffers.lengths()[0]);
+        (start < end).then(|| start..end.min(start + piece_bytes))
+    }
+
+    /// Whether all that is left is to wait for jobs.
+    fn is_waiting(&self, piece_bytes: usize) -> bool {
+        self.unfinished > 0 && self.next_piece(piece_bytes).is_none()
+    }
+
+    /// A piece that could not be made leaves the send to time out.
+    fn take(&mut self, Finished { id, outcome }: Finished) {
+        if let (Some(body), Ok(product)) = (self.bodies.get_mut(id.index), outcome) {
+            (*body, self.unfinished) = (product.bytes, self.unfinished - 1);
+        }
+    }
 }
 
 /// How far a stream's oldest send has got past a full window.
@@ -49,7 +70,6 @@ enum Rendezvous {
 }
 
 pub(super) struct Outbox {
-    heap: Arc<dyn Heap>,
     piece_bytes: usize,
     copying: VecDeque<Copying>,
     /// The sends that wait to be confirmed, each with its message's number.
@@ -60,16 +80,21 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn new(resources: &Resources) -> Self {
-        let (heap, piece_bytes) = (Arc::clone(&resources.heap), resources.options.piece_bytes);
+        let piece_bytes = resources.options.piece_bytes;
         let (copying, confirming, broken, rendezvous) = Default::default();
-        Self { heap, piece_bytes, copying, confirming, broken, rendezvous }
+        Self { piece_bytes, copying, confirming, broken, rendezvous }
     }
 
     pub fn send(&mut self, sender: Sender, confirms: bool, effects: &mut Effects) {
         let (peer, tag) = sender.stream();
         match self.broken.contains(&(peer, tag)) {
             true => sender.fail(Error::StreamBroken { tag }, effects),
-            false => self.copying.push_back(Copying { sender, confirms, bodies: VecDeque::new() }),
+            false => self.copying.push_back(Copying {
+                sender,
+                confirms,
+                bodies: VecDeque::new(),
+                unfinished: 0,
+            }),
         }
     }
 
@@ -90,6 +115,14 @@ impl Outbox {
             context.effects,
         );
         self.request(streams, departures, context);
+    }
+
+    /// Takes a piece whose copying did not finish at once, unless its send has ended.
+    pub fn handle_finished(&mut self, finished: Finished) {
+        let is_its = |it: &&mut Copying| finished.id.purpose == Purpose::Send(it.sender.ticket);
+        if let Some(send) = self.copying.iter_mut().find(is_its) {
+            send.take(finished);
+        }
     }
 
     /// Ends the sends whose messages have been confirmed.
@@ -178,8 +211,8 @@ impl Outbox {
 
     pub fn next_wake(&self, streams: &Streams, departures: &Departures) -> Time {
         match self.next_to_copy(streams, departures) {
-            Some(_) => Time::ZERO,
-            None => self.senders().map(Sender::expires_at).min().unwrap_or(Time::NEVER),
+            Some(index) if !self.copying[index].is_waiting(self.piece_bytes) => Time::ZERO,
+            _ => self.senders().map(Sender::expires_at).min().unwrap_or(Time::NEVER),
         }
     }
 
@@ -224,16 +257,24 @@ impl Outbox {
     ) {
         while bytes > 0
             && let Some(index) = self.next_to_copy(streams, departures)
+            && !self.copying[index].is_waiting(self.piece_bytes)
         {
-            let Copying { sender, bodies, .. } = &mut self.copying[index];
-            let data = sender.buffers.input();
-            let mut chunks = data.chunks(self.piece_bytes);
-            let chunk = chunks.nth(bodies.len());
-            bodies.extend(chunk.map(|chunk| fill(self.heap.allocate(chunk.len()), chunk)));
-            bytes = bytes.saturating_sub(chunk.map_or(0, <[u8]>::len) + ENVELOPE_BYTES);
-            let content = Content::Data(data.len() as u64);
-            if chunks.len() == 0
-                && let Some(Copying { sender, confirms, bodies }) = self.copying.remove(index)
+            let (send, Effects { compute, now, .. }) =
+                (&mut self.copying[index], &mut *context.effects);
+            let piece = send.next_piece(self.piece_bytes);
+            bytes = bytes.saturating_sub(piece.as_ref().map_or(0, Range::len) + ENVELOPE_BYTES);
+            if let Some(piece) = piece {
+                let (group, purpose) = (send.sender.group, Purpose::Send(send.sender.ticket));
+                let id = JobId { group, purpose, index: send.bodies.len() };
+                send.bodies.push_back(Bytes::new());
+                send.unfinished += 1;
+                let job = Job::copy(id, send.sender.buffers.claim(), piece);
+                compute.start(*now, job).into_iter().for_each(|it| send.take(it));
+            }
+            let content = Content::Data(send.sender.buffers.lengths()[0] as u64);
+            if send.unfinished == 0
+                && send.next_piece(self.piece_bytes).is_none()
+                && let Some(Copying { sender, confirms, bodies, .. }) = self.copying.remove(index)
             {
                 self.rendezvous.remove(&sender.stream());
                 let number = streams.send(sender.peer, sender.tag, content, bodies);
@@ -308,7 +349,7 @@ impl Sender {
     }
 
     fn succeed(self, effects: &mut Effects) {
-        effects.complete(self.ticket, Ok(Done::Finished), Some(self.buffers));
+        effects.give_back(self.group, self.ticket, Ok(Done::Finished), self.buffers);
     }
 
     /// Ends OK a send whose message has yet to arrive, and leaves its deadline to that message.

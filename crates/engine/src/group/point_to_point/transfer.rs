@@ -6,14 +6,16 @@ use std::time::Duration;
 use graywire_wire::Time;
 
 use crate::effects::Effects;
-use crate::{Buffers, Cause, Error, Ticket};
+use crate::loan::Loan;
+use crate::{Cause, Error, GroupId, Ticket};
 
 /// A send or a receive that has not ended.
 pub(super) struct Transfer<Peer> {
+    pub group: GroupId,
     pub ticket: Ticket,
     pub peer: Peer,
     pub tag: u32,
-    pub buffers: Box<dyn Buffers>,
+    pub buffers: Loan,
     pub called_at: Time,
     pub deadline: Duration,
 }
@@ -41,7 +43,7 @@ impl<Peer> Transfer<Peer> {
     }
 
     pub fn fail(self, error: Error, effects: &mut Effects) {
-        effects.complete(self.ticket, Err(error), Some(self.buffers));
+        effects.give_back(self.group, self.ticket, Err(error), self.buffers);
     }
 
     /// Ends a transfer whose stream is broken, whether by its own deadline or another's.
