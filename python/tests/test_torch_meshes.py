@@ -14,7 +14,6 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
 import graywire.torch
-from graywire.torch._job import abandon
 
 
 def deadline_of(group):
@@ -31,7 +30,7 @@ def test_a_survivor_that_shares_no_group_with_the_dead_rank_names_it(job):
                 if (step, rank) == (8, 3):
                     os.kill(os.getpid(), signal.SIGKILL)
                 dist.all_reduce(tensor, group=group)
-        abandon()
+        graywire.torch.abandon()
         return failure.value.rank, failure.value.server
 
     job.start(main)

@@ -13,7 +13,6 @@ from torch.nn.parallel import DistributedDataParallel
 
 import graywire.torch
 from graywire.torch._group import Group
-from graywire.torch._job import abandon
 
 can_reset = pytest.mark.skipif(
     not hasattr(FSDPModule, "reset_iter_state"), reason="this PyTorch cannot reset FSDP2"
@@ -53,7 +52,7 @@ def train(model, passes, fails_at=None, wrap=lambda model: model):
 
     def failing(*args):
         if step == 1 and next(calls) == fails_at and dist.get_rank() == 3:
-            abandon()
+            graywire.torch.abandon()
         return run(*args)
 
     Group._run = failing
@@ -103,17 +102,31 @@ def test_an_fsdp2_model_keeps_its_bits_whichever_call_fails(job, shape):
 
 
 @can_reset
-def test_an_update_is_refused_if_a_recovery_has_discarded_its_gradients(job):
+@pytest.mark.parametrize("syncs", [False, True])
+def test_a_step_cannot_go_on_without_the_gradients_that_a_recovery_has_discarded(job, syncs):
+    def step(mesh, recovers, set_to_none=True):
+        model = sharded(mesh)
+        optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+        model.set_requires_gradient_sync(syncs)
+        if recovers:
+            loss(model, 0).backward()
+            for go_on in [optimizer.step, lambda: loss(model, 1).backward()]:
+                graywire.torch.recover()
+                with pytest.raises(graywire.GraywireError, match="first microbatch"):
+                    go_on()
+            graywire.torch.recover()
+        first = loss(model, 0)
+        optimizer.zero_grad(set_to_none)
+        first.backward()
+        model.set_requires_gradient_sync(True)
+        loss(model, 1).backward()
+        optimizer.step()
+        return weights(model)
+
     def main():
         init()
-        model = sharded(init_device_mesh("cpu", (4,)))
-        optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-        loss(model, 0).backward()
-        graywire.torch.recover()
-        with pytest.raises(graywire.GraywireError, match="run the step again"):
-            optimizer.step()
-        loss(model, 0).backward()
-        optimizer.step()
+        mesh = init_device_mesh("cpu", (4,))
+        assert step(mesh, False) == step(mesh, True) == step(mesh, True, set_to_none=False)
 
     job.run(main)
 

@@ -11,21 +11,16 @@ from collections.abc import Iterable
 from typing import Any, NoReturn
 
 import torch.distributed as dist
-from torch import Tensor
 from torch.distributed._composable_state import _module_state_mapping
 from torch.nn import Module
 from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
-from torch.optim import Optimizer
-from torch.optim.optimizer import register_optimizer_step_pre_hook
-from torch.utils.weak import WeakIdKeyDictionary
 
 from graywire import GraywireError
 from graywire._plugin import NAME
+from graywire.torch._gradients import check_cleared, mark_lost
 
 _wrappers: weakref.WeakSet[Module] = weakref.WeakSet()
-#: The parameters whose gradients a reset has discarded, until an optimizer next steps them.
-_discarded = WeakIdKeyDictionary()
 
 
 def reset_wrappers() -> None:
@@ -59,10 +54,17 @@ def _reset_fsdp2(root: Any) -> None:
     for group in groups:
         # The reset would wait for it, and so raise the failed step's error again.
         group._all_gather_result = None
-        for parameter in (it.sharded_param for it in group.fsdp_params):
-            if parameter.grad is not None:
-                _discarded[parameter] = True
+    parameters = [it.sharded_param for group in groups for it in group.fsdp_params]
+    had_gradients = [it.grad is not None for it in parameters]
     root._reset_iter_state()
+    mark_lost(zip(parameters, had_gradients, strict=True))
+
+    def check_first(*args: Any) -> Any:
+        check_cleared(parameters)
+        vars(root).pop("_pre_backward", None)
+        return root._pre_backward(*args)
+
+    root._pre_backward = check_first
 
 
 def _param_groups(state: Any) -> list[Any]:
@@ -102,21 +104,4 @@ def _note_wrapper(parent: Module, _name: str, _child: Module) -> None:
         _wrappers.add(parent)
 
 
-def _check_update(optimizer: Optimizer, args: tuple[Any, ...], named: dict[str, Any]) -> None:
-    """An update whose gradients a reset has discarded would do nothing, and say nothing."""
-    if not _discarded:
-        return
-    parameters: list[Tensor] = [it for group in optimizer.param_groups for it in group["params"]]
-    has_closure = any(args[1:]) or named.get("closure")
-    is_empty = not has_closure and all(it.grad is None for it in parameters)
-    if is_empty and any(it in _discarded for it in parameters):
-        raise GraywireError(
-            "graywire.torch.recover() has discarded this FSDP2 model's gradients: run the step "
-            "again from its first forward pass"
-        )
-    for parameter in parameters:
-        _discarded.pop(parameter, None)
-
-
 register_module_module_registration_hook(_note_wrapper)
-register_optimizer_step_pre_hook(_check_update)
