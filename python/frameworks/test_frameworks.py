@@ -21,6 +21,7 @@ VARIABLES = {
     "OMP_NUM_THREADS": "1",
     "DS_ACCELERATOR": "cpu",
     "HF_HUB_OFFLINE": "1",
+    "HF_DATASETS_CACHE": "datasets-cache",
     "GLOO_SOCKET_IFNAME": "lo",
     # DeepSpeed looks for `ninja` there.
     "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
@@ -70,6 +71,7 @@ def weights(job: tuple[subprocess.Popen, Path], backend: str, ranks: int) -> lis
         (2, "trainer"),
         *((2, f"deepspeed {stage}") for stage in (1, 2, 3)),
         (2, "ray"),
+        *((4, f"torchtitan {kind}") for kind in ("hsdp", "tensor")),
         *((4, f"pytorch {kind}") for kind in ("tensor", "hsdp", "checkpoint", "pipeline")),
     ],
 )
