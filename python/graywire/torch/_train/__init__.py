@@ -7,16 +7,15 @@ state then. A recovery loads the snapshot, runs that step again, and must reach 
 import gc
 import logging
 import math
-import sys
+import os
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from os import PathLike
 from typing import Any
 
 import torch.distributed as dist
 
-from graywire import Fenced, TimedOut
+from graywire import Fenced, TimedOut, _lease
 from graywire.torch import _job
 from graywire.torch._train import state
 from graywire.torch._train.agreement import Refused, gather, refuse_if_any
@@ -62,7 +61,7 @@ def train(
     steps: int,
     *old_arguments: Any,
     every: int | None = None,
-    memory: str | PathLike[str] = "/dev/shm",
+    memory: str | os.PathLike[str] = "/dev/shm",
     compare: bool = True,
     most_retries: int = 10,
     **old_options: Any,
@@ -89,15 +88,19 @@ def train(
     if every is not None and (not isinstance(every, int) or every < 1):
         raise ValueError(f"`every` must be a whole number of steps above zero, and not {every!r}")
     global _returned
-    call = f"call {_returned + 1} of train(), for {steps} steps"
-    snapshots = Snapshots(memory, f"{call}, {every=}, {compare=}", f"{call}, in {sys.argv}")
+    _lease.tell("entered")
+    snapshots = Snapshots(memory, _returned + 1, steps, f"{every=}, {compare=}")
     try:
         run = _Training(build, steps, every, compare, snapshots).run(most_retries)
     except Refused:
+        _lease.tell("refused")
         snapshots.erase()
         raise
     else:
-        snapshots.erase()
+        _lease.tell("returned")
+        # The launcher would start the job again if a rank were lost now, and erases them at its end.
+        if not _lease.current or os.environ.get("GRAYWIRE_RUN"):
+            snapshots.erase()
     finally:
         snapshots.close()
         _job.label(None)
@@ -153,12 +156,14 @@ class _Training:
         _job.label(0)
         snapshots = self.snapshots
         run, declared, seal, at = self.restore()
+        _lease.tell("loaded")
         known = snapshots.record
         due = known.due if known else at
         check, first = at + 1 if known else None, known.first if known else at
         # The seconds that snapshots and steps have taken, and the steps, since the last snapshot.
         paused = stepped = count = 0.0
         while True:
+            _lease.hold()
             _job.label(at)
             if at in (due, check) or at >= self.steps:
                 began, streams, complaint = time.monotonic(), [], ""
@@ -180,6 +185,7 @@ class _Training:
             if at >= self.steps:
                 _await_the_others()
                 return run
+            _lease.hold()
             began = time.monotonic()
             run.step(at)
             at, count, stepped = at + 1, count + 1, stepped + time.monotonic() - began

@@ -24,19 +24,23 @@ from typing import Any
 
 import numpy as np
 
-from graywire import Communicator
+from graywire import Communicator, _lease
 from graywire.torch._train import watcher
 from graywire.torch._train.pieces import Bytes, Stream, name_of
 
 
 class Directory:
-    def __init__(self, memory: str | os.PathLike[str], job: str, world: Communicator) -> None:
+    def __init__(
+        self, memory: str | os.PathLike[str], job: str, call: int, world: Communicator
+    ) -> None:
         base, name = Path(memory).absolute(), os.environ.get("GRAYWIRE_RUN")
         base.mkdir(0o700, parents=True, exist_ok=True)
         for other in base.glob("graywire-run-*"):
             watcher.erase_if_unheld(str(other))
         pid, launch = _launcher()
-        digest = hashlib.sha256(repr((os.getuid(), name or launch or job)).encode()).hexdigest()
+        digest = hashlib.sha256(
+            repr((os.getuid(), name or launch or job, call)).encode()
+        ).hexdigest()
         self.root = base / f"graywire-{'named' if name else 'run'}-{digest[:32]}"
         with contextlib.ExitStack() as stack:
             lock = _hold(self.root)
@@ -48,6 +52,7 @@ class Directory:
             mute: Any = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
             self.watcher = None
             if not name:
+                _lease.tell("keeps", str(self.root))
                 self.watcher = subprocess.Popen(
                     command, pass_fds=[lock], start_new_session=True, cwd="/", **mute
                 )

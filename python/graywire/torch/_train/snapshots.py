@@ -8,6 +8,7 @@ import itertools
 import logging
 import os
 import secrets
+import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import Any, NamedTuple
@@ -15,7 +16,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch.distributed as dist
 
-from graywire import Handle
+from graywire import Handle, _lease
 from graywire.torch import _job
 from graywire.torch._train.agreement import Refused, gather, refuse_if_any
 from graywire.torch._train.directory import Directory
@@ -47,9 +48,10 @@ class Record(NamedTuple):
 class Snapshots:
     """For one call of ``train``."""
 
-    def __init__(self, memory: str | os.PathLike[str], terms: str, script: str) -> None:
-        """The ranks must have the same ``terms``, and a later start the same ``script``."""
-        self.memory, self.terms, self.script = memory, terms, script
+    def __init__(self, memory: str | os.PathLike[str], call: int, steps: int, options: str) -> None:
+        self.memory, self.call, words = memory, call, f"call {call} of train(), for {steps} steps"
+        #: What the ranks must have alike, and what a later start must have.
+        self.terms, self.script = f"{words}, {options}", f"{words}, in {sys.argv}"
         self.world = _job.communicator()
         self.directory: Any = None
         #: No other job ever has this name. A replacement learns it from the survivors.
@@ -115,7 +117,9 @@ class Snapshots:
         self.live = dict(it for stream in named for it in stream)
         names = [[name for name, _ in stream] for stream in named]
         room = self.directory.room()
-        self.rows = gather((complaint or self.complaint, names, news, room, self.script))
+        self.rows = gather(
+            (complaint or self.complaint, names, news, room, self.script, _lease.is_draining())
+        )
         refuse_if_any([it[0] for it in self.rows], step)
         return [it[1] for it in self.rows], [it[2] for it in self.rows]
 
@@ -124,6 +128,11 @@ class Snapshots:
         if self.pending:
             self.record, self.pending = self.pending._replace(after=after), None
             self.directory.keep(tuple(self.record), self.kept)
+            _lease.tell("committed")
+            if any(it[5] for it in self.rows):
+                # No rank begins another step, and the next job goes on from this snapshot.
+                dist.barrier()
+                _lease.park()
             return self.record.is_rehearsal
         assert self.record
         if compare and (odd := [r for r, it in enumerate(after) if it != self.record.after[r]]):
@@ -173,7 +182,9 @@ class Snapshots:
                 )
         self.job, complaint = min(rows)[1], ""
         try:
-            self.directory = self.directory or Directory(self.memory, self.job, self.world)
+            self.directory = self.directory or Directory(
+                self.memory, self.job, self.call, self.world
+            )
         except OSError as error:
             complaint = f"snapshots cannot be kept in {self.memory}: {error}"
         refuse_if_any(gather(complaint))

@@ -21,6 +21,14 @@ def erase_if_unheld(root: str) -> None:
 
 def _watch(root: str, lock: int, rank: int, launcher: int, size: int) -> None:
     ends_at = None
+    # One watcher is enough for a launcher, however often that restarts its ranks.
+    if launcher:
+        try:
+            fcntl.flock(
+                os.open(f"{root}/watched", os.O_CREAT, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB
+            )
+        except OSError:
+            return
     while os.path.exists(root) and (os.getppid() == rank or _is_running(launcher)):
         time.sleep(0.1)
     # If every rank of the job was on this host, no survivor elsewhere can be waiting.

@@ -1,0 +1,82 @@
+"""One host's launcher. See docs/training.md."""
+
+import argparse
+import importlib
+import logging
+import select
+import shutil
+import signal
+import sys
+import time
+
+from graywire.run.forker import Forker
+from graywire.run.host import Host
+from graywire.run.options import parse
+from graywire.run.peers import PERIOD, SILENCE, Peers
+
+_log = logging.getLogger("graywire.run")
+
+#: What most scripts import, or PyTorch does for them in their first step.
+_PRELOADED = ["torch._dynamo", "torch.distributed.checkpoint", "graywire.torch._train"]
+#: The seconds that ranks have to exit when the launcher is told to end, as under torchrun.
+_GRACE_S = 30
+
+
+def main() -> int:
+    _log.addHandler(handler := logging.StreamHandler())
+    handler.setFormatter(logging.Formatter("graywire.run %(asctime)s %(message)s"))
+    _log.setLevel(logging.INFO)
+    _log.propagate = False
+    options = parse()
+    for name in filter(None, [*_PRELOADED, *options.preload.split(",")]):
+        importlib.import_module(name)
+    forker, host = Forker(options), None
+    try:
+        peers = Peers(options)
+        host = Host(options, forker, peers.id, peers.address)
+        status, why = _supervise(options, peers, host)
+    except (OSError, ValueError) as error:
+        status, why = 1, str(error)
+    finally:
+        forker.close()
+        for directory in host.directories if host else ():
+            shutil.rmtree(directory, ignore_errors=True)
+    _log.log(logging.ERROR if status else logging.INFO, "%s", why)
+    return status
+
+
+def _supervise(options: argparse.Namespace, peers: Peers, host: Host) -> tuple[int, str]:
+    signals: dict[int, float] = {}
+    for number in signal.SIGINT, signal.SIGTERM, signal.SIGUSR1:
+        signal.signal(number, lambda it, _: signals.setdefault(it, time.monotonic()))
+    well_at, ends_at, ending = time.monotonic(), None, None
+    while True:
+        select.select([peers.socket, host.forker.socket], [], [], PERIOD / 2)
+        host.listen()
+        peers.turn(host.report)
+        plan, now = peers.plan, time.monotonic()
+        if plan.end:
+            if peers.has_told_all() or now > (ends_at := ends_at or now + SILENCE):
+                return plan.end[0], plan.end[1]
+            continue
+        host.follow(plan)
+        is_draining = signal.SIGUSR1 in signals and plan.has_spare
+        host.forker.lease.grant(host.start, peers.lease, is_draining)
+        if not ending and (ending := next((it for it in signals if it != signal.SIGUSR1), None)):
+            host.report = host.report._replace(is_leaving=True)
+            host.forker.signal_all(ending)
+        if ending and (not host.ranks or now > signals[ending] + _GRACE_S):
+            return 128 + ending, f"ended by signal {ending}"
+        if signal.SIGUSR1 in signals and plan.job and peers.id not in plan.places:
+            return 0, "this host has been drained"
+        # A job that is not under `train` needs no lease for as long as its ranks run.
+        if (plan.job and peers.lease > now) or (host.ranks and not plan.is_training):
+            well_at = now
+        elif host.report.is_done and now > well_at + 5 * SILENCE:
+            return 0, "this host's ranks have ended well, and the other hosts are silent"
+        elif now > well_at + options.join_timeout:
+            return 1, f"fewer than {peers.quorum} hosts were there for {options.join_timeout:g} s"
+
+
+if __name__ == "__main__":
+    sys.exit(main())
