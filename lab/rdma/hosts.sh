@@ -74,9 +74,10 @@ is_up() {
     on "$1" true 2>/dev/null
 }
 
-# boot HOSTS RAILS [PROCESSORS]
+# boot HOSTS RAILS [PROCESSORS]: tests have one processor a host. With more, QEMU 7.2 now and then
+# runs stale code while the guest's kernel patches itself, and that kernel dies of an `int3`.
 boot() {
-    HOSTS=$1 RAILS=$2 CPUS=${3:-2}
+    HOSTS=$1 RAILS=$2 CPUS=${3:-1}
     local rail host
     ip link set lo up
     for rail in m $(rails); do ip link add "rail$rail" up mtu 4200 type bridge; done
