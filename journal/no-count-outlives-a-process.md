@@ -35,6 +35,7 @@ that misses it is told as of any join.
   was a resync, and which was told that this had timed out though it had committed, was not fenced. First joins had always been taken for ones that keep no place.
 - The first version gave `ResyncNeeded` to a fenced rank too. That broke the promise that its collectives are fenced, and listed, until it acknowledges. It now gets `Fenced` first.
 - A step in each request and two in each join made a dropped subgroup 653 bytes, against a limit of 600. Boxing the requests, and sharing one record of the members among communicators of the same ranks, put that right.
+- The exemption for a job of new processes let in survivors that answered an error by `close` and `init` ([Z101](bugs/Z101-survivors-join-again-beside-a-restarted-script.md)).
 - Two fuzzers went on passing while their resyncs had no step, only because each was then refused at once. A refusal makes a test that looks for a wrong sum pass by doing nothing, so their callers had to give a step too.
 - Two seeds that showed known issues no longer do, since their stories changed ([X8802](bugs/X8802-a-recovery-times-out-after-all-faults.md), [X4906](bugs/X4906-two-rare-seeds-with-a-store-that-forgets.md)). Neither is mended.
 

@@ -90,6 +90,37 @@ def test_a_script_that_is_started_again_is_refused_by_the_plain_retry_loop(job):
     assert job.results() == [([3, 30], True), ([], True), ([3, 30], True)]
 
 
+def test_so_is_it_if_the_survivors_close_and_join_again(job):
+    job.size, meet = 3, fork.Barrier(3, timeout=PATIENCE_S)
+
+    def main():
+        comm, step = graywire.init(), 0
+        if not comm.is_replacement:
+            step = 2
+            meet.wait()
+            if comm.rank == 1:
+                die()
+            with pytest.raises(graywire.StepFailed):
+                comm.all_reduce(np.array([10**step]))
+            comm.close()
+            meet.wait()
+            comm = graywire.init()
+        with pytest.raises(graywire.ResyncNeeded):
+            total(comm, step)
+        comm.resync(2)
+        sums = [total(comm, 2)]
+        # Ranks that leave with no error begin a new job together.
+        comm.close()
+        meet.wait()
+        return [*sums, total(graywire.init(), 0)]
+
+    job.start(main)
+    job.await_death(1)
+    meet.wait()
+    job.start(main, 1)
+    assert job.results() == [[300, 3]] * 3
+
+
 @pytest.mark.parametrize("victim", [0, 2])
 def test_it_learns_the_step_from_the_mismatch_and_takes_the_state_from_the_leader(job, victim):
     job.size, meet = 3, fork.Barrier(3, timeout=PATIENCE_S)

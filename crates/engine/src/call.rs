@@ -295,9 +295,10 @@ pub enum Error {
     /// The callers are not known to be at one place. Every member's collectives end in this way,
     /// as does a resync with no step, until all have made a [`Request::ResyncAt`] with one step.
     #[error(
-        "a rank has been replaced, or the ranks have not given one step, so their next calls might \
-         not match; every member, replacements included, must call `resync(step)` with the step \
-         that it will do next (`graywire.torch.recover(step)` under PyTorch, `resync_at` in Rust)"
+        "a rank has been replaced or has joined anew after an error, or the ranks have not given \
+         one step, so their next calls might not match; every member, replacements included, must \
+         call `resync(step)` with the step that it will do next (`graywire.torch.recover(step)` \
+         under PyTorch, `resync_at` in Rust)"
     )]
     ResyncNeeded,
     /// The members gave different steps in a resync. All of them are told the same.

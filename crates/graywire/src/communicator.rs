@@ -1,5 +1,6 @@
 //! A group of ranks that make collective calls together.
 
+mod lives;
 mod subgroups;
 
 use std::sync::{Arc, mpsc};
@@ -97,6 +98,9 @@ impl Communicator {
             step: None,
             process: Arc::new(DriverGuard(Driver::start(settings, timeout)?)),
         };
+        if lives::follows_an_error(world.settings(), world.driver().has_failed()) {
+            world.driver().command(|engine, _| engine.set_adrift())?;
+        }
         if let Some(feed) = crate::feed::observer(world.rank(), world.settings().key) {
             world.observe(feed);
         }

@@ -29,8 +29,9 @@ impl Engine {
             );
             // A replacement may be anywhere in its program, also by the time that it joins the job.
             let is_replacement = self.config.incarnation > 0;
-            let world = self.groups.get_mut(GroupId::WORLD);
-            world.into_iter().for_each(|it| it.set_adrift(is_replacement));
+            if is_replacement {
+                self.set_adrift();
+            }
             let group = self.groups.add(id, group, &mut self.effects);
             group.set_adrift(is_replacement);
             for message in self.unopened.extract_if(.., |message| message.group == id) {
@@ -52,10 +53,16 @@ impl Engine {
         ranks: &[Rank],
     ) -> Result<GroupId, Error> {
         let id = self.open(now, name, ranks)?;
-        if self.has_joined(parent) && !self.must_resync(parent) {
-            self.groups.get_mut(id).into_iter().for_each(|it| it.set_adrift(false));
+        let (has_joined, must_resync) = (self.has_joined(parent), self.must_resync(parent));
+        if let Some(group) = self.groups.get_mut(id).filter(|_| has_joined) {
+            group.set_adrift(must_resync);
         }
         Ok(id)
+    }
+
+    /// Says, before the job's first join, that the caller may be past its first call.
+    pub fn set_adrift(&mut self) {
+        self.groups.get_mut(GroupId::WORLD).into_iter().for_each(|it| it.set_adrift(true));
     }
 
     /// Undoes one [`open`](Self::open). After the last, and once its requests have ended, the

@@ -1,5 +1,7 @@
 //! Waiting for the messages that were sent OK to arrive, and cutting short the transfers that are under way.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use graywire_engine::{Delivery, Engine, GroupId};
@@ -38,6 +40,11 @@ impl Driver {
             }
             std::thread::sleep(POLL_PERIOD);
         }
+    }
+
+    /// Whether a step has failed or been refused, and no collective has succeeded since.
+    pub fn has_failed(&self) -> &Arc<AtomicBool> {
+        &self.completions.has_failed
     }
 
     /// See [`Engine::abandon`].

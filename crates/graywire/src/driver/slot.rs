@@ -5,6 +5,8 @@
 //! while the engine can still touch its memory.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
 
 use graywire_engine::{Buffers, Done, Request, SharedBuffer};
@@ -48,6 +50,7 @@ struct LentBuffers {
 /// What all of a driver's requests share.
 pub struct Completions {
     why_closed: OnceLock<String>,
+    pub has_failed: Arc<AtomicBool>,
     /// To the thread that runs the caller's code. It is started at once, since later there may be no thread to be had.
     deferred_calls: mpsc::Sender<DeferredCall>,
 }
@@ -110,6 +113,10 @@ impl Drop for Promise {
     fn drop(&mut self) {
         let Some(slot) = self.slot.take() else { return };
         let result = self.result.take().unwrap_or_else(|| Err(self.completions.stopped()));
+        let is_failure = matches!(result, Err(Error::Failed { .. } | Error::Fenced { .. }));
+        if is_failure || slot.place().is_some() {
+            self.completions.has_failed.store(result.is_err(), SeqCst);
+        }
         let mut held = slot.held.lock();
         let _ = slot.outcome.set((result.clone(), now()));
         for callback in held.callbacks.drain(..) {
@@ -154,7 +161,7 @@ impl Completions {
         let (deferred_calls, queue) = mpsc::channel::<DeferredCall>();
         let work = || queue.into_iter().for_each(|call| drop(catch_unwind(AssertUnwindSafe(call))));
         std::thread::Builder::new().name("graywire-calls".into()).spawn(work)?;
-        Ok(Self { why_closed: OnceLock::new(), deferred_calls })
+        Ok(Self { why_closed: OnceLock::new(), has_failed: Arc::default(), deferred_calls })
     }
 
     /// Makes the two ends of a request, and the request as the engine must be given it.
