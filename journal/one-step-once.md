@@ -24,7 +24,8 @@ Each had a proof that it could not be avoided, and each proof assumed that the j
 Half of a job can win only by the log. So the second of two servers is spared if one process of the embedded store has run since its last join, since that cannot have forgotten. With etcd, or with a store that was lost with the first host, it is told.
 
 **What failed.** The first version kept a record for every subgroup, which made 637 bytes for each dropped one, against a limit of 600. To treat every subgroup like the job was not built, since it would raise in every pair of a pipeline whose first host lost power under etcd.
-A subgroup needs some sign of a shrink, and its first shrink waits for the log so as to leave one. A store that forgets can still erase that ([Z701](bugs/Z701-a-subgroups-first-shrink-may-leave-no-sign.md)).
+The second had a subgroup's first shrink wait for the log, to leave a sign there, but a store that forgets erased it ([Z701](bugs/Z701-a-subgroups-first-shrink-may-leave-no-sign.md)).
+Now a quorum of the job holds the sign, and every join passes it on. Without the joins, the holders could have been replaced one by one.
 
 A refusal can also make a test pass for the wrong reason. The tests of the bar asked once whether the job grew whole, and the new error would have answered for the bar. They now ask twice.
 

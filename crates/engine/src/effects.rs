@@ -33,6 +33,8 @@ pub(crate) struct Effects {
     pub store_instance: Option<Instance>,
     /// The ranks with which no communicator may be joined for now.
     pub barred: BTreeSet<Rank>,
+    /// Whether any subgroup of the job may have shrunk. Every join passes that on.
+    pub subgroups_shrink: bool,
     /// The ranks that have no link in service, and depend on others of their servers.
     pub unlinked: BTreeSet<Rank>,
     pub messages: VecDeque<Message>,

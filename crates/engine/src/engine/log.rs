@@ -187,6 +187,7 @@ impl Engine {
             }
             LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) => return true,
         };
+        self.review_warning();
         if !is_news {
             return false;
         }

@@ -56,6 +56,10 @@ pub(super) struct Shrinks {
     unvouched: BTreeSet<GroupId>,
     /// By their origins, for the lineages that the caller has joined.
     outlooks: BTreeMap<GroupId, Outlook>,
+    /// That of its first join, which stands for any that is not among those.
+    first_outlook: Option<Outlook>,
+    /// Whether it had been [warned](outlived) when it last reviewed the waiting joins. `None` after news.
+    reviewed_with: Option<bool>,
     votes: Votes,
     /// Whether the barred ranks have changed since the requests to join were last pursued.
     has_bar_moved: bool,
@@ -63,7 +67,7 @@ pub(super) struct Shrinks {
 }
 
 /// How things stood when the caller last joined a communicator of a lineage, or was [refused](outlived).
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Outlook {
     replacements: u64,
     store: Option<Instance>,
@@ -212,6 +216,8 @@ impl Engine {
 
     /// Takes a claim that has been chosen, and says whether it is news.
     pub(super) fn read_claim(&mut self, claim: Claim) -> bool {
+        // A shrink of the job may leave out all that had been warned.
+        (self.effects.subgroups_shrink, self.shrinks.reviewed_with) = (true, None);
         if self.set_aside(&claim) {
             return false;
         }
@@ -242,6 +248,7 @@ impl Engine {
     pub(super) fn advance_shrinks(&mut self) {
         self.review_set_aside();
         self.advance_doubles();
+        self.review_outlived();
         self.follow_winners();
         self.follow_origins();
         self.follow_joins();

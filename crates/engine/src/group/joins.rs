@@ -282,12 +282,14 @@ impl Group {
     pub(super) fn heed_bar(&mut self, effects: &Effects) {
         let is_member = |&rank: &Rank| self.membership.member_of(rank).is_some();
         self.participant.set_barred(effects.barred.iter().any(is_member));
+        self.participant.set_subgroups_shrink(effects.subgroups_shrink);
     }
 
     /// Follows a join of this member's, which may have committed some epochs ago.
     pub(super) fn finish_joining(&mut self, start: Start, is_first: bool, effects: &mut Effects) {
         self.has_timed_out = false;
         self.note_start(start);
+        effects.subgroups_shrink |= start.subgroups_shrink;
         self.epoch.first_seq = self.participant.ledger().earlier_collectives();
         if start.epoch == self.epoch.number {
             self.epoch.diagnosis.probe.free_since = Some(effects.now);

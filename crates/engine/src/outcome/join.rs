@@ -65,6 +65,8 @@ pub struct Start {
     pub resynced_in: Option<u32>,
     /// Whether collectives may run.
     pub agreement: Agreement,
+    /// Whether any member knew that some subgroup of the job may have shrunk.
+    pub subgroups_shrink: bool,
 }
 
 impl Start {
@@ -94,6 +96,7 @@ pub struct Ballot {
     latest: Option<Start>,
     /// The first epoch whose join any may have voted for, and not heard the end of.
     unheard_from: u32,
+    subgroups_shrink: bool,
 }
 
 impl Ballot {
@@ -103,6 +106,7 @@ impl Ballot {
         collectives: u64,
         latest: Option<Start>,
         unheard_from: u32,
+        subgroups_shrink: bool,
     ) -> Self {
         let step = if let Intent::Resync(step) = intent { step } else { None };
         Self {
@@ -115,6 +119,7 @@ impl Ballot {
             highest: step.map(|it| (it, Reverse(member))),
             latest,
             unheard_from,
+            subgroups_shrink,
         }
     }
 
@@ -129,6 +134,7 @@ impl Ballot {
             highest: self.highest.max(other.highest),
             latest: self.latest.max(other.latest),
             unheard_from: self.unheard_from.min(other.unheard_from),
+            subgroups_shrink: self.subgroups_shrink || other.subgroups_shrink,
         }
     }
 
@@ -140,8 +146,16 @@ impl Ballot {
         let resynced_in =
             if self.resyncs { Some(epoch) } else { self.latest.and_then(|it| it.resynced_in) };
         let (calls, collectives) = (self.calls.unwrap_or(0), self.collectives);
-        let agreement = self.agreement();
-        missed.unwrap_or(Start { epoch, roster, calls, collectives, resynced_in, agreement })
+        let (agreement, subgroups_shrink) = (self.agreement(), self.subgroups_shrink);
+        missed.unwrap_or(Start {
+            epoch,
+            roster,
+            calls,
+            collectives,
+            resynced_in,
+            agreement,
+            subgroups_shrink,
+        })
     }
 
     fn agreement(self) -> Agreement {

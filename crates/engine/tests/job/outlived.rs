@@ -4,7 +4,7 @@ use graywire_engine::{Error, GroupId, Request};
 use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD};
-use crate::harness::{DEADLINE, Job};
+use crate::harness::Job;
 use crate::shrinks::{assert_outlived, assert_sums, cut_apart, resync, shrink};
 
 fn replace(job: &mut Job, ranks: &[Rank], is_seen: bool) {
@@ -67,40 +67,64 @@ fn the_second_of_two_servers_is_told_only_if_the_store_may_have_forgotten() {
     }
 }
 
-/// Most of a subgroup, which is a minority of the job, shrinks it unnoticed and is replaced. It returns the third
-/// member's next join.
-fn outlive_a_subgroup(is_seen: bool, is_forgotten: bool) -> Result<(), Error> {
-    let (mut job, ranks) = (Job::new(7, 1), [1, 2, 3]);
-    let open = |job: &mut Job| -> GroupId {
-        let now = job.now;
-        ranks.map(|rank| job.engine(rank).open(now, "some", &ranks).unwrap())[0]
-    };
-    let origin = open(&mut job);
-    job.join(origin, &ranks);
-    cut_apart(&mut job, &[1, 2], &[3]);
-    job.lagging.extend([0, 3, 4, 5, 6].map(|rank| (rank, 100 * DEADLINE)));
+const SOME: [Rank; 3] = [1, 2, 3];
+
+fn open(job: &mut Job) -> GroupId {
+    let now = job.now;
+    SOME.map(|rank| job.engine(rank).open(now, "some", &SOME).unwrap())[0]
+}
+
+/// Most of a subgroup, which is a minority of the job, asks to shrink it while the store is away and
+/// these ranks are cut off. It says whether that has succeeded.
+fn shrinks_unnoticed(job: &mut Job, origin: GroupId, cut_off: &[Rank]) -> bool {
+    cut_apart(job, &[1, 2], cut_off);
+    job.store_is_down = true;
     let request = || Request::Shrink { origin, ranks: vec![1, 2] };
-    for ticket in [1, 2].map(|rank| job.submit(rank, origin, request())) {
-        job.wait(ticket).result.unwrap();
-    }
-    if is_forgotten {
-        job.wipe_store();
-    }
-    job.lagging.clear();
-    replace(&mut job, &[1, 2], is_seen);
-    open(&mut job);
-    let [.., join] = ranks.map(|rank| job.submit(rank, origin, Request::ResyncAt(0)));
+    let tickets = [1, 2].map(|rank| job.submit(rank, origin, request()));
+    tickets.map(|it| job.wait(it).result.is_ok()) == [true; 2]
+}
+
+fn job_with_a_subgroup() -> (Job, GroupId) {
+    let mut job = Job::new(7, 1);
+    job.store_instance = None;
+    let origin = open(&mut job);
+    job.join(origin, &SOME);
+    (job, origin)
+}
+
+/// The third member's next resync, once the other two have been replaced unseen.
+fn outlive(job: &mut Job, origin: GroupId) -> Result<(), Error> {
+    replace(job, &[1, 2], false);
+    job.join(WORLD, &job.ranks());
+    open(job);
+    let [.., join] = SOME.map(|rank| job.submit(rank, origin, Request::ResyncAt(7)));
     job.wait(join).result.map(drop)
 }
 
 #[test]
-fn a_subgroups_member_is_told_if_there_is_any_sign_of_a_shrink() {
-    assert_eq!(outlive_a_subgroup(true, true), Err(Error::Outlived));
-    assert_eq!(outlive_a_subgroup(false, false), Err(Error::Outlived));
+fn a_subgroups_member_is_told_though_the_store_never_had_its_first_shrink() {
+    let (mut job, origin) = job_with_a_subgroup();
+    assert!(shrinks_unnoticed(&mut job, origin, &[3, 5, 6]));
+    assert_eq!(outlive(&mut job, origin), Err(Error::Outlived));
 }
 
 #[test]
-#[should_panic(expected = "it goes on")]
-fn known_issue_a_store_that_forgets_may_leave_no_sign_of_a_subgroups_first_shrink() {
-    assert!(outlive_a_subgroup(false, true).is_err(), "it goes on");
+fn so_it_is_if_all_that_were_warned_are_replaced_at_once() {
+    let (mut job, origin) = job_with_a_subgroup();
+    assert!(shrinks_unnoticed(&mut job, origin, &[3, 5, 6]));
+    (1..3).for_each(|rank| job.power_off(rank));
+    replace(&mut job, &[0, 4], true);
+    assert_eq!(outlive(&mut job, origin), Err(Error::Outlived));
+}
+
+#[test]
+fn a_subgroups_first_shrink_waits_for_a_quorum_of_the_job() {
+    let (mut job, origin) = job_with_a_subgroup();
+    assert!(!shrinks_unnoticed(&mut job, origin, &[3, 4, 5, 6]));
+}
+
+#[test]
+fn no_subgroups_member_is_told_in_a_job_that_shrinks_none() {
+    let (mut job, origin) = job_with_a_subgroup();
+    assert_eq!(outlive(&mut job, origin), Ok(()));
 }

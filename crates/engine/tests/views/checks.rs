@@ -134,7 +134,7 @@ finds! {
     finds_silence_taken_for_an_exit: last_resort(), SilenceIsTakenForAnExit, TWO_VIEWS;
     finds_an_asker_that_goes_on_calling: subgroups_far_decider(), AskerGoesOnCalling, "two jobs are live";
     finds_a_guess_about_an_open_call: calls_in_flight(1), NewViewFailsOpenCalls, "a step is OK on one rank and failed on another";
-    finds_an_unknown_outcome_that_is_not_told: calls_in_flight(1), UnknownOutcomeIsNotTold, LOST;
+    finds_an_unknown_outcome_that_is_not_told: calls_in_flight(1), UnknownOutcomeIsNotTold, "a step commits twice";
     finds_a_returning_rank_that_keeps_its_state: regrowth(), ReturningRankKeepsItsState, LOST;
     finds_steps_that_are_not_compared: calls_in_flight(1), StepsAreNotCompared, "a step commits twice";
     finds_a_new_start_that_is_not_told: new_starts(), NewStartIsNotTold, LOST;

@@ -46,7 +46,7 @@ impl Engine {
     /// Takes the joins that the caller has been told of.
     pub(in crate::engine) fn follow_joins(&mut self) {
         for (id, is_resync) in std::mem::take(&mut self.effects.answered_joins) {
-            self.renew_outlook(id);
+            self.follow_join(id);
             match is_resync {
                 true => self.arrive_by_resync(id),
                 false => self.arrive(id, true),

@@ -22,7 +22,6 @@ impl Engine {
     /// Comes after each change in what is known of the job's processes or shrinks.
     pub(in crate::engine) fn review_doubles(&mut self) {
         self.retire_forsaken();
-        self.review_outlived();
         let doubled = BTreeSet::from_iter(self.processes.doubled());
         let barred = if self.may_be_a_job(&doubled) { doubled } else { BTreeSet::new() };
         if barred != self.effects.barred {

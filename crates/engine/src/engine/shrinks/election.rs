@@ -25,7 +25,7 @@ pub(super) const TURN: Duration = Duration::from_millis(100);
 pub(super) struct Candidacy {
     since: Time,
     proposer: Option<Proposer<Claim>>,
-    /// Whether the log has been given a claim that only it can confirm.
+    /// Whether the log has been given a claim that had no majority.
     is_logged: bool,
     pub wake: Time,
 }
@@ -107,9 +107,7 @@ impl Engine {
                 has_question = true;
                 continue;
             };
-            // Whoever outlives a subgroup's first winners needs the log for a sign of them.
-            let needs_log = origin != GroupId::WORLD && chosen.generation == 1;
-            if support == Support::Majority && !needs_log {
+            if support == Support::Majority {
                 return self.announce(chosen);
             }
             // The others may have replaced these ranks, or gone on without them and finished. Only the log can say.
@@ -136,6 +134,7 @@ impl Engine {
             // It has told the log of its last votes.
             return;
         }
+        self.effects.subgroups_shrink = true;
         let generation = latest.as_ref().map_or(0, |it| it.generation);
         let winner = latest.as_ref().map_or(origin, |it| it.child);
         match latest {
@@ -214,6 +213,7 @@ impl Engine {
         if let Some(claim) = state.accepted() {
             let epoch = claim.ancestors.first().map_or(0, |it| it.since);
             self.shrinks.votes.add(origin, claim.generation, epoch);
+            self.shrinks.reviewed_with = None;
             self.review_doubles();
         }
         state

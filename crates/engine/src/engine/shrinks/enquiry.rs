@@ -63,6 +63,7 @@ impl Engine {
         if !is_known && self.earlier_winner(shrink).is_some() {
             awaited.clone_from(&shrink.ranks);
         }
+        awaited.extend(self.unwarned(shrink.origin));
         self.enquire(shrink, &awaited);
         is_known && awaited.is_empty()
     }
@@ -71,7 +72,10 @@ impl Engine {
     pub(super) fn handle_enquiry(&mut self, origin: GroupId, from: Rank, incarnation: u32) {
         let winner = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.clone());
         let has_read = self.processes.stage_of(from).incarnation >= incarnation;
-        if let Some(winner) = winner.filter(|_| has_read) {
+        if winner.is_none() {
+            let reply = Step::Reply { vouches: false, is_in: false, awaited_in: None };
+            self.send_step(origin, from, reply);
+        } else if let Some(winner) = winner.filter(|_| has_read) {
             let is_job = self.is_still_the_job(&winner);
             let is_heeded = !winner.runs.contains(self.config.rank) || self.is_founder(origin);
             let (vouches, is_in) = (is_job && is_heeded, is_job && self.has_entered(winner.child));

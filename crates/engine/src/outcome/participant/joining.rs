@@ -41,6 +41,8 @@ pub(super) struct Joining {
     /// Whether its own among them is known to count for nothing.
     is_void: bool,
     is_barred: bool,
+    /// See [`Start::subgroups_shrink`].
+    subgroups_shrink: bool,
 }
 
 impl Participant {
@@ -85,6 +87,11 @@ impl Participant {
     /// Holds back its votes to join, or lets them go when it next asks.
     pub fn set_barred(&mut self, is_barred: bool) {
         self.joining.is_barred = is_barred;
+    }
+
+    /// Says what its votes bring to [`Start::subgroups_shrink`].
+    pub fn set_subgroups_shrink(&mut self, subgroups_shrink: bool) {
+        self.joining.subgroups_shrink = subgroups_shrink;
     }
 
     /// Whether its latest join has left the callers' places in doubt.
@@ -225,13 +232,19 @@ impl Participant {
 
     /// Adds its own vote to those of its subtree, which have all come.
     pub(super) fn cast_ballot(&mut self) {
-        let Joining { ref asked, latest, ref unheard, .. } = self.joining;
+        let Joining { ref asked, latest, ref unheard, subgroups_shrink, .. } = self.joining;
         let (epoch, roster) = (self.ledger.epoch(), self.ledger.roster());
         let unheard_from = unheard.first().map_or(epoch, |&(first, _)| first);
         let (intent, collectives) =
             (*asked.as_deref().unwrap_or(&Intent::Recover), self.ledger.earlier_collectives());
-        let own =
-            Ballot::new((self.member, intent), self.count(), collectives, latest, unheard_from);
+        let own = Ballot::new(
+            (self.member, intent),
+            self.count(),
+            collectives,
+            latest,
+            unheard_from,
+            subgroups_shrink,
+        );
         let all = self.joining.ballot.take().map_or(own, |it| it.merge(own));
         match self.tree.parent {
             Some(_) => self.send_up(CommitMessage::Join(all, roster)),
