@@ -33,6 +33,25 @@ An excuse is a failure or a wait (`first_cause.rs`). The close swaps it for the 
 `crates/engine/tests/job/meshes.rs` strikes at four places in a step, with callers that abandon, close, crash or do nothing, with and without a call of the whole job: 32 runs for each of five faults.
 Every survivor names the struck rank or server in all 160. With real processes, all 7 survivors of the killed rank name it.
 
+## A real job through every fault
+
+`benchmarks/hsdp/run` trains a Llama of two layers with HSDP and tensor parallelism on 4 namespaces x 2 ranks x 2 NICs of 1 Gbit/s, with a timeout of 10 s. It plays the scheduler, and restarts
+the job from a checkpoint when a torchrun fails. It checks every error, failure line, verdict and re-plan in the logs against what it struck: rank 7, server 3, or that server's second NIC.
+
+| Fault | Weights | Names right | First exit | Restarts | Seconds lost |
+|---|---|--:|--:|--:|--:|
+| A NIC loses 0.5% | The same | 7 of 7 | | 0 | 1.5 |
+| A NIC dies | The same | 7 of 7 | | 0 | 2.0 |
+| A rank is killed | The same | 8 of 8 | 3.7 s | 1 | 54 |
+| A host loses power | The same | 10 of 10 | 13.9 s | 1 | 61 |
+| A rank pauses for 5 s | The same | No error | | 0 | 5.8 |
+| A rank stops for good | The same | 8 of 8 | 14.2 s | 1 | 51 |
+
+That is one run, at `a4aaff10`. Its eight ranks shared three cores with other tests, and steps took 1.1 to 2.1 s, so the seconds say little: most are the restart's imports. An earlier run of the three faults that
+restart, on quieter cores, lost 35, 41 and 36 s, with the same weights and 27 of 27 names right. Its modes for Gloo and torchft have not been run.
+
+In the simulator's campaign, whose jobs have several communicators and whose judge checks every name, seeds 1,000 to 4,999 gave no wrong name and no epoch with two causes.
+
 ## What went wrong on the way
 
 - I took a circle of waits to be found when a rank hears its own name. But the first answer leaves before its sender knows anything, and says "the network". Two ranks then echoed that for good, and a
@@ -44,6 +63,6 @@ Every survivor names the struck rank or server in all 160. With real processes, 
 ## What is left
 
 - A rank that really dies within a deadline of a failure which it has not recovered from is hidden behind that failure. The first name is still a faulty rank's.
-- A wait for a message is not followed, so in a pipeline a stage that waits for a paused one may be named as late. Failures are passed on there too.
+- A wait for a message is not followed, so in a pipeline a stage that waits for a paused one may be named as late ([Z406](bugs/Z406-a-wait-for-a-message-is-not-followed.md)). Failures are passed on there too.
 - An excuse that is lost with its sender, or a close by a member that is no decider, gives the nearest cause.
 - Each hop takes an eighth of the deadline, or 250 ms at most. A chain of more than about five hops can outlast a deadline of 2 s.

@@ -9,7 +9,7 @@ from fractions import Fraction
 import pytest
 import torch
 import torch.distributed as dist
-from test_torch_extras import init
+from test_torch_extras import init, needs_2_16
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
@@ -49,6 +49,7 @@ def test_a_group_takes_the_jobs_timeout_unless_it_is_given_one(job):
     assert job.run(main) == [[timeout, timeout, timeout, usual]] * 4
 
 
+@needs_2_16
 def test_a_monitored_barrier_with_no_timeout_keeps_its_groups_deadline(job):
     job.size = 2
     del job.variables["GRAYWIRE_DEADLINE"]

@@ -265,3 +265,15 @@ fn a_replan_names_a_server_by_the_jobs_number() {
     });
     assert_eq!(Vec::from_iter(servers), [3; 4]);
 }
+
+/// As in a pipeline, rank 6 waits for a message, and no probe goes with that.
+#[test]
+#[should_panic = "a healthy rank was named"]
+fn known_issue_a_wait_for_a_message_is_not_followed() {
+    let mut job = Job::new(4, 2);
+    let [stages, replicas] = [[6, 7], [4, 6]].map(|it| open(&mut job, &it));
+    job.set_paused(7, true);
+    job.submit(6, stages, Request::Receive { from: Some(1), tag: 0, buffers: buffers(&[], 1) });
+    let cause = cause(&mut job, 4, replicas);
+    assert_eq!(cause.culprit(), Some(SEVEN), "a healthy rank was named");
+}
