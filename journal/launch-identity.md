@@ -40,7 +40,7 @@ Where the ancestors cannot be read, two facts remain: a batch script is outermos
 ## torchrun
 
 Its variables cannot name a start on several nodes: agents count restarts apart, and the lent port stays.
-So `graywire.init()` now uses the backend's challenge and response at the lent store. That costs an import
+So `graywire.init()` now uses the backend's challenge and response. That costs an import
 of PyTorch, and in return needs no key and no second port.
 
 **A wrong guess:** that the backend was safe from X9706. A worker that lingered in `recover()` welcomed the
@@ -48,13 +48,29 @@ restart's ranks as replacements, and so did a job started by hand welcome anothe
 ([Z202](bugs/Z202-pytorchs-store-welcomes-anyone.md)). A welcome now needs a launch, or a torchrun that is alone or
 static. A static one is known by the keys that its agents leave in the lent store, and no longer by its command line.
 
-**What torchrun's store cannot tell** is a worker that has joined nothing, and whose agent is gone, from its successor, if a later
-round of the same size is lent the same store. Such a worker gives up when it sees its parent end. One whose agent is only paused, or died
-before the package was imported, does not. Reading PyTorch 2.16's agent, a new node never gets that far with the old store, so it takes a node that left and came back. That was not run.
+**The lent store was not enough.** It cannot tell a worker that has joined nothing, and whose agent is lost, from its successor. Nor could
+the ranks meet there at all once a spare had become rank 0, since PyTorch 2.16's other agents keep the old address.
+
+| Option | Why not |
+|---|---|
+| Give up when the parent ends | Landed first. It misses an agent that is paused, or that died before the import |
+| Refuse a worker that is much older than rank 0 | A guess by clocks again |
+| Refuse every elastic restart with a lent store | That is torchrun's default |
+| **Read the round from the agents' own rendezvous, and meet there** | Chosen |
+
+A worker goes on only if its own agent, an ancestor, is in the present round. That reads PyTorch's private state, at an endpoint that only the agent's
+command line gives. Where either fails, as for an agent that another program has made, it refuses and names the setting that gives each start a port. A static agent is never
+given up while it lives, so there a worker need only see that it still has one.
 
 A client of that store in Rust would spare other programs a setting. It was not written: its protocol is private to PyTorch.
 
+## What is left
+
+Each case needs one identity to have been given to two jobs: one `GRAYWIRE_LAUNCH`; one command, which a wrapper runs twice at once in one task
+([Z204](bugs/Z204-two-programs-of-one-task.md)); or, for PyTorch's ranks that are started by hand, one store. PyTorch has no default for that
+store's address, and Gloo sums such halves too.
+
 ## What went
 
-`origin.rs`, `rivals.rs`, `identity.rs`, the attempts `latest` and `next`, and `_site.py`, which told records that
-were relayed from another machine's store. Two jobs under PyTorch that share a key, a port, a name and no launch can again be joined by someone who relays between their stores.
+`origin.rs`, `rivals.rs`, `identity.rs`, `marker.rs`, and the attempts `latest` and `next`. `_site.py` was deleted too, and put back: it guesses no job, but keeps
+out someone who relays records between two stores, and without it two jobs that share a key and have no launch could be joined so.

@@ -18,4 +18,4 @@ The same befalls an attempt that has joined, if the store does not know it. A re
 
 **Cost.** With such ports, a replacement that torchrun did not start needs `GRAYWIRE_ATTEMPT=latest` from the first start on.
 
-**In the end.** `graywire.init` meets at torchrun's store, and a worker gives up if its agent ends. The tests are in `test_restarts.py` and `test_launches.py`. See [launch-identity.md](../launch-identity.md).
+**In the end.** A worker must find its own agent in torchrun's present round, and the ranks meet under that round's number. The tests are in `test_restarts.py` and `test_launches.py`. See [launch-identity.md](../launch-identity.md).

@@ -101,3 +101,34 @@ def test_the_recipe_trains_through_a_dead_nic_with_the_same_weights(tmp_path):
         assert train("calm", is_harmed=False) == train("harmed", is_harmed=True)
         assert network.dropped() > 0
         assert "event=verdict" in (tmp_path / "harmed").read_text()
+
+
+SUM = """
+import os, graywire, numpy
+comm = graywire.init()
+comm.all_reduce(array := numpy.array([comm.rank + 1]))
+os.write(1, f"sum {array[0]}\\n".encode())
+"""
+MPIRUN = "mpirun --allow-run-as-root --oversubscribe --bind-to none -x GRAYWIRE_KEY -x MASTER_ADDR"
+#: An allocation, and what starts two ranks in it.
+STARTS = [
+    ("-N2", "srun"),
+    ("-n2", "srun"),
+    ("-n1 -c2", f"{MPIRUN} -np 2"),
+    ("-n2", f"{MPIRUN} -np 2"),
+    ("-n1 -c2", f"srun {MPIRUN} -np 2"),
+    ("-N2 --ntasks-per-node=1", MPIRUN),
+]
+
+
+@pytest.mark.skipif(not shutil.which("mpirun"), reason="needs Open MPI")
+def test_srun_and_mpirun_each_start_one_job_in_an_allocation(tmp_path):
+    (tmp_path / "sum.py").write_text(SUM)
+    with namespaces.Network(hosts=2, nics=2) as network:
+        cluster = Cluster(network, tmp_path)
+        for allocation, launcher in STARTS:
+            shared = f"export GRAYWIRE_KEY={os.urandom(16).hex()} MASTER_ADDR=node0"
+            script = f"--wrap={shared}; {launcher} {sys.executable} sum.py"
+            job = cluster.start(0, "sbatch", "--wait", "--output=said", *allocation.split(), script)
+            status, said = job.wait(PATIENCE_S), (tmp_path / "said").read_text()
+            assert (status, said.count("sum 3\n")) == (0, 2), f"{allocation}, {launcher}: {said}"

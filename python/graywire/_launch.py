@@ -1,17 +1,9 @@
 """Finds the identity of a start, in the launcher's variables or else at torchrun's store."""
 
 import contextlib
-import os
 from collections.abc import Mapping
 
 from graywire import _native
-
-_first_ids = os.getpid(), os.getppid()
-
-
-def is_orphan() -> bool:
-    """Whether this process's parent has ended since the package was imported."""
-    return os.getpid() == _first_ids[0] and os.getppid() != _first_ids[1]
 
 
 def is_torchruns(variables: Mapping[str, str]) -> bool:

@@ -22,11 +22,11 @@ from graywire._errors import TimedOut
 _PATIENCE = 2
 #: The types of the fields of each kind of record.
 FORMS: dict[str, tuple[type, ...]] = {
-    "offer": (str,),
-    "answer": (str, str, str),
+    "offer": (str, str),
+    "answer": (str, str, str, str, str),
     "job": (str, str, str, int, str),
-    "waiting": (str, str),
-    "knock": (str, str, int, str),
+    "waiting": (str, str, str),
+    "knock": (str, str, int, str, str),
     "welcome": (str, str, str, int, str),
 }
 

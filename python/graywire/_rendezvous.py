@@ -6,11 +6,11 @@ process believes only what it knows to be fresh, by challenge and response:
 
 | Record | Written by | Fields |
 |---|---|---|
-| ``offer`` | Rank 0 | Its nonce |
-| ``answer/RANK`` | Each rank, whenever the offer changes | The offer, its own nonce and its host |
+| ``offer`` | Rank 0 | Its nonce and its ``Site`` |
+| ``answer/RANK`` | Each rank, at each new offer | The offer, and its own nonce, host, address and site |
 | ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job |
-| ``waiting`` | Any member that is waiting for the others | A changing value, and the job's name |
-| ``knock/SLOT`` | A new process that sees ``waiting`` change | Those two, its rank and its nonce |
+| ``waiting`` | Any member that is waiting for the others | A changing value, the job's name and its site |
+| ``knock/SLOT`` | A new process that sees ``waiting`` change | Two of those, its rank, nonce and site |
 | ``welcome/RANK`` | A waiting member that sees a knock | As for ``job/RANK`` |
 
 A process that is welcomed replaces a lost member. That takes proof that it is of the same start: the
@@ -21,15 +21,15 @@ Each job has its own key, never sent in the clear:
 | The job | Its key |
 |---|---|
 | Has ``GRAYWIRE_KEY`` | Each rank derives it from that and the job's name. Records are authenticated |
-| Is on one machine | The library makes it, in the user's private directory |
+| Is on one machine | The library makes it, and hands it only to the same user's processes |
 | Spans machines | Rank 0 makes it, and seals it for each rank, whose nonce is a public key |
 """
 
 import contextlib
-import errno
 import functools
 import ipaddress
 import os
+import re
 import secrets
 import socket
 import sys
@@ -42,9 +42,11 @@ from typing import Any, NamedTuple
 import torch.distributed as dist
 
 from graywire import _native
+from graywire._agent import Round, find_round, has_agent
 from graywire._errors import TimedOut
-from graywire._launch import identity, is_orphan, is_torchruns
+from graywire._launch import identity, is_torchruns, readable, seated
 from graywire._records import Records
+from graywire._site import Site
 
 #: How often, in seconds, a waiting member says so. It is also the longest pause between two polls.
 _PERIOD = 0.25
@@ -84,51 +86,62 @@ class Rendezvous:
         timeout: timedelta,
         scope: Scope,
         env: Mapping[str, str] = os.environ,
+        has_store: bool = False,
     ) -> None:
+        """A job that ``has_store`` has a key too, and needs only a name."""
+        self._has_store = has_store
+        self._reservation: _native.Reservation | None = None
         key = env.get("GRAYWIRE_KEY")
         self._env, self._has_key, self._rank, self._size = env, bool(key), rank, size
-        self._server = _server_of(store)
+        self._server, began = _server_of(store), time.monotonic()
         self._is_confined = not key and _is_one_machine(self._server, size, scope, env)
-        self._is_torchruns = scope.is_launchers and is_torchruns(env)
-        launch = scope.is_launchers and not self._is_torchruns and identity(env, rank, size)
-        #: What the launcher or the user calls the start, less any job's name that a replacement was given.
-        self._launch = (launch or "").partition("+attempt=")[0]
+        self._round, self._launch = Round(""), ""
+        if scope.is_launchers and is_torchruns(env):
+            self._round = self._find_round(store, timeout)
+        elif scope.is_launchers:
+            # A replacement may have been given a job's name too. The store tells programs apart.
+            self._launch = re.sub(r"\+(attempt|program)=[^+]*", "", identity(env, rank, size) or "")
+        if self._round.store:
+            self._server, store = (
+                self._round.store,
+                dist.PrefixStore(f"graywire {scope.name}", self._round.store),
+            )
+        self._takes_replacements = bool(self._launch) or self._round.is_steady
+        # A writer can neither relay records from another store, nor choose the name of its job.
         port = self._server.port if self._server else None
+        # Graywire's own launchers name only their own ranks, and torchft's groups span several.
+        is_users = not (env.get("GRAYWIRE_FABRIC") or env.get("GRAYWIRE_SUPERVISOR"))
+        launch = self._launch or (is_users and env.get("GRAYWIRE_LAUNCH")) or ""
+        self._site = Site(self._server.host if self._server and key and not launch else None)
+        names = [env.get("GRAYWIRE_JOB") or "", launch, self._round.name]
         self._records = Records(
-            store,
-            _native.read_key(key) if key else None,
-            f"{scope.name} {size} {port} {env.get('GRAYWIRE_JOB') or ''} {self._launch}",
+            store, _native.read_key(key) if key else None, f"{scope.name} {size} {port} {names}"
         )
         self._pair = _native.KeyPair()
-        with self._records.within(timeout.total_seconds()):
-            self._takes_replacements = bool(self._launch) or self._is_torchrun_steady()
-            self._job = self._meet(timeout.total_seconds())
+        with self._records.within(began + timeout.total_seconds() - time.monotonic()):
+            self._job = self._meet(timeout.total_seconds(), began)
         _joined.add(self._job.name)
 
-    def identity(self) -> dict[str, str]:
-        """The variables that name this start."""
-        return {
+    def variables(self) -> dict[str, str]:
+        """These name the start, and if it has no store, give its key and say where one is."""
+        job = self._job
+        identity = {
             "GRAYWIRE_LAUNCH": self._launch or "pytorch",
-            "GRAYWIRE_ATTEMPT": self._records.derive("launch", self._job.name)[:16],
+            "GRAYWIRE_ATTEMPT": self._records.derive("launch", job.name)[:16],
             # No restart of torchrun's will have this name.
             "TORCHELASTIC_MAX_RESTARTS": "0",
         }
+        return identity if self._has_store else identity | self._place(job)
 
-    def variables(self) -> dict[str, str]:
-        """These name the job and its key, and say where its ranks are to start a store."""
-        job, derive = self._job, self._records.derive
+    def _place(self, job: Job) -> dict[str, str]:
+        key = self._records.derive("key", job.name) if self._has_key else job.key.hex()
         return {
-            "GRAYWIRE_KEY": derive("key", job.name) if self._has_key else job.key.hex(),
-            **self.identity(),
+            "GRAYWIRE_KEY": key,
             "GRAYWIRE_FABRIC": "",
             "GRAYWIRE_STORE": "",
+            "GRAYWIRE_STORE_PORT": str(job.port or ""),
             "MASTER_ADDR": job.host,
-            # The store takes the port after the launcher's.
-            "MASTER_PORT": str(job.port - 1),
-            # These count the launcher's ranks, and would make a subgroup of as many seem to be all here.
-            "LOCAL_WORLD_SIZE": "",
-            "OMPI_COMM_WORLD_LOCAL_SIZE": "",
-            "MPI_LOCALNRANKS": "",
+            "MASTER_PORT": "",
         }
 
     @contextlib.contextmanager
@@ -144,11 +157,17 @@ class Rendezvous:
                 while not ended.wait(_PERIOD):
                     if not when():
                         continue
-                    self._records.write("waiting", secrets.token_hex(8), self._job.name)
+                    self._records.write(
+                        "waiting", secrets.token_hex(8), self._job.name, self._site.name
+                    )
                     knocks = self._records.read(names)
                     news = [it for it in knocks if it and it not in heard]
-                    for _, name, rank, nonce in news:
-                        if name == self._job.name and self._takes_replacements:
+                    for _, name, rank, nonce, site in news:
+                        if (
+                            name == self._job.name
+                            and self._takes_replacements
+                            and self._site.matches(site)
+                        ):
                             self._welcome(f"welcome/{rank}", nonce, self._job)
                     heard = knocks
 
@@ -158,44 +177,50 @@ class Rendezvous:
             yield
         finally:
             ended.set()
+            # The first wait is the start, and the rank now has its own share in the store.
+            self._reservation = None
         thread.join(timeout=1)
 
-    def _is_torchrun_steady(self) -> bool:
-        """Whether the workers of one agent are restarted into the job that the others' are in.
+    def _find_round(self, store: dist.Store, timeout: timedelta) -> Round:
+        def connect(host: str, port: int) -> Any:
+            if self._server and (self._server.host, self._server.port) == (host, port):
+                return self._server
+            return timed.ask(functools.partial(dist.TCPStore, host, port, timeout=timeout))
 
-        With an elastic rendezvous a restart is a new job, and a worker of the last may linger. Only
-        a static one has its agents assign the ranks in the store that they lend.
-        """
-        if not self._is_torchruns or not self._server:
-            return False
-        assigned = f"{self._env.get('TORCHELASTIC_RUN_ID')}/torchelastic/role_info/0"
-        is_alone = self._env.get("GROUP_WORLD_SIZE") == "1"
-        return is_alone or bool(self._records.ask(self._server.check, [assigned]))
+        timed = Records(store, None, "")
+        with timed.within(timeout.total_seconds()):
+            return find_round(self._env, connect, timed.ask)
 
-    def _meet(self, timeout: float) -> Job:
-        records, rank, began = self._records, self._rank, time.monotonic()
+    def _meet(self, timeout: float, began: float) -> Job:
+        records, rank, site = self._records, self._rank, self._site
         nonce = self._pair.public.hex()
-        host = str(_native.network_namespace())
+        host = str(_native.neighbourhood())
+        names = [self._server.host if self._server else None, self._env.get("MASTER_ADDR")]
+        address = _address_towards(names)
         answer_names = [f"answer/{rank}" for rank in range(self._size)]
         polled = ["offer", "waiting", f"job/{rank}", f"welcome/{rank}"]
         (seen,) = records.read(["waiting"])
         if rank == 0:
-            records.write("offer", nonce)
+            records.write("offer", nonce, site.name)
         answered, missing, has_knocked = None, [0], False
         while (waited := time.monotonic() - began) <= timeout:
-            if self._is_torchruns and is_orphan():
+            if self._round.needs_agent and not has_agent():
                 raise ValueError(
-                    "torchrun's agent has ended, so this rank's start has been given up"
+                    "torchrun's agent has ended, so this rank's start may have been given up; if "
+                    "the agent is only hidden from its workers, run it with --max-restarts=0"
                 )
             offer, waiting, *welcomes = records.read(polled)
             for welcome in welcomes:
                 if welcome and welcome[0] == nonce and (job := self._accept(*welcome[1:])):
                     return job
             if waiting and waiting != seen and waiting[1] not in _joined:
-                records.write(f"knock/{rank % _KNOCK_SLOTS}", *waiting, rank, nonce)
+                knock = [*waiting[:2], rank, nonce, site.echo(waiting[2])]
+                records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
                 seen, has_knocked = waiting, True
             if offer and offer != answered:
-                records.write(answer_names[rank], offer[0], nonce, host)
+                records.write(
+                    answer_names[rank], offer[0], nonce, host, address, site.echo(offer[1])
+                )
                 answered = offer
             if not self._has_key and any(map(records.foreign.get, ["offer", "waiting"])):
                 raise ValueError(
@@ -203,7 +228,11 @@ class Rendezvous:
                 )
             if rank == 0:
                 answers = records.read(answer_names)
-                missing = [rank for rank, it in enumerate(answers) if not (it and it[0] == nonce)]
+                missing = [
+                    rank
+                    for rank, it in enumerate(answers)
+                    if not (it and it[0] == nonce and site.matches(it[4]))
+                ]
                 if not missing:
                     return self._start(nonce, answers)
             time.sleep(min(0.001 + waited / 10, _PERIOD, timeout - waited))
@@ -211,6 +240,11 @@ class Rendezvous:
         hint = ""
         if records.foreign:
             hint += "; are GRAYWIRE_KEY and GRAYWIRE_LAUNCH the same on every rank?"
+        if site.other:
+            hint += (
+                f"; a rank has reached a store at {site.other}, and this one at {site.name}: if "
+                "that is the same store, give all ranks one GRAYWIRE_LAUNCH"
+            )
         if has_knocked and not self._takes_replacements:
             hint += (
                 "; a job there is waiting for a replacement, but nothing shows that this process is "
@@ -219,14 +253,20 @@ class Rendezvous:
         raise TimedOut(f"{who} did not reach PyTorch's store within {timeout:g} s{hint}")
 
     def _start(self, name: str, answers: list[Any]) -> Job:
-        is_local = len({host for _, _, host in answers}) == 1
-        if not is_local:
+        job, own_host = Job(name, _LOOPBACK, 0, b""), answers[0][2]
+        if not self._has_store and (afar := [it[3] for it in answers if it[2] != own_host]):
             self._refuse_if_confined()
-        host, key = _LOOPBACK if is_local else _own_address(self._server, self._env), b""
-        if not is_local and not self._has_key:
-            key = secrets.token_bytes(16)
-            _say_that_writers_are_trusted()
-        job = Job(name, host, _port(host, self._env), key)
+            if not self._has_key:
+                job = job._replace(key=secrets.token_bytes(16))
+                _say_that_writers_are_trusted()
+            # Here the master's name may lead to the loopback. The library then takes a NIC that is named.
+            host = answers[0][3] or _address_towards([max(afar), socket.gethostname()])
+            place = self._place(job._replace(host=host or "localhost"))
+            self._reservation = _native.Reservation(
+                readable({**self._env, **seated(0, self._size), **place})
+            )
+            host, port = self._reservation.address
+            job = job._replace(host=host, port=port)
         for rank, (_, nonce, *_) in enumerate(answers):
             self._welcome(f"job/{rank}", nonce, job)
         return job
@@ -246,7 +286,8 @@ class Rendezvous:
         if self._is_confined:
             raise ValueError(
                 "PyTorch's store says that this job spans machines, but it was started as a job of "
-                "one; if it does span them, set MASTER_ADDR to an address that all can reach"
+                "one; if it does span them, set the same secret in GRAYWIRE_KEY on every rank, or "
+                "set MASTER_ADDR to an address that all can reach"
             )
 
 
@@ -294,33 +335,19 @@ def _is_one_machine(
     return server is not None and {server.host, get("MASTER_ADDR") or _LOOPBACK} <= loopback
 
 
-def _port(host: str, env: Mapping[str, str]) -> int:
-    """A port that is free on this machine, and within ``GRAYWIRE_PORTS`` if that is set."""
-    first, _, last = env.get("GRAYWIRE_PORTS", "").partition("-")
-    # The library refuses a malformed range, and says why.
-    is_range = first.strip().isdecimal() and last.strip().isdecimal()
-    ports = list(range(int(first), min(int(last), 65535) + 1)) if is_range else []
-    secrets.SystemRandom().shuffle(ports)
-    for port in ports or [0]:
-        with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as probe:
-            try:
-                probe.bind((host, port))
-            except OSError as error:
-                if error.errno != errno.EADDRINUSE:
-                    raise
-            else:
-                return int(probe.getsockname()[1])
-    raise OSError(errno.EADDRINUSE, "no port of GRAYWIRE_PORTS is free for the job's store")
-
-
-def _own_address(server: dist.TCPStore | None, env: Mapping[str, str]) -> str:
-    """An address by which other machines reach this one: the one that faces PyTorch's store."""
-    names = [server.host if server else None, env.get("MASTER_ADDR")]
-    for name in filter(None, [*names, socket.gethostname()]):
-        family, kind, _, _, target = socket.getaddrinfo(name, 1, type=socket.SOCK_DGRAM)[0]
-        with socket.socket(family, kind) as probe:
-            probe.connect(target)
-            address = str(probe.getsockname()[0])
-        if not ipaddress.ip_address(address).is_loopback:
-            return address
-    raise ValueError("this machine's name leads to its loopback: set MASTER_ADDR to its address")
+def _address_towards(names: list[str | None]) -> str:
+    """This machine's address that faces the first of these hosts, but not its loopback. It may be empty."""
+    for name in filter(None, names):
+        targets: list[Any] = []
+        with contextlib.suppress(OSError, UnicodeError):
+            targets = sorted(
+                socket.getaddrinfo(name, 1, type=socket.SOCK_DGRAM), key=lambda it: it[0]
+            )
+        for family, kind, _, _, target in targets:
+            # Connecting a UDP socket consults the routing table, and sends nothing.
+            with contextlib.suppress(OSError), socket.socket(family, kind) as probe:
+                probe.connect(target)
+                own = ipaddress.ip_address(probe.getsockname()[0])
+                if not (own.is_loopback or (own.version == 6 and own.is_link_local)):
+                    return str(own)
+    return ""

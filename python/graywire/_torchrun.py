@@ -20,15 +20,17 @@ def meet_and_start(env: Mapping[str, str], without_servers: Sequence[int]) -> Co
     def spent() -> timedelta:
         return timedelta(seconds=time.monotonic() - began)
 
+    has_store = bool(env.get("GRAYWIRE_STORE"))
     try:
         server = dist.TCPStore(env["MASTER_ADDR"], int(env["MASTER_PORT"]), timeout=timeout)
         store, scope = dist.PrefixStore("graywire.init", server), Scope("", is_launchers=True)
-        rendezvous = Rendezvous(store, rank, size, timeout - spent(), scope, env)
+        rendezvous = Rendezvous(store, rank, size, timeout - spent(), scope, env, has_store)
     except dist.DistError as error:
         raise TimedOut(f"the ranks could not meet at torchrun's store: {error}") from None
-    found = rendezvous.identity() if env.get("GRAYWIRE_STORE") else rendezvous.variables()
     with rendezvous.waiting():
-        world = start_world({**env, **found}, without_servers, share=(timeout, spent()))
+        world = start_world(
+            {**env, **rendezvous.variables()}, without_servers, share=(timeout, spent())
+        )
     # A member that has failed leads the workers of an agent that has restarted them back to the job.
     world._resources.enter_context(rendezvous.waiting(lambda: world.failure))
     return world

@@ -6,6 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -14,7 +15,7 @@ from conftest import PATIENCE_S
 from test_rendezvous import free_port
 
 import graywire
-from graywire import _native, _rendezvous
+from graywire import _native, _rendezvous, _site
 from graywire._records import FORMS, Records
 from graywire._rendezvous import Rendezvous, Scope
 
@@ -38,8 +39,8 @@ def as_new_processes(monkeypatch):
 
 @pytest.fixture
 def on_many_machines(monkeypatch):
-    monkeypatch.setattr(_native, "network_namespace", lambda: secrets.randbits(64))
-    monkeypatch.setattr(_rendezvous, "_own_address", lambda *_: "127.0.0.2")
+    monkeypatch.setattr(_native, "neighbourhood", lambda: secrets.randbits(64))
+    monkeypatch.setattr(_native, "Reservation", lambda _: SimpleNamespace(address=("127.0.0.2", 1)))
 
 
 def meet(store, size=2, scope=SCOPE):
@@ -102,6 +103,69 @@ def test_records_that_are_relayed_from_another_store_join_no_jobs_that_share_a_k
                 if source.check([name]):
                     target.set(name, source.get(name))
     assert all(isinstance(it.exception(), graywire.TimedOut) for it in ranks)
+
+
+class Remote:
+    """A store as a rank sees it that has reached it at ``host``, on the usual port."""
+
+    port = 29500
+
+    def __init__(self, store, host):
+        self._store, self.host = store, host
+
+    def __getattr__(self, name):
+        return getattr(self._store, name)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "own", "is_one"),
+    [
+        (["192.0.2.1", "192.0.2.2"], [], False),
+        (["127.0.0.1", "192.0.2.2"], [], False),
+        (["127.0.0.1", "127.0.0.1"], [], False),
+        (["192.0.2.1", "192.0.2.1"], [], True),
+        (["127.0.0.1", "192.0.2.2"], ["192.0.2.2"], True),
+        (["192.0.2.1", "127.0.0.1"], ["192.0.2.1"], True),
+    ],
+)
+def test_records_that_are_relayed_from_another_machine_join_no_jobs_that_share_a_key_and_a_port(
+    monkeypatch, on_many_machines, hosts, own, is_one
+):
+    """One store stands for two and a relay. A machine that uses its loopback has the addresses ``own``."""
+    monkeypatch.setenv("GRAYWIRE_KEY", secrets.token_hex(16))
+    monkeypatch.delenv("GRAYWIRE_LAUNCH")
+    monkeypatch.setattr(_rendezvous, "_server_of", lambda store: store)
+    store, here = dist.HashStore(), threading.local()
+    monkeypatch.setattr(
+        _site, "_is_own", lambda it: it == "127.0.0.1" or (here.is_master and it in own)
+    )
+
+    def join(rank):
+        here.is_master = hosts[rank] == "127.0.0.1"
+        patience = PATIENCE if is_one else BRIEFLY / 2
+        return Rendezvous(Remote(store, hosts[rank]), rank, 2, patience, SCOPE)
+
+    with ThreadPoolExecutor() as pool:
+        errors = [it.exception() for it in [pool.submit(join, rank) for rank in range(2)]]
+    assert all(it is None if is_one else isinstance(it, graywire.TimedOut) for it in errors)
+
+
+def test_a_knock_that_is_relayed_from_another_machine_is_not_welcomed(
+    monkeypatch, on_many_machines
+):
+    monkeypatch.setenv("GRAYWIRE_KEY", secrets.token_hex(16))
+    monkeypatch.setattr(_rendezvous, "_server_of", lambda store: store)
+    monkeypatch.delenv("GRAYWIRE_LAUNCH")
+    # With no launch, only a torchrun of one node takes replacements.
+    monkeypatch.setenv("TORCHELASTIC_ERROR_FILE", "")
+    monkeypatch.setenv("GROUP_WORLD_SIZE", "1")
+    ours, theirs = (
+        Remote(store, it) for store in [dist.HashStore()] for it in ("192.0.2.1", "192.0.2.2")
+    )
+    with meet(ours)[0].waiting():
+        Rendezvous(ours, 1, 2, PATIENCE, SCOPE)
+        with pytest.raises(graywire.TimedOut):
+            Rendezvous(theirs, 1, 2, BRIEFLY, SCOPE)
 
 
 STEP = dict(SLURM_JOB_ID="7", SLURM_NTASKS="2", SLURM_PROCID="0")
@@ -182,10 +246,9 @@ def test_altered_records_are_well_formed_or_absent():
                 assert read in (None, fields) or (not key and tuple(map(type, read)) == form)
 
 
-def test_groups_that_share_a_key_and_a_port_keep_their_sums_apart(job, monkeypatch):
+def test_groups_that_share_a_key_and_a_port_keep_their_sums_apart(job):
     job.variables = {"GRAYWIRE_KEY": secrets.token_hex(16), "GLOO_SOCKET_IFNAME": "lo"}
     job.variables |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_port())}
-    monkeypatch.setattr(_rendezvous, "_port", lambda *_: 21000)
 
     def main():
         dist.init_process_group("gloo")

@@ -203,22 +203,76 @@ def test_torchrun_restarts_a_job_with_no_setting(spawn, tmp_path, rendezvous, su
     assert said == ["False", str(survivor == "waits")]
 
 
-def test_a_worker_whose_agent_has_been_killed_joins_no_later_start(spawn, tmp_path):
-    """Node 0's worker is slow to load, so the other is still in ``init``."""
-    worker = """
-import os, pathlib, sys, time, graywire
-folder = pathlib.Path(sys.argv[1])
-while os.environ["RANK"] == "0" and folder.exists():
-    time.sleep(0.1)
-print("loaded", flush=True)
+#: The first worker of node "a" never loads. That of "b" loads early or late, and lingers.
+LINGERING = """
+import os, pathlib, sys, time
+node, struck = sys.argv[1], pathlib.Path(sys.argv[2])
+is_old = not struck.exists()
+print("started", flush=True)
+while is_old and (node == "a" or sys.argv[3] == "late" and not struck.exists()):
+    time.sleep(0.05)
+import graywire, numpy
 try:
-    graywire.init()
-except ValueError as error:
+    comm = graywire.init()
+    comm.all_reduce(array := numpy.array([1000 if is_old else 1]))
+    print(array[0], flush=True)
+except (ValueError, graywire.GraywireError) as error:
     print(error, flush=True)
 """
-    (script := tmp_path / "worker.py").write_text(worker)
-    shared = [*TORCHRUN, "--nnodes=2", f"--master-port={free_port()}"]
-    _, agent = (spawn(*shared, f"--node-rank={it}", script, tmp_path) for it in range(2))
-    assert agent.stdout.readline() == "loaded\n"
-    agent.kill()
-    assert "agent has ended" in agent.stdout.readline()
+
+
+@pytest.mark.parametrize(
+    ("fault", "loads"),
+    [(signal.SIGKILL, "early"), (signal.SIGKILL, "late"), (signal.SIGSTOP, "early")],
+)
+def test_an_elastic_restart_joins_no_worker_of_a_lost_agent(spawn, tmp_path, fault, loads):
+    (script := tmp_path / "worker.py").write_text(LINGERING)
+    port, pace = free_port(), "keep_alive_interval=1,keep_alive_max_attempt=5,last_call_timeout=1"
+
+    def agent(node, number):
+        return spawn(
+            *(*TORCHRUN, "--nnodes=2", "--max-restarts=3", "--rdzv-backend=c10d", "--rdzv-id=job"),
+            *(f"--rdzv-endpoint=127.0.0.1:{port}", f"--local-addr=127.0.0.{number}"),
+            *(
+                f"--rdzv-conf=is_host={int(number == 2)},{pace}",
+                script,
+                node,
+                tmp_path / "struck",
+                loads,
+            ),
+        )
+
+    kept, lost = agent("a", 2), agent("b", 3)
+    assert [it.stdout.readline() for it in (kept, lost)] == ["started\n"] * 2
+    lost.send_signal(fault)
+    (tmp_path / "struck").touch()
+    try:
+        # The spare sorts first, so the kept node's rank is now the lost worker's.
+        assert output(agent("c", 1)) == ["started", "2"]
+    finally:
+        lost.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("loads", ["early", "late"])
+def test_a_static_agents_worker_gives_up_with_it(spawn, tmp_path, loads):
+    (script := tmp_path / "worker.py").write_text(LINGERING)
+    shared = [*TORCHRUN, "--nnodes=2", "--max-restarts=1", f"--master-port={free_port()}"]
+    _, lost = (
+        spawn(*shared, f"--node-rank={number}", script, node, tmp_path / "struck", loads)
+        for number, node in enumerate("ab")
+    )
+    assert lost.stdout.readline() == "started\n"
+    lost.kill()
+    (tmp_path / "struck").touch()
+    assert "agent has ended" in lost.stdout.readline()
+
+
+@needs_mpirun
+@pytest.mark.parametrize("launch", ["", "one for both"])
+def test_two_programs_of_one_task_are_two_jobs_unless_they_are_given_one_launch(spawn, launch):
+    """Rank 0's first program has failed before it could join, and its wrapper has gone on to the second."""
+    program = "import sys\n" + SUM.replace("comm.rank + 1", "int(sys.argv[1])")
+    wrapper = ["sh", "-c", '"$@" $((1000 - 999 * OMPI_COMM_WORLD_RANK)) 2>&1; true', "-"]
+    variables = dict(GRAYWIRE_LAUNCH=launch, GRAYWIRE_JOIN_TIMEOUT=60 if launch else 2)
+    said = output(spawn(*MPIRUN, "-np", "2", *wrapper, sys.executable, "-c", program, **variables))
+    assert said == ["1001"] * 2 if launch else "1001" not in said and "wrapper" in said

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::background::Background;
 use crate::control::EventCounts;
-use crate::join::{Process, runtime_dir};
+use crate::join::Process;
+use crate::private_dir::private_root;
 use crate::{Settings, now};
 
 const DIRECTORY_VARIABLE: &str = "GRAYWIRE_FLIGHTS";
@@ -48,7 +49,7 @@ impl FlightRecord {
     fn write(&self) -> io::Result<PathBuf> {
         let directory = match given_directory().filter(|it| it != "off") {
             Some(given) => PathBuf::from(given),
-            None => runtime_dir::private_root()?.join(format!("flights-{:08x}", self.job)),
+            None => private_root()?.join(format!("flights-{:08x}", self.job)),
         };
         DirBuilder::new().mode(0o700).recursive(true).create(&directory)?;
         let path = directory.join(format!("rank{}.{}.json", self.rank, self.incarnation));

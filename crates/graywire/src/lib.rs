@@ -37,6 +37,7 @@ mod handle;
 mod join;
 mod net;
 mod ports;
+mod private_dir;
 mod settings;
 mod shm;
 mod tuning;
@@ -50,7 +51,7 @@ pub use feed::Feed;
 pub use flight::FlightRecord;
 pub use handle::{Handle, Pending};
 #[doc(hidden)]
-pub use join::host::network_namespace;
+pub use join::{bootstrap::Reservation, host::neighbourhood};
 pub use join::{spawn::set_store_command, store_daemon::serve_store};
 pub use settings::{Attachment, Settings, Socket, derive_key, fresh_key, read_key};
 

@@ -17,6 +17,7 @@ use graywire_engine::{Network, Policy};
 use graywire_store::Credentials;
 use graywire_sum::SumMode;
 use graywire_wire::{Key, MAX_RANKS, Rank};
+pub(crate) use launcher::PROGRAM;
 use launcher::{Placement, qualify};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -26,6 +27,7 @@ use crate::Error;
 use crate::error::During;
 use crate::tuning::LEAST_MTU;
 
+const STORE_PORT: &str = "GRAYWIRE_STORE_PORT";
 const JOB_NAMES: [&str; 3] = ["GRAYWIRE_JOB", "SLURM_JOB_ID", "PMIX_NAMESPACE"];
 /// A key of fewer characters, or of fewer different ones, can be guessed from one recorded frame.
 const KEY_CHARACTERS: usize = 16;
@@ -48,9 +50,11 @@ pub struct Settings {
     pub local_rank: Option<u32>,
     /// Rank 0's host.
     pub master: String,
-    /// The launcher's port on the master. It is never bound: it tells one machine's jobs apart, and
-    /// the embedded store of a job that spans machines listens on the next port.
+    /// The launcher's port on the master. The embedded store of a job that spans machines listens on the
+    /// next, or on this one if another program has that.
     pub master_port: u16,
+    /// The port of that store, in place of those two.
+    pub store_port: Option<u16>,
     /// What an operator calls the job. It may be the same for many starts.
     pub job: Option<String>,
     /// The identity of this start of the job: the same on all its ranks and their replacements, and on
@@ -146,6 +150,7 @@ impl Settings {
             local_rank: None,
             master: "127.0.0.1".into(),
             master_port: 29_500,
+            store_port: None,
             job: None,
             launch: None,
             attempt: None,
@@ -207,6 +212,7 @@ impl Settings {
             launch,
             attempt: env.text("GRAYWIRE_ATTEMPT"),
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
+            store_port: env.get(STORE_PORT)?,
             key: env.text("GRAYWIRE_KEY").map(|text| read_key(&text)).transpose()?,
             store: env.text("GRAYWIRE_STORE"),
             etcd: Credentials::from_lookup(|name| env.raw(name)),
@@ -238,6 +244,7 @@ impl Settings {
             ("LOCAL_RANK", show(self.local_rank)),
             ("MASTER_ADDR", show(&self.master)),
             ("MASTER_PORT", show(self.master_port)),
+            (STORE_PORT, show(self.store_port)),
             ("GRAYWIRE_JOB", show(&self.job)),
             ("GRAYWIRE_LAUNCH", show(&self.launch)),
             ("GRAYWIRE_ATTEMPT", show(&self.attempt)),
@@ -301,6 +308,8 @@ impl Settings {
             format!("there is no rank {rank} in a job of {size}")
         } else if !self.fabric.is_none_or(fits) {
             format!("the fabric must have one NIC for each of the {size} ranks")
+        } else if self.store_port == Some(0) {
+            format!("{STORE_PORT} must be a port from 1 to 65535")
         } else if self.mtu.is_some_and(|mtu| mtu < LEAST_MTU) {
             format!("the MTU must be at least {LEAST_MTU}")
         } else {
@@ -366,13 +375,15 @@ enum LogStyle {
 }
 
 impl Variables<'_> {
-    /// `None` if the launcher says that the whole job is here, so that it stays on loopback.
+    /// `None` if the launcher says that the whole job is here, so that it stays on loopback,
+    /// unless its store has been given a port.
     fn master(&self, is_spread: Option<bool>) -> Result<Option<String>, Error> {
-        let master = self.text("MASTER_ADDR");
+        // An IPv6 address may be in brackets.
+        let master = self.text("MASTER_ADDR").map(|it| it.trim_matches(['[', ']']).into());
         if is_spread == Some(true) && master.is_none() && self.text("GRAYWIRE_STORE").is_none() {
             return Err(Error::Settings("a job that spans machines needs MASTER_ADDR".into()));
         }
-        Ok(master.filter(|_| is_spread != Some(false)))
+        Ok(master.filter(|_| is_spread != Some(false) || self.text(STORE_PORT).is_some()))
     }
 
     fn policy(&self) -> Result<Policy, Error> {

@@ -188,14 +188,15 @@ fn the_store_outlasts_the_masters_last_rank_while_a_replacement_runs_elsewhere()
     });
 }
 
-/// The one store daemon of `world`'s job, and its log.
+/// The one store daemon of `world`'s job, and the link to its log.
 fn daemon_of(world: &Communicator) -> (Pid, PathBuf) {
     let began = Instant::now();
     loop {
         for daemon in store_daemons(world.settings()) {
             let files = std::fs::read_dir(format!("/proc/{daemon}/fd")).into_iter().flatten();
-            let mut paths = files.flatten().filter_map(|it| std::fs::read_link(it.path()).ok());
-            if let Some(log) = paths.find(|it| it.ends_with("log")) {
+            let is_log =
+                |it: &PathBuf| it.read_link().is_ok_and(|it| it.to_string_lossy().contains(".log"));
+            if let Some(log) = files.flatten().map(|it| it.path()).find(is_log) {
                 return (daemon, log);
             }
         }
@@ -217,22 +218,57 @@ fn a_store_that_comes_back_with_a_damaged_file_is_refilled() {
     });
 }
 
-/// The disk may have no inode left by then.
 #[test]
-fn a_store_is_started_again_with_no_new_file() {
-    Job::of(&[1]).run(|world| {
-        let (first, log) = daemon_of(&world);
-        let files = || std::fs::read_dir(log.parent().unwrap()).unwrap().count();
-        let before = files();
+fn a_store_is_started_and_started_again_with_no_directory() {
+    static PORT: LazyLock<u16> = LazyLock::new(free_port);
+    let (adjust, env) =
+        (|it: &mut Settings| spread(it, *PORT), vec![("TMPDIR", "/proc/none".into())]);
+    Job { adjust, env, ..Job::of(&[1]) }.run(|world| {
+        let (first, _) = daemon_of(&world);
         kill(first, Signal::SIGKILL).unwrap();
         while daemon_of(&world).0 == first {}
-        assert_eq!(files(), before);
     });
 }
 
-/// The store is the one that its predecessor had started, in a directory that it knows nothing of.
 #[test]
-fn a_rank_on_the_master_uses_its_jobs_store_from_another_directory() {
+fn a_process_that_joins_again_and_again_keeps_no_thread_of_the_last_time() {
+    let heirs = || {
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        let names = threads.filter_map(|it| std::fs::read_to_string(it.path().join("comm")).ok());
+        names.filter(|it| it == "graywire-heir\n").count()
+    };
+    let adjust = |it: &mut Settings| it.key = it.job.as_deref().map(graywire::derive_key);
+    Job { adjust, ..Job::of(&[1, 1]) }.run(|mut world| {
+        for _ in 0..5 {
+            if world.rank() == 0 {
+                world.barrier().unwrap_err();
+            } else {
+                drop(world);
+                world = Communicator::from_env().unwrap();
+            }
+            world.resync_at(0).unwrap();
+            // The other has then returned from that too.
+            match world.rank() {
+                0 => world.send(&[0_u8], 1, 0).unwrap(),
+                _ => drop(world.receive(&mut [0_u8], Some(0), 0).unwrap()),
+            }
+        }
+        // Rank 0 keeps the store running meanwhile.
+        match world.rank() {
+            0 => drop(world.receive(&mut [0_u8], Some(1), 1).unwrap()),
+            _ => {
+                while heirs() > 1 {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                world.send(&[0_u8], 0, 1).unwrap();
+            }
+        }
+    });
+}
+
+/// The store is one that it did not start, and has no share in.
+#[test]
+fn a_rank_on_the_master_uses_its_jobs_store_that_another_has_started() {
     let mut settings = Settings {
         job: Some(format!("elsewhere-{}", std::process::id())),
         ..launch::rank_of(0, 1)
@@ -286,16 +322,18 @@ fn etcds_credentials_are_taken_from_the_settings() {
     assert!(error.contains("absent.pem"), "{error}");
 }
 
+/// Only a job that spans machines has a file. The store is killed too, so that it must start without that.
 fn remove_files(world: &Communicator) {
-    let (_, log) = daemon_of(world);
-    let (directory, away) = (log.parent().unwrap(), log.parent().unwrap().with_extension("old"));
-    std::fs::rename(directory, &away).unwrap();
-    let _ = std::fs::remove_dir_all(away);
+    let (daemon, log) = daemon_of(world);
+    let _ = std::fs::remove_file(log.read_link().unwrap());
+    kill(daemon, Signal::SIGKILL).unwrap();
+    while store_daemons(world.settings()).contains(&daemon) {}
 }
 
 #[test]
-fn a_job_whose_files_are_removed_makes_them_again() {
-    Job::of(&[1, 1, 1]).run(|world| {
+fn a_job_whose_files_are_removed_goes_on_with_its_store() {
+    static PORT: LazyLock<u16> = LazyLock::new(free_port);
+    Job { adjust: |it| spread(it, *PORT), ..Job::of(&[1, 1, 1]) }.run(|world| {
         die_in_turn(&world, ELEMENTS, || {
             remove_files(&world);
             daemon_of(&world);
@@ -305,7 +343,7 @@ fn a_job_whose_files_are_removed_makes_them_again() {
 
 /// The survivor is paused from before the removal until the replacement has had 2 s to begin another job.
 #[test]
-fn a_replacement_that_comes_before_the_files_are_back_waits_for_them() {
+fn a_replacement_that_comes_before_the_store_is_back_waits_for_it() {
     Job { pause: Duration::MAX, ..Job::of(&[1, 1]) }.run(|world| {
         if !world.is_replacement() {
             let mut pids = [0; 2];

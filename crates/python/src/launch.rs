@@ -31,8 +31,26 @@ pub fn seat(variables: BTreeMap<String, String>) -> PyResult<(u32, u32, Duration
     Ok((settings.rank, settings.size, settings.join_timeout))
 }
 
-/// Stands for the processes that share a loopback with this one.
+/// Stands for the processes that count as one machine's.
 #[pyfunction]
-pub fn network_namespace() -> u64 {
-    graywire::network_namespace()
+pub fn neighbourhood() -> u64 {
+    graywire::neighbourhood()
+}
+
+/// A job's store, which is listening before the other ranks are told where.
+#[pyclass(frozen)]
+pub struct Reservation(graywire::Reservation);
+
+#[pymethods]
+impl Reservation {
+    #[new]
+    fn new(py: Python<'_>, variables: BTreeMap<String, String>) -> PyResult<Self> {
+        let settings = Settings::from_lookup(|name| variables.get(name).cloned()).map_err(raise)?;
+        py.detach(|| graywire::Reservation::new(&settings)).map(Self).map_err(raise)
+    }
+
+    #[getter]
+    fn address(&self) -> (String, u16) {
+        (self.0.address.ip().to_string(), self.0.address.port())
+    }
 }

@@ -31,7 +31,7 @@ mod native {
     use crate::keys::{KeyPair, read_key, seal};
 
     #[pymodule_export]
-    use crate::launch::{identity, network_namespace, seat};
+    use crate::launch::{Reservation, identity, neighbourhood, seat};
 
     #[pymodule_export]
     use crate::{

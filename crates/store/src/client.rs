@@ -37,6 +37,8 @@ pub struct Access {
     pub key: Key,
     /// Clients that differ in this see nothing of each other's but the [common](Client::claim_common) directory.
     pub attempt: Option<String>,
+    /// Where an embedded store is, if it is not at its address.
+    pub spare_address: Option<String>,
     /// For etcd.
     pub credentials: Credentials,
     /// Whether it only looks. A store that ends with its job does not stay for it.
@@ -49,7 +51,7 @@ impl Access {
     /// That of a rank, with etcd's credentials from the environment.
     pub fn new(key: Key) -> Self {
         let credentials = Credentials::from_env();
-        Self { key, attempt: None, credentials, is_visitor: false, clients: 1 }
+        Self { key, attempt: None, spare_address: None, credentials, is_visitor: false, clients: 1 }
     }
 }
 
@@ -90,7 +92,7 @@ impl Client {
     /// answer, it is also dialled from each of the machine's own that `sources` lists for it.
     pub fn connect_from(
         address: &str,
-        Access { key, attempt, credentials, is_visitor, clients }: Access,
+        Access { key, attempt, spare_address, credentials, is_visitor, clients }: Access,
         sources: Sources,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
@@ -102,13 +104,23 @@ impl Client {
         let crowd = Crowd(clients.try_into().unwrap_or(u32::MAX));
         match address.parse()? {
             Address::Etcd(members) => {
-                let root = etcd::Root::new(key, credentials)?;
-                Self::start::<etcd::EtcdConnection>(members, crowd, keys, root, sources, on_entry)
+                if address.contains("https://") && credentials.ca.is_none() {
+                    return Err(std::io::Error::other("https:// needs GRAYWIRE_ETCD_CACERT").into());
+                }
+                let root = etcd::Root::new(key, seal, credentials)?;
+                Self::start::<etcd::EtcdConnection>(
+                    (members, None),
+                    crowd,
+                    keys,
+                    root,
+                    sources,
+                    on_entry,
+                )
             }
             Address::Embedded(one) => {
                 let caller = Caller { key, is_visitor };
                 Self::start::<embedded::EmbeddedConnection>(
-                    vec![one],
+                    (vec![one], spare_address),
                     crowd,
                     keys,
                     caller,
@@ -121,7 +133,7 @@ impl Client {
 
     /// A store of several servers is followed at two, so that one may fall silent at no cost.
     fn start<B: Backend<Context: Send>>(
-        endpoints: Vec<String>,
+        (endpoints, spare): (Vec<String>, Option<String>),
         crowd: Crowd,
         (key, common): (Key, Keyspace),
         context: B::Context,
@@ -134,7 +146,7 @@ impl Client {
         let worker = Worker::start("graywire-store", async move |_| {
             let replica = Rc::new(Replica::new(key, on_entry));
             let _epitaph = Epitaph(&replica);
-            let dialer = Dialer::<B>::new(endpoints, crowd, resolver, Rc::new(context));
+            let dialer = Dialer::<B>::new(endpoints, crowd, resolver, Rc::new(context)).or(spare);
             let backup = noted.get(1).map(|silence| {
                 silence.begin(Instant::now());
                 Session::new(dialer.backup(), silence.clone())

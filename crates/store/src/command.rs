@@ -89,6 +89,9 @@ async fn ask<B: Backend>(
                 replica.update(|history| history.claims.push(StoreEntry { value, ..entry }));
                 return Ok(vec![(name.into(), standing)]);
             }
+            if let Some(complaint) = session.complaint.borrow().clone() {
+                return Err(Error::Impaired(complaint));
+            }
             format!("claiming {name:?}")
         }
         Question::Wait(keyspace, wanted) => {

@@ -13,6 +13,9 @@ pub enum Error {
     /// No answer came in time.
     #[error("the store did not answer in time: {0}")]
     Unreachable(String),
+    /// It answers, but has said why it cannot take a write.
+    #[error("the store takes no writes: {0}")]
+    Impaired(String),
     /// The entry exceeds [`MAX_ENTRY_BYTES`].
     #[error("the store entry {0:?} is too large")]
     TooLarge(String),

@@ -173,7 +173,7 @@ fn entries_may_be_large_but_not_too_large(store: &mut dyn Store) {
 
 #[test]
 fn bad_addresses_are_refused() {
-    for address in ["", "host", ":1", "host:x", "a:1,b:2", "http://a:1", "etcd://", "etcd://a:1,"] {
+    for address in ["", "host", ":1", "host:x", "a:1,b:2", "ftp://a:1", "etcd://", "etcd://a:1,"] {
         let client = Client::connect(address, common::KEY, Box::new(drop));
         assert!(matches!(client, Err(Error::Address(_))), "{address}");
     }

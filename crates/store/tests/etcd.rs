@@ -138,3 +138,37 @@ fn a_cluster_that_has_gone_silent_gives_way_to_another_which_is_refilled() {
     assert_eq!(member.read(2), ["before", "after"]);
     assert_eq!(Member::join(&new.address()).read(2), ["before", "after"]);
 }
+
+#[test]
+fn a_launchs_keys_go_with_its_lease_and_a_client_that_is_left_gives_them_back() {
+    let Some(etcd) = Etcd::start() else { return };
+    let revoke = || {
+        let leases = etcd.control(0, &["lease", "list"]);
+        let ["found", "1", "leases", lease] = Vec::from_iter(leases.split_whitespace())[..] else {
+            panic!("{leases}")
+        };
+        etcd.control(0, &["lease", "revoke", lease]);
+    };
+    let count = || {
+        etcd.control(0, &["get", "--prefix", "--keys-only", "graywire/"]).split_whitespace().count()
+    };
+    let member = Member::keep(&etcd.address(), "first");
+    member.say("a");
+    member.read(1);
+    revoke();
+    eventually(|| (count() == 2).then_some(()));
+    drop(member);
+    revoke();
+    assert_eq!(count(), 0);
+}
+
+#[test]
+fn a_full_cluster_is_not_taken_for_a_slow_one() {
+    let Some(etcd) = Etcd::with_flags(&["--quota-backend-bytes=1"]) else { return };
+    let client = Client::connect(&etcd.address(), common::KEY, Box::new(drop)).unwrap();
+    let said = eventually(|| match client.claim("a", b"", std::time::Duration::from_secs(1)) {
+        Err(Error::Impaired(said)) => Some(said),
+        _ => None,
+    });
+    assert!(said.starts_with("etcd is full"), "{said}");
+}

@@ -236,13 +236,13 @@ def start_job(
     if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
     rendezvous, began = None, time.monotonic()
-    has_store = is_default and os.environ.get("GRAYWIRE_STORE")
+    has_store = is_default and bool(os.environ.get("GRAYWIRE_STORE"))
     if has_store and (launch := _own_launch(rank, size)):
         variables["GRAYWIRE_LAUNCH"] = launch
     else:
         store = dist.PrefixStore("graywire", _meeting_place or store)
-        rendezvous = Rendezvous(store, rank, size, timeout, scope)
-        variables |= rendezvous.identity() if has_store else rendezvous.variables()
+        rendezvous = Rendezvous(store, rank, size, timeout, scope, has_store=has_store)
+        variables |= rendezvous.variables()
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         spent = timedelta(seconds=time.monotonic() - began)
         world = start_world({**os.environ, **variables}, share=(timeout, spent))

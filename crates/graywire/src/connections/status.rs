@@ -4,9 +4,11 @@
 //! that the first of them left there. A session cannot tell which end of a rail is at fault, so an interface is shown
 //! as silent only if it works toward no peer, and as slow only if it is so toward all.
 
-use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io;
 use std::net::Ipv4Addr;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::symlink;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -18,8 +20,8 @@ use super::session::Session;
 use crate::control::{ControlEndpoint, ControlSocket, NicPlace, Overview, Question, Vitals};
 use crate::fork::Unshared;
 use crate::join::host;
-use crate::join::runtime_dir::Gate;
 use crate::net::interface::Interface;
+use crate::private_dir::private_root;
 use crate::{Settings, fresh_key, now};
 
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -68,8 +70,8 @@ pub(super) fn serve(
     settings: &Settings,
     interfaces: &[Interface],
     commands: Commands,
-) -> io::Result<(ControlEndpoint, [Unshared<File>; 2])> {
-    let (key, rank, locks) = enrol(settings)?;
+) -> io::Result<(ControlEndpoint, Unshared<UnixDatagram>)> {
+    let (key, rank, place) = enrol(settings)?;
     let own = Vitals {
         rank,
         size: rank + 1,
@@ -125,26 +127,25 @@ pub(super) fn serve(
         }
     };
     let socket = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "")?;
-    Ok((socket.open(Some("nccl"), Some(rank), key, String::new(), answer)?, locks))
+    Ok((socket.open(Some("nccl"), Some(rank), key, String::new(), answer)?, place))
 }
 
-/// The machine's key and a number for this process, which are its own while it holds the two files.
-fn enrol(settings: &Settings) -> io::Result<(Key, Rank, [Unshared<File>; 2])> {
-    let job =
-        format!("nccl {:?} {} {}", settings.job, settings.master_port, host::network_namespace());
-    let gate = Gate::enter(host::digest(job.as_bytes()), false, settings.join_timeout)?;
-    let directory = gate.runtime_dir();
-    let (file, mut key) =
-        (Unshared::new(directory.open("key")?), fresh_key().map_err(io::Error::other)?);
-    if (&*file).read_exact(&mut key.0).is_err() {
-        (&*file).write_all(&key.0)?;
-    }
-    file.lock_shared()?;
-    for rank in 0..MAX_RANKS {
-        let place = Unshared::new(directory.open(&rank.to_string())?);
-        if place.try_lock().is_ok() {
-            return Ok((key, rank, [file, place]));
-        }
-    }
-    Err(io::ErrorKind::AddrInUse.into())
+/// The job's key on this machine, and a number that is this process's while it holds the socket.
+fn enrol(settings: &Settings) -> io::Result<(Key, Rank, Unshared<UnixDatagram>)> {
+    let job = format!("{:?} {} {}", settings.job, settings.master_port, host::network_namespace());
+    let secret = users_secret()?;
+    let key = Key(bytemuck::cast(["nccl", "nccl 2"].map(|it| secret.tag(it, &[job.as_bytes()]))));
+    let take = |rank: Rank| {
+        let name = format!("gw-nccl/{:x}", key.tag("place", &[&rank.to_le_bytes()]));
+        let place = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name).ok()?).ok()?;
+        Some((key, rank, Unshared::new(place)))
+    };
+    (0..MAX_RANKS).find_map(take).ok_or(io::ErrorKind::AddrInUse.into())
+}
+
+/// It is kept as a link's target in the private directory, since a link is made whole or not at all.
+fn users_secret() -> io::Result<Key> {
+    let path = private_root()?.join("nccl-secret");
+    let _ = symlink(hex::encode(fresh_key().map_err(io::Error::other)?.0), &path);
+    Ok(crate::derive_key(&path.read_link()?.to_string_lossy()))
 }

@@ -244,8 +244,13 @@ mod tests {
             user: Some("me:a=b".into()),
             ..Credentials::default()
         };
-        let (key, store) =
-            (fresh_key().unwrap(), listener::describe_store("etcd://one:1", given.clone()));
+        let (key, store) = (
+            fresh_key().unwrap(),
+            listener::describe_store(
+                "etcd://one:1",
+                Access { credentials: given.clone(), ..Access::new(Key([0; 16])) },
+            ),
+        );
         let post = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "").unwrap();
         let _endpoint = post.open(None, Some(0), key, store, |_| None);
         let (_, listeners) =

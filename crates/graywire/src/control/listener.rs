@@ -17,6 +17,7 @@ use nix::unistd::geteuid;
 use super::local::{connect_to_own, is_same_user, names_after};
 use crate::join::host::digest;
 
+const SPARE: &str = "SPARE";
 const MAX_SOCKET_NAME_BYTES: usize = 107;
 /// So that all the rest fits in that.
 const MAX_NAME_LETTERS: usize = 16;
@@ -112,19 +113,20 @@ impl ControlListener {
     }
 }
 
-/// What a welcome says of the store: its address, and the variables that give its credentials, each after a NUL.
-pub fn describe_store(address: &str, mut credentials: Credentials) -> String {
+/// What a welcome says of the store: its address, and then its spare one and its credentials, as
+/// variables that each follow a NUL.
+pub fn describe_store(address: &str, access: Access) -> String {
+    let Access { mut credentials, spare_address, .. } = access;
+    let address = spare_address.map_or(address.into(), |it| format!("{address}\0{SPARE}={it}"));
     if credentials == Credentials::default() {
-        return address.into();
+        return address;
     }
     let Credentials { ca, cert, key, .. } = &mut credentials;
     // The operator may be in another directory.
     for path in [ca, cert, key].into_iter().flatten() {
         *path = std::path::absolute(&path).unwrap_or(path.clone());
     }
-    credentials
-        .to_env()
-        .fold(address.into(), |text, (name, value)| format!("{text}\0{name}={value}"))
+    credentials.to_env().fold(address, |text, (name, value)| format!("{text}\0{name}={value}"))
 }
 
 /// The store's address and what lets one in, from a listener that has been connected to. The operator's own credentials come first.
@@ -137,7 +139,7 @@ pub fn welcome(mut stream: &UnixStream, patience: Duration) -> Option<(Access, S
     let given = |name: &str| {
         text.split('\0').find_map(|it| Some(it.strip_prefix(name)?.strip_prefix('=')?.into()))
     };
-    let mut access = Access::new(Key(*key));
+    let mut access = Access { spare_address: given(SPARE), ..Access::new(Key(*key)) };
     if access.credentials == Credentials::default() {
         access.credentials = Credentials::from_lookup(given).unwrap_or_default();
     }

@@ -43,7 +43,7 @@ pub fn open(
         (None, Question::Vitals) => postcard::to_allocvec(&own).ok(),
         (None, _) => None,
     };
-    let store = describe_store(&bootstrap.store, bootstrap.access(settings).credentials);
+    let store = describe_store(&bootstrap.store, bootstrap.access(settings));
     let (job, rank) = (settings.job.as_deref(), Some(settings.rank));
     control_socket
         .for_launch(&bootstrap.launch)

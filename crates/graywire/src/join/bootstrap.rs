@@ -1,29 +1,35 @@
 //! The key and the store of a job that was given none.
 //!
-//! The ranks on the master's machine share a [directory](super::runtime_dir) that is private to the user. The first of a
-//! new job leaves the key there and starts the [store daemon](super::store_daemon). Any of them
-//! starts another if that one dies, so no rank is special.
+//! The ranks on the master's machine each take a [lease](super::lease) on the store. The first starts the
+//! [store daemon](super::store_daemon), and any of them starts another if that one dies, so no rank is special.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::TcpListener;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use graywire_store::{Access, Client, Credentials};
+use graywire_store::{Access, Client, Credentials, Server};
 use graywire_wire::{Key, Rank};
 use parking_lot::Mutex;
 
-use super::host::{digest, network_namespace};
-use super::lease::Lease;
+use super::host::digest;
+use super::lease::{Lease, Terms};
+use super::site::Site;
+use super::store_daemon::DaemonArgs;
 use super::{Countdown, Process};
 use crate::error::During;
-use crate::net::interface::resolve;
 use crate::tuning::LINGER;
-use crate::{Error, Settings};
+use crate::{Error, Settings, ports};
+
+const NO_KEY: &str = "a job that spans machines needs a secret in GRAYWIRE_KEY";
+const SETTING_UP: &str = "setting up the embedded store";
 
 /// A job's key and store, however they came about.
 pub struct Bootstrap {
     pub key: Key,
     pub store: String,
+    /// Where the store is instead, if another program has its port.
+    spare_store: Option<String>,
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
     lease: Option<Lease>,
@@ -35,57 +41,96 @@ pub struct Bootstrap {
 /// again is to start a new job, even while the last one's other ranks are still leaving.
 static JOINS: Mutex<BTreeMap<(String, Rank), u32>> = Mutex::new(BTreeMap::new());
 
-/// What the ranks on the master's machine call their store. One that has a fixed port serves every
-/// launch of its key, since ranks of the last may linger.
-fn job_name(settings: &Settings, launch: &str, is_spread: bool) -> u64 {
-    let (port, launch) = (settings.master_port, Some(launch).filter(|_| !is_spread));
-    let name = format!("{launch:?} {port} {}", network_namespace());
-    if let Some(key) = settings.key {
-        return key.tag("home", &[name.as_bytes()]);
+/// The store of a job that spans machines, started on a free port before the other ranks are told of it.
+/// Keep it until this process has joined the job.
+pub struct Reservation {
+    /// The job's `master` and `store_port`.
+    pub address: SocketAddr,
+    _lease: Lease,
+}
+
+/// Which store the ranks on the master's machine share. One that spans machines serves every launch
+/// of its key, since ranks of the last may linger at its port.
+fn terms(settings: &Settings, launch: &str, site: &Site) -> Terms {
+    let Settings { rank, size, master_port, .. } = *settings;
+    let is_spread = site.is_spread();
+    let name = if is_spread { site.port.to_string() } else { format!("{launch} {master_port}") };
+    let name = match settings.key {
+        Some(key) => key.tag("home", &[name.as_bytes()]),
+        None => {
+            let mut joins = JOINS.lock();
+            let count = joins.entry((name.clone(), rank)).or_default();
+            *count += 1;
+            digest(format!("{name} {count}").as_bytes())
+        }
+    };
+    let daemon = DaemonArgs { is_spread, rails: site.rails.clone(), size, is_back: false };
+    Terms { port: site.port, name, daemon }
+}
+
+fn find_site(settings: &Settings, countdown: Countdown) -> Result<Site, Error> {
+    let settings = settings.clone();
+    countdown.within(move || Site::of(&settings)).during("looking up the master")?
+}
+
+impl Reservation {
+    /// Call it on the master, with the job's key. The port is one of the settings' `ports`.
+    pub fn new(settings: &Settings) -> Result<Self, Error> {
+        let countdown = Countdown::start(settings.join_timeout);
+        let site = find_site(settings, countdown)?;
+        if !site.is_spread() {
+            return Err(Error::Settings(
+                "this machine's name leads to its loopback, and the job spans machines: set \
+                 MASTER_ADDR to its address, or name its NIC in GRAYWIRE_INTERFACES"
+                    .into(),
+            ));
+        }
+        let listener = ports::bind_one(site.bound, settings.ports.as_ref(), Server::listen)
+            .during(SETTING_UP)?;
+        let port = listener.local_addr().during(SETTING_UP)?.port();
+        let site = Site { port, ..site };
+        let lease = Lease::take(settings, terms(settings, "", &site), || Ok(listener), countdown);
+        Ok(Self { address: (site.host, port).into(), _lease: lease.during(SETTING_UP)? })
     }
-    let mut joins = JOINS.lock();
-    let count = joins.entry((name.clone(), settings.rank)).or_default();
-    *count += 1;
-    digest(format!("{name} {count}").as_bytes())
 }
 
 impl Bootstrap {
     pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
         let launch = settings.identity()?;
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
-            return Ok(Self { key, store, is_spread: false, lease: None, launch });
+            return Ok(Self {
+                key,
+                store,
+                spare_store: None,
+                is_spread: false,
+                lease: None,
+                launch,
+            });
         }
-        let master = settings.master.clone();
-        let mut address =
-            countdown.within(move || resolve((master, 0))).during("looking up the master")??;
-        let is_spread = !address.ip().is_loopback();
-        if is_spread {
-            let key = settings.key.ok_or_else(|| {
-                Error::Settings("a job that spans machines needs a secret in GRAYWIRE_KEY".into())
-            })?;
-            let is_master = TcpListener::bind(address).is_ok();
-            address.set_port(settings.master_port.wrapping_add(1));
-            if !is_master {
-                return Ok(Self {
-                    key,
-                    store: address.to_string(),
-                    is_spread,
-                    lease: None,
-                    launch,
-                });
-            }
+        let site = find_site(settings, countdown)?;
+        let is_spread = site.is_spread();
+        if is_spread && settings.key.is_none() {
+            return Err(Error::Settings(NO_KEY.into()));
         }
-        let name = job_name(settings, &launch, is_spread);
-        let lease = Lease::take(settings, name, address, is_spread, countdown)
-            .during("setting up the embedded store")?;
-        let store = settings.store.clone().unwrap_or_else(|| lease.address.to_string());
-        Ok(Self { key: lease.key, store, is_spread, lease: Some(lease), launch })
+        let listen = || site.listen(settings.key, countdown);
+        let lease = (!is_spread || site.is_here())
+            .then(|| Lease::take(settings, terms(settings, &launch, &site), listen, countdown))
+            .filter(|it| !it.as_ref().is_err_and(|it| it.kind() == ErrorKind::AlreadyExists))
+            .transpose()
+            .during(SETTING_UP)?;
+        let key = lease.as_ref().map(|it| it.key).or(settings.key);
+        let key = key.ok_or_else(|| Error::Settings(NO_KEY.into()))?;
+        let port = lease.as_ref().map_or(site.port, |it| it.address.port());
+        let store = settings.store.clone().unwrap_or_else(|| site.address(port));
+        let spare_store = site.spare_port.filter(|_| lease.is_none()).map(|it| site.address(it));
+        Ok(Self { key, store, spare_store, is_spread, lease, launch })
     }
 
     pub fn access(&self, settings: &Settings) -> Access {
         let credentials = settings.etcd.clone().unwrap_or_else(Credentials::from_env);
         let (attempt, clients) = (Some(self.launch.clone()), settings.size as usize);
-        Access { key: self.key, attempt, credentials, is_visitor: false, clients }
+        let spare_address = self.spare_store.clone();
+        Access { key: self.key, attempt, spare_address, credentials, is_visitor: false, clients }
     }
 
     /// Adds to a failure to reach the store what it takes to reach this one.
@@ -109,24 +154,20 @@ impl Bootstrap {
         self.leave(store, process.rank, size, countdown);
     }
 
-    /// Leaves on purpose. The last rank to do so removes the job's files.
+    /// Leaves on purpose. The last rank to do so ends the store.
     pub fn leave(&mut self, store: &Client, rank: Rank, size: u32, countdown: Countdown) {
-        if self.is_spread {
-            let _ = store.claim(&format!("left/{rank}"), &[], linger(countdown));
+        if !self.is_spread {
+            return;
         }
-        let Some(lease) = &self.lease else { return };
-        if self.is_spread {
-            if !lease.is_last(linger(countdown))
-                || store.wait_all("left/", size as usize, linger(countdown)).is_err()
-            {
-                return;
-            }
+        let _ = store.claim(&format!("left/{rank}"), &[], linger(countdown));
+        if let Some(lease) = &self.lease
+            && lease.is_last(linger(countdown))
+            && store.wait_all("left/", size as usize, linger(countdown)).is_ok()
             // Every rank has left at some time, but may have been replaced since.
-            if wait_for_latest_processes(store, linger(countdown)).is_none() {
-                return;
-            }
+            && wait_for_latest_processes(store, linger(countdown)).is_some()
+        {
+            lease.end(linger(countdown));
         }
-        lease.remove_if_last(linger(countdown));
     }
 }
 
@@ -152,36 +193,5 @@ fn wait_for_latest_processes(store: &Client, patience: Duration) -> Option<()> {
             0 => return Some(()),
             open => count = closed.len() + open,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::runtime_dir::Gate;
-    use super::*;
-    use crate::fresh_key;
-
-    /// With the gate held, the other rank would leave only after this one had given up on it.
-    #[test]
-    fn other_jobs_can_start_while_the_last_rank_here_waits_for_those_elsewhere() {
-        let (key, countdown) = (fresh_key().unwrap(), Countdown::endless());
-        let (settings, name) =
-            (Settings { key: Some(key), ..Settings::new(0, 2) }, key.tag("", &[]));
-        let lease =
-            Lease::take(&settings, name, ([127, 0, 0, 1], 0).into(), true, countdown).unwrap();
-        let (store, launch) = (lease.address.to_string(), String::new());
-        let mut here = Bootstrap { key, store, is_spread: true, lease: Some(lease), launch };
-        let runtime_dir = Gate::enter(name, true, Duration::MAX).unwrap().runtime_dir().clone();
-        let [ours, theirs] =
-            [(); 2].map(|()| Client::connect(&here.store, here.key, Box::new(drop)).unwrap());
-        let patience = std::time::Duration::from_secs(60);
-        std::thread::scope(|scope| {
-            scope.spawn(|| here.leave(&ours, 0, 2, Countdown::endless()));
-            theirs.wait("left/0", patience).unwrap();
-            std::thread::sleep(LINGER / 20);
-            let _gate = runtime_dir.gate(patience).unwrap();
-            theirs.claim("left/1", &[], patience).unwrap();
-        });
-        assert!(runtime_dir.open("key").is_err(), "the job's files are still there");
     }
 }

@@ -16,6 +16,13 @@ pub fn network_namespace() -> u64 {
     digest(&[machine().to_le_bytes(), namespace.to_le_bytes()].concat())
 }
 
+/// Stands for the processes that can share memory and a store's daemon: one user's, in one network namespace.
+///
+/// Nothing else tells machines apart. Containers may share a host's name, and not its temporary files.
+pub fn neighbourhood() -> u64 {
+    digest(format!("{} {}", network_namespace(), nix::unistd::geteuid()).as_bytes())
+}
+
 pub fn digest(bytes: &[u8]) -> u64 {
     let hash = blake3::hash(bytes);
     u64::from_le_bytes(std::array::from_fn(|at| hash.as_bytes()[at]))

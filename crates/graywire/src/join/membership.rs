@@ -15,7 +15,7 @@ use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
 use super::absence::{self, Absence};
-use super::host::{digest, network_namespace};
+use super::host::{digest, neighbourhood};
 use super::presence::Task;
 use super::{Countdown, decode, encode};
 use crate::error::During;
@@ -41,7 +41,7 @@ pub struct RankInfo {
     pub control: SocketAddr,
     pub task: Task,
     pub machine: u64,
-    /// Its [`network_namespace`].
+    /// Its [network namespace](super::host::network_namespace).
     pub network: u64,
     pub server: u64,
     /// The length of its subnet's prefix, if it was told which interface to use.
@@ -82,7 +82,7 @@ struct RankSlot {
 
 /// Stands for the ranks with which this one shares memory.
 pub fn server(settings: &Settings) -> u64 {
-    settings.server.as_ref().map_or_else(network_namespace, |name| digest(name.as_bytes()))
+    settings.server.as_ref().map_or_else(neighbourhood, |name| digest(name.as_bytes()))
 }
 
 impl JobMembership {

@@ -14,13 +14,13 @@ pub mod bootstrap;
 mod build;
 mod countdown;
 pub mod host;
+mod kit;
 pub mod launches;
 mod lease;
-mod marker;
 pub mod membership;
 pub mod place;
 pub mod presence;
-pub mod runtime_dir;
+mod site;
 pub mod spawn;
 pub mod store_daemon;
 

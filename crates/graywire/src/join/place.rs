@@ -19,6 +19,7 @@ use super::{ARRIVALS, Countdown, Process, check_build, decode, encode, launches}
 use crate::driver::{DriverInbox, DriverInput, GaveUp};
 use crate::error::During;
 use crate::net::interface::Interface;
+use crate::settings::PROGRAM;
 use crate::tuning::SHORT_PATIENCE;
 use crate::{Error, Settings};
 
@@ -160,15 +161,20 @@ fn is_dropped_history(entries: &[Vec<u8>], own: Process, info: &RankInfo) -> boo
     rivals.peek().is_some() && rivals.all(|it| is_past(&it.1))
 }
 
-/// Adds to a start's failure that the store knows an `other` launch, which may be the one that was meant.
+/// Adds to a start's failure why this process may be of another launch than was meant.
 fn mention(error: Error, own: &str, other: Option<String>) -> Error {
-    match (error, other) {
-        (Error::Start(what), Some(other)) => Error::Start(format!(
-            "{what}; this process is of the launch {own}, and a replacement for a rank of the \
-             store's other launch needs GRAYWIRE_LAUNCH={other}"
-        )),
-        (error, _) => error,
+    let Error::Start(mut what) = error else { return error };
+    if own.contains(&format!("+{PROGRAM}=")) {
+        what += "; a wrapper started this process, so its ranks must all have the same command \
+                 line, unless the wrapper uses `exec` or they are given one GRAYWIRE_LAUNCH";
     }
+    if let Some(other) = other {
+        what += &format!(
+            "; this process is of the launch {own}, and a replacement for a rank of the store's \
+             other launch needs GRAYWIRE_LAUNCH={other}"
+        );
+    }
+    Error::Start(what)
 }
 
 /// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.

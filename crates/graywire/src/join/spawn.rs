@@ -44,16 +44,16 @@ pub fn refuse_recursion() -> io::Result<()> {
     }
 }
 
-/// Runs `command` with one more argument, and returns the first line that it prints within `patience`.
-pub fn run(command: &[OsString], argument: &str, patience: Duration) -> io::Result<Vec<u8>> {
+/// Runs `command` with one more argument and its `input`, and returns the first line that it prints within `patience`.
+pub fn run(
+    command: &[OsString],
+    argument: &str,
+    input: Stdio,
+    patience: Duration,
+) -> io::Result<Vec<u8>> {
     let (program, arguments) = command.split_first().ok_or(io::ErrorKind::NotFound)?;
     let mut command = Command::new(program);
-    command
-        .args(arguments)
-        .arg(argument)
-        .env(IS_STORE, "1")
-        .stdin(Stdio::null())
-        .stderr(Stdio::null());
+    command.args(arguments).arg(argument).env(IS_STORE, "1").stdin(input).stderr(Stdio::null());
     let mut starter = command.stdout(Stdio::piped()).spawn()?;
     let answer = starter.stdout.take().map_or(Ok(Vec::new()), |out| read_line(out, patience));
     // A store has left this process behind by the time that it answers. Both calls fail if the caller has
@@ -100,7 +100,7 @@ mod tests {
 
     #[test]
     fn a_command_that_never_answers_is_given_up() {
-        let answer = run(&["sleep".into()], "600", POLL_INTERVAL);
+        let answer = run(&["sleep".into()], "600", Stdio::null(), POLL_INTERVAL);
         assert_eq!(answer.unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 }

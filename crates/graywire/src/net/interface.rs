@@ -67,7 +67,7 @@ pub fn choose_with_dead(settings: &Settings) -> Result<(Vec<Interface>, usize), 
     Ok((each.collect::<Result<_, _>>()?, turn))
 }
 
-fn unspecified(like: IpAddr) -> IpAddr {
+pub fn unspecified(like: IpAddr) -> IpAddr {
     if like.is_ipv4() { [0; 4].into() } else { [0_u16; 8].into() }
 }
 

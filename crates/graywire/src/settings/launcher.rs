@@ -16,6 +16,9 @@ use crate::join::host::{digest, environments};
 /// Slurm numbers its batch, interactive and external steps from here. `srun` started none of those.
 const SPECIAL_STEPS: u32 = 0xffff_fff0;
 
+/// The kind of word in a launch's name that stands for a command.
+pub const PROGRAM: &str = "program";
+
 /// A launcher, by the variables that it sets. These are the values of `GRAYWIRE_LAUNCHER`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -73,6 +76,13 @@ impl Launcher {
             Self::Pmi => &["PMI_KVSNAME"],
             Self::Slurm => &["SLURM_STEP_ID", "SLURM_JOB_ID", "SLURM_CLUSTER_NAME"],
         }
+    }
+
+    /// Stands for this process's command, unless it is the launcher's own task. A wrapper may run
+    /// several programs, at once or in turn, which all inherit one name.
+    fn wrapped_command(self, env: &Variables<'_>) -> Option<String> {
+        environments().nth(1).filter(|parent| self.is_above(env, parent))?;
+        Some(format!("{:016x}", digest(&std::fs::read("/proc/self/cmdline").ok()?)))
     }
 
     /// Whether this launcher's variables are the same in an ancestor's `environment`.
@@ -178,7 +188,9 @@ impl Variables<'_> {
         let found = sources.iter().find_map(named);
         let is_slurms = matches!(found, Some((Launcher::Slurm, _)));
         let port = self.text("MASTER_PORT").map_or(String::new(), |it| format!("-{it}"));
-        let found = found.map(|(_, name)| name + &port);
+        let found = found.map(|(launcher, name)| {
+            qualify(name + &port, PROGRAM, launcher.wrapped_command(self).as_deref())
+        });
         let launch = if sources[0].is_env() && self.is_torchruns() {
             // Each of its restarts is a start, though all inherit one `GRAYWIRE_LAUNCH`.
             let never_restarts = self.text("TORCHELASTIC_MAX_RESTARTS").as_deref() == Some("0");

@@ -1,7 +1,7 @@
 //! The embedded store's server, as its owner sees it.
 
 use std::fs::File;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -68,12 +68,32 @@ impl Server {
         file: File,
         options: Options,
     ) -> Result<Self, Error> {
+        Self::start_on(listen(address)?, key, file, options)
+    }
+
+    /// A listener for [`start_on`](Self::start_on). Clients that come before that wait in its queue.
+    pub fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+        listen(address)
+    }
+
+    /// Like [`start_with`](Self::start_with), on a port that is already bound.
+    pub fn start_on(
+        listener: TcpListener,
+        key: Key,
+        file: File,
+        options: Options,
+    ) -> Result<Self, Error> {
         make_room(options.clients)?;
-        let mut listeners = vec![listen(address)?];
-        let address = listeners[0].local_addr()?;
-        let rails = options.rails.iter().map(|&ip| listen((ip, address.port()).into()));
-        listeners.extend(rails.flatten());
-        let others = listeners[1..].iter().filter_map(|it| it.local_addr().ok()).collect();
+        let (address, mut listeners, mut others) =
+            (listener.local_addr()?, vec![listener], Vec::new());
+        for rail in options.rails.iter().map(|&ip| SocketAddr::new(ip, address.port())) {
+            if address.ip().is_unspecified() && address.is_ipv4() == rail.is_ipv4() {
+                others.push(rail);
+            } else if let Ok(listener) = listen(rail) {
+                listeners.push(listener);
+                others.push(rail);
+            }
+        }
         let (journal, entries) = Journal::recover(file, key, options.syncs)?;
         let (disk, is_complete) = (Disk::start(journal)?, entries.is_empty());
         let (publish, census) = watch::channel(Census {

@@ -44,6 +44,22 @@ pub struct PutRequest {
     pub key: Bytes,
     #[prost(bytes = "bytes", tag = "2")]
     pub value: Bytes,
+    #[prost(uint64, tag = "3")]
+    pub lease: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct LeaseGrantRequest {
+    #[prost(uint64, tag = "1")]
+    pub ttl_s: u64,
+    #[prost(uint64, tag = "2")]
+    pub id: u64,
+}
+
+#[derive(Clone, Message)]
+pub struct LeaseKeepAliveRequest {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
 }
 
 /// Whether a key's version equals `version`: those are the defaults of the fields left out.

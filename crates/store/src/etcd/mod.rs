@@ -2,8 +2,8 @@
 //!
 //! A job's keys lie under `graywire/ID/`, where the ID is derived from the job's key. Entries are ordered by
 //! the revision that created them, and then by the first byte of the value, which is their place in their
-//! transaction. Nothing is read from etcd's history, so compaction does no harm; and nothing is deleted, which
-//! is left to whoever ends the job.
+//! transaction. Nothing is read from etcd's history, so compaction does no harm. A launch's keys have one lease,
+//! which its clients renew, so etcd deletes them a day after the last client has gone.
 
 mod channel;
 mod messages;
@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use graywire_wire::Key;
+use prost::Message;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
@@ -39,7 +40,15 @@ const MOST_PUTS: usize = 64;
 /// A cluster that has answered no connection for this long may have been restored as another. Each pings it every second.
 const CLUSTER_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long a launch's keys outlive its clients. Any that were only paused or cut off then give them back.
+const LEASE: Duration = Duration::from_secs(24 * 3600);
+const RENEWAL: Duration = Duration::from_secs(600);
+/// etcd's own words.
+const NO_LEASE: &str = "requested lease not found";
+const NO_SPACE: &str = "database space exceeded";
+
 /// What a job's connections have in common.
+#[derive(Default)]
 pub struct Root {
     /// What all of the job's keys begin with.
     prefix: String,
@@ -48,14 +57,20 @@ pub struct Root {
     cluster: RefCell<Weak<u64>>,
     /// When it last answered a ping or a greeting.
     answered_at: Cell<Option<Instant>>,
+    lease: u64,
+    renewed_at: Cell<Option<Instant>>,
+    /// Whether the latest write was refused for want of space.
+    is_full: Cell<bool>,
 }
 
 impl Root {
     /// Fails at once for credentials that cannot be read.
-    pub fn new(key: Key, credentials: Credentials) -> io::Result<Self> {
+    pub fn new(key: Key, launch: Key, credentials: Credentials) -> io::Result<Self> {
         credentials.tls()?;
         let prefix = format!("graywire/{:016x}/", key.tag("store root", &[]));
-        Ok(Self { prefix, credentials, cluster: RefCell::default(), answered_at: Cell::default() })
+        // An id is a signed number, and 0 stands for none.
+        let lease = launch.tag("lease", &[]) >> 1 | 1;
+        Ok(Self { prefix, credentials, lease, ..Self::default() })
     }
 
     /// Admits a connection to the cluster of this `id`, unless another is in use and still answers.
@@ -108,7 +123,8 @@ impl EtcdConnection {
 
     fn put_if_absent(&self, entry: &StoreEntry, place: u8) -> TxnRequest {
         let key = self.path(&entry.key);
-        let put = PutRequest { key: key.clone(), value: [&[place], &*entry.value].concat().into() };
+        let value = [&[place], &*entry.value].concat().into();
+        let put = PutRequest { key: key.clone(), value, lease: self.root.lease };
         TxnRequest {
             compare: vec![Compare { key, version: Some(0) }],
             success: vec![RequestOp { put: Some(put), ..Default::default() }],
@@ -116,10 +132,38 @@ impl EtcdConnection {
         }
     }
 
+    /// The first write of a launch finds no lease, as does the first to a cluster that has lost its past.
     async fn commit(&self, request: TxnRequest) -> io::Result<TxnResponse> {
+        let says = |error: &io::Error, words| error.to_string().contains(words);
+        let mut response = self.write("KV/Txn", request.clone()).await;
+        if response.as_ref().is_err_and(|it| says(it, NO_LEASE)) {
+            let grant = LeaseGrantRequest { ttl_s: LEASE.as_secs(), id: self.root.lease };
+            // Another client's grant may have come first.
+            response = match self.write::<()>("Lease/LeaseGrant", grant).await {
+                Err(error) if says(&error, NO_SPACE) => Err(error),
+                _ => self.write("KV/Txn", request).await,
+            };
+        }
+        self.root.is_full.set(response.as_ref().is_err_and(|it| says(it, NO_SPACE)));
+        response
+    }
+
+    async fn renew(&self) -> io::Result<()> {
+        let request = LeaseKeepAliveRequest { id: self.root.lease };
+        let mut replies = self.channel.subscribe::<()>("Lease/LeaseKeepAlive", request).await?;
+        replies.message().await.map_err(explain)?;
+        self.root.renewed_at.set(Some(Instant::now()));
+        Ok(())
+    }
+
+    async fn write<R: Message + Default + 'static>(
+        &self,
+        method: &str,
+        request: impl Message + Clone + 'static,
+    ) -> io::Result<R> {
         let mut attempts = FuturesUnordered::new();
         loop {
-            attempts.push(self.channel.call("KV/Txn", request.clone()));
+            attempts.push(self.channel.call(method, request.clone()));
             if let Ok(Some(response)) = timeout(PUT_INTERVAL, attempts.next()).await {
                 return response;
             }
@@ -148,7 +192,14 @@ impl Backend for EtcdConnection {
 
     async fn ping(&self) -> io::Result<Status> {
         self.get("").await?;
-        self.root.note_answer(*self.cluster).map(|()| Status::default())
+        self.root.note_answer(*self.cluster)?;
+        if self.root.renewed_at.get().is_none_or(|it| it.elapsed() > RENEWAL) {
+            self.renew().await?;
+        }
+        let full = || {
+            format!("etcd is full ({NO_SPACE}): compact it, defragment it, and disarm its alarm")
+        };
+        Ok(Status { trouble: self.root.is_full.get().then(full), ..Status::default() })
     }
 
     async fn tag_of(&self, key: &str) -> io::Result<Option<u64>> {
@@ -226,13 +277,7 @@ impl Backend for EtcdConnection {
 
 /// For the fuzzer: takes `input` for each of etcd's replies, which may hold a stranger's keys. None of those is believed.
 pub fn exercise(input: &[u8]) {
-    use prost::Message;
-    let root = Root {
-        prefix: "/".into(),
-        credentials: Credentials::default(),
-        cluster: RefCell::default(),
-        answered_at: Cell::default(),
-    };
+    let root = Root { prefix: "/".into(), ..Root::default() };
     let _ = (TxnResponse::decode(input), messages::AuthenticateResponse::decode(input));
     let events = messages::WatchResponse::decode(input).into_iter().flat_map(|it| it.events);
     let listed = RangeResponse::decode(input).into_iter().flat_map(|it| it.kvs);

@@ -134,6 +134,7 @@ pub fn has_etcd() -> bool {
 
 /// Three real members.
 pub struct Etcd {
+    flags: &'static [&'static str],
     clients: Vec<SocketAddr>,
     peers: Vec<SocketAddr>,
     processes: Vec<Child>,
@@ -142,12 +143,16 @@ pub struct Etcd {
 
 impl Etcd {
     pub fn start() -> Option<Self> {
+        Self::with_flags(&[])
+    }
+
+    pub fn with_flags(flags: &'static [&'static str]) -> Option<Self> {
         if !has_etcd() {
             return None;
         }
         let [clients, peers] = [(); 2].map(|()| (0..3).map(|_| free_address()).collect());
         let mut etcd =
-            Self { clients, peers, processes: vec![], directory: TempDir::new().unwrap() };
+            Self { flags, clients, peers, processes: vec![], directory: TempDir::new().unwrap() };
         etcd.processes = (0..3).map(|member| etcd.spawn(member)).collect();
         etcd.leader();
         Some(etcd)
@@ -167,7 +172,7 @@ impl Etcd {
             format!("--initial-advertise-peer-urls=http://{peer}"),
             format!("--initial-cluster={}", peers.collect::<Vec<_>>().join(",")),
         ]);
-        command.spawn().unwrap()
+        command.args(self.flags).spawn().unwrap()
     }
 
     pub fn control(&self, member: usize, arguments: &[&str]) -> String {

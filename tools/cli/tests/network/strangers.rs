@@ -131,7 +131,8 @@ fn another_user_who_has_a_fixed_port_first_keeps_a_job_from_starting_and_it_says
         return;
     }
     let site = Site::new(2, 1);
-    let _held = site.hosts[0].as_nobody(|| TcpListener::bind("10.0.0.1:29501").unwrap());
+    let _held = site.hosts[0]
+        .as_nobody(|| [29500, 29501].map(|port| TcpListener::bind(("10.0.0.1", port)).unwrap()));
     let (status, said) = ends(site.launch(1, [0], "", STEP_FOR_EVER)).remove(0);
     assert_ne!(status, 0);
     assert_says(&said, "10.0.0.1:29501");
@@ -312,9 +313,8 @@ fn another_user_reads_nothing_and_takes_no_name_that_a_job_needs() {
 
     host.attempt("$GRAYWIRE trace");
     let pid = job[0].child.id();
-    let private = format!(
-        "flights/* graywire-0.2/*/key /proc/{pid}/environ /proc/{pid}/mem /proc/{pid}/fd/*"
-    );
+    let private =
+        format!("flights/* graywire-0.2/* /proc/{pid}/environ /proc/{pid}/mem /proc/{pid}/fd/*");
     host.shell("ls flights/rank0.0.json");
     assert_eq!(
         host.shell(&format!("for it in {private}; do ! {other} test -r $it || echo $it; done")),
