@@ -91,6 +91,29 @@ fn of_every_split_of_four_hosts_one_side_goes_on_with_no_store_and_then_all_do()
 }
 
 #[test]
+fn the_first_of_five_hosts_is_lost_with_any_other_again_and_again() {
+    let mut world = job(5, 1, false);
+    for other in [1, 2, 3, 4].repeat(2) {
+        replace(&mut world, &[0, other], false);
+        assert!(goes_on(&mut world, &[0, 1, 2, 3, 4], &[]));
+    }
+}
+
+#[test]
+fn a_job_shrinks_past_any_two_hosts_in_turn_and_grows_whole() {
+    let mut world = job(4, 1, false);
+    for (first, second) in (0..16).map(|it| (it / 4, it % 4)).filter(|it| it.0 != it.1) {
+        let mut rest = vec![0, 1, 2, 3];
+        for rank in [first, second] {
+            replace(&mut world, &[rank], false);
+            rest.retain(|&it| it != rank);
+            assert!(goes_on(&mut world, &rest, &[]));
+        }
+        assert!(goes_on(&mut world, &[0, 1, 2, 3], &[]));
+    }
+}
+
+#[test]
 fn every_member_of_a_shrunk_job_is_replaced_in_turn_while_a_rank_outside_is_silent() {
     let mut world = job(4, 1, false);
     assert!(goes_on(&mut world, &[0, 1, 2], &[3]));
