@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use graywire_wire::Rank;
 
+use crate::protocol::Body;
 use crate::protocol::view::{Group, Process, WORLD};
 use crate::world::{Action, Bug, STORE, Setup, World};
 
@@ -132,6 +133,48 @@ fn one_decider_outlives_all_the_others_only_if_their_exits_show_no_choice() {
         assert!(!has_shrunk || goes_on(&mut world, &[0, 1, 2, 3], &[4]));
         replace(&mut world, &[0, 1, 2, 3], is_seen);
         assert_eq!(goes_on(&mut world, &[0, 1, 2, 3, 4], &[]), is_seen && !has_shrunk);
+    }
+}
+
+/// Rank 4 has promises from ranks 2 and 3 when all three exit. Its proposal reaches rank 1 only
+/// after rank 0 has won by the last resort.
+#[test]
+fn a_late_proposal_does_not_undo_a_choice_of_last_resort() {
+    let mut world = job(5, 1, false);
+    let (all, mut late) = (latest(&world, &[0, 1, 2, 3, 4]), Vec::new());
+    world.apply(Action::Ask(all[4], WORLD, vec![all[4]]));
+    world.drain(|it| {
+        let is_proposal = matches!(it.body, Body::Accept(_));
+        late.extend((is_proposal && it.to == all[1]).then(|| it.clone()));
+        is_proposal || it.to.rank < 2
+    });
+    replace(&mut world, &[2, 3, 4], true);
+    world.apply(Action::Ask(all[0], WORLD, vec![all[0]]));
+    world.drain(|it| it.view.id.number > 0);
+    assert!(world.commits(WORLD, &all[..1]));
+    replace(&mut world, &[0], true);
+    world.apply(Action::Deliver(late.pop().unwrap()));
+    assert!(!goes_on(&mut world, &[1], &[]));
+}
+
+#[test]
+fn a_rank_that_is_left_out_cannot_take_the_job_back() {
+    let mut world = job(3, 1, false);
+    assert!(goes_on(&mut world, &[0, 1], &[]));
+    world.apply(Action::Look(world.latest[&2], world.latest_view().unwrap().id));
+    assert!(!goes_on(&mut world, &[2], &[]));
+}
+
+#[test]
+fn one_view_brings_a_replacement_into_all_its_subgroups() {
+    let mut setup = Setup::new(3, 1);
+    setup.origins.extend([vec![0, 2], vec![1, 2]]);
+    let mut world = World::new(setup);
+    replace(&mut world, &[2], false);
+    assert!(goes_on(&mut world, &[0, 1, 2], &[]));
+    for group in 1..3 {
+        let members = latest(&world, world.origin(group));
+        assert!(world.commits(group, &members));
     }
 }
 
