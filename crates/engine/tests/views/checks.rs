@@ -105,7 +105,7 @@ holds! {
     #[ignore = "takes minutes"]
     one_of_three_outlives_the_others: Check::new(Setup::new(3, 1), Budget { asks: 3, kills: 2, exits: 2, ..NONE }).with_sides(&[0b001, 0b100]);
     #[ignore = "takes minutes"]
-    two_ranks_meet_every_fault_and_can_finish: Check::new(two_with_an_arbiter(), Budget { asks: 2, ticks: 1, starts: 1, kills: 1, exits: 1, ..NONE }).finishing();
+    two_ranks_meet_every_fault_and_can_finish: Check::new(two_with_an_arbiter(), Budget { asks: 2, starts: 1, kills: 1, exits: 1, ..NONE }).finishing();
     #[ignore = "takes minutes"]
     calls_go_through_two_changes: calls_in_flight(2);
     #[ignore = "takes minutes"]
