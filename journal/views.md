@@ -41,13 +41,14 @@ The properties are in `main.rs`. A step may be repeated only after a caller has 
 | Three ranks (long) | Any three changes | 3,653,211 |
 | Three ranks (long) | Three shrinks, two kills and two exits | 400,174 |
 | Four ranks (long) | Two shrinks and a retry | 1,875,655 |
-| Two servers of two, and the arbiter (long) | Each shrinks the other away | @TWO@ |
-| Two ranks and the arbiter (long); progress is tried from every state | Two changes, a retry, a kill, an exit and a new process | @MEET@ |
+| Two servers of two, and the arbiter (long) | Each shrinks the other away | 2,078,879 |
+| Two ranks and the arbiter (long); progress is tried from every state | Two changes, a kill, an exit and a new process | 460,777 |
 | Three ranks and a subgroup, with calls (long) | Three changes of the subgroup; or two of either, and a new process | 547,328; 5,742,379 |
 
-Checks of elections have every message and no calls. Checks of calls run each election in one step, which one process may miss. Three changes with calls and a new process did not end in 130 s, and were cut to two.
+Checks of elections have every message and no calls. Checks of calls run each election in one step, which one process may miss. Three changes with calls and a new process did not end in 130 s, and were cut to two. The check of progress did not end in 240 s with a retry, which was taken out.
 
-**Random runs** have all of it at once, in jobs of 1 to 24 ranks with up to two subgroups, for 600 events. The faults then stop, and every communicator must commit a step. @RUNS@
+**Random runs** have all of it at once, in jobs of 1 to 24 ranks with up to two subgroups, for 600 events. The faults then stop, and every communicator must commit a step. 100,000 seeds took 103 s, and had 781,104 views and 192,876 commits before that.
+76,122 went on. In the other 23,878 most electors had ended, and a new start went on. None was stuck.
 
 **Peers.** The most that any process hears from or speaks to in one shrink:
 
@@ -55,11 +56,12 @@ Checks of elections have every message and no calls. Checks of calls run each el
 |--:|--:|--:|--:|
 | 128 | 27 | 27 | 3 |
 | 512 | 31 | 46 | 6 |
-@PEERS@
+| 4,096 | 28 | 46 | 9 |
+| 16,384 | 28 | 47 | 9 |
 
 That leaves out how the members come to ask, which is a join's tree, and how they learn of the failure.
 
-**Planted bugs.** Twelve are switches in the world, around the protocol. The exhaustive checks find eleven, and a story finds the twelfth. @BUGS@
+**Planted bugs.** Twelve are switches in the world, around the protocol. The exhaustive checks find eleven, and a story finds the twelfth. The random runs find eleven too, each within 2,700 seeds, and miss the asker that goes on calling in 60,000.
 Seven more were made by editing the protocol. Four failed at once. **Three passed,** and each now has a story that fails: ballots of last resort that rank by their round, a request from a rank that is left out, and an epoch that ignores replacements.
 The first takes five deciders and a late proposal, which is beyond every exhaustive check and was not met in 1,000 random runs. So the exhaustive checks say little of jobs of over four.
 
@@ -67,7 +69,7 @@ The first takes five deciders and a late proposal, which is beyond every exhaust
 
 | Trials | By this design | What it needs |
 |---|---|---|
-| The 22 of links and congestion, `harmless`, `detours`, `held-out`, `starved`, `huge-sends`, `hasty-peer`, `torch-heedless`, `types-*` without a kill | Pass: no view changes | |
+| The 22 of links and congestion, `harmless`, `detours`, `held-out`, `starved`, `huge-sends`, `hasty-peer`, `torch-heedless`, `types-*` without a kill | Pass: they change no view, or replace one rank | |
 | `loops-*`, `joins-time-out`, `direct-unruly`, `-signals`, `-skippers`, `fabric-unruly`, `rooted-fabric` | Pass | A recovery or resync of the same processes must stay an epoch within its view |
 | `fabric-chaos`, `direct-chaos`, `etcd-chaos`, `head-host`, `rooted-three`, `-six`, `post-closes`, `-chaos`, `torch-recovers`, `-trains`, `groups-grid`, the other `types-*` | Pass: a minority is replaced, or exits are seen | A process that has been replaced must be answered with the view, to raise `Superseded` |
 | `store-*-disk`, `head-empty-disk`, `etcd-old-disks`, `-one-disk`, `amnesia-own`, `-default`, `-etcd`, `groups-etcd` | Pass: nothing rests on the store | A new process must publish its address again until a view names it |
@@ -77,7 +79,7 @@ The first takes five deciders and a late proposal, which is beyond every exhaust
 | `two-ranks`, `two-servers` | Pass (story), with no word from the launcher. The second server can also go on alone, which ends X2406 there | The store must keep an acceptor |
 | `two-servers-head` | **Not by itself,** when the first host's power is cut and its arbiter goes too (story) | Need 1 |
 | `tempest-*`, `post-tempest`, `amnesia-loops`, `-post`, `groups-tempest`, `-wide`, `-post`, `rust-tempest` | Pass, unless half of the deciders with the first are killed unseen between two views | Need 1, for those seeds |
-| `groups-shrink` | Pass: a subgroup's side wins where the job's quorum is. No such side may have a member of some subgroup, which then waits | Need 5 |
+| `groups-shrink` | Pass: a subgroup's side wins where the job's quorum is. A subgroup that has no member on that side waits | Need 5 |
 
 ## Today's tests of shrinks
 
