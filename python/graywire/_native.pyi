@@ -9,6 +9,7 @@ from graywire._errors import Fenced, StepFailed
 _T = TypeVar("_T")
 
 VERSION: str
+IN_USE: str
 
 class Memory:
     def __init__(self, array: Any) -> None: ...

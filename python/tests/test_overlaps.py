@@ -112,3 +112,24 @@ def test_a_tensor_in_calls_of_two_groups_is_refused_and_keeps_its_place(job, ahe
         return set(tied.tolist())
 
     assert job.run(main) == [{4}] * 2
+
+
+def test_so_is_one_that_goes_through_a_copy_but_not_the_column_beside_it(job, ahead):
+    def main():
+        graywire.torch.init_process_group()
+        rank, group, matrix = dist.get_rank(), dist.new_group([0, 1]), torch.ones(100, 2)
+        ahead(rank, 1)
+        works = [dist.all_reduce(matrix[:, 0], async_op=True) for _ in range(2)]
+        if rank == 0:
+            with pytest.raises(ValueError, match=IN_USE):
+                dist.all_reduce(matrix[:, 0], group=group, async_op=True)
+            with pytest.raises(ValueError, match=IN_USE):
+                dist.isend(matrix[:, 0], 1)
+        works.append(dist.all_reduce(matrix[:, 1], group=group, async_op=True))
+        ahead(rank, 0)
+        for work in works:
+            work.wait()
+        dist.all_reduce(matrix[:, 0], group=group)
+        return matrix.unique(dim=0).tolist()
+
+    assert job.run(main) == [[[8, 2]]] * 2

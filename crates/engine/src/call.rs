@@ -55,7 +55,7 @@ pub trait Buffers: Any + Send {
         ""
     }
 
-    /// A driver calls this once the engine has let go, before anyone can see that the request has ended.
+    /// A driver calls this once the engine has let go, and before the request is seen to end.
     fn release(&mut self) {}
 
     /// The buffer that is both the input and the output, if they are all of a shared one.
@@ -201,14 +201,8 @@ impl Request {
         }
     }
 
-    pub(crate) fn into_buffers(self) -> Option<Box<dyn Buffers>> {
-        match self {
-            Self::Join | Self::Resync | Self::ResyncAt(_) | Self::Shrink { .. } => None,
-            Self::Collective(_, buffers)
-            | Self::Send { buffers, .. }
-            | Self::Deliver { buffers, .. }
-            | Self::Receive { buffers, .. } => Some(buffers),
-        }
+    pub(crate) fn into_buffers(mut self) -> Option<Box<dyn Buffers>> {
+        self.buffers_mut().map(|it| std::mem::replace(it, Box::new(Vec::new())))
     }
 }
 

@@ -34,8 +34,8 @@ impl Handle {
 
     /// Blocks until the request ends, or ends it after `timeout` and gives `None`.
     ///
-    /// If the request went on, the caller's next try would run with the others' next call. So a send
-    /// or a receive then times out, which breaks its stream. Anything else is
+    /// If the request went on, the caller's next try would run with the others' next call. So a
+    /// send or a receive then times out, which breaks its stream. Anything else is
     /// [abandoned](crate::Communicator::abandon), which fences this rank.
     pub fn wait_timeout(&self, timeout: Duration) -> Option<Result<Done, Error>> {
         if self.is_done_within(timeout) {

@@ -1,7 +1,7 @@
 //! The memory that this process's open calls read and write, on all its communicators.
 //!
-//! It is a readers-writer lock on ranges of addresses, which refuses where a lock would wait. Rust's
-//! callers need none, since a request owns or borrows its buffers.
+//! It is a readers-writer lock on ranges of addresses, which refuses where a lock would wait.
+//! Rust's callers need none, since a request owns or borrows its buffers.
 
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError, Weak};

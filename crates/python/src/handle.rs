@@ -16,7 +16,7 @@ use crate::standing::Standing;
 /// How often a waiting thread lets the interpreter run its signal handlers.
 pub const SIGNAL_PERIOD: Duration = Duration::from_millis(50);
 
-const IN_USE: &str = "the array overlaps one in a call that is still under way, and one of the two \
+pub const IN_USE: &str = "the array overlaps one in a call that is still under way, and one of the two \
     calls writes it; wait for that call first, or use another array";
 
 thread_local! {

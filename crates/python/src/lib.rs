@@ -50,6 +50,9 @@ mod native {
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
 
+    #[pymodule_export]
+    const IN_USE: &str = crate::handle::IN_USE;
+
     /// Runs the `graywire` command. `program` is how it may start more of itself.
     #[pyfunction]
     fn main(py: Python<'_>, program: Vec<OsString>, args: Vec<OsString>) -> u8 {

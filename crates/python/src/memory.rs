@@ -89,7 +89,7 @@ impl PinnedBuffers {
         self
     }
 
-    /// Claims these `buffers` for a request that is about to start, and says whether they were free.
+    /// Claims these `buffers` for a request that is starting, and says whether they were free.
     pub fn claim(py: Python<'_>, buffers: &mut dyn Any) -> bool {
         buffers.downcast_mut().is_none_or(|Self { input, output, claims, .. }| {
             if claims.is_none() {

@@ -41,6 +41,8 @@ class Operation:
         #: Whether it is a message that the engine times from when it is waited for.
         self.is_posted_ahead = False
         self.on_finish: Callable[[], None] | None = None
+        #: The stream that has claimed its copied tensors.
+        self.stream_id = 0
         self._is_read = False
         self._copy_error: Exception | None = None
         self._lock: Any = threading.RLock()
@@ -113,6 +115,10 @@ class Operation:
 
     def has_failed(self) -> bool:
         return self._copy_error is not None or self.handle._native.error() is not None
+
+    def is_known_to_have_failed(self) -> bool:
+        """Of a call that has started. It does not wait."""
+        return self.handle._native.wait(timedelta()) and self.has_failed()
 
     def check(self) -> None:
         # One that is raised holds the caller's stack, and PyTorch hides the cycle from the collector.

@@ -19,6 +19,7 @@ from typing import TypeVar
 from graywire import Communicator
 from graywire._unwinding import Watcher, on_unwinding
 from graywire.torch._completer import Completer, await_calls, run_apart
+from graywire.torch._copies import check_free, claim
 from graywire.torch._operation import AT_ONCE, NEVER, Operation
 from graywire.torch._untraced import untraced
 
@@ -43,6 +44,7 @@ class Stream:
         then: Callable[[], None] = lambda: None,
     ) -> None:
         """A blocking call waits here. Whatever else belongs to making the call is done by ``then``."""
+        check_free(operations, self)
 
         def run() -> None:
             waits = blocking or self._is_interrupted()
@@ -53,6 +55,7 @@ class Stream:
             is_alone = waits and len(operations) == 1 and not self._unfinished
             self._unfinished.extend(operations)
             for operation in operations:
+                claim(operation, self)
                 self._time(operation)
                 if operation.waits_for_gpu and not waits:
                     self._stage(operation)

@@ -134,7 +134,7 @@ impl Group {
         self.participant.must_resync()
     }
 
-    /// Says whether its caller may be elsewhere than at its first call. It is ignored once there is a count.
+    /// Says whether its caller may be past its first call, unless there is a count already.
     pub fn set_adrift(&mut self, is_adrift: bool) {
         if self.participant.count().calls.is_none() {
             self.participant.begin_with(Count { calls: None, is_adrift });
