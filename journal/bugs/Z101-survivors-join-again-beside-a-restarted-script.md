@@ -10,6 +10,9 @@ in the same launch. They got 201 and 2010, where 300 and 3000 are right.
 **Fix.** A process remembers, for each launch and rank, whether its last collective ended in an error (`communicator/lives.rs`). If so, its next engine in that launch is adrift, and all must give a step.
 To ask that of every second `init` would have broken programs that close and join again in good order. A new launch, such as torchft's next quorum, is a new job, and its callers have said so.
 
-**Test.** `python/tests/test_steps.py`, `test_so_is_it_if_the_survivors_close_and_join_again`.
+*A mistake.* The memory was first kept by launch and rank alone. Tests that run several jobs of one launch in one process, with different keys, then took each other's errors, and one
+timed out. It passed 150 times by itself. The key, the store and the port now count too.
+
+**Test.** `python/tests/test_steps.py`, `test_so_is_it_if_the_survivors_close_and_join_again` and the test after it.
 
 **Cost.** A program that joins again after an error, to start from a checkpoint, must give its step too.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 from datetime import timedelta
 
 import numpy as np
@@ -119,6 +120,23 @@ def test_so_is_it_if_the_survivors_close_and_join_again(job):
     meet.wait()
     job.start(main, 1)
     assert job.results() == [[300, 3]] * 3
+
+
+def test_an_error_in_one_job_asks_nothing_of_another_that_has_the_same_launch(job):
+    job.size = 1
+
+    def main():
+        first = graywire.init()
+        first.abandon()
+        with pytest.raises(graywire.Fenced):
+            first.barrier()
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            port = str(free.getsockname()[1])
+        other = {"GRAYWIRE_KEY": os.urandom(16).hex(), "GRAYWIRE_STORE": "", "MASTER_PORT": port}
+        with graywire.init(variables=other) as second:
+            return total(second, 1)
+
+    assert job.run(main) == [10]
 
 
 @pytest.mark.parametrize("victim", [0, 2])

@@ -87,6 +87,7 @@ impl Communicator {
     /// The same, with `timeout` for the start. Later joins have the settings' own.
     pub fn connect_within(settings: Settings, timeout: Duration) -> Result<Self, Error> {
         settings.check()?;
+        let seat = lives::Seat::new(&settings);
         let world = Self {
             group: GroupId::WORLD,
             origin: GroupId::WORLD,
@@ -98,7 +99,7 @@ impl Communicator {
             step: None,
             process: Arc::new(DriverGuard(Driver::start(settings, timeout)?)),
         };
-        if lives::follows_an_error(world.settings(), world.driver().has_failed()) {
+        if seat.follows_an_error(world.settings().launch.clone(), world.driver().has_failed()) {
             world.driver().command(|engine, _| engine.set_adrift())?;
         }
         if let Some(feed) = crate::feed::observer(world.rank(), world.settings().key) {

@@ -12,17 +12,34 @@ use graywire_wire::Rank;
 
 use crate::Settings;
 
-/// For each launch and rank, its latest driver's [`has_failed`](crate::driver::Driver::has_failed).
-type Lives = BTreeMap<(Option<String>, Rank), Arc<AtomicBool>>;
+/// Tells apart the ranks of jobs that share a launch, but not a key or a meeting place.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Seat {
+    key: Option<[u8; 16]>,
+    store: Option<String>,
+    port: u16,
+    rank: Rank,
+}
+
+/// For each launch and seat, the latest driver's [`has_failed`](crate::driver::Driver::has_failed).
+type Lives = BTreeMap<(Option<String>, Seat), Arc<AtomicBool>>;
 
 static LIVES: Mutex<Lives> = Mutex::new(BTreeMap::new());
 
-/// Notes a new driver, which takes over the last one's flag, and returns that.
-pub(super) fn follows_an_error(settings: &Settings, has_failed: &Arc<AtomicBool>) -> bool {
-    let mut lives = LIVES.lock().unwrap_or_else(PoisonError::into_inner);
-    lives.retain(|_, it| Arc::strong_count(it) > 1 || it.load(SeqCst));
-    let last = lives.insert((settings.launch.clone(), settings.rank), Arc::clone(has_failed));
-    let follows_an_error = last.is_some_and(|it| it.load(SeqCst));
-    has_failed.store(follows_an_error, SeqCst);
-    follows_an_error
+impl Seat {
+    /// Takes the settings as they were given, since a start may choose another key or store.
+    pub fn new(settings: &Settings) -> Self {
+        let &Settings { key, ref store, master_port: port, rank, .. } = settings;
+        Self { key: key.map(|it| it.0), store: store.clone(), port, rank }
+    }
+
+    /// Notes a new driver, which takes over the last one's flag, and returns that.
+    pub fn follows_an_error(self, launch: Option<String>, has_failed: &Arc<AtomicBool>) -> bool {
+        let mut lives = LIVES.lock().unwrap_or_else(PoisonError::into_inner);
+        lives.retain(|_, it| Arc::strong_count(it) > 1 || it.load(SeqCst));
+        let last = lives.insert((launch, self), Arc::clone(has_failed));
+        let follows_an_error = last.is_some_and(|it| it.load(SeqCst));
+        has_failed.store(follows_an_error, SeqCst);
+        follows_an_error
+    }
 }
