@@ -21,11 +21,20 @@ fail() {
 hosts() { seq 0 $((HOSTS - 1)); }
 rails() { seq 0 $((RAILS - 1)); }
 
+# QEMU removes its file when its guest's kernel dies.
+check_hosts() {
+    local host
+    for ((host = 0; host < HOSTS; host++)); do
+        [ -e "$RUN/host$host.pid" ] || fail "host $host has died: $(head -n 20 "$RUN/host$host.console")"
+    done
+}
+
 # await WHAT COMMAND...: repeats the command until it succeeds.
 await() {
     local what=$1 until=$((SECONDS + PATIENCE))
     shift
     until "$@"; do
+        check_hosts
         ((SECONDS < until)) || fail "waited in vain for $what"
         sleep 0.1
     done
@@ -58,6 +67,7 @@ start_guest() {
             "local,path=$folder,mount_tag=share$((index++)),security_model=none,readonly=on,multidevs=remap")
     done
     shares=$(IFS=: && echo "${SHARES[*]}")
+    # QEMU 7.2 may leave rubbish in the flags after a `cmpxchg16b`, so the kernel is told to use none.
     LD_LIBRARY_PATH=$tools/usr/lib/x86_64-linux-gnu:$tools/lib/x86_64-linux-gnu \
         QEMU_MODULE_DIR=$tools/usr/lib/x86_64-linux-gnu/qemu "$tools/usr/bin/qemu-system-x86_64" \
         -L "$tools/usr/share/qemu" -L "$tools/usr/share/seabios" -nodefaults -display none -no-reboot \
@@ -65,11 +75,11 @@ start_guest() {
         -daemonize -pidfile "$RUN/host$host.pid" -serial "file:$RUN/host$host.console" \
         -kernel "$RIG/image/vmlinuz" -initrd "$RUN/initrd" "${options[@]}" -append \
         "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable no_timer_check init_on_alloc=0
-        cryptomgr.notests rig_host=$host rig_rails=$RAILS rig_shares=$shares rig_programs=$RUN/programs"
+        cryptomgr.notests clearcpuid=cx16
+        rig_host=$host rig_rails=$RAILS rig_shares=$shares rig_programs=$RUN/programs"
 }
 
 is_up() {
-    [ -e "$RUN/host$1.pid" ] || fail "host $1 did not boot: $(head -n 20 "$RUN/host$1.console")"
     ip neighbour flush dev railm
     on "$1" true 2>/dev/null
 }
