@@ -17,7 +17,7 @@ from graywire.run.peers import PERIOD, SILENCE, Peers
 _log = logging.getLogger("graywire.run")
 
 #: What most scripts import, or PyTorch does for them in their first step.
-_PRELOADED = ["torch._dynamo", "torch.distributed.checkpoint", "graywire.torch._train"]
+PRELOADED = ["torch._dynamo", "torch.distributed.checkpoint", "graywire.torch._train"]
 #: The seconds that ranks have to exit when the launcher is told to end, as under torchrun.
 _GRACE_S = 30
 
@@ -28,7 +28,7 @@ def main() -> int:
     _log.setLevel(logging.INFO)
     _log.propagate = False
     options = parse()
-    for name in filter(None, [*_PRELOADED, *options.preload.split(",")]):
+    for name in filter(None, [*PRELOADED, *options.preload.split(",")]):
         importlib.import_module(name)
     forker, host = Forker(options), None
     try:

@@ -88,7 +88,10 @@ def _serve(launcher: socket.socket) -> tuple[int, dict[str, str]]:
             launcher.send(json.dumps(report).encode())
         if not select.select([launcher], [], [], 0.02)[0]:
             continue
-        if not (message := launcher.recv(1 << 16)):
+        message = b""
+        with contextlib.suppress(ConnectionResetError):
+            message = launcher.recv(1 << 16)
+        if not message:
             os._exit(0)
         number, variables = json.loads(message)
         if variables is None:
