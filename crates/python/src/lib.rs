@@ -28,6 +28,9 @@ mod native {
     use crate::{communicator::Communicator, handle::Handle, memory::Memory};
 
     #[pymodule_export]
+    use crate::memory::digest;
+
+    #[pymodule_export]
     use crate::keys::{KeyPair, read_key, seal};
 
     #[pymodule_export]

@@ -64,6 +64,17 @@ impl Memory {
     }
 }
 
+/// The XXH3 digest of these parts, one after another. It tells damage, and is no defence against forgery.
+#[pyfunction]
+pub fn digest(parts: Vec<Py<Memory>>) -> u128 {
+    let mut hasher = twox_hash::XxHash3_128::new();
+    for part in &parts {
+        // SAFETY: `part` pins these bytes, and this thread holds the interpreter's lock meanwhile.
+        hasher.write(unsafe { bytes_of(Some(part)).as_ref() });
+    }
+    hasher.finish_128()
+}
+
 /// One request's memory.
 ///
 /// The engine's thread may drop it. Dropping a `Py` there only queues the release for the interpreter,

@@ -1,7 +1,6 @@
 """Values as bytes, such that equal values give equal bytes, in pieces named by their digests."""
 
 import copy
-import hashlib
 import io
 import pickle
 from collections.abc import Sequence
@@ -11,6 +10,8 @@ import numpy as np
 import numpy.typing as npt
 import torch
 from torch.distributed.tensor import DeviceMesh, DTensor
+
+from graywire._native import Memory, digest
 
 Bytes = npt.NDArray[np.uint8]
 #: Bytes that follow each other. Parts may be views of live tensors.
@@ -31,10 +32,7 @@ def raw(tensor: torch.Tensor) -> Bytes:
 
 
 def name_of(piece: Stream) -> str:
-    digest = hashlib.sha256()
-    for part in piece:
-        digest.update(part.data)
-    return f"{digest.hexdigest()[:32]}-{sum(map(len, piece))}"
+    return f"{digest([Memory(it.data) for it in piece]):032x}-{sum(map(len, piece))}"
 
 
 def size_of(name: str) -> int:
