@@ -109,6 +109,32 @@ def test_lost_ranks_and_hosts_change_no_bit(tmp_path, layout):
         assert_same_bits(ends)
 
 
+@pytest.mark.parametrize("replicas", [1, 2, 4])
+def test_each_piece_has_two_copies_however_many_replicas_have_it(tmp_path, replicas):
+    megabytes = 12
+
+    def script(trip):
+        def build():
+            torch.manual_seed(dist.get_rank() % (4 // replicas))
+            model = nn.Linear(1024, 256 * megabytes, bias=False)
+
+            def step(n):
+                trip("step", n)
+                model.weight.data.mul_(1.01)
+                dist.barrier()
+                if n == 10 and (files := list(tmp_path.glob("memory*/*/*/*-*"))):
+                    sizes = [it.stat().st_size for it in files]
+                    (tmp_path / "held").write_text(str(round(sum(sizes) / 2**20)))
+                dist.barrier()
+
+            return Run(step, {"model": model})
+
+        return build
+
+    assert_same_bits(Drill(tmp_path, {"": (script, [(0, "step", 7, "host")])}).run()[""])
+    assert (tmp_path / "held").read_text() == str(2 * megabytes * 4 // replicas)
+
+
 def test_gradients_that_fsdp2_has_yet_to_reduce_are_refused(tmp_path):
     def accumulating(_, mesh):
         def build():
@@ -184,7 +210,7 @@ def test_without_the_comparison_a_step_need_not_be_deterministic(tmp_path):
     assert [it["notes"]["count"] for it in trained] == [12] * 4
 
 
-def test_by_default_snapshots_take_a_fiftieth_of_the_time(job, monkeypatch):
+def test_by_default_snapshots_take_a_fortieth_of_the_time(job, monkeypatch):
     """By this clock a step takes 1 s, and saving 0.1 s, which happens twice for each snapshot."""
     clock, saves = [0.0], []
     monkeypatch.setattr("graywire.torch._train.time", SimpleNamespace(monotonic=lambda: clock[0]))
@@ -210,7 +236,7 @@ def test_by_default_snapshots_take_a_fiftieth_of_the_time(job, monkeypatch):
         return saves[-5:]
 
     first, *others = job.run(main)
-    assert others == [first] * 3 and [it - first[0] for it in first[:4]] == [0, 1, 11, 12]
+    assert others == [first] * 3 and [it - first[0] for it in first[:4]] == [0, 1, 9, 10]
 
 
 @pytest.mark.parametrize("options", [{"after_step": print}, {"start": 3}, {}])

@@ -40,9 +40,8 @@ def bits(value):
         return bits(value.state_dict())
     if isinstance(value, torch.Tensor):
         value = value.to_local() if isinstance(value, DTensor) else value
-        return hashlib.sha256(repr((value.dtype, value.to_dense().tolist())).encode()).hexdigest()[
-            :16
-        ]
+        data = value.detach().to_dense().double().numpy().tobytes()
+        return f"{value.dtype} {hashlib.sha256(data).hexdigest()[:16]}"
     if isinstance(value, dict):
         return {str(key): bits(it) for key, it in value.items() if key != "_base_seed"}
     if isinstance(value, list | tuple):

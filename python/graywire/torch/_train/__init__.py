@@ -26,7 +26,7 @@ from graywire.torch._train.snapshots import Snapshots
 _log = logging.getLogger("graywire")
 
 #: By default, snapshots take about this share of the steps' time.
-_SHARE = 0.02
+_SHARE = 0.025
 #: The snapshot after this many steps is rehearsed. By then optimizers have made their state.
 _REHEARSED = 2
 #: How long, in seconds, a rank that has been fenced may take to read how its call ended.
@@ -74,7 +74,7 @@ def train(
     Args:
         build: Makes the model and all else that steps change. It runs again in each recovery.
         every: The steps from one snapshot to the next. By default snapshots are spaced so that
-            they take about 2% of the time.
+            they take about 2.5% of the time.
         memory: Where to keep snapshots: a directory of this host's, on a file system in memory.
         compare: Whether a step that is run again must give the same bits. Turn it off for kernels
             that are not deterministic.
@@ -203,7 +203,7 @@ class _Training:
 
     def restore(self) -> tuple[Run, state.State, Seal, int]:
         saved = self.snapshots.fetch()
-        self.origin = saved[0] if saved else self.origin
+        self.origin = [it.copy() for it in saved[0]] if saved else self.origin
         run, complaint = self.rebuild()
         declared = state.State(run.state)
         # The seal comes first, since neither `start` nor a load may change what is not declared.

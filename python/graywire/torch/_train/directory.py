@@ -14,11 +14,13 @@ import contextlib
 import fcntl
 import hashlib
 import itertools
+import mmap
 import os
 import pickle
 import shutil
 import subprocess
 import sys
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +28,7 @@ import numpy as np
 
 from graywire import Communicator, _lease
 from graywire.torch._train import watcher
-from graywire.torch._train.pieces import Bytes, Stream, name_of
+from graywire.torch._train.pieces import Bytes, name_of, size_of
 
 
 class Directory:
@@ -62,7 +64,7 @@ class Directory:
         """The pieces that are here and undamaged, and the newest record."""
         held, records = [], []
         for file in self.path.glob("*-*"):
-            data = self.read(file.name)
+            data = self.read(file.name) if file.stat().st_size else np.empty(0, np.uint8)
             if name_of([data]) != file.name.removeprefix("record-"):
                 file.unlink()
             elif file.name.startswith("record-"):
@@ -77,28 +79,43 @@ class Directory:
         return shutil.disk_usage(self.path).free, used
 
     def read(self, name: str) -> Bytes:
-        return np.fromfile(self.path / name, np.uint8)
+        return _map(self.path / name)
 
-    def write(self, name: str, piece: Stream) -> None:
-        with open(self.path / "new", "wb") as file:
-            file.writelines(part.data for part in piece)
-        (self.path / "new").replace(self.path / name)
+    def make(self, name: str) -> Bytes:
+        """Memory for a piece. Until that has been filled, :meth:`verify` takes it for damaged."""
+        size, file = size_of(name), self.path / name
+        # A spent piece's pages cost half as much to fill as new ones.
+        spent = list(self.path.glob("spent.*"))
+        if old := min(spent, key=lambda it: abs(it.stat().st_size - size), default=None):
+            old.replace(file)
+        with open(file, "ab") as opened:
+            opened.truncate(size)
+            os.posix_fallocate(opened.fileno(), 0, size)
+        return _map(file)
 
-    def keep(self, record: Any, names: set[str]) -> None:
-        """Writes the record, and then erases all else but these pieces."""
-        data = [np.frombuffer(pickle.dumps(record), np.uint8)]
-        name = f"record-{name_of(data)}"
-        if record:
-            self.write(name, data)
-        for file in self.path.glob("*-*"):
+    def keep(self, record: Any, names: Collection[str]) -> None:
+        """Writes the record, and then gives up all else but these pieces."""
+        data = pickle.dumps(record)
+        name = f"record-{name_of([np.frombuffer(data, np.uint8)])}"
+        if record and not (self.path / name).exists():
+            (self.path / name).write_bytes(data)
+        for file in self.path.glob("spent.*"):
+            file.unlink()
+        for at, file in enumerate(list(self.path.glob("*-*"))):
             if file.name != name and file.name not in names:
-                file.unlink()
+                file.replace(self.path / f"spent.{at}")
 
     def erase(self) -> None:
         shutil.rmtree(self.root, ignore_errors=True)
         if self.watcher:
             self.watcher.kill()
             self.watcher.wait()
+
+
+def _map(file: Path) -> Bytes:
+    with open(file, "r+b") as opened:
+        mapped = mmap.mmap(opened.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)
+    return np.frombuffer(mapped, np.uint8)
 
 
 def _hold(root: Path) -> int:

@@ -58,9 +58,9 @@ class Snapshots:
         self.job = secrets.token_hex(16)
         self.record: Record | None = None
         self.serial = 0
-        #: The snapshot that has been begun, the pieces that this rank keeps of it, and its transfers.
         self.pending: Record | None = None
-        self.kept: set[str] = set()
+        #: The ranks that keep each piece of the last snapshot that was begun or fetched.
+        self.keepers: dict[str, list[int]] = {}
         self.transfers: list[tuple[Handle, str, Bytes | None]] = []
         self.complaint = ""
         #: This rank's pieces, and what all ranks said, when they last met.
@@ -68,12 +68,15 @@ class Snapshots:
         self.rows: list[Any] = []
 
     def fetch(self) -> list[Stream]:
-        """Agrees on the newest snapshot, and returns this rank's streams of it, if there is one."""
+        """Agrees on the newest snapshot, and returns this rank's streams of it, if there is one.
+
+        Their memory is used again by the next snapshot.
+        """
         self.pending, self.transfers, self.live, rank = None, [], {}, self.world.rank
         is_new_start = self._open()
         held, own = self.directory.verify()
         rows = gather((own and own[0], held, self.serial))
-        self.serial = max(max(it[0] or 0, it[2]) for it in rows)
+        self.keepers, self.serial = {}, max(max(it[0] or 0, it[2]) for it in rows)
         newest = [own]
         dist.broadcast_object_list(newest, max(range(len(rows)), key=lambda it: rows[it][0] or 0))
         self.record = record = newest[0] and Record(*newest[0])
@@ -92,20 +95,19 @@ class Snapshots:
                 "every copy of a piece of rank %d's state is lost: back to `start`", lost[0]
             )
             self.record = None
-            self.directory.keep(None, set())
+            self._keep()
             return []
-        keepers = self._place(owners, holders)
-        for name in owners:
-            takers = [it for it in {*keepers[name], *owners[name]} if it not in holders[name]]
-            for taker in sorted(takers):
-                self._move(name, holders[name][taker % len(holders[name])], taker, None)
-        self.kept = {name for name in keepers if rank in keepers[name]}
-        came = self._finish_moves()
+        self.keepers = self._place(owners, holders)
+        came: dict[str, Bytes] = {}
+        for name, have in holders.items():
+            for taker in sorted({*self.keepers.get(name, ()), *owners.get(name, ())} - set(have)):
+                came |= self._move(name, have[taker % len(have)], taker)
+        self._finish_moves()
         # Only once every piece has its two copies again may any spare copy go.
         refuse_if_any(gather(self.complaint))
         read = self.directory.read
         streams = [[came[it] if it in came else read(it) for it in s] for s in record.table[rank]]
-        self.directory.keep(tuple(record), self.kept)
+        self._keep()
         return streams
 
     def meet(
@@ -127,7 +129,7 @@ class Snapshots:
         """One step after a snapshot or a load. Returns whether the snapshot is to be rehearsed."""
         if self.pending:
             self.record, self.pending = self.pending._replace(after=after), None
-            self.directory.keep(tuple(self.record), self.kept)
+            self._keep()
             _lease.tell("committed")
             if any(it[5] for it in self.rows):
                 # No rank begins another step, and the next job goes on from this snapshot.
@@ -145,20 +147,21 @@ class Snapshots:
 
     def begin(self, step: int, first: int, due: int, is_rehearsal: bool) -> None:
         """Copies the pieces that were last named. Those for other hosts travel during the next step."""
-        table, rank = [it[1] for it in self.rows], self.world.rank
-        owners, before = _owners(table), self.kept if self.record else set()
-        keepers = self._place(owners, {})
-        self._refuse_unless_it_fits(keepers)
+        table, rank, holders = [it[1] for it in self.rows], self.world.rank, self.keepers
+        owners = _owners(table)
+        self.keepers = self._place(owners, holders)
+        self._refuse_unless_it_fits(self.keepers)
         self.serial += 1
         script = self.rows[0][4]
         self.pending = Record(self.serial, script, step, first, due, table, [], is_rehearsal)
-        self.kept = {name for name in keepers if rank in keepers[name]}
-        for name, (giver, *others) in keepers.items():
-            for taker in others:
-                if taker not in owners[name]:
-                    self._move(name, giver, taker, self.live.get(name))
-        for name in self.kept & self.live.keys() - before:
-            self._write(name, self.live[name])
+        # A piece that has not changed stays where it is.
+        for name in (it for it in owners if it not in holders):
+            copy = None
+            if rank in self.keepers[name] and name in self.live:
+                np.concatenate(self.live[name], out=(copy := self._make(name)))
+            giver, *others = self.keepers[name]
+            for taker in set(others) - set(owners[name]):
+                self._move(name, giver, taker, copy)
         self.live = {}
 
     def erase(self) -> None:
@@ -223,31 +226,37 @@ class Snapshots:
                     f"them, and has {room / 1e6:.1f} MB. Enlarge {self.memory}, or pass another `memory`"
                 )
 
-    def _move(self, name: str, giver: int, taker: int, live: Stream | None) -> None:
-        if self.world.rank == taker:
-            data = np.empty(size_of(name), np.uint8)
-            self.transfers.append((self.world.start.receive(data, giver, _TAG), name, data))
+    def _move(
+        self, name: str, giver: int, taker: int, data: Bytes | None = None
+    ) -> dict[str, Bytes]:
+        """Returns where the piece will be, if this rank takes it."""
         if self.world.rank == giver:
-            data = np.concatenate(live) if live else self.directory.read(name)
+            data = self.directory.read(name) if data is None else data
             self.transfers.append((self.world.start.send(data, taker, _TAG), name, None))
+        if self.world.rank != taker:
+            return {}
+        data = self._make(name)
+        self.transfers.append((self.world.start.receive(data, giver, _TAG), name, data))
+        return {name: data}
 
-    def _finish_moves(self) -> dict[str, Bytes]:
-        transfers, self.transfers, came = self.transfers, [], {}
+    def _finish_moves(self) -> None:
+        transfers, self.transfers = self.transfers, []
         for handle, name, data in transfers:
             handle.wait()
-            if data is not None:
-                came[name] = data
-                if name_of([data]) != name:
-                    self.complaint = "the state changed between two steps, as by another thread"
-                elif name in self.kept:
-                    self._write(name, [data])
-        return came
+            if data is not None and name_of([data]) != name:
+                self.complaint = "the state changed between two steps, as by another thread"
 
-    def _write(self, name: str, piece: Stream) -> None:
-        try:
-            self.directory.write(name, piece)
-        except OSError as error:
-            self.complaint = f"snapshots do not fit in {self.memory}: {error}"
+    def _make(self, name: str) -> Bytes:
+        if self.world.rank in self.keepers[name]:
+            try:
+                return self.directory.make(name)  # type: ignore[no-any-return]
+            except OSError as error:
+                self.complaint = f"snapshots do not fit in {self.memory}: {error}"
+        return np.empty(size_of(name), np.uint8)
+
+    def _keep(self) -> None:
+        kept = {name for name, ranks in self.keepers.items() if self.world.rank in ranks}
+        self.directory.keep(self.record and tuple(self.record), kept)
 
 
 def _owners(table: Table) -> dict[str, list[int]]:

@@ -29,11 +29,14 @@ class Unsaved(Exception):
 
 def generators() -> Any:
     gpus = torch.cuda.get_rng_state_all() if torch.cuda.is_available() else []
-    return random.getstate(), np.random.get_state(), torch.get_rng_state(), gpus
+    # As one array, Python's 625 numbers are pickled much sooner.
+    version, numbers, gauss = random.getstate()
+    return (version, np.array(numbers), gauss), np.random.get_state(), torch.get_rng_state(), gpus
 
 
 def set_generators(states: Any) -> None:
-    random.setstate(states[0])
+    version, numbers, gauss = states[0]
+    random.setstate((version, tuple(numbers.tolist()), gauss))
     np.random.set_state(states[1])
     torch.set_rng_state(states[2])
     torch.cuda.set_rng_state_all(states[3])
