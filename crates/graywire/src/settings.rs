@@ -37,7 +37,7 @@ const NO_LAUNCH: &str = "nothing identifies this start of the job, so its ranks 
     with another's; give all of them, and their replacements, one GRAYWIRE_LAUNCH that is new for \
     each start, such as that of `openssl rand -hex 8`. srun and mpirun need none. Nor does \
     torchrun, except for a program that is not Python's on several nodes, which needs either that \
-    and --max-restarts=0, or TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1";
+    and a static rendezvous with --max-restarts=0, or TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1";
 
 /// Everything that one rank needs in order to join its job.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@ use std::os::fd::AsFd;
 use std::process::Stdio;
 
 use graywire_wire::Key;
+use nix::sys::memfd::{MFdFlags, memfd_create};
 
 use super::Wanted;
 use crate::Error;
@@ -30,7 +31,7 @@ impl Store {
             program: program.clone(),
             address,
             key,
-            file: tempfile::tempfile()?,
+            file: memfd_create(c"store", MFdFlags::MFD_CLOEXEC)?.into(),
             process: None,
         };
         let (mut ready, writer) = io::pipe()?;
