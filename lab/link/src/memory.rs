@@ -17,8 +17,12 @@ pub trait Memory {
     /// An array of `length` items, each made from its index.
     fn slice<T: 'static>(&mut self, length: usize, make: impl FnMut(usize) -> T) -> Self::Slice<T>;
 
-    /// A large array of bytes, most of which will never be touched.
+    /// A large array of bytes, most of which will never be touched. It may start shorter, and
+    /// [grow](Self::reach).
     fn zeroed(&mut self, length: usize) -> Self::Slice<u8>;
+
+    /// Makes such an array at least `length` long, which is no more than it was asked to be.
+    fn reach(_bytes: &mut Self::Slice<u8>, _length: usize) {}
 }
 
 /// Memory from the global allocator.
@@ -35,7 +39,12 @@ impl Memory for Heap {
         (0..length).map(make).collect()
     }
 
-    fn zeroed(&mut self, length: usize) -> Self::Slice<u8> {
-        alloc::vec![0; length]
+    /// Hundreds of switches with full queues would not fit in a limited address space.
+    fn zeroed(&mut self, _: usize) -> Self::Slice<u8> {
+        alloc::vec::Vec::new()
+    }
+
+    fn reach(bytes: &mut Self::Slice<u8>, length: usize) {
+        bytes.resize(length.max(bytes.len()), 0);
     }
 }

@@ -28,6 +28,7 @@ pub(crate) struct Slot(u32);
 
 pub(crate) struct Pool<M: Memory> {
     bytes: M::Slice<u8>,
+    capacity_bytes: usize,
     /// Short, then long.
     slot_bytes: [usize; 2],
     freed: [Option<Slot>; 2],
@@ -45,8 +46,10 @@ fn size_class(length: usize) -> usize {
 
 impl<M: Memory> Pool<M> {
     pub(crate) fn new(memory: &mut M, slots: usize, longest: usize) -> Self {
+        let capacity_bytes = slots * slot_bytes(longest);
         Self {
-            bytes: memory.zeroed(slots * slot_bytes(longest)),
+            bytes: memory.zeroed(capacity_bytes),
+            capacity_bytes,
             slot_bytes: [SHORT_SLOT_BYTES, slot_bytes(longest)],
             freed: [None; 2],
             ever_used_bytes: 0,
@@ -55,7 +58,7 @@ impl<M: Memory> Pool<M> {
 
     /// Whether a frame of any length can be stored.
     pub(crate) fn has_room(&self) -> bool {
-        self.ever_used_bytes + self.slot_bytes[1] <= self.bytes.len() || self.freed[1].is_some()
+        self.ever_used_bytes + self.slot_bytes[1] <= self.capacity_bytes || self.freed[1].is_some()
     }
 
     /// Copies in a frame that takes `wire_bytes` on a wire. `None` if there is no room for it.
@@ -136,10 +139,11 @@ impl<M: Memory> Pool<M> {
             return Some(slot);
         }
         let start = self.ever_used_bytes;
-        if start + self.slot_bytes[class] > self.bytes.len() {
+        if start + self.slot_bytes[class] > self.capacity_bytes {
             return if class == 0 { self.split() } else { None };
         }
         self.ever_used_bytes += self.slot_bytes[class];
+        M::reach(&mut self.bytes, self.ever_used_bytes);
         Some(Slot((start / SHORT_SLOT_BYTES) as u32))
     }
 

@@ -18,6 +18,12 @@ const SOCKET_BYTES: usize = 8 << 20;
 /// The library makes its frames smaller if a socket would hold fewer.
 const LEAST_SOCKET_FRAMES: usize = 16;
 
+/// A few seconds of packets, as in front of a virtual machine.
+const HOST_QUEUE: u32 = 100_000;
+/// The keys that only plain switches take.
+const DIRECT_KEYS: [&str; 7] =
+    ["subnets", "ecn", "socket_bytes", "shared_nics", "packet_time", "host_queue", "store_time"];
+
 /// The emulated network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fabric {
@@ -52,6 +58,27 @@ pub struct Direct {
     pub ecn: bool,
     /// The size of receive buffer that each rank is told that it has.
     pub socket_bytes: usize,
+    /// Whether every rank has a socket on each of its server's NICs, as real ranks do.
+    ///
+    /// It gains the real number of flows, and so of packets. It is off so that a file which does
+    /// not name it has one NIC for each rank. Turn it on to count packets, or to test the library's
+    /// usual paths. See `journal/backing-off.md`.
+    #[serde(default)]
+    pub shared_nics: bool,
+    /// How long a server's kernel takes over each packet that it sends or receives.
+    ///
+    /// It gains failures under load: while packets were free, 4,096 ranks looked healthy though the
+    /// real job never started. It is zero so that a scenario about links measures links. Set it for
+    /// any question of scale. See `journal/backing-off.md`.
+    #[serde(default)]
+    pub packet_time: Duration,
+    /// How many packets may wait for that kernel.
+    #[serde(default)]
+    pub host_queue: u32,
+    /// How long the store takes to tell one client of new entries, or to take one from it. It is
+    /// zero for the same reason as `packet_time`, and is to be set with it.
+    #[serde(default)]
+    pub store_time: Duration,
 }
 
 /// How the NICs of an ordinary network are addressed.
@@ -83,7 +110,7 @@ impl Fabric {
     }
 
     pub(crate) fn read(keys: &Keys<'_>, limits: Option<Limits>) -> Result<Self, Error> {
-        keys.allow(&[
+        let common = [
             "servers",
             "nics",
             "wiring",
@@ -95,10 +122,8 @@ impl Fabric {
             "frame_bytes",
             "queue_frames",
             "switches",
-            "subnets",
-            "ecn",
-            "socket_bytes",
-        ])?;
+        ];
+        keys.allow(&[&common[..], &DIRECT_KEYS].concat())?;
         let topology = read_topology(keys)?;
         check_ports(keys, &topology, limits)?;
         let nic_rate = (keys.text("nic_rate", parse_rate)?).unwrap_or(Rate(400_000_000));
@@ -112,7 +137,7 @@ impl Fabric {
             link_delay: (keys.duration("link_delay")?).unwrap_or(Duration::from_millis(1)),
             frame_bytes,
             queue_frames: keys.whole("queue_frames", 1..=1 << 20)?.unwrap_or(256),
-            direct: read_direct(keys, frame_bytes, limits)?,
+            direct: read_direct(keys, &topology, frame_bytes, limits)?,
         })
     }
 
@@ -128,19 +153,34 @@ impl Fabric {
 
 fn read_direct(
     keys: &Keys<'_>,
+    topology: &Topology,
     frame_bytes: usize,
     limits: Option<Limits>,
 ) -> Result<Option<Direct>, Error> {
     if keys.choice::<Switches>("switches")?.unwrap_or_default() == Switches::Graywire {
-        let stray =
-            ["subnets", "ecn", "socket_bytes"].into_iter().find(|it| keys.get(it).is_some());
+        let stray = DIRECT_KEYS.into_iter().find(|it| keys.get(it).is_some());
         return stray.map_or(Ok(None), |key| Err(keys.error(key, "needs switches = \"plain\"")));
     }
     if limits.is_some() {
         return Err(keys.error("switches", "only the simulator has plain ones; use `graywire sim`"));
     }
     let socket_bytes = keys.whole("socket_bytes", LEAST_SOCKET_FRAMES * frame_bytes..=1 << 30)?;
+    let shared_nics = keys.choice("shared_nics")?.unwrap_or_default();
+    if shared_nics && topology.ranks() * topology.nics >= MAX_RANKS {
+        let problem = format!(
+            "frames address under {MAX_RANKS} sockets, so ranks this many open one NIC each"
+        );
+        return Err(keys.error("shared_nics", problem));
+    }
+    let cost = |key| match keys.duration(key)?.unwrap_or_default() {
+        time if time > Duration::from_secs(1) => Err(keys.error(key, "must be at most 1s")),
+        time => Ok(time),
+    };
     Ok(Some(Direct {
+        shared_nics,
+        packet_time: cost("packet_time")?,
+        host_queue: keys.whole("host_queue", 1..=1 << 24)?.unwrap_or(HOST_QUEUE),
+        store_time: cost("store_time")?,
         subnets: keys.choice("subnets")?.unwrap_or_default(),
         ecn: keys.choice("ecn")?.unwrap_or_default(),
         socket_bytes: socket_bytes.unwrap_or(SOCKET_BYTES),

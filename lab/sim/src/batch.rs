@@ -5,6 +5,13 @@ use graywire_wire::{Time, prefetch};
 /// What a paused process's socket holds before it overflows.
 const SOCKET_BYTES: usize = 1 << 20;
 
+/// Both ways of a cable or a socket, as its host sees them.
+#[derive(Debug, Default)]
+pub(crate) struct Duplex {
+    pub inbound: Batch,
+    pub outbound: Batch,
+}
+
 /// Frames in the order of their times, packed end to end.
 #[derive(Debug, Default)]
 pub(crate) struct Batch {
@@ -37,6 +44,22 @@ impl Batch {
     pub fn push(&mut self, at: Time, frame: &[u8]) {
         self.room(frame.len()).copy_from_slice(frame);
         self.commit(at, frame.len());
+    }
+
+    /// As [`push`](Self::push), into a socket that may be full.
+    pub fn offer(&mut self, at: Time, frame: &[u8]) {
+        self.tidy();
+        match self.end - self.start_of(self.taken) < SOCKET_BYTES {
+            true => self.push(at, frame),
+            false => self.missed += 1,
+        }
+    }
+
+    /// Reuses the room of the frames that have been taken, if they are most.
+    pub fn tidy(&mut self) {
+        if self.taken >= self.len() {
+            self.forget_taken();
+        }
     }
 
     /// The time of the first frame.
@@ -77,13 +100,8 @@ impl Batch {
         if self.len() == 0 {
             std::mem::swap(self, other);
         } else {
-            self.forget_taken();
             while let Some((at, frame)) = other.pop(Time::NEVER) {
-                if self.end < SOCKET_BYTES {
-                    self.push(at, frame);
-                } else {
-                    self.missed += 1;
-                }
+                self.offer(at, frame);
             }
         }
         other.clear();

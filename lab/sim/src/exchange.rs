@@ -85,8 +85,10 @@ impl Exchange<'_> {
                 match port.neighbour {
                     Neighbour::Host(rank) => {
                         let server = &mut self.servers[(rank / nics % servers_per_leaf) as usize];
-                        let inbound = &mut server.hosts[(rank % nics) as usize].from_leaf;
-                        frames += hand_over(&mut port.outbound, inbound, &mut server.wake);
+                        let mut wake = server.wake;
+                        let inbound = &mut server.cable((rank % nics) as usize).inbound;
+                        frames += hand_over(&mut port.outbound, inbound, &mut wake);
+                        server.wake = wake;
                     }
                     Neighbour::Switch {
                         id: SwitchId::Spine(spine) | SwitchId::Leaf(spine),
@@ -104,10 +106,13 @@ impl Exchange<'_> {
     }
 
     fn move_from_hosts(self) {
-        for host in self.servers.iter_mut().flat_map(|server| &mut server.hosts) {
-            let (leaf, port) = self.topology.attachment(host.rank);
-            let leaf = &mut self.leaves[leaf as usize % self.leaves.len()];
-            hand_over(&mut host.to_leaf, &mut leaf.ports[port as usize].inbound, &mut leaf.wake);
+        for server in self.servers {
+            for rail in 0..server.hosts.len() {
+                let (leaf, port) = self.topology.attachment(server.hosts[rail].rank);
+                let leaf = &mut self.leaves[leaf as usize % self.leaves.len()];
+                let inbound = &mut leaf.ports[port as usize].inbound;
+                hand_over(&mut server.cable(rail).outbound, inbound, &mut leaf.wake);
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use graywire_engine::Votes;
 use graywire_judge::Entry;
 use graywire_wire::{Rank, Time};
 
-use crate::batch::Batch;
+use crate::batch::Duplex;
 use crate::caller::Caller;
 use crate::process::{Boot, Input, Output, Process};
 use crate::setup::Setup;
@@ -28,8 +28,8 @@ pub(crate) struct Host {
     pub life: Life,
     pub carrier: bool,
     pub extra_compute: Duration,
-    pub from_leaf: Batch,
-    pub to_leaf: Batch,
+    /// One for each of its endpoints.
+    pub sockets: Vec<Duplex>,
     pub neighbours: Arc<View>,
     /// The histories of earlier processes, by workload.
     entries: Vec<Vec<Entry>>,
@@ -44,8 +44,7 @@ impl Host {
             life: Life::Running,
             carrier: true,
             extra_compute: Duration::ZERO,
-            from_leaf: Batch::default(),
-            to_leaf: Batch::default(),
+            sockets: setup.map.endpoints_of(rank).iter().map(|_| Duplex::default()).collect(),
             entries: vec![Vec::new(); setup.workloads.len()],
             neighbours,
             process: None,
@@ -55,10 +54,16 @@ impl Host {
     }
 
     pub fn boot(&mut self, setup: &Setup, now: Time, output: &mut Output) {
-        self.from_leaf.clear();
+        self.sockets.iter_mut().for_each(|socket| socket.inbound.clear());
         let Self { rank, incarnation, carrier, extra_compute, .. } = *self;
         let boot = Boot { rank, incarnation, carrier, extra_compute, neighbours: &self.neighbours };
         self.process = Some(Process::boot(&boot, setup, now, output));
+    }
+
+    /// Its socket on the NIC of this `rail`, which it must have opened.
+    pub fn socket_on(&mut self, rail: usize) -> &mut Duplex {
+        let index = rail % self.sockets.len();
+        &mut self.sockets[index]
     }
 
     pub fn votes(&self) -> Option<Votes> {
@@ -118,7 +123,9 @@ impl Host {
 
     /// When it next runs, in a round that ends at `end`.
     pub fn next_wake(&self, setup: &Setup, end: Time) -> Time {
-        self.running().map_or(Time::NEVER, |it| it.next_wake(setup, self.from_leaf.first_at(), end))
+        let frames_at = self.sockets.iter().map(|socket| socket.inbound.first_at());
+        let frame_at = frames_at.fold(Time::NEVER, Time::min);
+        self.running().map_or(Time::NEVER, |it| it.next_wake(setup, frame_at, end))
     }
 
     /// When it will have done what it last woke for.
@@ -135,7 +142,7 @@ impl Host {
     pub fn run(&mut self, setup: &Setup, now: Time, output: &mut Output) {
         if let Some(process) = &mut self.process {
             process.extra_compute = self.extra_compute;
-            process.run(setup, now, [&mut self.from_leaf, &mut self.to_leaf], output);
+            process.run(setup, now, &mut self.sockets, output);
         }
     }
 

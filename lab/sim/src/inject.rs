@@ -20,6 +20,10 @@ impl World {
         let (now, topology) = (self.now, self.topology());
         while let Some(change) = self.timeline.poll_change(now) {
             self.sample();
+            let is_fault = |it: &Change| self.timeline.events()[it.event].is_fault();
+            if is_fault(&change) && !self.recording.changes.iter().any(is_fault) {
+                self.take_traffic();
+            }
             self.recording.changes.push(Change { at: now, ..change });
             let event = &self.timeline.events()[change.event];
             for chassis in self.switches.iter_mut().filter_map(|switch| switch.chassis.as_mut()) {

@@ -8,11 +8,11 @@
 //! |---|---|
 //! | Time, in rounds | `world`, with its `setup`; `inject` applies events, and `crew` shares out threads |
 //! | The fabric | `switch`, `store`; `exchange` moves each `batch` of frames over its link |
-//! | A rank | `server`, `host`, `process`, and its `view` of its peers |
+//! | A rank | `server` with its `kernel`, `host`, `process`, and its `view` of its peers |
 //! | What it runs | `worker`, `workload`, `prelude`, and an unruly `caller` |
 //! | Scale models | `room` chooses one, `processor` charges for computing, and inputs are `deferred` |
 //! | Large runs | `twin` and `landmarks` spare them time and memory |
-//! | Checks | [`campaign`] draws faults at random, and `losses` compares counters with the wire |
+//! | Checks | [`campaign`] draws faults at random, `losses` compares counters with the wire, and `traffic` counts the load |
 
 mod attempts;
 mod batch;
@@ -24,6 +24,7 @@ mod error;
 mod exchange;
 mod host;
 mod inject;
+mod kernel;
 mod landmarks;
 mod losses;
 mod memory;
@@ -36,14 +37,18 @@ mod server;
 mod setup;
 mod store;
 mod switch;
+mod traffic;
 mod twin;
 mod view;
 mod worker;
 mod workload;
 mod world;
 
+use std::time::Duration;
+
 use graywire_judge::{Recording, Report};
 use graywire_scenario::{Scale, Scenario, UNTIMED_STEPS};
+use graywire_wire::Time;
 
 pub use error::Error;
 pub use losses::{Loss, audit_losses};
@@ -51,6 +56,7 @@ pub use processor::Work;
 use room::check_memory;
 pub use room::{fit, model, timed_model};
 use setup::Setup;
+pub use traffic::Traffic;
 use world::World;
 
 /// Simulates `scenario`.
@@ -63,6 +69,26 @@ pub fn run_watched(
     scenario: &Scenario,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Recording, Error> {
+    Ok(run_world(scenario, Time::NEVER, progress)?.finish().0)
+}
+
+/// As [`run`], with counts of the load. A job that has collapsed is slow to simulate, so this ends
+/// after the `longest` time. Only a scenario with `shared_nics` or a `packet_time` has its frames
+/// and packets counted.
+pub fn count_traffic(
+    scenario: &Scenario,
+    longest: Duration,
+) -> Result<(Recording, Traffic), Error> {
+    let mut world = run_world(scenario, Time::ZERO + longest, &|_| {})?;
+    let traffic = world.take_traffic();
+    Ok((world.finish().0, traffic))
+}
+
+fn run_world(
+    scenario: &Scenario,
+    ends_by: Time,
+    progress: &(dyn Fn(u64) + Sync),
+) -> Result<World, Error> {
     if scenario.fabric.direct.is_some()
         && (scenario.scale != Scale::FULL || scenario.charges_computing)
     {
@@ -70,11 +96,12 @@ pub fn run_watched(
     }
     check_memory(scenario, 1)?;
     let mut world = World::new(Setup::new(scenario, &[]))?;
+    world.ends_by = ends_by;
     match world.setup.is_large {
         true => crew::on_alert(|| world.run(progress))?,
         false => world.run(progress)?,
     }
-    Ok(world.finish().0)
+    Ok(world)
 }
 
 /// What the ranks do in a [`timed_model`] of `scenario` while they have calls open, and what the

@@ -12,7 +12,7 @@ use graywire_transport::Queue;
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time};
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Duplex};
 use crate::caller::{Caller, Ending};
 use crate::processor::{Meter, Processors, Work};
 use crate::setup::Setup;
@@ -65,6 +65,8 @@ pub(crate) struct Process {
     /// What stragglers add to each gap.
     pub extra_compute: Duration,
     rank: Rank,
+    /// The index of its endpoint on the NIC that it owns.
+    home: usize,
     neighbours: Arc<View>,
     /// The end of a step, kept from the caller until the events aimed at that moment have struck.
     held: Option<Completion>,
@@ -87,7 +89,8 @@ impl Process {
     pub fn boot(host: &Boot<'_>, setup: &Setup, now: Time, output: &mut Output) -> Self {
         let config = setup.engine(host.rank, host.incarnation);
         let mut engine = Engine::new(config, Arc::new(DirtyHeap), host.neighbours.clone(), now);
-        engine.carrier(0).handle_carrier(now, host.carrier);
+        let home = host.neighbours.own % setup.map.endpoints_of(host.rank).len();
+        engine.carrier(home).handle_carrier(now, host.carrier);
         let mut workers = Vec::new();
         for (index, workload) in setup.workloads.iter().enumerate() {
             let Some(member) = workload.members.iter().position(|&rank| rank == host.rank) else {
@@ -121,6 +124,7 @@ impl Process {
             inputs: VecDeque::new(),
             extra_compute: host.extra_compute,
             rank: host.rank,
+            home,
             neighbours: host.neighbours.clone(),
             held: None,
             ran_at: now,
@@ -160,36 +164,36 @@ impl Process {
     }
 
     /// One wake-up: all input, then as many turns of the driver's loop as the engine asks for.
-    pub fn run(
-        &mut self,
-        setup: &Setup,
-        now: Time,
-        [from_leaf, to_leaf]: [&mut Batch; 2],
-        output: &mut Output,
-    ) {
+    pub fn run(&mut self, setup: &Setup, now: Time, sockets: &mut [Duplex], output: &mut Output) {
         self.ran_at = now;
-        self.take_input(setup, now, from_leaf);
-        let comes_to_rest = (0..MOST_TURNS).any(|_| !self.take_turn(setup, now, to_leaf, output));
+        for (index, socket) in sockets.iter_mut().enumerate() {
+            self.take_frames(setup, now, index, &mut socket.inbound);
+        }
+        self.take_input(now);
+        let comes_to_rest = (0..MOST_TURNS).any(|_| !self.take_turn(setup, now, sockets, output));
         assert!(comes_to_rest, "rank {}'s engine spins at {now:?}", self.rank);
         if let Some(processors) = &setup.processors {
             self.pay(now, processors, output);
         }
     }
 
-    fn take_input(&mut self, setup: &Setup, now: Time, frames: &mut Batch) {
+    fn take_frames(&mut self, setup: &Setup, now: Time, index: usize, frames: &mut Batch) {
         while let Some((at, frame)) = frames.pop(now) {
             // The kernel dates what it receives.
             if setup.scenario.fabric.direct.is_some() {
-                self.engine.carrier(0).handle_arrival(at, true);
+                self.engine.carrier(index).handle_arrival(at, true);
             } else {
-                self.engine.carrier(0).handle_cable_arrival(at);
+                self.engine.carrier(index).handle_cable_arrival(at);
             }
             self.meter.iter_mut().for_each(|meter| meter.count_frame(frame));
-            self.engine.carrier(0).handle_frame(now, frame);
+            self.engine.carrier(index).handle_frame(now, frame);
         }
         if let missed @ 1.. = frames.take_missed() {
-            self.engine.carrier(0).handle_missed(missed);
+            self.engine.carrier(index).handle_missed(missed);
         }
+    }
+
+    fn take_input(&mut self, now: Time) {
         while self.inputs.front().is_some_and(|&(at, _)| at <= now)
             && let Some((_, input)) = self.inputs.take_next()
         {
@@ -201,7 +205,7 @@ impl Process {
                 Input::Exit { process, votes } => {
                     self.engine.handle_exit_with(now, process, false, votes)
                 }
-                Input::Carrier(up) => self.engine.carrier(0).handle_carrier(now, up),
+                Input::Carrier(up) => self.engine.carrier(self.home).handle_carrier(now, up),
             }
         }
     }
@@ -211,7 +215,7 @@ impl Process {
         &mut self,
         setup: &Setup,
         now: Time,
-        to_leaf: &mut Batch,
+        sockets: &mut [Duplex],
         output: &mut Output,
     ) -> bool {
         let has_called = self.work(setup, now, output);
@@ -220,7 +224,7 @@ impl Process {
             return false;
         }
         output.locals.extend(std::iter::from_fn(|| self.engine.poll_local()));
-        self.transmit(setup, now, to_leaf);
+        self.transmit(setup, now, sockets);
         let (rank, engine) = (self.rank, &mut self.engine);
         output.appends.extend(std::iter::from_fn(|| Some((rank, engine.poll_append()?))));
         while let Some((at, event)) = engine.poll_event() {
@@ -280,16 +284,19 @@ impl Process {
         }
     }
 
-    fn transmit(&mut self, setup: &Setup, now: Time, to_leaf: &mut Batch) {
+    fn transmit(&mut self, setup: &Setup, now: Time, sockets: &mut [Duplex]) {
         let mut sent_at = now;
         if let Some((meter, processors)) = self.meter.as_mut().zip(setup.processors.as_ref()) {
             meter.count_input(self.neighbours.take_bytes_read());
             sent_at = now + meter.elapsed(processors);
         }
         let longest = setup.scenario.fabric.frame_bytes + MAX_OVERHEAD_BYTES;
-        while let Some((_, length)) = self.engine.poll_frame(now, 0, to_leaf.room(longest)) {
-            self.meter.iter_mut().for_each(|meter| meter.count_frame(to_leaf.room(length)));
-            to_leaf.commit(sent_at, length);
+        for (index, Duplex { outbound, .. }) in sockets.iter_mut().enumerate() {
+            while let Some((_, length)) = self.engine.poll_frame(now, index, outbound.room(longest))
+            {
+                self.meter.iter_mut().for_each(|meter| meter.count_frame(outbound.room(length)));
+                outbound.commit(sent_at, length);
+            }
         }
     }
 

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use graywire_engine::BOARD_WORDS;
+use graywire_scenario::Direct;
 use graywire_wire::{Time, prefetch};
 
+use crate::batch::Duplex;
 use crate::deferred::SharedInputs;
 use crate::host::Host;
+use crate::kernel::Kernel;
 use crate::process::{Input, Output};
 use crate::rng;
 use crate::setup::Setup;
@@ -20,6 +23,8 @@ const LOCAL_LATENCY: [Duration; 2] = [Duration::from_micros(1), Duration::from_m
 
 pub(crate) struct Server {
     pub hosts: Vec<Host>,
+    /// `None` if each rank's socket is its NIC's cable.
+    pub kernel: Option<Kernel>,
     pub output: Output,
     /// When a host next has something to do.
     pub wake: Time,
@@ -46,8 +51,11 @@ impl Server {
             });
             Host::new(setup, index * nics + nic, view, &mut output)
         };
+        let needs_kernel = |it: &Direct| it.shared_nics || !it.packet_time.is_zero();
+        let direct = setup.scenario.fabric.direct.filter(needs_kernel);
         Self {
             hosts: (0..nics).map(host).collect(),
+            kernel: direct.map(|it| Kernel::new(&it, nics)),
             output,
             wake: Time::ZERO,
             housekeeping_tasks_due: Time::NEVER,
@@ -55,10 +63,18 @@ impl Server {
         }
     }
 
+    /// The server's end of the link of this `rail`.
+    pub fn cable(&mut self, rail: usize) -> &mut Duplex {
+        match &mut self.kernel {
+            Some(kernel) => kernel.cable(rail),
+            None => self.hosts[rail].socket_on(rail),
+        }
+    }
+
     /// Among thousands of hosts, none is still in the cache from the last round.
     fn prefetch(&self) {
         self.hosts.iter().for_each(prefetch);
-        self.hosts.iter().for_each(|host| host.from_leaf.prefetch());
+        self.hosts.iter().flat_map(|host| &host.sockets).for_each(|it| it.inbound.prefetch());
     }
 
     /// Lives through the round from `start` to `end`.
@@ -67,6 +83,7 @@ impl Server {
         if setup.is_large {
             self.prefetch();
         }
+        self.kernel.iter_mut().for_each(|it| it.receive(&setup.map, &mut self.hosts, end));
         let mut wakes: Vec<_> = self.hosts.iter().map(|host| host.next_wake(setup, end)).collect();
         let mut held = vec![false; nics];
         while let Some((place, &wake)) = (wakes.iter().enumerate())
@@ -76,6 +93,7 @@ impl Server {
             let now = wake.max(start);
             let host = &mut self.hosts[place];
             host.run(setup, now, &mut self.output);
+            self.kernel.iter_mut().for_each(|it| it.send(&setup.map, host));
             (wakes[place], held[place]) = (host.next_wake(setup, end), host.is_held());
             let (from, sent_at) = (host.rank, host.busy_until().max(now));
             for (to, message) in self.output.locals.drain(..) {
@@ -90,6 +108,8 @@ impl Server {
                 wakes[place] = self.hosts[place].next_wake(setup, end);
             }
         }
+        self.kernel.iter_mut().for_each(|it| it.transmit(end));
+        wakes.extend(self.kernel.as_ref().map(Kernel::next_wake));
         self.wake = wakes.into_iter().min().unwrap_or(Time::NEVER);
         let workers = self.hosts.iter().flat_map(Host::workers);
         self.housekeeping_tasks_due =

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_engine::Config;
-use graywire_engine::NicMap;
-use graywire_scenario::{Milestone, Scale, Scenario};
+use graywire_engine::{Interfaces, NicMap};
+use graywire_scenario::{Fabric, Milestone, Scale, Scenario};
 use graywire_wire::{Key, Rank};
 
 use crate::attempts::Attempts;
@@ -49,7 +49,7 @@ pub(crate) struct Setup {
     /// `None` if computing takes no time.
     pub processors: Option<Processors>,
     pub attempts: Attempts,
-    map: Arc<NicMap>,
+    pub map: Arc<NicMap>,
 }
 
 impl Setup {
@@ -82,7 +82,7 @@ impl Setup {
             awaited_returns: returns.collect(),
             memory: None,
             processors: scenario.charges_computing.then(|| Processors::new(scenario)),
-            map: Arc::new(NicMap::one_each(Arc::new(fabric.layout()))),
+            map: Arc::new(nic_map(fabric)),
         }
     }
 
@@ -112,4 +112,15 @@ impl Setup {
             },
         }
     }
+}
+
+/// Each rank owns the NIC at its own place in its server.
+fn nic_map(fabric: &Fabric) -> NicMap {
+    let (layout, nics) = (Arc::new(fabric.layout()), fabric.topology.nics as usize);
+    if !fabric.direct.is_some_and(|it| it.shared_nics) {
+        return NicMap::one_each(layout);
+    }
+    let opens_all = |rank| Interfaces { names: Vec::from_iter(0..nics), preferred: rank % nics };
+    let interfaces = Vec::from_iter((0..layout.size() as usize).map(opens_all));
+    NicMap::new(layout, &interfaces)
 }

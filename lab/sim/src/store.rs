@@ -10,7 +10,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use graywire_engine::Append;
 use graywire_engine::outcome::Instance;
-use graywire_scenario::Cut;
+use graywire_scenario::{Cut, Scenario};
 use graywire_wire::{Rank, Time};
 
 use crate::process::Input;
@@ -18,6 +18,9 @@ use crate::rng;
 
 /// How long a write takes to be synced, and how long word of it takes to reach a rank.
 const LATENCY: [Duration; 2] = [Duration::from_micros(100), Duration::from_millis(2)];
+
+/// A store that has a queue of clients is looked at no more often than this.
+const TURNS_EVERY_NS: u64 = 1_000_000;
 
 /// How long after its sender's death a write that was already on its way may still be made.
 const AFTERLIFE: Duration = Duration::from_millis(50);
@@ -52,6 +55,11 @@ struct Stored {
 pub(crate) struct Store {
     /// When each instance but the last ended.
     pub restarts: Vec<Time>,
+    /// How many bytes of entries it has taken and given.
+    pub bytes: u64,
+    /// How long it takes to serve one client, and when it will have served those that wait.
+    client_time: Duration,
+    free_at: Time,
     log: Vec<Stored>,
     /// Where each key is in the log.
     places: BTreeMap<String, usize>,
@@ -63,7 +71,8 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    pub fn new(seed: u64, ranks: u32) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
+        let (seed, ranks) = (scenario.seed, scenario.fabric.topology.ranks());
         let session = |_| Session {
             cut: Cut::default(),
             unwritten: VecDeque::new(),
@@ -74,6 +83,9 @@ impl Store {
         };
         Self {
             restarts: Vec::new(),
+            bytes: 0,
+            client_time: scenario.fabric.direct.map_or(Duration::ZERO, |it| it.store_time),
+            free_at: Time::ZERO,
             log: Vec::new(),
             places: BTreeMap::new(),
             sessions: (0..ranks).map(session).collect(),
@@ -167,9 +179,10 @@ impl Store {
                 deliver(rank, Input::StoreInstance(instance));
             }
             if session.reads_at <= now {
-                self.log[session.read..]
-                    .iter()
-                    .for_each(|entry| deliver(rank, Input::Entry(entry.value.clone())));
+                for Stored { key, value, .. } in &self.log[session.read..] {
+                    self.bytes += (key.len() + value.len()) as u64;
+                    deliver(rank, Input::Entry(value.clone()));
+                }
                 (session.read, session.reads_at) = (self.log.len(), Time::NEVER);
             }
             if session.writes_at <= now {
@@ -179,6 +192,7 @@ impl Store {
         }
         writes.sort_by_key(|&(at, ..)| at);
         for (_, writer, Append { key, value }) in writes {
+            self.bytes += (key.len() + value.len()) as u64;
             let place = *self.places.entry(key.clone()).or_insert_with(|| {
                 self.log.push(Stored { key, value: value.into(), writers: Vec::new() });
                 self.log.len() - 1
@@ -200,11 +214,19 @@ impl Store {
         }
         let writes = !session.cut.to_store && !session.unwritten.is_empty();
         let reads = !session.cut.from_store && session.read < self.log.len();
-        for (has_work, at) in [(writes, &mut session.writes_at), (reads, &mut session.reads_at)] {
+        let work = [(writes, &mut session.writes_at, false), (reads, &mut session.reads_at, true)];
+        for (has_work, at, takes_turns) in work {
             if !has_work {
                 *at = Time::NEVER;
             } else if *at == Time::NEVER {
                 *at = now + rng::between(&mut self.rng, LATENCY[0], LATENCY[1]);
+                // As in the embedded store, a writer does not wait for the followers to be told.
+                if !self.client_time.is_zero() {
+                    self.free_at = self.free_at.max(now) + self.client_time;
+                    if takes_turns {
+                        *at = (*at).max(Time(self.free_at.0.next_multiple_of(TURNS_EVERY_NS)));
+                    }
+                }
             }
             self.wake = self.wake.min(*at);
         }

@@ -25,6 +25,7 @@ use crate::server::Server;
 use crate::setup::Setup;
 use crate::store::Store;
 use crate::switch::Switch;
+use crate::traffic::Traffic;
 
 /// How often to see whether the job is over.
 const REVIEW_EVERY: Duration = Duration::from_millis(4);
@@ -44,6 +45,9 @@ pub(crate) struct World {
     pub store: Store,
     pub timeline: Timeline,
     pub recording: Recording,
+    pub traffic: Traffic,
+    /// When a run ends, even if the job has not.
+    pub ends_by: Time,
     /// All that the switches have been charged for.
     pub switched: Work,
     /// The ranks that have had a process end with nobody to see it, or after a vote in a shrink.
@@ -68,7 +72,7 @@ impl World {
                 .map(|id| Switch::new(&setup, id))
                 .collect::<Result<_, _>>()?,
             servers: (0..topology.servers).map(|index| Server::new(&setup, index)).collect(),
-            store: Store::new(scenario.seed, topology.ranks()),
+            store: Store::new(scenario),
             timeline: Timeline::new(&scenario.events),
             recording: Recording {
                 slack: setup.sleep + setup.round,
@@ -76,6 +80,8 @@ impl World {
                 simulated: true,
                 ..Recording::default()
             },
+            traffic: Traffic::default(),
+            ends_by: Time::NEVER,
             switched: Work::default(),
             may_have_voted: BTreeSet::new(),
             passed: BTreeMap::new(),
@@ -102,7 +108,7 @@ impl World {
             self.round(review_at)?;
             if self.now >= review_at {
                 let before = self.furthest[0].0;
-                if self.review() {
+                if self.review() || self.now >= self.ends_by {
                     return Ok(());
                 }
                 if self.furthest[0].0 > before {
@@ -181,6 +187,7 @@ impl World {
 
         self.share_cores(end - start);
         self.collect();
+        self.traffic.collect(end, &mut self.servers);
         let servers = &mut self.servers;
         self.store.advance(end, |rank, input| post(servers, rank, end, input));
         self.inject()
@@ -251,6 +258,12 @@ impl World {
             Milestone::Return(step) => drop(self.setup.awaited_returns.remove(&step)),
             _ => {}
         }
+    }
+
+    /// The counts so far, which begin again.
+    pub fn take_traffic(&mut self) -> Traffic {
+        self.traffic.take_totals(&mut self.servers, &mut self.store.bytes);
+        std::mem::replace(&mut self.traffic, Traffic::starting(self.now))
     }
 
     pub fn sample(&mut self) {

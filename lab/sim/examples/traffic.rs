@@ -1,0 +1,54 @@
+//! How each step of a scenario in direct mode ended, and what it asked of the busiest rank, the
+//! servers and the store: `traffic FILE LONGEST [KEY=VALUE...]`. See `docs/clusters.md`.
+
+use std::collections::BTreeMap;
+use std::error::Error;
+use std::time::Duration;
+
+use graywire_judge::{Act, check};
+use graywire_scenario::{Options, Scenario, Target, parse_duration};
+use graywire_wire::Time;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let mut words = std::env::args().skip(1);
+    let path = words.next().ok_or("which scenario file?")?;
+    let longest = parse_duration(&words.next().ok_or("for how long at most?")?)?;
+    let scenario =
+        Scenario::load(path.as_ref(), &Options { set: words.collect(), ..Options::default() })?;
+    let (recording, traffic) = graywire_sim::count_traffic(&scenario, longest)?;
+    let since_start = |at: Time| at - recording.launched;
+    println!("{} ranks joined at {:.3?}", traffic.frames.len(), since_start(recording.started));
+
+    let mut outcomes = BTreeMap::<_, (u32, Time)>::new();
+    for entry in &recording.entries {
+        if let Act::Returned { id, outcome } = &entry.act {
+            let key = (id.step, id.attempt, format!("{outcome:?}"));
+            let (ranks, last_at) = outcomes.entry(key).or_default();
+            (*ranks, *last_at) = (*ranks + 1, entry.at.max(*last_at));
+        }
+    }
+    for ((step, attempt, outcome), (ranks, at)) in outcomes {
+        println!(
+            "step {step}, attempt {attempt}: {ranks} calls by {:.3?}: {outcome}",
+            since_start(at)
+        );
+    }
+    let findings = check(&recording.history(&scenario), recording.slack);
+    findings.inexact.iter().chain(&findings.disagreed).take(1).for_each(|it| println!("{it}"));
+
+    let (mut frames, (rank, most)) = (traffic.frames.clone(), traffic.busiest_rank());
+    frames.sort_unstable();
+    println!("frames: {most} at rank {rank}, and {} at the median", frames[frames.len() / 2]);
+    println!(
+        "{} frames found a queue full; the store moved {} bytes",
+        traffic.dropped_frames, traffic.store_bytes
+    );
+    for event in &scenario.events {
+        if let [Target::Server(server)] = event.targets[..] {
+            let most = traffic.most_packets_a_second(server, event.lasts.unwrap_or(Duration::MAX));
+            println!("s{server} was sent up to {most} packets a second");
+            println!("in each 100 ms: {:?}", traffic.packets_to(server));
+        }
+    }
+    Ok(())
+}

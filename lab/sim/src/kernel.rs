@@ -1,0 +1,194 @@
+//! What lies between a server's sockets and its NICs in direct mode: one queue for all packets.
+//!
+//! Each packet, sent or received, takes the scenario's `packet_time`, and one that finds `host_queue`
+//! others ahead of it is dropped. Consecutive frames between the same two sockets are one packet,
+//! as they are one datagram, or one call of segmentation offload.
+
+use std::time::Duration;
+
+use graywire_engine::NicMap;
+use graywire_scenario::Direct;
+use graywire_wire::frame::{self, HEADER_BYTES, TRAILER_BYTES};
+use graywire_wire::{Frame, FrameKind, Time};
+
+use crate::batch::{Batch, Duplex};
+use crate::host::Host;
+
+/// The most that one datagram holds.
+const PACKET_BYTES: usize = 64 << 10;
+/// Switches route by NIC. The two endpoints follow a frame's body, and stand for UDP's ports.
+const PORTS_BYTES: usize = 4;
+
+/// A frame's source and destination.
+type Ends = [u32; 2];
+
+pub(crate) struct Kernel {
+    queue: Queue,
+    nics: Vec<Nic>,
+    /// The server that each packet was for, since these were last taken.
+    pub sent_to: Vec<u32>,
+    /// How many frames each rank has sent and been sent, but for the detector's probes.
+    pub frames: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Nic {
+    cable: Duplex,
+    /// Frames in the queue, each dated when it leaves that.
+    queued: Duplex,
+    /// The latest packets received and sent.
+    latest: [Packet; 2],
+}
+
+#[derive(Clone, Copy, Default)]
+struct Packet {
+    ends: Ends,
+    bytes: usize,
+    /// When it leaves the queue.
+    done_at: Time,
+}
+
+struct Queue {
+    packet_time: Duration,
+    longest_wait: Duration,
+    free_at: Time,
+    dropped_frames: u64,
+}
+
+impl Queue {
+    /// When a frame that comes `at` leaves, unless it is dropped, and whether it begins a packet.
+    fn admit(
+        &mut self,
+        at: Time,
+        ends: Ends,
+        bytes: usize,
+        latest: &mut Packet,
+    ) -> (Option<Time>, bool) {
+        let is_open = latest.done_at >= at && latest.done_at <= at + self.longest_wait;
+        if latest.ends == ends && is_open && latest.bytes + bytes <= PACKET_BYTES {
+            latest.bytes += bytes;
+            return (Some(latest.done_at), false);
+        }
+        let done_at = match self.packet_time {
+            Duration::ZERO => at,
+            _ if self.free_at > at + self.longest_wait => {
+                self.dropped_frames += 1;
+                return (None, true);
+            }
+            time => self.free_at.max(at) + time,
+        };
+        (self.free_at, *latest) = (done_at, Packet { ends, bytes, done_at });
+        (Some(done_at), true)
+    }
+}
+
+impl Kernel {
+    pub fn new(direct: &Direct, nics: u32) -> Self {
+        let (packet_time, free_at) = (direct.packet_time, Time::ZERO);
+        let longest_wait = packet_time * direct.host_queue;
+        Self {
+            queue: Queue { packet_time, longest_wait, free_at, dropped_frames: 0 },
+            nics: (0..nics).map(|_| Nic::default()).collect(),
+            sent_to: Vec::new(),
+            frames: vec![0; nics as usize],
+        }
+    }
+
+    pub fn cable(&mut self, rail: usize) -> &mut Duplex {
+        &mut self.nics[rail].cable
+    }
+
+    pub fn dropped_frames(&self) -> u64 {
+        self.queue.dropped_frames
+    }
+
+    /// When a frame next leaves the queue.
+    pub fn next_wake(&self) -> Time {
+        let queued = self.nics.iter().flat_map(|it| [&it.queued.inbound, &it.queued.outbound]);
+        queued.map(Batch::first_at).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Queues what the cables have brought, and gives the sockets what leaves the queue by `end`.
+    pub fn receive(&mut self, map: &NicMap, hosts: &mut [Host], end: Time) {
+        let (first_rank, mut unwrapped) = (hosts[0].rank, Vec::new());
+        for (rail, Nic { cable, queued, latest }) in self.nics.iter_mut().enumerate() {
+            queued.inbound.tidy();
+            while let Some((at, bytes)) = cable.inbound.pop(Time::NEVER) {
+                let ends = ports_of(bytes).unwrap_or_default();
+                if let (Some(at), _) = self.queue.admit(at, ends, bytes.len(), &mut latest[0]) {
+                    queued.inbound.push(at, bytes);
+                }
+            }
+            while let Some((at, bytes)) = queued.inbound.pop(end) {
+                // What is damaged, or another tenant's, goes to the NIC's owner.
+                let (place, bytes) = match Frame::parse(bytes).zip(ports_of(bytes)) {
+                    Some((frame, ends)) => {
+                        let body = &frame.body[..frame.body.len() - PORTS_BYTES];
+                        let place = (map.rank_of(ends[1]) - first_rank) as usize;
+                        self.frames[place] += u64::from(frame.kind != FrameKind::HostProbe);
+                        (place, readdress(&frame, ends, [body, &[]], &mut unwrapped))
+                    }
+                    None => (rail, bytes),
+                };
+                hosts[place].socket_on(rail).inbound.offer(at, bytes);
+            }
+        }
+    }
+
+    /// Queues what `host` has sent.
+    pub fn send(&mut self, map: &NicMap, host: &mut Host) {
+        let (place, mut wrapped) = (host.rank as usize % self.nics.len(), Vec::new());
+        for (socket, &endpoint) in host.sockets.iter_mut().zip(map.endpoints_of(host.rank)) {
+            let nic = &mut self.nics[map.nics().place_of(map.nic_of(endpoint))];
+            while let Some((at, bytes)) = socket.outbound.pop(Time::NEVER) {
+                let frame = Frame::parse(bytes).expect("an engine sends only valid frames");
+                let ends = [frame.source, frame.destination];
+                let nics = ends.map(|it| map.nic_of(it));
+                let (at, is_first) = self.queue.admit(at, ends, bytes.len(), &mut nic.latest[1]);
+                self.frames[place] += u64::from(frame.kind != FrameKind::HostProbe);
+                self.sent_to.extend(is_first.then(|| map.nics().server_of(nics[1])));
+                let ports = ends.map(|it| (it as u16).to_le_bytes());
+                let bytes =
+                    readdress(&frame, nics, [frame.body, ports.as_flattened()], &mut wrapped);
+                at.into_iter().for_each(|at| nic.queued.outbound.push(at, bytes));
+            }
+            socket.outbound.clear();
+        }
+    }
+
+    /// Gives the cables what leaves the queue by `end`.
+    pub fn transmit(&mut self, end: Time) {
+        for Nic { cable, queued, .. } in &mut self.nics {
+            while let Some((at, bytes)) = queued.outbound.pop(end) {
+                cable.outbound.push(at, bytes);
+            }
+            queued.outbound.tidy();
+        }
+    }
+}
+
+/// The endpoints that a frame on the wire claims to be between, if a kernel sent it.
+fn ports_of(bytes: &[u8]) -> Option<Ends> {
+    use FrameKind::{Ack, Data, HostProbe, PathCheck};
+    FrameKind::of(bytes).filter(|kind| matches!(kind, Data | PathCheck | Ack | HostProbe))?;
+    let &[a, b, c, d, ..] = bytes.last_chunk::<{ PORTS_BYTES + TRAILER_BYTES }>()?;
+    Some([[a, b], [c, d]].map(|it| u16::from_le_bytes(it).into()))
+}
+
+/// `frame`, between other `ends` and with another body.
+fn readdress<'a>(
+    frame: &Frame<'_>,
+    ends: Ends,
+    body: [&[u8]; 2],
+    out: &'a mut Vec<u8>,
+) -> &'a [u8] {
+    out.resize(HEADER_BYTES, 0);
+    body.iter().for_each(|part| out.extend_from_slice(part));
+    let body_bytes = out.len() - HEADER_BYTES;
+    out.extend([0; TRAILER_BYTES]);
+    frame::seal_on_path(out, frame.kind, frame.path, ends[0], ends[1], body_bytes);
+    if frame.congested {
+        frame::mark_congested(out);
+    }
+    out
+}
