@@ -1,6 +1,6 @@
 # X6601: An all-to-all among ranks that read slowly collapses after a server was paused
 
-**State:** open. It is traced, and six attempts failed.
+**State:** mended.
 
 **Found by.** A developer, who tried the case that [X4604](X4604-a-large-recovery-floods-its-cores.md) had left.
 
@@ -27,8 +27,9 @@ It also moved the timing of `a_job_that_never_pauses_is_mostly_in_time_on_slower
 So the searches are not the only cause. With that attempt, the 256 real ranks took 4.1 s with no pause. After one they took over 25 s with no checks through third servers, 9.5 s with no searches at all, and 1.4 s with no copies by other rails either.
 Those are single runs, on a busy machine.
 
-What is left to try is to tell the router how many ranks a call sends to one, so that both its copies and its searches take turns as crowded ones do. That would delay the way round a real cut by 16 ms for each rank.
+**Fix.** Probes, copies and searches all [back off](../backing-off.md), and a server's ranks take turns at one search. No one of those was enough, which is why the six failed.
+The test's 32 ranks now end 0.15 s after a pause of 0.3 s and 0.25 s after one of 1 s, and the 64 end 0.2 s after one of 1 s.
 
-**Test.** `crates/engine/tests/job/crowds.rs`, `known_issue_an_all_to_all_is_slow_to_end_after_a_server_was_paused`.
+**Test.** `crates/engine/tests/job/crowds.rs`, `an_all_to_all_ends_soon_after_a_server_was_paused`.
 
-**Cost.** None.
+**Cost.** That of backing off.

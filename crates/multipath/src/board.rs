@@ -12,13 +12,20 @@ use graywire_topology::NicId;
 use graywire_wire::{Rank, Time};
 
 /// How many words each rank publishes.
-pub const BOARD_WORDS: usize = 4 + PATH_WORDS;
+pub const BOARD_WORDS: usize = 4 + PATH_WORDS + 2 * SERVER_WORDS;
 /// In a larger job, far NICs share words.
 const PATH_WORDS: usize = 4096;
+/// And far servers share these, of which each [`Topic`] has as many.
+const SERVER_WORDS: usize = 256;
 const IN_FLIGHT: usize = 0;
 const HEARTBEAT: usize = 1;
 const LATEST: usize = 2;
 const PEAK_RATE: usize = 3;
+
+/// A topic's time is in ticks of this length.
+const TICK_NS: u64 = 1 << 16;
+const MOST_TICKS_AHEAD: u64 = 1 << 14;
+const VALUE_MASK: u32 = (1 << 24) - 1;
 
 /// Memory that all the ranks of a server can read: [`BOARD_WORDS`] words for each, which start as zero.
 pub trait Board: Send + Sync {
@@ -66,7 +73,37 @@ pub(crate) struct PathReport {
     pub is_stalled: bool,
 }
 
+/// What a rank publishes of its searches for a far server: a time, and 24 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Topic {
+    Turn,
+    Answer,
+}
+
 impl dyn Board {
+    pub(crate) fn publish_on(&self, now: Time, topic: Topic, server: u32, value: u32) {
+        let (index, tag) = server_place(topic, server);
+        let rest = u32::from(tag) << 24 | value & VALUE_MASK;
+        self.publish(index, (now.0 / TICK_NS) << 32 | u64::from(rest));
+    }
+
+    /// When `peer` last published on `topic` for `server`, and what.
+    pub(crate) fn word_on(
+        &self,
+        now: Time,
+        peer: Rank,
+        topic: Topic,
+        server: u32,
+    ) -> Option<(Time, u32)> {
+        let (index, tag) = server_place(topic, server);
+        let word =
+            Some(self.word_of(peer, index)).filter(|&it| it != 0 && (it >> 24) as u8 == tag)?;
+        // The ticks wrap, and a peer may have read the clock a moment after this rank.
+        let latest = now.0 / TICK_NS + MOST_TICKS_AHEAD;
+        let age = (latest as u32).wrapping_sub((word >> 32) as u32);
+        Some((Time(latest.checked_sub(age.into())? * TICK_NS), word as u32 & VALUE_MASK))
+    }
+
     pub(crate) fn publish_in_flight(&self, bytes: usize) {
         self.publish(IN_FLIGHT, bytes as u64);
     }
@@ -129,4 +166,10 @@ impl dyn Board {
 
 fn path_index(far: NicId) -> usize {
     4 + far as usize % PATH_WORDS
+}
+
+/// The index of a word, and the tag that tells apart the servers which share it.
+fn server_place(topic: Topic, server: u32) -> (usize, u8) {
+    let (tag, place) = (server as usize / SERVER_WORDS, server as usize % SERVER_WORDS);
+    (4 + PATH_WORDS + 2 * place + topic as usize, tag as u8)
 }

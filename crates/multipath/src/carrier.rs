@@ -3,6 +3,8 @@
 //! A [`Carrier`] is one endpoint's reliable transport, which is to this layer what a subflow's TCP is to
 //! multipath TCP. It has nothing to do with a PHY's carrier signal. `graywire-nic` has the one that ships.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use graywire_topology::{EndpointId, NicId};
 use graywire_wire::{Time, Verdict};
@@ -73,6 +75,11 @@ pub trait Carrier: HealthSource {
     /// The part of what it has lately sent to `to` that it had sent before, if it knows.
     fn repeats(&self, _to: EndpointId) -> f32 {
         0.0
+    }
+
+    /// How long its peers have lately taken to answer, if a busy host can make that long.
+    fn round_trip(&self, _now: Time) -> Duration {
+        Duration::ZERO
     }
 
     /// If `to` has let a retransmission timeout pass without an answer, since when it has owed one.
@@ -146,6 +153,9 @@ impl<C: Carrier + ?Sized> Carrier for Box<C> {
     }
     fn repeats(&self, to: EndpointId) -> f32 {
         (**self).repeats(to)
+    }
+    fn round_trip(&self, now: Time) -> Duration {
+        (**self).round_trip(now)
     }
     fn silent_since(&self, to: EndpointId) -> Option<Time> {
         (**self).silent_since(to)

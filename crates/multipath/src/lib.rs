@@ -15,6 +15,7 @@
 //! | `router::{copies, overdue}` | Which paths it is on, and when it needs another |
 //! | `router::{transfers, incoming}` | What goes to the carriers, and what comes from them |
 //! | `router::search` | Finding a path that works when the trusted ones do not |
+//! | `router::search::{rounds, turns}` | Its checks, and how a server's ranks share them |
 //! | `router::crowd` | Doing all that slowly, where every rank may be doing it to the same one |
 //! | `duplicates` | Accepting it once |
 //! | `paths` | Which ways there are to a peer |

@@ -126,6 +126,16 @@ impl Paths {
         thirds.filter(|&it| it != own).filter_map(first_hop).collect()
     }
 
+    /// The first two of `paths` of each [`Tier`], and only one that crosses rails.
+    pub fn sample(&self, mut paths: Vec<Path>, to: Rank, health: &Health) -> Vec<Path> {
+        let (mut room, mut seen) = ([2, 1, 2, 2_u32], BTreeSet::new());
+        paths.retain(|&path| {
+            let left = &mut room[self.tier_of(path, to, health) as usize];
+            seen.insert(path) && std::mem::replace(left, left.saturating_sub(1)) > 0
+        });
+        paths
+    }
+
     /// What kind of way to `to` a path is, by the verdicts.
     pub fn tier_of(&self, path: Path, to: Rank, health: &Health) -> Tier {
         let (nics, [near, far]) =

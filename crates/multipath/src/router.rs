@@ -27,7 +27,7 @@ use graywire_wire::{Rank, Time};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::board::Board;
+use crate::board::{Board, Topic};
 use crate::duplicates::{DuplicateFilter, first_sequence};
 use crate::health::Health;
 use crate::health::Path;
@@ -112,6 +112,11 @@ pub(crate) struct Router<C> {
     stuck_after: Duration,
     striping: Striping,
     searches: BTreeMap<SearchId, Search>,
+    board: Arc<dyn Board>,
+    /// What this rank has last put there of its searches for each far server, and when.
+    published: FxHashMap<(Topic, u32), (Time, u32)>,
+    /// When each far server last took a message.
+    heard_at: FxHashMap<u32, Time>,
     broadcast: Broadcast,
     /// When to look for overdue messages, if any are on their way.
     review_at: Time,
@@ -140,7 +145,10 @@ impl<C: Carrier> Router<C> {
             rank: config.rank,
             map: Arc::clone(&config.map),
             carriers,
-            scheduler: Scheduler::new(config, board),
+            scheduler: Scheduler::new(config, Arc::clone(&board)),
+            board,
+            published: FxHashMap::default(),
+            heard_at: FxHashMap::default(),
             granularity: config.granularity,
             stuck_after: search::stuck_after(config),
             striping: config.striping,
@@ -284,7 +292,7 @@ impl<C: Carrier> Router<C> {
         health: &Health,
     ) {
         let id = MessageId { from: self.rank, to, sequence };
-        self.note_answer(now, id);
+        self.note_answer(now, id, health);
         if !health.exited().contains(&at) {
             self.settle_at(id, at);
         }

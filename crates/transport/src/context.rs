@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use graywire_wire::{Direction, Rank, Time};
 
+use crate::backoff::Backoff;
 use crate::coupled::CoupledWindow;
 use crate::detour::Detours;
 use crate::mtu::PathMtu;
@@ -27,8 +28,7 @@ pub(crate) struct FlowContext {
     /// Frames lost with each peer with no sign of congestion, until a detector takes them.
     pub losses: BTreeMap<Rank, (Direction, u32)>,
     pub streams: u32,
-    /// How many flows it has sent on.
-    pub flows: u32,
+    pub backoff: Backoff,
     /// The paths that have lost large frames.
     pub mtus: BTreeMap<Rank, PathMtu>,
     /// When the kernel received the present frame, if the driver says.

@@ -15,6 +15,7 @@ use graywire_wire::{Direction, Frame, FrameKind, Rank, Time};
 use rustc_hash::FxHashMap;
 
 use crate::ack::Ack;
+use crate::backoff::Backoff;
 use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
 use crate::detour::{AckCopy, is_ack_copy};
@@ -60,6 +61,7 @@ impl Scheduler {
         let deadline = if turn.is_none() { flow.sender.deadline(config) } else { None };
         relist(&mut self.ready, id, &mut flow.turn, turn);
         relist(&mut self.waiting, id, &mut flow.deadline, deadline);
+        context.backoff.waiting_flows = self.waiting.len() as u32;
         self.backlog_bytes -= flow.backlog_bytes;
         flow.backlog_bytes = flow.sender.backlog_bytes();
         self.backlog_bytes += flow.backlog_bytes;
@@ -112,7 +114,7 @@ impl Endpoint {
                 link_free_at: Time::ZERO,
                 losses: BTreeMap::new(),
                 streams: 0,
-                flows: 0,
+                backoff: Backoff::new(&config),
                 mtus: BTreeMap::new(),
                 arrived_at: Time::NEVER,
                 waiting: Duration::ZERO,
@@ -135,6 +137,11 @@ impl Endpoint {
     /// the same `salt`. What was sent to any other process then proves nothing, even if it had the same incarnation.
     pub fn set_salt(&mut self, receiver: Rank, salt: u64) {
         self.context.signer.salts.insert(receiver, salt);
+    }
+
+    /// Learns how many ranks the job has. The more may be probing a silent peer, the slower each does.
+    pub fn set_job_size(&mut self, ranks: u32) {
+        self.context.backoff.ranks = ranks;
     }
 
     /// Queues `message`, to be retried until it is delivered or withdrawn. An `urgent` one goes ahead
@@ -200,7 +207,7 @@ impl Endpoint {
         let class = if is_coupled { BULK } else { BULK | UNCOUPLED };
         let order = if id.urgent { self.queued } else { (self.queued + wait) | class };
         let message = QueuedMessage { token, order, kind, crowd, queued_at: now, message };
-        flow.sender.push(now, &self.context.config, message);
+        flow.sender.push(now, &self.context, message);
         self.scheduler.refile(&mut self.context, id, flow);
     }
 
@@ -268,6 +275,11 @@ impl Endpoint {
             AckUrgency::Soon => self.held.hold(until, id, false),
             AckUrgency::OnceIdle => self.held.hold(until, id, true),
             AckUrgency::Now => self.acks_due.push_back(id),
+        }
+        if self.context.backoff.handle_heard(id.peer) {
+            for urgent in [true, false] {
+                self.with_sender(FlowId { urgent, ..id }, |sender, _| sender.hurry());
+            }
         }
         Some(())
     }
@@ -479,6 +491,11 @@ impl Endpoint {
     pub fn silent_since(&self, peer: Rank) -> Option<Time> {
         let flows = [true, false].map(|urgent| self.senders.get(&FlowId { peer, urgent }));
         flows.into_iter().filter_map(|flow| flow?.sender.silent_since()).min()
+    }
+
+    /// How long answers have lately taken on any flow, or zero if this NIC is emulated.
+    pub fn round_trip(&self, now: Time) -> Duration {
+        self.context.backoff.round_trip(now)
     }
 
     /// The part of the latest frames of payload to `peer` that were repeats.

@@ -32,6 +32,7 @@
 //! | `endpoint` | Whose turn it is |
 
 mod ack;
+mod backoff;
 mod base_rtt;
 mod context;
 mod coupled;

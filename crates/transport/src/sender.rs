@@ -3,6 +3,8 @@
 //! The sender decides when it needs an acknowledgement, and asks: at the end of each message and a
 //! few times a window. No answer that it may be waiting for is held back by a NIC that is idle.
 
+use std::time::Duration;
+
 use graywire_wire::{Direction, FrameKind, Rank, Time};
 
 use crate::ack::{Ack, span_segments};
@@ -78,11 +80,18 @@ pub(crate) struct Sender {
     interleaved: usize,
     /// The least [crowd](QueuedMessage::crowd) of the messages that have been queued since it was last idle.
     crowd: u32,
+    /// Whether all of those only check the path.
+    has_only_checks: bool,
+    /// What the NIC's [backoff](crate::backoff) has it wait, if its own timeout is shorter.
+    least_wait: Duration,
+    /// The same, on account of its latest round trip.
+    delay_wait: Duration,
+    /// Whether it has been [hurried](Self::hurry) since its last answer.
+    was_hurried: bool,
 }
 
 impl Sender {
     pub fn new(context: &mut FlowContext, id: FlowId) -> Self {
-        context.flows += 1;
         Self {
             id,
             is_coupled: !id.urgent && context.config.is_coupled(id.peer),
@@ -98,6 +107,10 @@ impl Sender {
             latest_bytes: 0,
             interleaved: 0,
             crowd: 0,
+            has_only_checks: false,
+            least_wait: Duration::ZERO,
+            delay_wait: Duration::ZERO,
+            was_hurried: false,
         }
     }
 
@@ -123,13 +136,30 @@ impl Sender {
         self.progress.flight.setbacks() >= HOPELESS_SETBACKS
     }
 
-    pub fn push(&mut self, now: Time, config: &TransportConfig, message: QueuedMessage) {
-        if self.outbox.oldest().is_none() && now - self.active_at > 4 * self.rtt.smoothed() {
-            self.window.reopen(config);
+    pub fn push(&mut self, now: Time, context: &FlowContext, message: QueuedMessage) {
+        let (is_idle, is_check) =
+            (self.outbox.oldest().is_none(), message.kind == FrameKind::PathCheck);
+        if is_idle && now - self.active_at > 4 * self.rtt.smoothed() {
+            self.window.reopen(&context.config);
+        }
+        if is_idle && now - self.active_at > self.delay_wait {
+            self.delay_wait = Duration::ZERO;
+        }
+        if is_idle || self.has_only_checks && !is_check {
+            (self.has_only_checks, self.least_wait) =
+                (is_check, context.backoff.first_wait(now, is_check));
         }
         self.crowd = self.outbox.oldest().map_or(message.crowd, |_| self.crowd.min(message.crowd));
         self.latest_bytes = message.message.body.len();
         self.outbox.push(message);
+    }
+
+    /// Learns that the peer has been heard again, so that the next probe may well be answered. A
+    /// peer that goes on being heard and does not answer is behind, and is left alone.
+    pub fn hurry(&mut self) {
+        if !std::mem::replace(&mut self.was_hurried, true) {
+            self.least_wait = Duration::ZERO;
+        }
     }
 
     pub fn withdraw(&mut self, context: &mut FlowContext, pick: impl FnMut(u64) -> bool) {
@@ -186,7 +216,8 @@ impl Sender {
         if *unanswered_probes == 0 && unanswered_bytes <= config.small_bytes() {
             timeout += config.max_ack_delay();
         }
-        (flight.flying_bytes() > 0).then(|| self.active_at + timeout)
+        (flight.flying_bytes() > 0)
+            .then(|| self.active_at + timeout.max(self.least_wait).max(self.delay_wait))
     }
 
     /// Acts on the deadline.
@@ -197,7 +228,11 @@ impl Sender {
         context.counters.timeouts += 1;
         context.outage.handle_timeout(now);
         context.detours.note_probe(self.id.peer);
-        self.rtt.set_crowd(context.config.kernel_flows(context.flows));
+        // A lost probe is likelier than a dead peer at first, unless this is one check of many.
+        if self.progress.unanswered_probes > 0 || self.has_only_checks {
+            let (peer, silence) = (self.id.peer, now - self.awaited_since);
+            self.least_wait = context.backoff.next_wait(now, peer, silence, self.has_only_checks);
+        }
         if self.progress.flight.is_exhausted() {
             self.restart(context);
         } else {
@@ -393,7 +428,9 @@ impl Sender {
         context.note_sizes(self.id.peer, arrived_bytes, news.lost_bytes);
         let Some(sent) = news.echoed else { return };
         self.rtt.sample(now - sent);
-        (self.active_at, self.probe_due) = (now, false);
+        context.backoff.sample(now, now - sent);
+        (self.delay_wait, self.was_hurried) = (context.backoff.wait_after(now - sent), false);
+        (self.active_at, self.probe_due, self.least_wait) = (now, false, Duration::ZERO);
         if !self.is_hopeless() {
             self.awaited_since = now;
         }

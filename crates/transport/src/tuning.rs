@@ -102,11 +102,6 @@ impl TransportConfig {
         self.scale.shrink(4 * GRAIN_BYTES)
     }
 
-    /// How many of `flows` a kernel carries. An emulated NIC's probes cost a peer only their time on its link.
-    pub(crate) fn kernel_flows(&self, flows: u32) -> u32 {
-        self.rate.map_or(flows, |_| 0)
-    }
-
     /// With no more than this unacknowledged, a sender is unlikely to be waiting for its window.
     pub(crate) fn small_bytes(&self) -> usize {
         self.scale.shrink(16 * GRAIN_BYTES)

@@ -107,8 +107,7 @@ fn known_issue_five_servers_that_reach_only_one_other_are_fenced_without_the_sto
 
 /// Few ranks that read very slowly stand for many that read quickly. With no pause it takes about 0.3 s.
 #[test]
-#[should_panic(expected = "the checks crowd it out")]
-fn known_issue_an_all_to_all_is_slow_to_end_after_a_server_was_paused() {
+fn an_all_to_all_ends_soon_after_a_server_was_paused() {
     let (mut job, paused) = (Job::new(4, 8), ranks_of([2]));
     let each = job.ranks().into_iter().map(|rank| (rank, Duration::from_micros(400)));
     job.reading_time.extend(each);

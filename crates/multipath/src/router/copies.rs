@@ -51,7 +51,7 @@ impl<C: Carrier> Router<C> {
         if !entry.is_delivered {
             entry.delivered_at = at;
         }
-        self.note_answer(now, id);
+        self.note_answer(now, id, health);
         if self.settle_at(id, at) && id.from != self.rank {
             self.send_receipt(now, (id, is_crowded), at, health);
         }

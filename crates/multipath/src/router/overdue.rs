@@ -12,6 +12,8 @@ use crate::health::{Health, Path};
 
 /// A path that still holds copies of messages this long after their sending is measured well enough by one.
 const STALE_AFTER: Duration = Duration::from_secs(2);
+/// Silence on so many rails is the peer's, or calls for a search. A third server's check has one.
+const MOST_SILENT_COPIES: usize = 2;
 
 impl<C: Carrier> Router<C> {
     pub(super) fn review(&mut self, now: Time, health: &Health) {
@@ -25,17 +27,25 @@ impl<C: Carrier> Router<C> {
         if !has_trouble && !self.scheduler.is_idle() && self.searches.is_empty() {
             return;
         }
+        let round_trip = self.round_trip(now);
         let is_overdue = |entry: &Outstanding| {
             let to = entry.message.id.to;
             // The wait doubles with each copy, in case it is the peer that has stopped.
             let backoff = self.granularity * ((1 << entry.copies.len().clamp(1, 12)) - 2);
             let backoff = backoff.max(self.copy_interval(&entry.message, entry.copies.len()));
+            let silent =
+                entry.copies.iter().filter(|it| self.scheduler.is_stuck(now, it.0, Duration::ZERO));
+            let most_silent = if entry.message.is_check() { 1 } else { MOST_SILENT_COPIES };
             entry.may_be_sent_again(now)
+                && silent.count() < most_silent
                 && !entry.copies.is_empty()
                 && !self
                     .search_for(&entry.message)
                     .is_some_and(|it| self.searches[&it].is_outage(now))
-                && entry.copies.last().is_none_or(|&(_, sent_at)| now - sent_at >= backoff)
+                && entry
+                    .copies
+                    .last()
+                    .is_none_or(|&(_, sent_at)| now - sent_at >= backoff.max(2 * round_trip))
                 && entry
                     .copies
                     .iter()

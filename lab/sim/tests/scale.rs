@@ -1,0 +1,82 @@
+//! How the load of a job in direct mode grows with its size, on hosts that pay for each packet.
+
+use std::path::Path;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use graywire_judge::{Act, Outcome, Recording, check};
+use graywire_scenario::{Options, Scenario};
+use graywire_sim::Traffic;
+
+const LOST_SERVER: u32 = 5;
+const LOST_FOR: Duration = Duration::from_millis(1500);
+/// What a count may grow by when the job doubles.
+const MOST_GROWTH: f64 = 1.3;
+
+fn run(set: &[&str], longest: Duration) -> (Recording, Traffic) {
+    let path =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/direct/lost-server.toml");
+    let options = Options { set: set.iter().map(|&it| it.into()).collect(), ..Options::default() };
+    let scenario = Scenario::load(&path, &options).unwrap();
+    let (recording, traffic) = graywire_sim::count_traffic(&scenario, longest).unwrap();
+    let findings = check(&recording.history(&scenario), recording.slack);
+    assert_eq!((findings.inexact, findings.disagreed), (vec![], vec![]), "{set:?}");
+    (recording, traffic)
+}
+
+/// How many calls of `step` ended in each way.
+fn outcomes(recording: &Recording, step: u64, is_wanted: impl Fn(&Outcome) -> bool) -> usize {
+    let is_match = |act: &Act| matches!(act, Act::Returned { id, outcome } if id.step == step && is_wanted(outcome));
+    recording.entries.iter().filter(|it| is_match(&it.act)).count()
+}
+
+/// A server is lost and replaced, among 36, 72 and 144 of two ranks. The store is `also` lost, if that is given.
+/// From 34 servers on, the tree of votes has two levels.
+fn lose_a_server(also: &[&str]) -> [Traffic; 3] {
+    [36, 72, 144].map(|servers| {
+        let size = format!("fabric.servers={servers}");
+        let shape = ["fabric.nics=2", "job.deadline=1s", "job.steps=2", "job.compute=20ms"];
+        let lasts = [0, 1].map(|event| format!("event.{event}.for={}ms", LOST_FOR.as_millis()));
+        let set = [&shape, also, &[&size, &lasts[0], &lasts[1]]].concat();
+        let (recording, traffic) = run(&set, 2 * LOST_FOR);
+        let names_it = |it: &Outcome| matches!(it, Outcome::Failed { cause, .. } if cause.contains("(server 5)"));
+        assert_eq!(outcomes(&recording, 1, names_it), 2 * (servers - 1), "{servers} servers");
+        assert_eq!(outcomes(&recording, 1, |it| *it == Outcome::Ok), 2 * servers, "{servers} servers");
+        traffic
+    })
+}
+
+static WITH_THE_STORE: LazyLock<[Traffic; 3]> = LazyLock::new(|| lose_a_server(&[]));
+
+#[track_caller]
+fn assert_grows_slowly(counts: [u64; 3]) {
+    let is_slow = |it: &[u64]| it[0] > 0 && it[1] as f64 <= MOST_GROWTH * it[0] as f64;
+    assert!(counts.windows(2).all(is_slow), "it grows too fast: {counts:?}");
+}
+
+#[test]
+#[should_panic(expected = "144 servers")]
+fn known_issue_the_busiest_ranks_frames_grow_with_the_job_when_the_store_is_lost() {
+    let store = r#"event.2={at="step 1 + 1ms",for="1500ms",target="store",kind="pause"}"#;
+    assert_grows_slowly(lose_a_server(&[store]).map(|it| it.busiest_rank().1));
+}
+
+#[test]
+#[should_panic(expected = "grows too fast")]
+fn known_issue_the_store_tells_every_rank_of_every_entry() {
+    assert_grows_slowly(WITH_THE_STORE.each_ref().map(|it| it.store_bytes));
+}
+
+#[test]
+fn a_silent_server_is_sent_at_most_2000_packets_a_second() {
+    let rates = WITH_THE_STORE.each_ref().map(|it| it.most_packets_a_second(LOST_SERVER, LOST_FOR));
+    assert!(rates.iter().all(|rate| (1..=2000).contains(rate)), "{rates:?}");
+}
+
+/// The root's server hears from all the others at once, and reads 10,000 packets a second.
+#[test]
+fn hosts_that_fall_behind_at_the_start_catch_up() {
+    let set = ["event=[]", "fabric.packet_time=100us", "job.steps=1", "job.compute=20ms"];
+    let (recording, _) = run(&set, Duration::from_millis(500));
+    assert_eq!(outcomes(&recording, 0, |it| *it == Outcome::Ok), 256);
+}
