@@ -205,12 +205,6 @@ fn the_deciders_are_given_time_to_agree_when_the_store_comes_back() {
     }
 }
 
-/// The deciders go round a slow store just as it shows another member's close.
-#[test]
-fn known_issue_a_store_that_forgets_costs_a_cause() {
-    replay(Family::Forgetful, &[(89_200_450, "two causes")]);
-}
-
 #[test]
 fn known_issue_two_rare_misjudgements() {
     replay(Family::Short, &[(91_204_989, "healthy s1.n0 was taken out")]);
