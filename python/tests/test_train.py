@@ -1,5 +1,7 @@
 """`graywire.torch.train` through faults, under DDP, FSDP2 and HSDP."""
 
+import contextlib
+import importlib
 import time
 from datetime import timedelta
 from types import SimpleNamespace
@@ -272,6 +274,50 @@ def test_a_message_that_is_late_fails_the_step_and_not_the_job(job, tmp_path):
         return train(counting(tmp_path, trip), 9).state["total"].item()
 
     assert job.run(main) == [72] * 2 and (tmp_path / "late").exists()
+
+
+def test_a_failure_that_a_step_swallows_still_fails_the_step(job, tmp_path):
+    job.size = 2
+
+    def main():
+        rank, pair = init(), dist.new_group([0, 1])
+
+        def build():
+            def step(n):
+                if (rank, n) == (1, 5) and not (tmp_path / "failed").exists():
+                    (tmp_path / "failed").touch()
+                    graywire.torch.communicator(pair).abandon()
+                with contextlib.suppress(RuntimeError):
+                    dist.all_reduce(total, group=pair)
+
+            return Run(step, {"total": (total := torch.ones(1))})
+
+        return train(build, 9, every=2).state["total"].item()
+
+    assert job.run(main) == [2**9] * 2
+
+
+def test_a_hook_that_only_fsdp2_holds_is_sealed(tmp_path):
+    def hooked(_, mesh):
+        def build():
+            model, calls = fully_shard(nn.Linear(4, 4), mesh=mesh), []
+            model.set_all_reduce_hook(lambda _: calls.append(0))
+            return Run(lambda n: model(torch.ones(4)).sum().backward(), {"model": model})
+
+        return build
+
+    drill = Drill(tmp_path, {"": (hooked, [])}, prepare=lambda: init_device_mesh("cpu", (4,)))
+    assert_refused(drill.run()[""], "`calls.0` has changed")
+
+
+def test_a_module_that_a_step_imports_from_its_package_is_sealed(tmp_path, monkeypatch):
+    (package := tmp_path / "hiding").mkdir()
+    (package / "__init__.py").write_text("def step(n):\n from . import place\n place.count += 1")
+    (package / "place.py").write_text("count = 0")
+    monkeypatch.syspath_prepend(tmp_path)
+    step, _ = importlib.import_module("hiding").step, importlib.import_module("hiding.place")
+    ends = Drill(tmp_path, {"": (lambda _: lambda: Run(step, {}), [])}).run()[""]
+    assert_refused(ends, "`hiding.place.count` has changed")
 
 
 def test_a_rank_that_comes_first_disturbs_no_message_of_the_others(job, tmp_path):

@@ -5,6 +5,7 @@ A name that begins with a bug's is the script of that bug, as it reads with `bui
 
 import copy
 import functools
+import io
 import itertools
 import os
 import random
@@ -19,7 +20,7 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
-from torch.nn.utils import prune
+from torch.nn.utils import parametrize, prune
 from training import Drill, assert_refused, assert_same_bits
 
 from graywire.torch import Run
@@ -286,6 +287,35 @@ class Forgetful:
 def a_state_dict_omits_a_count(run, model):
     run.state["it"] = it = Forgetful()
     return lambda n: setattr(it, "count", it.count + 1)
+
+
+@refused("`it.total` is not brought back")
+def a_state_dict_omits_a_tensor_that_is_read_only_much_later(run, model):
+    run.state["it"] = it = Forgetful()
+    it.total = torch.zeros(1)
+    return lambda n: it.total.add_(1).item() * (n > 10)
+
+
+@refused("is not brought back")
+def parameters_come_to_share_their_memory(run, model):
+    run.state |= {"a": (a := torch.ones(1)), "b": (b := torch.ones(1))}
+    return lambda n: (n == 0 and setattr(a, "data", b.data)) or (n > 10 and b.add_(1) and a.item())
+
+
+@refused("`Inner.count` has changed")
+def an_attribute_of_a_class_from_which_pytorch_has_derived_one(run, model):
+    class Inner(nn.Linear):
+        count = 0
+
+    model.inner = parametrize.register_parametrization(Inner(1, 1), "bias", nn.Identity())
+    base = lambda: type(model.inner).__base__  # noqa: E731
+    return lambda n: setattr(base(), "count", base().count + 1)
+
+
+@refused("`sink` is a Sink")
+def a_file_like_object_counts(run, model):
+    sink = type("Sink", (io.RawIOBase,), {"count": 0})()
+    return lambda n: setattr(sink, "count", sink.count + 1)
 
 
 @refused("is not brought back")

@@ -40,7 +40,7 @@ def bits(value):
         return bits(value.state_dict())
     if isinstance(value, torch.Tensor):
         value = value.to_local() if isinstance(value, DTensor) else value
-        data = value.detach().to_dense().double().numpy().tobytes()
+        data = value.detach().to_dense().cpu().double().numpy().tobytes()
         return f"{value.dtype} {hashlib.sha256(data).hexdigest()[:16]}"
     if isinstance(value, dict):
         return {str(key): bits(it) for key, it in value.items() if key != "_base_seed"}

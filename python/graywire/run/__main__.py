@@ -3,6 +3,7 @@
 import argparse
 import importlib
 import logging
+import os
 import select
 import shutil
 import signal
@@ -28,6 +29,8 @@ def main() -> int:
     _log.setLevel(logging.INFO)
     _log.propagate = False
     options = parse()
+    # Asked in any other way whether there is a GPU, PyTorch starts CUDA, which no fork can use.
+    os.environ.setdefault("PYTORCH_NVML_BASED_CUDA_CHECK", "1")
     for name in filter(None, [*PRELOADED, *options.preload.split(",")]):
         importlib.import_module(name)
     forker, host = Forker(options), None

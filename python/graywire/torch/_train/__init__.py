@@ -15,7 +15,7 @@ from typing import Any
 
 import torch.distributed as dist
 
-from graywire import Fenced, TimedOut, _lease
+from graywire import Fenced, GraywireError, TimedOut, _lease
 from graywire.torch import _job
 from graywire.torch._train import state
 from graywire.torch._train.agreement import Refused, gather, refuse_if_any
@@ -169,6 +169,7 @@ class _Training:
                 began, streams, complaint = time.monotonic(), [], ""
                 for group in _job._live():
                     group.stream.drain()
+                _raise_if_failed()
                 try:
                     complaint = "" if at == check != due and at < self.steps else seal.broken()
                     streams = [self.origin, *declared.save(seal)]
@@ -188,6 +189,7 @@ class _Training:
             _lease.hold()
             began = time.monotonic()
             run.step(at)
+            _raise_if_failed()
             at, count, stepped = at + 1, count + 1, stepped + time.monotonic() - began
             if at > self.furthest:
                 self.furthest, self.failures = at, 0
@@ -214,6 +216,7 @@ class _Training:
             _log.info("replaying from step %d", at)
         elif not isinstance(at := run.start(), int) or at < 0:
             raise TypeError(f"`start` must return the first step's number, and not {at!r}")
+        _raise_if_failed()
         rows = gather((complaint, at))
         refuse_if_any([it[0] for it in rows], at)
         if len(firsts := {it[1] for it in rows}) > 1:
@@ -232,6 +235,12 @@ class _Training:
         # PyTorch names groups by a count, in which survivors would be ahead of a replacement.
         has_more = len(_job._live()) != self.groups
         return run, has_more * "`build` made a process group. Make groups and meshes before `train`"
+
+
+def _raise_if_failed() -> None:
+    """A step may have caught the error, and the groups that it did not strike would go on."""
+    if _job.has_failed():
+        raise GraywireError("a collective call has failed, and the step went on without it")
 
 
 def _load(declared: state.State, seal: Seal, streams: list[Stream]) -> str:

@@ -110,13 +110,16 @@ class Inspector:
             return {} if self._is_trusted(it.__name__) else _globals(vars(it), None)
         if issubclass(kind, type):
             own = {k: v for k, v in vars(it).items() if k not in _NOISE}
-            parts = {"__bases__": it.__bases__} | {f"${it.__name__}.{k}": own[k] for k in own}
-            return {} if self._is_trusted(it.__module__) else parts
+            parts = {f"${it.__name__}.{k}": own[k] for k in own} | {"__class__": kind}
+            # PyTorch derives classes of its own from a script's.
+            return {"__bases__": it.__bases__} | ({} if self._is_trusted(it.__module__) else parts)
         if kind is types.FunctionType:
             return self._variables(it)
         if issubclass(kind, weakref.ref):
             return {"<target>": it()}
-        if issubclass(kind, io.IOBase) and (it.closed or not it.readable()):
+        if kind in (io.TextIOWrapper, io.BufferedWriter, io.FileIO) and (
+            it.closed or not it.readable()
+        ):
             return {}
         if self.is_inside and is_loader(it, "_StatefulBaseDataLoaderIter"):
             return _digest(it.state_dict())
@@ -173,7 +176,9 @@ class Inspector:
         if self._is_trusted(function.__globals__.get("__name__")):
             return parts
         names, imports = _names_in(function.__code__)
-        parts |= {f"${it}": sys.modules.get(it) for it in imports if not self._is_trusted(it)}
+        for name in imports:
+            package = (name or function.__globals__["__package__"]).partition(".")[0]
+            parts |= {} if self._is_trusted(package) else {f"${package}": sys.modules.get(package)}
         return parts | _members(vars(function)) | _globals(function.__globals__, names)
 
 
@@ -215,15 +220,16 @@ def _held_by_fsdp(layer: FSDPModule) -> dict[Any, Any]:
     """FSDP2 keeps the gradients that it has not yet reduced to itself."""
     state = layer._get_fsdp_state()
     groups = getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
-    held, settings = [], []
-    for group in groups:
+    held, settings, hooks = [], [], {}
+    for at, group in enumerate(groups):
+        hooks[f"<hook {at}>"] = group._all_reduce_hook
         settings.append((group.reduce_grads, group.all_reduce_grads, group.gradient_divide_factor))
         held += [group._partial_reduce_output]
         for it in group.fsdp_params:
             held += [it.unsharded_accumulated_grad]
             held += [getattr(getattr(it, "_unsharded_param", None), "grad", None)]
     has_any = any(it is not None for it in held)
-    return {"<unreduced gradients>": has_any, "<FSDP2's settings>": repr(settings)}
+    return {"<unreduced gradients>": has_any, "<FSDP2's settings>": repr(settings), **hooks}
 
 
 @functools.lru_cache(4096)
@@ -232,9 +238,11 @@ def _names_in(code: types.CodeType) -> tuple[frozenset[str] | None, tuple[str, .
     codes, names, imports = [code], set(), set()
     for each in codes:
         codes += [it for it in each.co_consts if isinstance(it, types.CodeType)]
-        for it in dis.get_instructions(each):
+        instructions = [it for it in dis.get_instructions(each) if it.opname != "EXTENDED_ARG"]
+        for at, it in enumerate(instructions):
             if it.opname == "IMPORT_NAME":
-                imports.add(it.argval)
+                is_relative = instructions[at - 2].argval
+                imports.add("" if is_relative else it.argval)
             elif it.opname.endswith(("_GLOBAL", "_NAME")):
                 names.add(it.argval)
     is_any = names & {"globals", "eval", "exec"} or ("sys" in names and "modules" in code.co_names)

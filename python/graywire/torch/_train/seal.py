@@ -89,8 +89,8 @@ class Seal:
     def remade(self, constants: dict[str, str]) -> str:
         """Says what `build` has made otherwise than the last time, and notes what it has made now."""
         own = [it for it in self.views if not self.inspector.is_a_librarys(it[1])]
-        for path, value in self.values(own).items():
-            if constants.setdefault(path, value) != value and path not in self.names:
+        for path, value in self.by_path(_values(own)).items():
+            if constants.setdefault(path, value) != value:
                 return (
                     f"`{path}` came out otherwise when `build` ran again, and is not declared. "
                     f"Derive it from a seed, or put it in `state`, {_REMEDY}"
@@ -111,21 +111,32 @@ class Seal:
                 seen.pop(id(it), None)
         views = self.walk(roots, seen, Inspector(self.names, self.state, is_inside=True))
         # A load must not part what was one object or one memory, so each is known by its first path.
-        paths, found = {id(it): path for path, it, _ in views}, self.values(views)
-        owners = dict.fromkeys(map(_address, self.arrays), "what is undeclared, or a parameter")
+        paths, found = {id(it): path for path, it, _ in views}, _values(views)
+        owners: dict[int, str] = {}
+        for at, address in enumerate(map(_address, self.state.tensors)):
+            found.append(("<the tensors' memory>", owners.setdefault(address, f"tensor {at}")))
+        owners = dict.fromkeys(map(_address, self.arrays), "what is undeclared") | owners
         for path, it, parts in views:
             if OPAQUE in parts:
                 raise TypeError(_unseen(path, it))
             if address := _address(it):
-                found[f"{path}.<memory>"] = owners.setdefault(address, path)
+                found.append((f"{path}.<memory>", owners.setdefault(address, path)))
             for key, part in parts.items():
                 if not is_value(part) and not isinstance(part, tuple | frozenset):
-                    found[_path(path, key)] = paths.get(id(part), "")
-        return {path: value for path, value in found.items() if path not in self.names}
+                    found.append((_path(path, key), paths.get(id(part), "")))
+        return self.by_path(found)
 
-    def values(self, views: Views) -> dict[str, str]:
-        parts = ((path, *item) for path, _, parts in views for item in parts.items())
-        return {_path(path, key): repr(it) for path, key, it in parts if is_value(it)}
+    def by_path(self, found: list[tuple[str, str]]) -> dict[str, str]:
+        """Several values may have one path, such as a tensor's identity and its data."""
+        values = collections.defaultdict(list)
+        for path, value in found:
+            values[path].append(value)
+        return {path: repr(value) for path, value in values.items() if path not in self.names}
+
+
+def _values(views: Views) -> list[tuple[str, str]]:
+    parts = ((path, *item) for path, _, parts in views for item in parts.items())
+    return [(_path(path, key), repr(it)) for path, key, it in parts if is_value(it)]
 
 
 def _address(it: Any) -> int:
