@@ -14,8 +14,9 @@ with `ValueError` if either it or an open call would write shared bytes. That co
   comes just after the first has ended is accepted, and is right.
 - *A claim is made as the call starts,* not as it is described. Otherwise a call that a signal had kept from starting would hold its array for as long as the traceback lived.
 - *Under PyTorch the refusal is counted.* Its error comes at the wait, and a later call would otherwise have taken its place.
-- *A tensor that goes through a copy* is hidden from the binding, so `torch/_copies.py` looks it up by its span among other groups' open calls. Overlap of spans would refuse two columns of one matrix,
-  which share nothing. So only equal spans are refused, and two different views that share elements, of which one is copied, are not caught across groups.
+- *A tensor that goes through a copy* is hidden from the binding, so `torch/_copies.py` looks it up among other groups' open calls. Overlap of spans would refuse two columns of one matrix,
+  which share nothing. The first try therefore refused only equal spans, and missed a column beside its whole matrix, a tensor in a list, and `PREMUL_SUM`'s input.
+  Now an interval tree finds the spans that overlap, and NumPy's `shares_memory` decides whether the views share a byte.
 
 **Test.** `python/tests/test_overlaps.py`.
 

@@ -133,3 +133,41 @@ def test_so_is_one_that_goes_through_a_copy_but_not_the_column_beside_it(job, ah
         return matrix.unique(dim=0).tolist()
 
     assert job.run(main) == [[[8, 2]]] * 2
+
+
+def listed(matrix):
+    return dist.all_gather([matrix[:50], matrix[50:]], torch.ones(50, 2), async_op=True)
+
+
+def summed(view):
+    return lambda matrix: dist.all_reduce(view(matrix), async_op=True)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (summed(lambda it: it[:, 0]), lambda it: it),
+        (summed(lambda it: it), lambda it: it[:, 1]),
+        (summed(lambda it: it[::2]), lambda it: it[3::3]),
+        (summed(lambda it: it.t()), lambda it: it[99]),
+        (listed, lambda it: it[49:51]),
+    ],
+)
+def test_different_views_that_share_an_element_are_refused(job, ahead, first, second):
+    def main():
+        graywire.torch.init_process_group()
+        rank, group, matrix = dist.get_rank(), dist.new_group([0, 1]), torch.ones(100, 2)
+        ahead(rank, 1)
+        work = first(matrix)
+        if rank == 0:
+            with pytest.raises(ValueError, match=IN_USE):
+                dist.all_reduce(second(matrix), group=group, async_op=True)
+            with pytest.raises(ValueError, match=IN_USE):
+                dist.isend(second(matrix), 1)
+        ahead(rank, 0)
+        work.wait()
+        before = second(matrix).clone()
+        dist.all_reduce(second(matrix), group=group)
+        return second(matrix).equal(2 * before)
+
+    assert job.run(main) == [True] * 2

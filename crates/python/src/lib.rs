@@ -13,6 +13,7 @@ mod launch;
 mod memory;
 mod pending;
 mod shelter;
+mod spans;
 mod standing;
 mod watch;
 
@@ -25,7 +26,7 @@ mod native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::{communicator::Communicator, handle::Handle, memory::Memory};
+    use crate::{communicator::Communicator, handle::Handle, memory::Memory, spans::Spans};
 
     #[pymodule_export]
     use crate::memory::digest;

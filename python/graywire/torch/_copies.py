@@ -1,45 +1,86 @@
-"""Refuses a tensor that is in open calls of two streams, if it goes through a copy.
+"""Refuses memory that is in open calls of two streams, if either call takes it through a copy.
 
-The extension module sees only the copy. Tensors are compared by their first and last bytes, since
-views that interleave, such as a matrix's columns, share no memory though their spans overlap.
+The extension module refuses all other such pairs, but it sees only the copy. Views that interleave,
+such as a matrix's columns, share no memory though their spans overlap, and are not refused.
 """
 
+import weakref
 from collections.abc import Iterator, Sequence
-from weakref import WeakValueDictionary
+from types import SimpleNamespace
 
-from graywire._native import IN_USE
+import numpy as np
+
+from graywire._native import IN_USE, Spans
 from graywire.torch._operation import Operation
+from graywire.torch._tensors import View
 
-#: A tensor's span, and whether a call writes it.
-Use = tuple[tuple[int, int], bool]
+#: How hard NumPy tries to show that two views share nothing. Slices take a few steps.
+_MOST_WORK = 1 << 20
 
-#: The latest call to make each use.
-_calls: WeakValueDictionary[Use, Operation] = WeakValueDictionary()
+
+class _Use:
+    """One tensor of one call. The call holds it until it has finished."""
+
+    def __init__(
+        self, operation: Operation, stream: object, view: View, is_copy: bool, writes: bool
+    ) -> None:
+        self.operation, self.stream_id = weakref.ref(operation), id(stream)
+        self.view, self.is_copy, self.writes = view, is_copy, writes
+
+    def is_open(self) -> bool:
+        if (operation := self.operation()) is None or operation.has_finished:
+            return False
+        if not operation.has_started:
+            return True
+        if not self.is_copy:
+            return not operation.has_ended()
+        # An input has been copied once its call has started.
+        return self.writes and not operation.is_known_to_have_failed()
+
+    def rivals(self) -> Iterator["_Use"]:
+        """The uses whose spans would make them disturb this one, if they were open."""
+        for (is_copy, writes), uses in _uses.items():
+            if (is_copy or self.is_copy) and (writes or self.writes):
+                yield from uses.overlapping(self.view.span)
+
+
+_uses: dict[tuple[bool, bool], "Spans[_Use]"] = {
+    (is_copy, writes): Spans() for is_copy in (False, True) for writes in (False, True)
+}
 
 
 def check_free(operations: Sequence[Operation], stream: object) -> None:
     """Raises ``ValueError`` if they would disturb an open call that is not of this ``stream``."""
-    for span, writes in (use for it in operations for use in _uses(it)):
-        for other_writes in (True, False) if writes else (True,):
-            other = _calls.get((span, other_writes))
-            if other and other.stream_id != id(stream) and _is_open(other, other_writes):
+    for use in (use for it in operations for use in _uses_of(it, stream)):
+        for other in use.rivals():
+            is_beside = other.stream_id != use.stream_id and other.is_open()
+            if is_beside and _share_memory(use.view, other.view):
                 raise ValueError(IN_USE)
 
 
 def claim(operation: Operation, stream: object) -> None:
     """The call must be sure to finish, whatever a signal handler raises."""
-    for use in _uses(operation):
-        operation.stream_id, _calls[use] = id(stream), operation
+    operation.uses = uses = list(_uses_of(operation, stream))
+    for use in uses:
+        # A stream's calls finish in order, so its latest use of a view stands for its earlier ones.
+        key = [use.stream_id, *use.view.shape, *use.view.strides]
+        _uses[use.is_copy, use.writes].add(use.view.span, key, use)
 
 
-def _uses(operation: Operation) -> Iterator[Use]:
-    for flat, writes in ((operation.source, False), (operation.target, True)):
-        if flat and flat.is_copy:
-            yield from ((span, writes) for span in flat._spans)
+def _uses_of(operation: Operation, stream: object) -> Iterator[_Use]:
+    source, target = operation.source, operation.target
+    for flat, writes in ((None if source is target else source, False), (target, True)):
+        if flat:
+            yield from (_Use(operation, stream, it, flat.is_copy, writes) for it in flat.views)
 
 
-def _is_open(operation: Operation, writes: bool) -> bool:
-    """An input has been copied once its call has started."""
-    if not operation.has_started or not writes:
-        return not operation.has_started
-    return not operation.has_finished and not operation.is_known_to_have_failed()
+def _share_memory(one: View, other: View) -> bool:
+    def array(view: View) -> object:
+        """Its elements are never read, so they may be on a GPU."""
+        layout = {"shape": view.shape, "strides": view.strides, "data": (view.span[0], True)}
+        return SimpleNamespace(__array_interface__={"version": 3, "typestr": "|u1", **layout})
+
+    try:
+        return np.shares_memory(array(one), array(other), _MOST_WORK)  # type: ignore[arg-type]
+    except np.exceptions.TooHardError:
+        return True

@@ -9,7 +9,7 @@ import logging
 import math
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import Any
 
@@ -41,8 +41,8 @@ class Operation:
         #: Whether it is a message that the engine times from when it is waited for.
         self.is_posted_ahead = False
         self.on_finish: Callable[[], None] | None = None
-        #: The stream that has claimed its copied tensors.
-        self.stream_id = 0
+        #: Its claims on its tensors, which last as long as they are held here.
+        self.uses: Sequence[object] = ()
         self._is_read = False
         self._copy_error: Exception | None = None
         self._lock: Any = threading.RLock()
@@ -98,7 +98,7 @@ class Operation:
             on_finish, self.on_finish = self.on_finish, None
             if on_finish:
                 on_finish()
-            self.source, self.target, self.has_finished = None, None, True
+            self.source, self.target, self.uses, self.has_finished = None, None, (), True
         return True
 
     def finish_or_fail(self, until: float = NEVER) -> bool:
@@ -116,9 +116,12 @@ class Operation:
     def has_failed(self) -> bool:
         return self._copy_error is not None or self.handle._native.error() is not None
 
+    def has_ended(self) -> bool:
+        """Whether the engine has done with a call that has started. It does not wait."""
+        return self.handle._native.wait(timedelta())
+
     def is_known_to_have_failed(self) -> bool:
-        """Of a call that has started. It does not wait."""
-        return self.handle._native.wait(timedelta()) and self.has_failed()
+        return self.has_ended() and self.has_failed()
 
     def check(self) -> None:
         # One that is raised holds the caller's stack, and PyTorch hides the cycle from the collector.

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
@@ -70,6 +70,16 @@ def in_blocks(tensors: Sequence[Tensor]) -> str:
     return f"in blocks of {sizes}"
 
 
+class View(NamedTuple):
+    """Where a tensor's bytes lie."""
+
+    #: The addresses of its first byte and of the one after its last.
+    span: tuple[int, int]
+    #: Those of an array of bytes that covers the same memory.
+    shape: tuple[int, ...]
+    strides: tuple[int, ...]
+
+
 class Flat:
     """Tensors of one type, end to end in one buffer."""
 
@@ -98,7 +108,7 @@ class Flat:
                 )
         # The caller may reuse its list, or point a tensor elsewhere, before the call ends.
         self._tensors: list[Tensor] = []
-        self._spans = sorted([_span(tensor) for tensor in tensors if tensor.numel()])
+        self.views = sorted([_view(tensor) for tensor in tensors if tensor.numel()])
         self._copy = None
         #: Each tensor with its run of the copy, until the result has been written.
         self._runs: list[tuple[Tensor, Tensor]] = []
@@ -126,11 +136,11 @@ class Flat:
 
     def overlaps(self, other: "Flat") -> bool:
         """Whether the two may share memory. The gaps in a strided tensor count as part of it."""
-        ours, theirs, i, j = self._spans, other._spans, 0, 0
+        ours, theirs, i, j = self.views, other.views, 0, 0
         while i < len(ours) and j < len(theirs):
-            if ours[i][1] <= theirs[j][0]:
+            if ours[i].span[1] <= theirs[j].span[0]:
                 i += 1
-            elif theirs[j][1] <= ours[i][0]:
+            elif theirs[j].span[1] <= ours[i].span[0]:
                 j += 1
             else:
                 return True
@@ -172,6 +182,8 @@ class Flat:
 
 class Scaled(Flat):
     """An input of ``PREMUL_SUM``. Its buffer has the products, and is no call's output."""
+
+    is_copy = True
 
     def __init__(self, tensors: Sequence[Tensor], meaning: str, factor: float) -> None:
         super().__init__(tensors, meaning)
@@ -220,7 +232,7 @@ class Results(Flat):
     def __init__(self, parts: Sequence[Flat]) -> None:
         self._parts = parts
         self._tensors = [tensor for part in parts for tensor in part._tensors]
-        self._spans = sorted(span for part in parts for span in part._spans)
+        self.views = sorted(view for part in parts for view in part.views)
         self.is_on_gpu = any(part.is_on_gpu for part in parts)
 
     def is_settled(self) -> bool:
@@ -249,10 +261,10 @@ def _any_thread() -> Any:
     return torch._C._InferenceMode(True)
 
 
-def _span(tensor: Tensor) -> tuple[int, int]:
-    """The addresses of a tensor's first byte and of the one after its last."""
-    start = tensor.data_ptr()
+def _view(tensor: Tensor) -> View:
+    start, width = tensor.data_ptr(), tensor.itemsize
     if tensor.is_contiguous():
-        return start, start + tensor.nbytes
-    last = sum((size - 1) * step for size, step in zip(tensor.shape, tensor.stride(), strict=True))
-    return start, start + (last + 1) * tensor.itemsize
+        return View((start, start + tensor.nbytes), (tensor.nbytes,), (1,))
+    shape, strides = (*tensor.shape, width), (*(step * width for step in tensor.stride()), 1)
+    last = sum((size - 1) * step for size, step in zip(shape, strides, strict=True))
+    return View((start, start + last + 1), shape, strides)
