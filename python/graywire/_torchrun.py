@@ -28,9 +28,8 @@ def meet_and_start(env: Mapping[str, str], without_servers: Sequence[int]) -> Co
     except dist.DistError as error:
         raise TimedOut(f"the ranks could not meet at torchrun's store: {error}") from None
     with rendezvous.waiting():
-        world = start_world(
-            {**env, **rendezvous.variables()}, without_servers, share=(timeout, spent())
-        )
+        settings, lineage = {**env, **rendezvous.variables()}, env.get("GRAYWIRE_LAUNCH", "")
+        world = start_world(settings, without_servers, (timeout, spent()), f"torchrun {lineage}")
     # A member that has failed leads the workers of an agent that has restarted them back to the job.
     world._resources.enter_context(rendezvous.waiting(lambda: world.failure))
     return world

@@ -163,17 +163,16 @@ def test_a_new_process_meets_the_survivors(job, init, victim, survivors):
             total()
         # So the new process comes while the old job is still there.
         assert is_replaced.wait(PATIENCE_S)
-        if survivors == "recover":
-            graywire.torch.recover(1)
-        else:
+        if survivors == "start again":
             dist.destroy_process_group()
             init()
+        graywire.torch.recover(1)
         return False, total()
 
     def second():
         is_replaced.set()
-        if is_replacement := init():
-            graywire.torch.recover(1)
+        is_replacement = init()
+        graywire.torch.recover(1)
         return is_replacement, total()
 
     job.start(first)

@@ -100,7 +100,7 @@ impl Communicator {
             process: Arc::new(DriverGuard(Driver::start(settings, timeout)?)),
         };
         if seat.follows_an_error(world.settings().launch.clone(), world.driver().has_failed()) {
-            world.driver().command(|engine, _| engine.set_adrift())?;
+            world.follow_an_error()?;
         }
         if let Some(feed) = crate::feed::observer(world.rank(), world.settings().key) {
             world.observe(feed);

@@ -91,6 +91,15 @@ impl Communicator {
         self.0.is_inherited()
     }
 
+    #[getter]
+    fn is_left_with_an_error(&self) -> bool {
+        self.0.is_left_with_an_error()
+    }
+
+    fn follow_an_error(&self, py: Python<'_>) -> PyResult<()> {
+        py.detach(|| self.0.follow_an_error()).map_err(raise)
+    }
+
     fn shortened_for(&self, py: Python<'_>) -> PyResult<Duration> {
         py.detach(|| self.0.shortened_for()).map_err(raise)
     }

@@ -243,9 +243,10 @@ def start_job(
         store = dist.PrefixStore("graywire", _meeting_place or store)
         rendezvous = Rendezvous(store, rank, size, timeout, scope, has_store=has_store)
         variables |= rendezvous.variables()
+    lineage = f"default group {os.environ.get('GRAYWIRE_LAUNCH', '')}" if is_default else None
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         spent = timedelta(seconds=time.monotonic() - began)
-        world = start_world({**os.environ, **variables}, share=(timeout, spent))
+        world = start_world({**os.environ, **variables}, (), (timeout, spent), lineage)
     _leave_at_exit()
     group = Group(world, timeout, is_default=is_default)
     group.rendezvous = rendezvous

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use graywire_wire::Rank;
 
-use crate::Settings;
+use crate::{Communicator, Error, Settings};
 
 /// Tells apart the ranks of jobs that share a launch, but not a key or a meeting place.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -33,13 +33,26 @@ impl Seat {
         Self { key: key.map(|it| it.0), store: store.clone(), port, rank }
     }
 
-    /// Notes a new driver, which takes over the last one's flag, and returns that.
+    /// Notes a new driver's flag, and returns the last one's.
     pub fn follows_an_error(self, launch: Option<String>, has_failed: &Arc<AtomicBool>) -> bool {
         let mut lives = LIVES.lock().unwrap_or_else(PoisonError::into_inner);
         lives.retain(|_, it| Arc::strong_count(it) > 1 || it.load(SeqCst));
         let last = lives.insert((launch, self), Arc::clone(has_failed));
-        let follows_an_error = last.is_some_and(|it| it.load(SeqCst));
-        has_failed.store(follows_an_error, SeqCst);
-        follows_an_error
+        last.is_some_and(|it| it.load(SeqCst))
+    }
+}
+
+/// For bindings that give each job a launch of their own making, and so must remember by themselves.
+impl Communicator {
+    /// Whether this process's last collective in the job, or a later message, ended in an error.
+    pub fn is_left_with_an_error(&self) -> bool {
+        self.driver().has_failed().load(SeqCst)
+    }
+
+    /// Says, before the first join, that the caller may mean to retry a call of an earlier job.
+    /// No collective then runs until all members have given their step.
+    pub fn follow_an_error(&self) -> Result<(), Error> {
+        self.driver().has_failed().store(true, SeqCst);
+        self.driver().command(|engine, _| engine.set_adrift())
     }
 }
