@@ -444,6 +444,13 @@ pub enum Cause {
     /// Two ranks made different calls, and there was no time to find out which was the odd one.
     #[error("{0} and {1} made calls that do not match, and either may be the odd one out")]
     Unlike(FailedRank, FailedRank),
+    /// A rank was kept away by a send or a receive, and no rank is known to be at the end of that
+    /// wait: it was for anyone, the waits made a circle, or either end may have been cut off.
+    #[error(
+        "a rank was kept waiting by a send or a receive, and no rank is known to be at fault; \
+         check that sends and receives match, and the links between the servers"
+    )]
+    Waiting,
 }
 
 impl Cause {
@@ -463,7 +470,7 @@ impl Cause {
             | Self::Withdrew(who)
             | Self::Invalid(who, _)
             | Self::Mismatch { odd: who, .. } => Some(who),
-            Self::Deadline | Self::Unlike(..) => None,
+            Self::Deadline | Self::Unlike(..) | Self::Waiting => None,
         }
     }
 }

@@ -61,11 +61,11 @@ pub(crate) struct Effects {
 
 impl Effects {
     pub fn report(&mut self, event: Event) {
-        self.first_cause.observe(self.now, &event);
+        self.first_cause.observe(&event);
         self.events.push_back((self.now, event));
     }
 
-    /// Sends a message that is about the links, and belongs to no communicator.
+    /// Sends a message that is about the links or the ranks, and belongs to no communicator.
     pub fn send_control(&mut self, from: Rank, to: Rank, kind: MessageKind, body: Bytes) {
         self.messages.push_back(Message {
             from,
@@ -87,6 +87,7 @@ impl Effects {
         result: Result<Done, Error>,
         buffers: Loan,
     ) {
+        self.first_cause.observe_result(self.now, &result);
         self.completions.extend(self.returns.add(Return { group, ticket, result, buffers }));
     }
 
@@ -96,9 +97,7 @@ impl Effects {
         result: Result<Done, Error>,
         buffers: Option<Box<dyn Buffers>>,
     ) {
-        if let Err(error) = &result {
-            self.first_cause.observe_error(error);
-        }
+        self.first_cause.observe_result(self.now, &result);
         self.completions.push_back(Completion { ticket, result, buffers });
     }
 }

@@ -23,7 +23,7 @@ use crate::agent_verdicts::AgentVerdicts;
 use crate::compute::Processor;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, Predecessors, encode};
-use crate::group::{Group, Membership, SelfTest, tick};
+use crate::group::{Group, Membership, MessageProbe, SelfTest, tick};
 use crate::groups::Groups;
 use crate::links::Links;
 use crate::message::{Message, MessageKind};
@@ -44,6 +44,9 @@ pub struct Engine {
     links: Links,
     agent: AgentVerdicts,
     self_test: SelfTest,
+    message_probe: MessageProbe,
+    /// All the ranks.
+    job: Membership,
     groups: Groups,
     /// One for each list of ranks, which communicators of the same members share.
     memberships: BTreeMap<Vec<Rank>, Membership>,
@@ -82,8 +85,9 @@ impl Engine {
         carry: impl FnMut(usize, FrameCarrier) -> Box<dyn RailCarrier>,
     ) -> Self {
         let Config { rank, incarnation, ended_from, .. } = config;
+        let job = Membership::world(&config);
         let world = Group::new(
-            Membership::world(&config),
+            job.renamed(GroupId::WORLD),
             &config,
             Arc::clone(&heap),
             Arc::clone(&neighbours),
@@ -111,6 +115,8 @@ impl Engine {
                 Arc::clone(config.map.ranks()),
                 config.network.cross_rail,
             ),
+            message_probe: MessageProbe::new(rank, Arc::clone(config.map.ranks())),
+            job,
             config,
             heap,
             neighbours,
@@ -238,6 +244,14 @@ impl Engine {
                     self_test.handle_ping(message.from, deadline, effects)
                 }
                 MessageKind::Pong(lasted) => self_test.handle_pong(now, message.from, lasted),
+                MessageKind::AskWait(waited) => {
+                    self.message_probe.handle_question(now, message.from, waited)
+                }
+                MessageKind::AnswerWait => {
+                    let Message { from, body, .. } = message;
+                    let is_in_transit = groups.is_in_transit(from);
+                    self.message_probe.handle_answer(now, from, &body, is_in_transit, &self.job)
+                }
                 _ => match groups.fetch(message.group, effects) {
                     Some(group) => group.handle_message(message, effects),
                     None => self.unopened.push(message),
@@ -278,10 +292,14 @@ impl Engine {
         }
         ended.into_iter().for_each(|(id, epoch)| links.cancel(id, epoch, effects));
         let health = links.multipath.health();
+        let running = |rank| !health.exited().contains(&rank);
+        let waits = groups.active.values_mut().flat_map(|it| it.waits(now));
+        self.message_probe.advance(waits, running, self_test, &self.job, effects);
+        self.message_probe.answer(|to| groups.is_in_transit(to), effects);
         if let Some(deadline) = effects.overdue.take() {
             let oldest = links.multipath.oldest_unacknowledged();
             effects.unacknowledged = oldest.filter(|it| now - it.1 > tick(deadline)).map(|it| it.0);
-            self_test.start(deadline, |rank| !health.exited().contains(&rank), effects);
+            self_test.start(deadline, running, effects);
         }
         self.advance_shrinks();
         self.groups.pass_on_first_cause(self.self_test.deadline(), &mut self.effects);
@@ -353,7 +371,7 @@ impl Engine {
             [self.processes.next_wake(), self.unconfirmed.next_wake(), self.shrinks.next_wake()];
         groups
             .chain(timers)
-            .chain([compute.next_wake(), returns.next_wake(*now)])
+            .chain([self.message_probe.next_wake(), compute.next_wake(), returns.next_wake(*now)])
             .fold(nic, Time::min)
     }
 

@@ -40,6 +40,8 @@ pub enum Event {
     Restored { link: Rank },
     /// The server has no clean link left, and goes on over its least faulty ones.
     NoCleanPath { server: u32 },
+    /// A send or a receive has timed out here. Nobody votes on those, so ranks may differ on why.
+    TimedOut { cause: Cause },
 }
 
 /// One engine's state, for an operator.

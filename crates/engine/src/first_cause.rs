@@ -11,7 +11,8 @@ use std::time::Duration;
 use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cause, Error, Event, GroupId};
+use crate::group::Intervals;
+use crate::{Cause, Done, Error, Event, GroupId};
 
 #[derive(Default)]
 pub(crate) struct FirstCause {
@@ -24,10 +25,16 @@ pub(crate) struct FirstCause {
     /// The epochs that have ended, and the first cause that an error has given, in this turn.
     ended: Vec<(GroupId, u32)>,
     told: Option<Cause>,
-    /// When a collective last succeeded.
+    /// Whether a send or a receive has timed out in this turn.
+    has_timed_out: bool,
+    /// When a call last succeeded.
     returned_at: Time,
     /// Each communicator's latest long wait.
     waits: BTreeMap<GroupId, Holdup>,
+    /// When the caller has been waiting for any message, however briefly.
+    waiting: Intervals,
+    /// The latest long waits for messages, as far back as they have had one cause.
+    message_wait: Option<Holdup>,
 }
 
 /// Who has held a call up, and when.
@@ -66,7 +73,7 @@ impl Holdup {
 }
 
 impl FirstCause {
-    pub fn observe(&mut self, now: Time, event: &Event) {
+    pub fn observe(&mut self, event: &Event) {
         match *event {
             Event::Failed { group, epoch, ref cause, .. } => {
                 self.failed.entry(group).or_insert_with(|| cause.clone());
@@ -76,15 +83,26 @@ impl FirstCause {
                 self.failed.clear();
                 self.forget_failure();
             }
-            Event::Returned { .. } => self.returned_at = now,
             _ => {}
         }
     }
 
-    pub fn observe_error(&mut self, error: &Error) {
-        if let Error::Failed { cause, .. } = error {
-            self.told.get_or_insert_with(|| cause.clone());
+    /// Takes the end of a request.
+    pub fn observe_result(&mut self, now: Time, result: &Result<Done, Error>) {
+        match result {
+            Ok(_) => self.returned_at = now,
+            Err(Error::Failed { cause, .. }) => _ = self.told.get_or_insert_with(|| cause.clone()),
+            _ => {}
         }
+    }
+
+    /// Notes that a send or a receive has timed out, at either end. That error gives no cause.
+    pub fn note_timeout(&mut self) {
+        self.has_timed_out = true;
+    }
+
+    pub fn take_timeout(&mut self) -> bool {
+        std::mem::take(&mut self.has_timed_out)
     }
 
     /// Takes a failure, unless there is an earlier one.
@@ -126,14 +144,47 @@ impl FirstCause {
         self.waits.insert(group, wait);
     }
 
-    /// The wait in another communicator that has taken up half of `window` or more. One that names
-    /// a rank is preferred.
-    pub fn wait_outside(&self, group: GroupId, window: &Range<Time>) -> Option<&Holdup> {
+    /// Notes whether the caller is waiting for any send or receive.
+    pub fn note_waiting(&mut self, now: Time, is_waiting: bool, deadline: Duration) {
+        match is_waiting {
+            true => self.waiting.resume(now, deadline),
+            false => self.waiting.end(now),
+        }
+    }
+
+    /// Takes a long wait for a message. A slow stage causes one for each microbatch, so the wait
+    /// is joined to the last, if that had the same cause and is no further back than it was long.
+    pub fn note_message_wait(&mut self, mut wait: Holdup) {
+        let last = self.message_wait.take().filter(|it| it.cause == wait.cause);
+        if let Some(Range { start, end }) = last.map(|it| it.during)
+            && wait.during.start - end <= end - start
+        {
+            wait.during.start = wait.during.start.min(start);
+        }
+        self.message_wait = Some(wait);
+    }
+
+    /// The wait that has taken up over half of `window`, for messages or in the collectives of
+    /// another communicator than `group`. One that names a rank is preferred.
+    pub fn wait_outside(&self, group: Option<GroupId>, window: &Range<Time>) -> Option<Holdup> {
         let share = |it: &Holdup| it.during.end.min(window.end) - it.during.start.max(window.start);
-        let others = self.waits.iter().filter(|&(&id, _)| id != group).map(|(_, wait)| wait);
-        others
-            .filter(|it| 2 * share(it) > window.end - window.start)
+        let is_most = |part: Duration| 2 * part > window.end - window.start;
+        let messages = is_most(self.waiting.within(window)).then(|| {
+            let known = self.message_wait.clone().filter(|it| is_most(share(it)));
+            known.unwrap_or_else(|| Holdup::new(Cause::Waiting, window.clone()))
+        });
+        let others = self.waits.iter().filter(|&(&id, it)| Some(id) != group && is_most(share(it)));
+        (others.map(|(_, wait)| wait.clone()).chain(messages))
             .max_by_key(|it| (it.cause.culprit().is_some(), share(it)))
+    }
+
+    /// What rank `me` answers to one that has waited for it during `window`: the failure, or else
+    /// the [wait](Self::wait_outside).
+    pub fn tell(&self, me: Rank, group: Option<GroupId>, window: &Range<Time>) -> Option<Holdup> {
+        let failure = self.failure().map(|it| Holdup::new(it.clone(), window.clone()));
+        let mut holdup = failure.or_else(|| self.wait_outside(group, window))?;
+        holdup.via.insert(me);
+        Some(holdup)
     }
 
     fn forget_failure(&mut self) {

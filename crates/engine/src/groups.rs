@@ -8,6 +8,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use graywire_wire::Rank;
+
 use crate::GroupId;
 use crate::effects::Effects;
 use crate::entry::LogEntry;
@@ -69,6 +71,11 @@ impl Groups {
     /// Makes all active that are held, for news that concerns them all.
     pub fn activate_held(&mut self) {
         self.active.append(&mut self.idle);
+    }
+
+    /// Whether a message of any communicator is on its way to this rank.
+    pub fn is_in_transit(&self, to: Rank) -> bool {
+        self.active.values().any(|it| it.is_in_transit(to))
     }
 
     /// Has every communicator that is held pass on the first cause, if this turn has changed that.

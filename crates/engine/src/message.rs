@@ -79,6 +79,10 @@ pub(crate) enum MessageKind {
     Ping(Duration),
     /// The sender's NIC has been unreachable for so much of the last deadline.
     Pong(Duration),
+    /// The sender has waited so long in a send or a receive. It belongs to no communicator.
+    AskWait(Duration),
+    /// The body, if any, says what has kept the sender's caller away for most of that time.
+    AnswerWait,
 }
 
 /// Why an entry is sent straight to a rank.
@@ -209,6 +213,8 @@ const SMALL_SEND_BYTES: u64 = 256 << 10;
 /// communicator or election has this number.
 const MESSAGES_STREAM: u64 = 4;
 
+const ASK_WAIT: u8 = 0x23;
+const ANSWER_WAIT: u8 = 0x24;
 const PIECE: u8 = 0x10;
 const PARTIAL: u8 = 1;
 const STAGED: u8 = 2;
@@ -240,6 +246,8 @@ impl MessageKind {
             Self::Stream(message) => message.pack(),
             Self::Ping(deadline) => (0x20, ms(deadline), 0, 0),
             Self::Pong(unreachable) => (0x21, ms(unreachable), 0, 0),
+            Self::AskWait(waited) => (ASK_WAIT, ms(waited), 0, 0),
+            Self::AnswerWait => (ANSWER_WAIT, 0, 0, 0),
             Self::Unreadable { number } => (0x49, 0, number, 0),
             Self::Splits { number } => (0x4a, 0, number, 0),
             Self::Election => (0x32, 0, 0, 0),
@@ -281,6 +289,8 @@ impl MessageKind {
             0x3f => Self::CommitMessage(CommitMessage::Made(first)),
             0x20 => Self::Ping(time()),
             0x21 => Self::Pong(time()),
+            ASK_WAIT => Self::AskWait(time()),
+            ANSWER_WAIT => Self::AnswerWait,
             0x49 => Self::Unreadable { number: first },
             0x4a => Self::Splits { number: first },
             0x32 => Self::Election,
@@ -362,6 +372,8 @@ impl Message {
     /// Whether it is of no use once `epoch` has begun.
     pub fn ends_before(header: &[u8; HEADER_BYTES], epoch: u32) -> bool {
         let head: Head = zerocopy::transmute!(*header);
-        head.epoch.get() < epoch && StreamMessage::unpack(head.kind, 0, 0, 0).is_none()
+        head.epoch.get() < epoch
+            && !matches!(head.kind, ASK_WAIT | ANSWER_WAIT)
+            && StreamMessage::unpack(head.kind, 0, 0, 0).is_none()
     }
 }

@@ -52,7 +52,12 @@ impl Causes {
     /// Why the call that came after this many others failed. An epoch whose join did not commit was a recovery that
     /// did not finish, and changes no cause.
     pub fn of(&self, calls: u64) -> Cause {
+        self.close_for(calls).map_or(Cause::Deadline, |it| it.cause.clone())
+    }
+
+    /// The close that gives [that cause](Self::of).
+    pub fn close_for(&self, calls: u64) -> Option<&Close> {
         let close = self.0.iter().rfind(|it| it.start.is_some_and(|it| it.calls <= calls));
-        close.or(self.0.first()).map_or(Cause::Deadline, |it| it.cause.clone())
+        close.or(self.0.first())
     }
 }

@@ -61,7 +61,7 @@ pub(crate) use self::context::SendContext;
 use self::copy_out::CopyOut;
 pub(crate) use self::dataflow::{Budget, Dataflow, ShareProgress};
 use self::diagnosis::Diagnosis;
-pub(crate) use self::diagnosis::{SelfTest, tick};
+pub(crate) use self::diagnosis::{Intervals, MessageProbe, SelfTest, tick};
 pub(crate) use self::dormant::Dormant;
 use self::executor::{CallProgress, Executor};
 use self::fence::Fence;
@@ -271,6 +271,8 @@ impl Group {
             | MessageKind::Election
             | MessageKind::Ping(_)
             | MessageKind::Pong(_)
+            | MessageKind::AskWait(_)
+            | MessageKind::AnswerWait
             | MessageKind::Stream(_) => {}
         }
         self.follow_outcome(effects);

@@ -24,7 +24,7 @@ impl Group {
     /// exit ends an epoch of the whole job, so that alone concerns nobody.
     pub fn was_relied_on(&self, epoch: u32) -> bool {
         self.membership.id != GroupId::WORLD
-            && self.used_in == Some(epoch)
+            && (self.used_in == Some(epoch) || self.has_had_messages())
             && self.causes.close_of(epoch).is_some_and(|it| !it.is_orderly)
     }
 }

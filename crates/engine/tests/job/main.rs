@@ -25,6 +25,7 @@ mod message_fuzz;
 mod messages;
 mod nics;
 mod outlived;
+mod pipelines;
 mod probes;
 mod rails;
 mod recoveries;

@@ -9,21 +9,36 @@ use graywire_wire::Rank;
 
 use crate::harness::{DEADLINE, Job, buffers, call};
 
-const SEVEN: FailedRank = FailedRank { rank: 7, server: 3 };
+pub const SEVEN: FailedRank = FailedRank { rank: 7, server: 3 };
 /// How long a caller takes between two calls, and to act on an error.
-const PACE: Duration = Duration::from_millis(10);
+pub const PACE: Duration = Duration::from_millis(10);
 
 /// What a caller does about an error.
 #[derive(Clone, Copy, Debug)]
-enum Reaction {
+pub enum Reaction {
     Abandon,
     Close,
     Crash,
     Nothing,
 }
 
-const REACTIONS: [Reaction; 4] =
+pub const REACTIONS: [Reaction; 4] =
     [Reaction::Abandon, Reaction::Close, Reaction::Crash, Reaction::Nothing];
+
+impl Reaction {
+    pub fn make(self, job: &mut Job, rank: Rank, groups: &[GroupId]) {
+        let now = job.now;
+        match self {
+            Self::Abandon => {
+                let groups = groups.iter().chain([&GroupId::WORLD]);
+                groups.for_each(|&it| job.engine(rank).abandon(now, it));
+            }
+            Self::Close => job.close(rank),
+            Self::Crash => job.kill(rank),
+            Self::Nothing => {}
+        }
+    }
+}
 
 /// Callers that each make a call in each of their communicators in turn, until one fails.
 struct Mesh {
@@ -34,24 +49,24 @@ struct Mesh {
     errors: BTreeMap<Rank, Error>,
 }
 
-fn open(job: &mut Job, ranks: &[Rank]) -> GroupId {
+pub fn open(job: &mut Job, ranks: &[Rank]) -> GroupId {
     let now = job.now;
     let ids = Vec::from_iter(ranks.iter().map(|&it| job.engine(it).open(now, "", ranks).unwrap()));
     job.join(ids[0], ranks);
     ids[0]
 }
 
-fn start(job: &mut Job, rank: Rank, group: GroupId) -> (Rank, Ticket) {
+pub fn start(job: &mut Job, rank: Rank, group: GroupId) -> (Rank, Ticket) {
     job.submit(rank, group, Request::Collective(call(Collective::AllReduce, 1), buffers(&[1], 1)))
 }
 
-fn step(job: &mut Job, group: GroupId, ranks: &[Rank]) {
+pub fn step(job: &mut Job, group: GroupId, ranks: &[Rank]) {
     for ticket in Vec::from_iter(ranks.iter().map(|&it| start(job, it, group))) {
         job.wait(ticket).result.unwrap();
     }
 }
 
-fn cause(job: &mut Job, rank: Rank, group: GroupId) -> Cause {
+pub fn cause(job: &mut Job, rank: Rank, group: GroupId) -> Cause {
     let ticket = start(job, rank, group);
     match job.wait(ticket).result {
         Err(Error::Failed { cause, .. }) => cause,
@@ -88,26 +103,13 @@ impl Mesh {
                 if let Some(Err(error)) = open.map(|it| self.job.wait(it).result) {
                     self.callers.remove(&rank);
                     self.errors.insert(rank, error);
-                    self.react(rank, reaction);
+                    reaction.make(&mut self.job, rank, &self.groups[&rank]);
                     continue;
                 }
                 let group = self.groups[&rank][made % self.groups[&rank].len()];
                 self.callers.insert(rank, (made + 1, Some(start(&mut self.job, rank, group))));
             }
             self.job.run_for(PACE);
-        }
-    }
-
-    fn react(&mut self, rank: Rank, reaction: Reaction) {
-        let now = self.job.now;
-        match reaction {
-            Reaction::Abandon => {
-                let groups = self.groups[&rank].iter().chain([&GroupId::WORLD]);
-                groups.for_each(|&it| self.job.engine(rank).abandon(now, it));
-            }
-            Reaction::Close => self.job.close(rank),
-            Reaction::Crash => self.job.kill(rank),
-            Reaction::Nothing => {}
         }
     }
 
@@ -266,10 +268,9 @@ fn a_replan_names_a_server_by_the_jobs_number() {
     assert_eq!(Vec::from_iter(servers), [3; 4]);
 }
 
-/// As in a pipeline, rank 6 waits for a message, and no probe goes with that.
+/// As in a pipeline, rank 6 waits for a message.
 #[test]
-#[should_panic = "a healthy rank was named"]
-fn known_issue_a_wait_for_a_message_is_not_followed() {
+fn a_wait_for_a_message_is_followed() {
     let mut job = Job::new(4, 2);
     let [stages, replicas] = [[6, 7], [4, 6]].map(|it| open(&mut job, &it));
     job.set_paused(7, true);

@@ -90,6 +90,13 @@ impl Log {
                 self.unfelt.entry(group).or_insert((epoch, cause.clone()));
             }
             Event::Joined { group, .. } => drop(self.unfelt.remove(&group)),
+            Event::TimedOut { ref cause } => {
+                self.say(
+                    Level::ERROR,
+                    "message-timeout",
+                    vec![("cause", json!(cause.to_string()))],
+                );
+            }
             Event::Fenced { group, epoch } => {
                 let fields = vec![("group", json!(group.0)), ("epoch", json!(epoch))];
                 self.say(Level::ERROR, "fenced", fields);

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::Cause;
 use crate::entry::encode;
 use crate::group::membership::Membership;
 use crate::message::MessageKind;
+use crate::{Cause, FailedRank};
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Excuse {
@@ -31,6 +31,8 @@ pub(crate) struct Excuses {
     pub(super) own_wait: Option<Excuse>,
     /// The calls below this number have committed.
     pub committed: u64,
+    /// This member, while its server is cut off and no excuse can reach it from another.
+    pub(super) deaf: Option<FailedRank>,
 }
 
 impl Excuses {
@@ -45,6 +47,10 @@ impl Excuses {
             ) => first.clone(),
             (Cause::Late(_), Some(Excuse::Wait(number, first))) if *number >= self.committed => {
                 first.clone()
+            }
+            // It may well have left because of this member, which is at fault in any case.
+            (&Cause::Abandoned(who) | &Cause::Exited(who), None) => {
+                self.deaf.filter(|me| me.server != who.server).map_or(cause, Cause::Silent)
             }
             _ => cause,
         }

@@ -28,7 +28,7 @@ use crate::group::membership::Membership;
 impl Holdup {
     /// The weightiest during `window` of these `stalls` and of the `others`, that is longer than
     /// `least`.
-    fn worst(
+    pub(super) fn worst(
         stalls: &[Stall],
         others: impl Iterator<Item = Self>,
         window: &Range<Time>,
@@ -54,7 +54,7 @@ impl Holdup {
             let weight = match it.cause {
                 // Whatever kept a late member away has the better claim, as in the reports.
                 Cause::Late(_) => lasted / 2,
-                Cause::Deadline => lasted / 4,
+                Cause::Deadline | Cause::Waiting => lasted / 4,
                 _ => lasted - lasted / 4,
             };
             Some((weight, it))
@@ -105,15 +105,12 @@ impl Diagnosis {
             return self.holdup.clone();
         }
         let me = context.membership.rank_of(context.membership.me);
-        let first_cause = &context.effects.first_cause;
-        let wait = first_cause.wait_outside(context.membership.id, &since);
+        let (first_cause, group) = (&context.effects.first_cause, Some(context.membership.id));
         if length(&since) > least && self.probe.asked_about() >= calls.next_number() {
-            let cause = wait.filter(|it| !it.via.contains(&me)).map(|it| it.cause.clone());
+            let wait = first_cause.wait_outside(group, &since);
+            let cause = wait.filter(|it| !it.via.contains(&me)).map(|it| it.cause);
             self.excuses.own_wait = cause.map(|it| Excuse::Wait(self.probe.asked_about(), it));
         }
-        let failure = first_cause.failure().map(|it| Holdup::new(it.clone(), since));
-        let mut holdup = failure.or_else(|| wait.cloned())?;
-        holdup.via.insert(me);
-        Some(holdup)
+        first_cause.tell(me, group, &since)
     }
 }

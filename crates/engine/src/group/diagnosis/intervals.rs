@@ -9,8 +9,19 @@ use graywire_wire::Time;
 /// Twice as many as there are ticks in a deadline, as a rule.
 const MOST_INTERVALS: usize = 64;
 
+const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
+
 /// A call is overdue once it has used this part of its deadline, and a shorter stall is not blamed for missing it.
 pub(crate) const OVERDUE_FRACTION: u32 = 8;
+
+/// A rank is not named for being late by less than this part of the deadline, which any caller may
+/// be between calls.
+pub(super) const LATE_FRACTION: u32 = 4;
+
+/// How often a call with this deadline asks those that it waits for.
+pub(super) fn question_interval(deadline: Duration) -> Duration {
+    (deadline / OVERDUE_FRACTION).clamp(Duration::from_millis(1), LONGEST_INTERVAL)
+}
 
 /// A wait no longer than this is an accident of scheduling, beside a call with this deadline.
 pub(crate) fn tick(deadline: Duration) -> Duration {
@@ -18,7 +29,7 @@ pub(crate) fn tick(deadline: Duration) -> Duration {
 }
 
 #[derive(Default)]
-pub(super) struct Intervals {
+pub(crate) struct Intervals {
     past: VecDeque<Range<Time>>,
     open_since: Option<Time>,
 }
@@ -29,6 +40,16 @@ impl Intervals {
         let is_new = self.open_since.is_none();
         self.open_since.get_or_insert(from);
         is_new
+    }
+
+    /// Opens an interval, unless one is open. If the last was too short for the latest ones to
+    /// span a `deadline`, that one is moved up to `now` and goes on, so no time is forgotten.
+    pub fn resume(&mut self, now: Time, deadline: Duration) {
+        if self.open_since.is_none() {
+            let least = deadline / MOST_INTERVALS as u32;
+            let short = self.past.pop_back_if(|it| length(it) < least);
+            self.open_since = Some(now - short.as_ref().map_or(Duration::ZERO, length));
+        }
     }
 
     pub fn end(&mut self, now: Time) {

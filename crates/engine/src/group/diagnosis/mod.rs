@@ -7,10 +7,12 @@
 //!
 //! The member that is found may only have been kept away by another communicator. It has then given
 //! one of its [`excuses`], which names the rank at the end of its [`holdup`], or an earlier failure.
+//! The [`message_probe`] finds that rank for a member that waits in a send or a receive.
 
 mod excuses;
 mod holdup;
 mod intervals;
+mod message_probe;
 mod mismatch;
 mod progress_probe;
 mod reports;
@@ -21,7 +23,8 @@ use std::time::Duration;
 use graywire_wire::{Rank, Time};
 
 use self::excuses::Excuses;
-pub(crate) use self::intervals::{OVERDUE_FRACTION, tick};
+pub(crate) use self::intervals::{Intervals, OVERDUE_FRACTION, tick};
+pub(crate) use self::message_probe::{MessageProbe, Wait};
 use self::mismatch::Mismatch;
 use self::progress_probe::{ProgressProbe, STALLED};
 use self::reports::{Reports, weight};
@@ -230,6 +233,7 @@ impl Diagnosis {
             stalls.max_by_key(|it| weight(it, membership))
         };
         let least = deadline / OVERDUE_FRACTION;
+        self.excuses.deaf = own.is_cut_off(now).then(|| membership.culprit(me));
         self.follow_holdup(deadline, calls, own, context);
         let slightest = || worst(&mut own.stalls(&window, deadline), Duration::ZERO);
         if !self.probe.askers.is_empty() {

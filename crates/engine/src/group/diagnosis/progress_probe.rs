@@ -17,7 +17,9 @@ use bytes::Bytes;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::intervals::{Intervals, OVERDUE_FRACTION, length, overlap, tick};
+use super::intervals::{
+    Intervals, LATE_FRACTION, OVERDUE_FRACTION, length, overlap, question_interval, tick,
+};
 use super::self_test::SelfTest;
 use crate::Cause;
 use crate::entry::{Stall, StallKind, encode};
@@ -30,11 +32,6 @@ use crate::outcome::Tree;
 
 /// What a member gives for its idle time if its own stall made its last call end late. An answer can carry no more.
 pub(super) const STALLED: Duration = Duration::from_millis(u32::MAX as u64);
-
-const LONGEST_INTERVAL: Duration = Duration::from_millis(250);
-
-/// A member is not named for being late by less than this part of the deadline, which any caller may be between calls.
-const LATE_FRACTION: u32 = 4;
 
 /// The first that is known to have made some call.
 #[derive(Clone, Copy, Default)]
@@ -89,10 +86,9 @@ impl ProgressProbe {
             let first = self.first_caller(number, oldest);
             let is_late = self.asked_at < oldest.called_at
                 && oldest.called_at - first.called_at > oldest.deadline / OVERDUE_FRACTION;
-            let interval =
-                if is_late { tick(oldest.deadline) } else { oldest.deadline / OVERDUE_FRACTION };
-            self.asked_at.max(oldest.called_at)
-                + interval.clamp(Duration::from_millis(1), LONGEST_INTERVAL)
+            let usual = question_interval(oldest.deadline);
+            let interval = if is_late { tick(oldest.deadline).min(usual) } else { usual };
+            self.asked_at.max(oldest.called_at) + interval
         })
     }
 

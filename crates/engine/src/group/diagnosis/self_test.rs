@@ -197,6 +197,19 @@ impl SelfTest {
         measured.chain(self.lossy.iter().filter(|it| *it.1 <= window.end).map(lossy))
     }
 
+    /// Whether no NIC of this server has reached another server of late, so that nothing which is
+    /// sent to this rank can be counted on to have come.
+    pub(super) fn is_cut_off(&self, now: Time) -> bool {
+        if now >= self.pings_until + self.deadline {
+            return false;
+        }
+        let (window, least) = (now - self.deadline / 2..now, self.deadline / OVERDUE_FRACTION);
+        let mut peers = self.local_peers.values();
+        !self.unreachable(&(now - tick(self.deadline)..now)).is_zero()
+            && self.unreachable(&window) > least
+            && peers.all(|it| length(&overlap(&it.unreachable, &window)) > least)
+    }
+
     /// How much of `window` a `silence` covers, leaving out the time that this rank was stopped.
     pub(super) fn while_running(&self, silence: &Intervals, window: &Range<Time>) -> Duration {
         silence.within(window).saturating_sub(silence.shared(&self.stopped, window))

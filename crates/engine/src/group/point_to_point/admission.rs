@@ -11,7 +11,7 @@ use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogEntry, LogRecord};
 use crate::group::Group;
 use crate::group::context::SendContext;
-use crate::loan::Loan;
+use crate::group::diagnosis::Wait;
 use crate::message::{Message, MessageKind};
 use crate::outcome::MemberState;
 use crate::probes::Probe;
@@ -46,15 +46,14 @@ impl Group {
             }
             Request::Send { to: peer, tag, buffers }
             | Request::Deliver { to: peer, tag, buffers } => {
-                let buffers = Loan::new(buffers);
-                let sender = Transfer { group, ticket, peer, tag, buffers, called_at, deadline };
+                let sender =
+                    Transfer::new((group, ticket), (peer, tag), buffers, (called_at, deadline));
                 outbox.send(sender, confirms, effects);
             }
             Request::Receive { from: peer, tag, buffers } => {
-                let buffers = Loan::new(buffers);
                 let membership = &self.membership;
                 mailbox.receive(
-                    Transfer { group, ticket, peer, tag, buffers, called_at, deadline },
+                    Transfer::new((group, ticket), (peer, tag), buffers, (called_at, deadline)),
                     |from| failure(Cause::Restarted(membership.culprit(membership.rank_of(from)))),
                     streams,
                     &mut SendContext { membership, epoch: self.epoch.number, effects },
@@ -77,6 +76,30 @@ impl Group {
         let PointToPoint { outbox, streams, .. } = &self.point_to_point;
         let members = outbox.receivers().chain(streams.undelivered());
         members.map(|(member, deadline)| (self.membership.rank_of(member), deadline))
+    }
+
+    /// The sends and receives that the caller is waiting for.
+    pub fn waits(&mut self, now: Time) -> impl Iterator<Item = Wait> {
+        let Self { point_to_point: PointToPoint { outbox, mailbox, .. }, membership, .. } = self;
+        let sends = outbox.senders_mut().map(move |it| (Some(it.peer), it.wait(now)));
+        let receives = mailbox.receivers().map(move |it| (it.peer, it.wait(now)));
+        sends.chain(receives).filter_map(|(peer, wait)| {
+            let (since, deadline) = wait?;
+            Some(Wait { peer: peer.map(|it| membership.rank_of(it)), since, deadline })
+        })
+    }
+
+    /// Whether any message has been sent or received.
+    pub(in crate::group) fn has_had_messages(&self) -> bool {
+        !self.point_to_point.streams.is_unused()
+    }
+
+    /// Whether a message has left for this rank, and is not known to have arrived.
+    pub fn is_in_transit(&self, to: Rank) -> bool {
+        let PointToPoint { outbox, streams, .. } = &self.point_to_point;
+        self.membership.member_of(to).is_some_and(|to| {
+            outbox.is_confirming(to) || streams.undelivered().any(|it| it.0 == to)
+        })
     }
 
     /// Lets the transfer of this `ticket`, or else every transfer and undelivered message, last until `until` at most.
@@ -259,15 +282,20 @@ impl Group {
         let departures = if state == MemberState::Failed { departures.clone() } else { [].into() };
         let is_alone = departures.len() + 1 >= self.membership.size() as usize;
         let goes_on = state == MemberState::Failed && self.point_to_point.goes_on();
+        // After a fault, members leave because of it, in good order or not, and are not to blame.
+        let fault = self.causes.close_for(self.participant.calls()).filter(|it| !it.is_orderly);
+        let fault = fault.map(|it| it.cause.clone());
         let refusal = (state != MemberState::Joined).then(|| {
-            let abrupt = departures.values().find(|it| !it.is_orderly);
+            let abrupt = departures.values().find(|it| !it.is_orderly && fault.is_none());
             match abrupt.filter(|_| departures.values().any(|it| it.is_orderly)) {
                 Some(departure) => failure(departure.cause.clone()),
                 None => self.refusal(self.participant.calls(), None),
             }
         });
         move |peer| match peer.and_then(|peer| departures.get(&peer)) {
-            Some(departure) if departure.is_orderly => Some(failure(departure.cause.clone())),
+            Some(departure) if departure.is_orderly => {
+                Some(failure(fault.as_ref().unwrap_or(&departure.cause).clone()))
+            }
             _ => refusal.clone().filter(|_| !goes_on || peer.is_none() && is_alone),
         }
     }

@@ -235,6 +235,10 @@ impl Mailbox {
         self.waiting.iter().map(Receiver::expires_at).min().unwrap_or(Time::NEVER)
     }
 
+    pub fn receivers(&mut self) -> impl Iterator<Item = &mut Receiver> {
+        self.waiting.iter_mut()
+    }
+
     pub fn has_receivers(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -277,7 +281,10 @@ impl Mailbox {
             Content::Data(bytes) => {
                 Error::Invalid(format!("member {from} sent {bytes} bytes to a receive of {room}"))
             }
-            Content::Gap | Content::Request => Error::StreamBroken { tag: *tag },
+            Content::Gap | Content::Request => {
+                context.effects.first_cause.note_timeout();
+                Error::StreamBroken { tag: *tag }
+            }
         };
         let behind = extract(&mut self.waiting, |it| it.wants(*from, *tag));
         for receiver in [receiver].into_iter().chain(behind) {

@@ -205,8 +205,17 @@ impl Outbox {
     }
 
     pub fn limit(&mut self, ticket: Option<Ticket>, until: Time) {
-        self.copying.iter_mut().for_each(|it| it.sender.limit(ticket, until));
-        self.confirming.iter_mut().for_each(|it| it.0.limit(ticket, until));
+        self.senders_mut().for_each(|it| it.limit(ticket, until));
+    }
+
+    pub fn senders_mut(&mut self) -> impl Iterator<Item = &mut Sender> {
+        let confirming = self.confirming.iter_mut().map(|it| &mut it.0);
+        self.copying.iter_mut().map(|it| &mut it.sender).chain(confirming)
+    }
+
+    /// Whether a send waits for its message to be whole at this member.
+    pub fn is_confirming(&self, member: Member) -> bool {
+        self.confirming.iter().any(|it| it.0.peer == member)
     }
 
     pub fn next_wake(&self, streams: &Streams, departures: &Departures) -> Time {

@@ -7,7 +7,7 @@ use graywire_wire::Time;
 
 use crate::effects::Effects;
 use crate::loan::Loan;
-use crate::{Cause, Error, GroupId, Ticket};
+use crate::{Buffers, Cause, Error, GroupId, Ticket};
 
 /// A send or a receive that has not ended.
 pub(super) struct Transfer<Peer> {
@@ -18,6 +18,8 @@ pub(super) struct Transfer<Peer> {
     pub buffers: Loan,
     pub called_at: Time,
     pub deadline: Duration,
+    /// Since when it has had a deadline. It may have been posted long before.
+    awaited_since: Option<Time>,
 }
 
 /// How a member's process ended. It is kept until this member has joined an epoch with the next.
@@ -32,8 +34,25 @@ pub(super) struct Departure {
 }
 
 impl<Peer> Transfer<Peer> {
+    pub fn new(
+        (group, ticket): (GroupId, Ticket),
+        (peer, tag): (Peer, u32),
+        buffers: Box<dyn Buffers>,
+        (called_at, deadline): (Time, Duration),
+    ) -> Self {
+        let buffers = Loan::new(buffers);
+        Self { group, ticket, peer, tag, buffers, called_at, deadline, awaited_since: None }
+    }
+
     pub fn expires_at(&self) -> Time {
         self.called_at + self.deadline
+    }
+
+    /// Since when the caller has waited for it, and how long that may last in all.
+    pub fn wait(&mut self, now: Time) -> Option<(Time, Duration)> {
+        let until = Some(self.expires_at()).filter(|&it| it < Time::NEVER)?;
+        let since = *self.awaited_since.get_or_insert(now);
+        Some((since, until - since))
     }
 
     pub fn limit(&mut self, ticket: Option<Ticket>, until: Time) {
@@ -49,7 +68,10 @@ impl<Peer> Transfer<Peer> {
     /// Ends a transfer whose stream is broken, whether by its own deadline or another's.
     pub fn fail_as_broken(self, effects: &mut Effects) {
         let error = match self.expires_at() <= effects.now {
-            true => Error::TimedOut(self.deadline),
+            true => {
+                effects.first_cause.note_timeout();
+                Error::TimedOut(self.deadline)
+            }
             false => Error::StreamBroken { tag: self.tag },
         };
         self.fail(error, effects);
