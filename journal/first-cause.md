@@ -52,6 +52,28 @@ restart, on quieter cores, lost 35, 41 and 36 s, with the same weights and 27 of
 
 In the simulator's campaign, whose jobs have several communicators and whose judge checks every name, seeds 1,000 to 4,999 gave no wrong name and no epoch with two causes.
 
+## Waits for messages
+
+At first only collectives were followed, and a pipeline's stage that waited for a paused one was named ([Z406](bugs/Z406-a-wait-for-a-message-is-not-followed.md)).
+
+| Option | Why not |
+|---|---|
+| Excuse any rank that waits for a message, and name nobody | No healthy rank is named, but nor is the faulty one |
+| Name the sender that is waited for | In a pipeline of three that is a healthy stage |
+| Ask only for the oldest receive, in its communicator | PyTorch's sends wait too, and a stage waits for both neighbours at once. A silence cannot be judged without ranks outside the communicator |
+| **The engine asks each peer that a transfer with a deadline has waited long for** | Two new messages, sent only after an eighth of the deadline or 250 ms. No other message changes its size |
+
+`diagnosis/message_probe.rs` names a rank only on evidence, and otherwise gives `Cause::Waiting`, which names nobody:
+
+- A peer that answers is late only after a quarter of the deadline, if it has not been waiting itself and no message between the two is on its way.
+- A silent peer of another server is named only once a witness has answered: its neighbour, or a rank of a third server. Otherwise the asker may be the one that is cut off.
+- A wait that comes back to its asker is a circle. All time in transfers is added up, so a stage that waits a hundred times for a slow one is excused, though no one wait was asked about.
+
+`TimedOut` carries no cause, and programs match on it, so the cause of a timeout is an event and a line in the log. My first test took only errors, and found that when a server is lost every stage may time out, so that nothing named it.
+
+`crates/engine/tests/job/pipelines.rs` strikes two pipelines of four stages in two layouts, at six places in a step, with the four kinds of caller: 48 runs for each of five faults. Every survivor names the struck rank or server in all 240.
+The probe alone did not get there. The same runs showed that an exit was not passed on in a pipeline as I had believed ([Z1101](bugs/Z1101-a-stage-that-leaves-after-a-fault-is-blamed.md)).
+
 ## What went wrong on the way
 
 - I took a circle of waits to be found when a rank hears its own name. But the first answer leaves before its sender knows anything, and says "the network". Two ranks then echoed that for good, and a
@@ -62,7 +84,9 @@ In the simulator's campaign, whose jobs have several communicators and whose jud
 
 ## What is left
 
-- A rank that really dies within a deadline of a failure which it has not recovered from is hidden behind that failure. The first name is still a faulty rank's.
-- A wait for a message is not followed, so in a pipeline a stage that waits for a paused one may be named as late ([Z406](bugs/Z406-a-wait-for-a-message-is-not-followed.md)). Failures are passed on there too.
-- An excuse that is lost with its sender, or a close by a member that is no decider, gives the nearest cause.
+- A rank that really dies within a deadline of a failure which it has not recovered from is hidden behind that failure. The first name is still that of a rank which has failed, or nobody's.
+- Short waits are added up only for messages. A rank that a slow neighbour delays a little in each of many collectives, by a whole deadline in all, is named as late.
+- The engine cannot see whether a caller is blocked. A receive that was started with a deadline counts as a wait, as an asynchronous collective does, so its sender is named if it neither sends nor waits for anything.
+- Once a member has left in good order with no fault, the communicator takes no more excuses, and its remaining transfers name whoever leaves.
+- An excuse that is lost with its sender, or a close by a member that is no decider or cannot hear that sender, gives the nearest cause.
 - Each hop takes an eighth of the deadline, or 250 ms at most. A chain of more than about five hops can outlast a deadline of 2 s.
