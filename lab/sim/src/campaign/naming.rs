@@ -162,7 +162,8 @@ impl SeedRun {
             Cause::Unacknowledged(_)
             | Cause::Invalid(..)
             | Cause::Resync(_)
-            | Cause::Withdrew(_) => false,
+            | Cause::Withdrew(_)
+            | Cause::Waiting => false,
         }
     }
 
