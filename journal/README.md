@@ -129,3 +129,13 @@ The older entries use names that the code has since exchanged for the field's ow
 | `Rumour`, `Seat`, the engine's `patience`, land | `Overheard`, `DriverCell`, `coalesce_interval`, copy to callers |
 | `Era`, `Spell`, carriage, strike, quarrel | `FaultWindow`, `ActiveInterval`, host load, inject, injected mismatch |
 | `Mouth`, cue, mishap, tariff, bay, luck, dice | `Reporter`, command, process fault, wire cost, exchange, rng, rng |
+- [no-count-outlives-a-process.md](no-count-outlives-a-process.md): after a replacement, all members give one step, so a restarted script cannot take the survivors' place.
+- [launch-identity.md](launch-identity.md): each start has one identity from one launcher, in place of guesses at which job a process is in.
+- [store-without-files.md](store-without-files.md): the default store needs no directory, and binds its port before it tells it.
+- [one-step-once.md](one-step-once.md): what had to be refused so that no step commits twice.
+- [declared-state.md](declared-state.md): `train` is told its state, and proves that nothing else changes.
+- [first-cause.md](first-cause.md): naming the rank that failed first, in every group of a mesh.
+- [models-after-a-recovery.md](models-after-a-recovery.md): which wrappers are reset after a failure, and which are refused.
+- [views.md](views.md): membership as numbered views, and its model check.
+- [workers.md](workers.md): the seams of the data path, and the workers' design.
+- [race.md](race.md): why speed is measured between namespaces, and what the rivals are given.

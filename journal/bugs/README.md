@@ -9,31 +9,19 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
 - [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
+- [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md). Open. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
 - [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Open. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
-- [X6601: An all-to-all among ranks that read slowly collapses after a server was paused](X6601-an-all-to-all-collapses-after-a-pause.md). Open. It is traced, and six attempts failed.
 - [X7006: A later call's short deadline fails an earlier call that had time left](X7006-a-short-deadline-fails-an-earlier-call.md).
-- [X8702: `train` raises if a replacement needs what could not be recorded](X8702-what-is-lost-with-a-rank.md).
 - [X8802: In one seed, a recovery times out after every fault has ended](X8802-a-recovery-times-out-after-all-faults.md). Open. It costs one join timeout.
 - [X8901: A shrunk job ends with its last founder, while a rank that it left out is silent](X8901-a-shrunk-job-ends-with-its-last-founder.md). Open. It is the cost of [X2401](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md)'s fix, and two jobs were worse. One attempt has failed.
 - [X9104: Hosts alone do not take a mended link back while a tenant keeps it full](X9104-no-return-beside-a-tenant.md).
 - [X9105: Hosts alone leave a healthy link whose queue a tenant keeps standing for a minute](X9105-a-standing-queue-becomes-the-base.md). Open. It is traced, and a fix is known but unproven.
 - [X9307: DDP's built-in `FP16_COMPRESS` hook fails an assertion](X9307-ddps-built-in-fp16-hook.md). Open. Nothing wrong is returned.
-- [X9312: A rank that takes a peer's state skips that step's `after_step`](X9312-the-last-checkpoint-is-never-written.md).
-- [X9403: A backup of an earlier run bars every replacement, and `status --store` shows the dead run](X9403-a-backup-of-an-earlier-run.md).
 - [X9405: With `GRAYWIRE_STORE` and no torchrun, a second `init_process_group` is no new job](X9405-a-second-init-is-no-new-job.md).
-- [X9502: `train` raises over lost state on which no weight depends](X9502-a-change-since-the-last-record-raises.md). Open. X9503 and X9510 are other forms of it.
-- [X9519: A replacement makes a call's optimizer without a layer that an update has unfrozen](X9519-an-optimizer-for-what-an-update-unfroze.md).
 - [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md).
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
-- [X9711: One start with a wrong launch, on an empty store, bars every replacement](X9711-a-wrong-launch-takes-an-empty-store.md). Open. It is what is left of [X9702](X9702-a-start-with-no-launch-takes-the-store.md), and is older than that.
 - [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
-- [X10301: After a death between calls, a change that only the replacement makes stays](X10301-a-replacements-change-after-a-death-between-calls.md).
-- [X10305: A layer that only a replacement swaps in is not noticed if only its function differs](X10305-a-new-layer-with-another-function.md).
-- [X10306: No replacement enters once the script has pruned or grown its model between calls](X10306-pruning-between-calls.md).
-- [X10501: With one survivor, an earlier copy's buffers count as lost though they are alike](X10501-an-earlier-copys-buffers-count-as-lost.md). Open. It came with the fix of [X10304](X10304-a-copy-gets-a-peers-statistics.md), before which such a job came through unchanged.
-- [X10502: With one survivor, an earlier copy keeps a replacement's value of a buffer that is not persistent](X10502-an-earlier-copy-keeps-a-later-buffer.md). Open. It is what the fix of [X10303](X10303-a-copys-buffer-passes-for-a-constant.md) has left.
-- [X10503: A copy that waits for a later call has a peer's running statistics, however many survive](X10503-a-copy-that-waits-has-a-peers-statistics.md). Open. It is older than the fix of [X10304](X10304-a-copy-gets-a-peers-statistics.md).
 
 ## Partly mended
 
@@ -64,7 +52,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md). Partly mended. It is now rare.
 - [X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it](X3801-ranks-that-restart-singly-never-start.md). Partly mended. Ranks may still never meet if their restarts differ by more than their timeout, which cannot be avoided, or if those are longer than it and the store goes with rank 0.
 - [X4401: Hosts alone leave a healthy link whose queue holds under three packets](X4401-queues-of-under-three-packets.md).
-- [X4601: A call that failed on a process which then died can succeed with its replacement](X4601-a-dead-process-takes-its-count-with-it.md). Partly mended. It is mended where another member on the dead process's server lives on, or where one of two members on other servers could be reached before it died.
 - [X4602: Where a kernel cannot sign, the loss of a whole server is told only at the deadline](X4602-no-exit-is-seen-where-kernels-cannot-sign.md). Partly mended. It is still so if every process of that server is killed at once, as when a container or a control group ends, or if `tail` cannot be run.
 - [X4603: A pause that ends just before the margin can fail the step](X4603-a-pause-just-before-the-margin.md). Partly mended. It is a cost of the fix of [R16](R16-stale-sender.md). The rest is impossible: a pause of all other servers at once, in direct mode.
 - [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Partly mended. About one forgetful seed in 7,000 still gives two causes. Sums, outcomes and steps were right.
@@ -75,18 +62,9 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X6303: Votes in one subgroup's shrinks end another shrunk subgroup](X6303-votes-in-another-subgroup-end-a-shrunk-one.md). Partly mended. It remains among the subgroups after the seventh in whose shrinks a process has voted. It came with [X5004](X5004-replacements-bring-back-a-shrunk-job.md)'s fix.
 - [X6703: A loss in both directions passes for a full queue, and the link stays](X6703-a-loss-both-ways-passes-for-a-full-queue.md). Partly mended. On busy cores a loss of 5% or more each way is still at times late, or missed.
 - [X7004: A running rank whose sockets are destroyed is taken to have exited](X7004-a-destroyed-socket-passes-for-an-exit.md). Partly mended. A rank that does not run within 200 ms is still taken so.
-- [X7007: Replacements fail for ever if the script makes a collective call between calls of `train`](X7007-replacements-fail-between-calls-for-ever.md). Partly mended. The job no longer hangs, but ends with an error.
-- [X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped](X7901-also-of-a-skipped-call.md). Partly mended. The weights are no longer wrong, but `train` still raises in some cases.
-- [X8309: A retry with other data ends the training](X8309-a-retry-with-other-data-raises.md). Partly mended. It remains if the retry has other data.
-- [X8312: A hook or a tensor that `backward` sets once is rolled back for good](X8312-a-change-that-is-made-once-is-lost.md). Partly mended. The weights are no longer wrong, but `train` raises.
 - [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Partly mended. A port is now held for an hour at most, where connections are signed. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
-- [X8701: State that `train` cannot see is neither rolled back nor handed over](X8701-what-train-cannot-see.md). Partly mended. It cannot be for the script's own variables.
 - [X9101: Hosts alone leave a healthy link with a long queue if their reflectors pause](X9101-a-peers-pause-beside-a-queue.md). Partly mended. It is still open for queues of over 120 ms.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
-- [X9303: A communication hook's state starts afresh at each recovery](X9303-a-comm-hooks-state-starts-afresh.md). Partly mended. The weights are no longer wrong, but `train` raises.
-- [X9508: A `backward` that writes to the momentum makes every fault fatal](X9508-masking-the-momentum-in-backward.md).
-- [X9706: A restart by torchrun joins a rank that lingers in the last attempt's `init`](X9706-a-rank-that-lingers-in-init.md). Partly mended. It is a hole in the fix of [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md).
-- [X10304: A replacement's copy of a model gets a peer's running statistics](X10304-a-copy-gets-a-peers-statistics.md). Partly mended. A death just before the copy's first call still loses them.
 
 ## Impossible
 
@@ -94,11 +72,11 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [K34: An idle rank takes more than 1% of a core](K34-an-idle-rank-is-not-cheap.md). Impossible. With a kernel's sockets, no rate of probes keeps both that and the 200 ms, which come first.
 - [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Impossible. That is, without breaking another promise; it was so before A5's fix too.
 - [X2406: Half of a job or less cannot leave out ranks that are silent](X2406-a-minority-cannot-leave-out-the-silent.md). Impossible. It is a cost of [X1501](X1501-a-store-that-forgets-lets-two-shrinks-win.md)'s fix, and narrows D24: at 5ce9171 any ranks could shrink, and so both sides of a cut did.
-- [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md). Impossible, without a second job. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
 
 ## By design
 
 - [K15, K26, K36: What cannot be had by design](K15-what-cannot-be-had-by-design.md). By design. Each is said where the promise is made.
+- [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). By design. Its fix let one step commit twice, and [was taken out](../one-step-once.md) with its tests. Such a host's replacements need the launcher's word.
 - [X9712: Two kinds of replacement now need `GRAYWIRE_LAUNCH`](X9712-two-starts-need-a-launch.md). By design. It is the cost of [X9707](X9707-a-requeue-whose-tasks-are-not-ranks.md) and [X9708](X9708-two-jobs-share-the-next-attempt.md), which were wrong sums.
 
 ## Not a bug
@@ -234,7 +212,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [W8: Before PyTorch 2.16, DDP's `join` can hang for ever](W8-ddp-join-hangs.md).
 - [W9: `torch.compile` traces into the backend, and raises](W9-dynamo-traces-the-backend.md).
 - [X1: A test's stranger waits for ever at a port that signs](X1-a-tests-stranger-waits-for-a-signed-port.md). Mended. It was the test's fault.
-- [X2: Two jobs that share a key and a port, with no launcher, become one](X2-two-jobs-with-one-key-and-port.md). Mended wherever anything tells the two apart; the rest is impossible.
+- [X2: Two jobs that share a key and a port, with no launcher, become one](X2-two-jobs-with-one-key-and-port.md).
 - [X4: A test reads PyTorch's flight recorder too soon](X4-a-test-reads-the-recorder-too-soon.md). Mended. It was the test's fault.
 - [X5: A test counts a run's switches when they have no name, or have gone](X5-a-test-counts-switches-that-are-not-there.md). Mended. It was the test's fault.
 - [X6: The campaign mistakes which calls belong together](X6-the-campaign-pairs-the-wrong-calls.md). Mended. It was the simulator's fault, and neither seed had a wrong sum.
@@ -288,8 +266,8 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X2301: Callers whose joins time out in turn never meet](X2301-staggered-joins-never-meet.md).
 - [X2401, X2402: A shrunk job of replacements goes on beside another](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md).
 - [X2403: A shrink that was chosen by ranks that then exit goes on beside the next](X2403-a-win-is-read-after-its-voters-have-exited.md).
-- [X2404: A rank that was left out goes on once every witness and the store are lost](X2404-every-witness-of-a-shrink-is-lost.md). Mended. For a shrunk job whose processes are all new, and whose store has gone back, it is impossible.
-- [X2405: Most of a job that is cut off shrinks, and goes on beside its replacements](X2405-a-majority-goes-on-beside-its-replacements.md). Mended. Where all that was lost lies on one host, it is impossible.
+- [X2404: A rank that was left out goes on once every witness and the store are lost](X2404-every-witness-of-a-shrink-is-lost.md).
+- [X2405: Most of a job that is cut off shrinks, and goes on beside its replacements](X2405-a-majority-goes-on-beside-its-replacements.md).
 - [X2407: A call that is submitted before the first join has ended shifts the rest](X2407-a-call-before-the-first-join-shifts-the-rest.md).
 - [X2408: A resync that the others only recover from fills the log](X2408-a-lone-resync-fills-the-log.md).
 - [X2409: Any collective's error passes for the news of a replacement](X2409-any-error-passes-for-news-of-a-replacement.md).
@@ -321,6 +299,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X4301: The emulated wire holds a late frame behind a later copy](X4301-late-frames-wait-for-copies.md).
 - [X4302: The agent's state is 8 bytes larger than was promised](X4302-the-agents-state-outgrew-its-promise.md).
 - [X4501: A very slow link that its own queue silences comes back as if it were sound](X4501-a-very-slow-link-revives-as-sound.md).
+- [X4601: A call that failed on a process which then died can succeed with its replacement](X4601-a-dead-process-takes-its-count-with-it.md). Mended. [No count outlives a process](../no-count-outlives-a-process.md) now: after a replacement no collective runs until all have given one step, and the next calls are new ones.
 - [X4604: A recovery of 1,024 ranks on eight cores floods a few of them, and does not end](X4604-a-large-recovery-floods-its-cores.md).
 - [X4605: A resync that was told as timed out sets the count back, so two calls have one step number](X4605-a-missed-resync-sets-the-count-back.md).
 - [X4801: A rank's retries of `init` are all spent within moments](X4801-retries-are-spent-at-once.md). Mended. It came with [X3801](X3801-ranks-that-restart-singly-never-start.md)'s fix.
@@ -328,9 +307,8 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X4902: A healthy rank is named for not replying to a report that it never saw](X4902-a-report-that-missed-the-store.md).
 - [X4903: A decider that wakes to an old proposal gives a second cause](X4903-a-stale-proposal-gives-a-second-cause.md). Mended. The outcome and the step were the same for all.
 - [X4904 = X4905: A healthy rank is named beside three lost servers, or for a server that was cut off](X4904-two-more-healthy-ranks-are-named.md). Mended. A name is still only the likeliest.
-- [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). Mended. It came with [X2405](X2405-a-majority-goes-on-beside-its-replacements.md)'s fix.
 - [X5002 = X5003: Containers that are restarted together are barred, and their error does not say why](X5002-restarted-containers-are-barred.md). Mended. Containers that come back with new networks too still need the launcher's word, if nobody saw the old ones exit.
-- [X5004: Replacements bring back a shrunk job that their predecessors had left](X5004-replacements-bring-back-a-shrunk-job.md). Mended. [Two holes in the fix](X6301-a-minority-of-winners-is-replaced.md) are too. Where no voter runs and no exit shows the votes, it is impossible.
+- [X5004: Replacements bring back a shrunk job that their predecessors had left](X5004-replacements-bring-back-a-shrunk-job.md). Mended. [Two holes in the fix](X6301-a-minority-of-winners-is-replaced.md) are too.
 - [X5101: A switch that stalls makes late frames pass for lost](X5101-a-stalled-switch-makes-late-frames-lost.md). Mended. It came with the scoreboard of [R15](R15-duplicates-hide-loss.md).
 - [X5102: A host that restarts on a link that reorders loses that link, or hides its loss](X5102-a-restart-on-a-link-that-reorders.md).
 - [X5201: On a crowded machine the laboratory's judge finds no cause for a step that a real cut failed](X5201-the-judge-knows-no-shortened-deadline.md). Mended. It was a false alarm of the judge's.
@@ -378,6 +356,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X6307: A resync of a few hundred ranks floods their cores](X6307-a-large-resync-floods.md).
 - [X6401: Ranks that were left out shrink away a job that missed its regrowth](X6401-a-regrowth-that-the-winners-missed.md).
 - [X6402: A replacement that reads late of an old winner reopens it](X6402-a-replacement-reads-late-of-an-old-winner.md).
+- [X6601: An all-to-all among ranks that read slowly collapses after a server was paused](X6601-an-all-to-all-collapses-after-a-pause.md).
 - [X6701: Hosts alone leave a healthy link at a tenant's first volley](X6701-a-first-volley-silences-a-slow-link.md).
 - [X6702: A peer's pause holds up the next verdict on a dead link](X6702-a-peers-pause-holds-up-the-next-verdict.md).
 - [X6801: With `GRAYWIRE_FLIGHTS=off`, `graywire trace` makes a directory named `off`](X6801-flight-records-in-a-directory-named-off.md).
@@ -389,6 +368,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X7002: Ranks train different models if they go back to an optimizer whose call a replacement skipped](X7002-a-skipped-calls-optimizer-is-used-again.md).
 - [X7003: Thousands of receives into strided tensors never end](X7003-waiting-receives-starve-the-interpreter.md).
 - [X7005: NCCL's plugin waits out the deadline to connect to a peer that has exited](X7005-the-plugin-greets-a-peer-that-has-gone.md).
+- [X7007: Replacements fail for ever if the script makes a collective call between calls of `train`](X7007-replacements-fail-between-calls-for-ever.md).
 - [X7101: A backup from before all ranks had come gives two runs one key](X7101-a-first-process-has-no-salt.md).
 - [X7102: A refused process whose rank is beyond the job's size blocks `status`](X7102-a-refused-rank-beyond-the-size.md).
 - [X7103: Retries that leave early can lock two ranks apart](X7103-leaving-early-locks-two-ranks-apart.md).
@@ -401,7 +381,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X7206: A rollback writes to memory that it should leave alone](X7206-what-a-rollback-writes.md).
 - [X7207: A chain of callbacks outlives a recovery](X7207-a-chain-of-callbacks-outlives-a-recovery.md).
 - [X7301: A transfer that times out while its peer is being replaced leaves its stream whole](X7301-a-timeout-before-a-replacement-shifts-a-stream.md). Mended. It was a hole in the fix of [X6003](X6003-a-timeout-in-a-recovery-shifts-a-stream.md).
-- [X7302: A call that failed on a process which then died can succeed after a shrink](X7302-a-shrink-forgets-a-dead-processs-count.md). Mended. It was a hole in the fix of [X4601](X4601-a-dead-process-takes-its-count-with-it.md), and has that one's limits.
+- [X7302: A call that failed on a process which then died can succeed after a shrink](X7302-a-shrink-forgets-a-dead-processs-count.md). Mended. Its cause has gone, with the mechanism that this file describes: [no count outlives a process](../no-count-outlives-a-process.md).
 - [X7501, X7502: A winner's stay counts for too little, and for too long](X7501-the-last-winner-dies-untold.md). Mended. The first was a hole in the fix of [X6904](X6904-three-holes-in-the-succession.md), and the fix of [X6901](X6901-the-vote-of-a-stay.md) had widened the second.
 - [X7503: A replaced winner's try at a regrowth counts against the survivors for good](X7503-a-dead-stays-vote-never-lapses.md). Mended. It was a hole in the fix of [X6902](X6901-the-vote-of-a-stay.md).
 - [X7504: A replacement spends its join timeout on a silent server that was left out](X7504-a-replacement-waits-for-every-silent-server.md). Mended. It came with the fix of [X6002](X6002-exits-at-once-are-never-seen.md).
@@ -413,6 +393,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X7701: A stream passes from a dead sender's messages to its replacement's with no error between](X7701-an-error-on-another-tag-hides-a-streams-end.md).
 - [X7702: The check crashes on one of its own planted lies](X7702-the-check-crashes-on-its-own-lie.md). Mended. It was the check's fault.
 - [X7801: Liveness connections outlive their processes by weeks, and hold their ports](X7801-liveness-connections-outlive-their-processes.md). Mended for an ordinary end. For the rest, see [X8601](X8601-a-late-fin-holds-its-port.md).
+- [X7901: Ranks train different models if they go back to a scheduler whose call a replacement skipped](X7901-also-of-a-skipped-call.md).
 - [X7902: After a skipped call, a later one with new random weights raises on every rank](X7902-a-new-model-after-a-skip.md).
 - [X8001: Hosts alone keep a link whose outages last 60 to 110 ms](X8001-outages-of-under-100-ms-are-kept.md). Mended. It came with [X6701](X6701-a-first-volley-silences-a-slow-link.md)'s fix.
 - [X8003: A link that duplicates from the start hides a loss of large frames](X8003-copies-from-the-start-pass-for-reordering.md). Mended. It came with a fix for [X7](X7-a-healthy-link-is-left-beside-a-pause.md) in `b907c3c1`.
@@ -424,11 +405,15 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X8306: A setting that is made once is rolled back, and never made again](X8306-a-learning-rate-is-rolled-back.md).
 - [X8307: Noise on the weights makes every fault fatal](X8307-weight-noise-through-data.md).
 - [X8308: A kept loss bars the hand-over of a counter](X8308-a-counter-beside-a-loss.md).
+- [X8309: A retry with other data ends the training](X8309-a-retry-with-other-data-raises.md).
 - [X8310: A rank's own attribute may still become a peer's](X8310-a-ranks-own-attribute-beside-a-buffer.md).
 - [X8311: A counter beside a rank's own statistic is not handed over](X8311-a-counter-beside-a-statistic.md).
+- [X8312: A hook or a tensor that `backward` sets once is rolled back for good](X8312-a-change-that-is-made-once-is-lost.md).
 - [X8401: A replacement takes no attempt for the latest if the store is away, or has forgotten](X8401-a-replacement-takes-no-attempt-for-the-latest.md). Mended. It is a hole in the fix of [X7602](X7601-attempts-cost-a-job-its-head.md).
 - [X8602: A straggler makes an earlier attempt the latest again](X8602-a-straggler-lists-an-old-attempt-anew.md). Mended. The fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md) has widened it from one rank to three.
 - [X8603: If the store was late, only rank 0 keeps an attempt listed](X8603-a-late-store-leaves-the-listing-to-rank-0.md). Mended. It is a hole in the fix of [X7605](X7605-only-rank-0-keeps-the-attempt-listed.md).
+- [X8701: State that `train` cannot see is neither rolled back nor handed over](X8701-what-train-cannot-see.md).
+- [X8702: `train` raises if a replacement needs what could not be recorded](X8702-what-is-lost-with-a-rank.md).
 - [X8801: A rank that learns of its joins late gets one warning for the ends of several processes](X8801-one-warning-for-several-joins.md).
 - [X8902: A subgroup that has grown whole cannot shrink, if its last winners had ended unseen](X8902-a-regrown-subgroup-cannot-shrink.md).
 - [X8903: A shrink that replacements have won gives way to one that they had never read of](X8903-a-winner-gives-way-to-an-older-one.md). Mended. It was a hole in the fix of [X1804](X1804-replacements-win-a-generation-again.md).
@@ -444,6 +429,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9209: A rank that is paused as another closes in good order has its other messages refused](X9209-a-pause-across-an-orderly-exit.md).
 - [X9301: A layer that is frozen during a recovery is never summed again](X9301-a-frozen-layer-is-never-summed-again.md).
 - [X9302: A retry moves an optimizer's state twice](X9302-optimizer-state-that-backward-moves.md).
+- [X9303: A communication hook's state starts afresh at each recovery](X9303-a-comm-hooks-state-starts-afresh.md).
 - [X9304: Weights that part in an update after a hand-over are not caught](X9304-weights-are-compared-before-the-update.md).
 - [X9305: A hand-over cuts the optimizer off from the script's learning rate](X9305-the-scripts-learning-rate-is-cut-off.md).
 - [X9306: A group that is made between two calls of `train` keeps every replacement out](X9306-a-group-made-between-calls-bars-a-replacement.md).
@@ -451,17 +437,21 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9309: With one survivor, a replacement misses `eval()`](X9309-two-ranks-lose-eval-and-dropout.md).
 - [X9310: Buffers that `after_step` moves die with rank 0](X9310-buffers-that-after-step-moves.md).
 - [X9311: The plugin never connects by a NIC that got its address late, or was renumbered](X9311-the-plugin-never-greets-by-a-mended-nic.md).
+- [X9312: A rank that takes a peer's state skips that step's `after_step`](X9312-the-last-checkpoint-is-never-written.md).
 - [X9313: Ranks that call different PyTorch collectives can all succeed](X9313-different-collectives-succeed-together.md).
 - [X9314: With `ordered` sums on a ring, a retry changes the weights' last bits](X9314-ordered-sums-change-with-a-retry.md).
 - [X9401: Jobs with one key sum each other's inputs, though their names or launches differ](X9401-a-name-or-a-launch-goes-unheeded.md). Mended. It was a hole in the fix of [X2](X2-two-jobs-with-one-key-and-port.md).
 - [X9402: Under `torchrun --log-dir /dev/null`, a job with a key and a store cannot restart](X9402-torchrun-with-no-logs-cannot-restart.md). Mended. It was a hole in the fix of [X6214](X6214-torchrun-cannot-restart-with-etcd.md).
+- [X9403: A backup of an earlier run bars every replacement, and `status --store` shows the dead run](X9403-a-backup-of-an-earlier-run.md).
 - [X9404: Builds that differ only in the Python package join each other](X9404-builds-that-differ-in-python-join.md).
 - [X9406: A job that Slurm requeues sums the inputs of its last run's lingering rank](X9406-a-requeued-job-sums-a-lingering-rank.md).
 - [X9407: After a restart by torchrun, a script that calls `graywire.init()` sums a lingering rank's inputs](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md). Mended. [X6214](X6214-torchrun-cannot-restart-with-etcd.md) had mended only PyTorch's backend.
 - [X9408: If etcd wants a login, `graywire status` on the job's machine calls a healthy job degraded](X9408-status-lacks-the-login-for-etcd.md).
+- [X9502: `train` raises over lost state on which no weight depends](X9502-a-change-since-the-last-record-raises.md).
 - [X9505: A call that is skipped writes the job's future into the script's settings](X9505-a-skipped-call-rewrites-the-scripts-settings.md). Mended. X9501 is the same for frozen layers.
 - [X9506: State that first parts in the update in which a rank dies becomes a peer's](X9506-own-state-that-parts-in-an-update.md).
 - [X9507: A meter that grows past 10,000 items makes every later kill fatal](X9507-a-meter-that-outgrows-its-room.md).
+- [X9508: A `backward` that writes to the momentum makes every fault fatal](X9508-masking-the-momentum-in-backward.md).
 - [X9509: A layer or a hook that is swapped for one of its kind is not noticed](X9509-a-layer-swapped-for-one-of-its-class.md).
 - [X9511: A tensor attribute that requires a gradient is not seen](X9511-a-tensor-that-is-trained-by-hand.md).
 - [X9512: A replacement's settings get the dead process's own fields](X9512-a-dead-processs-settings.md).
@@ -470,19 +460,51 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9516: `train` raises for layers and hooks that a replacement has too](X9516-new-layers-and-hooks-raise.md).
 - [X9517: A module that is copied between calls keeps a replacement's own attributes](X9517-a-copy-made-between-calls.md).
 - [X9518: A new leaf tensor is cut off, and a leaf's gradient is lost](X9518-a-leaf-made-in-training.md).
-- [X9601: A shrunk-away process's failed calls fence the job when it grows whole by `recover`](X9601-a-dead-ranks-count-fences-a-regrowth.md). Mended. The keepers of [X4601](X4601-a-dead-process-takes-its-count-with-it.md) had brought it to ranks of other servers.
-- [X9603: A replacement in a shrunk job inherits failures that the old communicator had after the shrink](X9603-a-replacement-inherits-stale-failures.md). Mended. The fix of [X7302](X7302-a-shrink-forgets-a-dead-processs-count.md) had brought it.
-- [X9604: A call that timed out on a process which exits at once succeeds with its replacement](X9604-a-timeout-then-an-exit-loses-the-count.md). Mended, but for the end of the margin, which is listed with [X4601](X4601-a-dead-process-takes-its-count-with-it.md).
+- [X9519: A replacement makes a call's optimizer without a layer that an update has unfrozen](X9519-an-optimizer-for-what-an-update-unfroze.md).
+- [X9601: A shrunk-away process's failed calls fence the job when it grows whole by `recover`](X9601-a-dead-ranks-count-fences-a-regrowth.md). Mended. Its cause has gone, with the mechanism that this file describes: [no count outlives a process](../no-count-outlives-a-process.md).
+- [X9603: A replacement in a shrunk job inherits failures that the old communicator had after the shrink](X9603-a-replacement-inherits-stale-failures.md). Mended. Its cause has gone, with the mechanism that this file describes: [no count outlives a process](../no-count-outlives-a-process.md).
+- [X9604: A call that timed out on a process which exits at once succeeds with its replacement](X9604-a-timeout-then-an-exit-loses-the-count.md). Mended. Its cause has gone, with the mechanism that this file describes: [no count outlives a process](../no-count-outlives-a-process.md).
 - [X9701: A spare agent of torchrun's is refused if it is not of the first `srun` step](X9701-a-spare-agent-of-another-step.md). Mended. It came with [X9401](X9401-a-name-or-a-launch-goes-unheeded.md)'s fix.
 - [X9702: One start without the launch, on an empty store, bars every replacement](X9702-a-start-with-no-launch-takes-the-store.md). Mended. It came with [X9401](X9401-a-name-or-a-launch-goes-unheeded.md)'s fix.
 - [X9703: After the store has lost its disk, a lingering rank makes its dead attempt the latest](X9703-a-lingering-rank-lists-its-attempt-last.md). Mended. It was a hole in the fix of [X8401](X8401-a-replacement-takes-no-attempt-for-the-latest.md).
 - [X9704: With IPv6 the plugin's greeter does not follow a renumbered NIC](X9704-the-greeter-misses-a-tentative-address.md). Mended. It was a hole in the fix of [X9311](X9311-the-plugin-never-greets-by-a-mended-nic.md).
 - [X9705: A worker that a static torchrun restarts alone no longer replaces its rank](X9705-a-static-restart-waits-alone.md). Mended. It came with the first form of [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md)'s fix.
+- [X9706: A restart by torchrun joins a rank that lingers in the last attempt's `init`](X9706-a-rank-that-lingers-in-init.md).
 - [X9707: A requeued job still joins a lingering rank if Slurm's tasks are not its ranks](X9707-a-requeue-whose-tasks-are-not-ranks.md). Mended. It was a hole in the fix of [X9406](X9406-a-requeued-job-sums-a-lingering-rank.md).
 - [X9708: Two jobs that reuse a key both take the next attempt, and mix](X9708-two-jobs-share-the-next-attempt.md). Mended. It came with [X9407](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md)'s fix.
 - [X9709: The nodes of a static torchrun disagree about their attempt, and never restart](X9709-static-agents-disagree.md). Mended. It came with [X9705](X9705-a-static-restart-waits-alone.md)'s fix.
 - [X9710: A stranger with no launch is refused, but leaves a named job unable to take replacements](X9710-a-refused-stranger-bars-replacements.md). Mended. It came with [X9702](X9702-a-start-with-no-launch-takes-the-store.md)'s fix.
+- [X9711: One start with a wrong launch, on an empty store, bars every replacement](X9711-a-wrong-launch-takes-an-empty-store.md).
 - [X9901: A replacement that entered after a step back waits for its own reply](X9901-a-replacement-waits-for-its-own-reply.md). Mended. The fix of [X9206](X9206-no-replacement-after-going-back-a-step.md) had made this state reachable.
+- [X10301: After a death between calls, a change that only the replacement makes stays](X10301-a-replacements-change-after-a-death-between-calls.md).
 - [X10302: A copy keeps a replacement's value of what was first changed just before it](X10302-a-copy-of-what-has-just-changed.md).
 - [X10303: A copy keeps a replacement's value of a buffer that is not persistent](X10303-a-copys-buffer-passes-for-a-constant.md).
+- [X10304: A replacement's copy of a model gets a peer's running statistics](X10304-a-copy-gets-a-peers-statistics.md).
+- [X10305: A layer that only a replacement swaps in is not noticed if only its function differs](X10305-a-new-layer-with-another-function.md).
+- [X10306: No replacement enters once the script has pruned or grown its model between calls](X10306-pruning-between-calls.md).
 - [X10307: A death between calls ends a job that makes a new teacher for each](X10307-the-last-teachers-values.md). Mended. It came with the fix of [X9517](X9517-a-copy-made-between-calls.md), before which such a job could end with other weights.
+- [X10501: With one survivor, an earlier copy's buffers count as lost though they are alike](X10501-an-earlier-copys-buffers-count-as-lost.md).
+- [X10502: With one survivor, an earlier copy keeps a replacement's value of a buffer that is not persistent](X10502-an-earlier-copy-keeps-a-later-buffer.md).
+- [X10503: A copy that waits for a later call has a peer's running statistics, however many survive](X10503-a-copy-that-waits-has-a-peers-statistics.md).
+- [Y1: A wait times out and its call goes on, so a retry is a step off](Y1-a-wait-times-out-and-its-call-goes-on.md).
+- [Y2: One array in two open calls ends as a mixture](Y2-one-array-in-two-open-calls.md).
+- [Y3: `monitored_barrier` and a mesh's groups wait for 30 minutes](Y3-a-missing-timeout-is-30-minutes.md).
+- [Y4: Each rejoin on the master's machine leaks a thread](Y4-a-thread-for-each-rejoin.md).
+- [Y6: With `TMPDIR=` a job does not start](Y6-an-empty-tmpdir.md).
+- [Y7: A script that is started again takes the survivors' place in the count](Y7-a-restarted-script-takes-the-survivors-place.md).
+- [Z101: Survivors that close and join again are added to a restarted script's first step](Z101-survivors-join-again-beside-a-restarted-script.md).
+- [Z201: `mpirun` inside a Slurm allocation makes jobs of one rank](Z201-mpirun-inside-slurm-splits-the-job.md).
+- [Z202: A job that waits for a replacement welcomes any process at PyTorch's store](Z202-pytorchs-store-welcomes-anyone.md).
+- [Z203: Ordinary set-ups in which Gloo starts, and Graywire did not](Z203-set-ups-in-which-gloo-starts.md).
+- [Z204: Two programs that one task runs are taken for one job](Z204-two-programs-of-one-task.md).
+- [Z401: On a mesh, errors name healthy ranks](Z401-a-mesh-blames-healthy-ranks.md).
+- [Z402: A subgroup's re-plan names the wrong server](Z402-a-replan-names-the-wrong-server.md).
+- [Z403: `status` calls ranks late that are only waiting](Z403-status-hides-the-straggler.md).
+- [Z404: A sharded model gives other weights after a recovery](Z404-a-sharded-model-after-a-recovery.md).
+- [Z405: A call is accepted while a CUDA graph is being captured](Z405-a-call-in-a-cuda-graph.md).
+- [Z406: A rank that waits for a message from a stalled one is blamed](Z406-a-wait-for-a-message-is-not-followed.md).
+- [Z601: Dials of the store keep a large job from starting](Z601-dials-keep-a-large-job-from-starting.md).
+- [Z602: A delay draws a storm of probes, copies and checks](Z602-a-delay-draws-a-storm-of-checks.md).
+- [Z701: A subgroup's first shrink may leave no sign](Z701-a-subgroups-first-shrink-may-leave-no-sign.md).
+- [Z901: Survivors that make a new default group are added to a restarted script's first step](Z901-a-new-default-group-after-an-error.md).
+- [Z1101: A stage that leaves after a fault is blamed for leaving](Z1101-a-stage-that-leaves-after-a-fault-is-blamed.md).
