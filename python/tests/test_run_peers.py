@@ -179,4 +179,5 @@ def test_restarts_are_counted_from_the_last_new_snapshot():
     failed = {"failure": "x"}
     assert planned(failed, {}).end and not planned(failed, {}, limit=1).end
     assert planned(failed, {}, limit=1, failures=1).end
-    assert not planned(failed, {"has_progressed": True}, limit=1, failures=1).end
+    assert not planned(failed, {"progress": [1, 8]}, limit=1, failures=1, progress=[1, 4]).end
+    assert planned(failed, {"progress": [1, 8]}, limit=1, failures=1, progress=[2, 4]).end

@@ -2,6 +2,7 @@
 
 import contextlib
 import importlib
+import sys
 import time
 from datetime import timedelta
 from types import SimpleNamespace
@@ -310,14 +311,35 @@ def test_a_hook_that_only_fsdp2_holds_is_sealed(tmp_path):
     assert_refused(drill.run()[""], "`calls.0` has changed")
 
 
-def test_a_module_that_a_step_imports_from_its_package_is_sealed(tmp_path, monkeypatch):
-    (package := tmp_path / "hiding").mkdir()
-    (package / "__init__.py").write_text("def step(n):\n from . import place\n place.count += 1")
+@pytest.mark.parametrize(
+    ("name", "line"),
+    [
+        ("hiding", "from . import place"),
+        ("tabnanny", "from . import place"),
+        ("hiding_more", "place = __import__('importlib').import_module(__name__ + '.place')"),
+    ],
+)
+def test_a_module_that_a_step_imports_is_sealed(tmp_path, monkeypatch, name, line):
+    (package := tmp_path / name).mkdir()
+    (package / "__init__.py").write_text(f"def step(n):\n {line}\n place.count += 1")
     (package / "place.py").write_text("count = 0")
     monkeypatch.syspath_prepend(tmp_path)
-    step, _ = importlib.import_module("hiding").step, importlib.import_module("hiding.place")
-    ends = Drill(tmp_path, {"": (lambda _: lambda: Run(step, {}), [])}).run()[""]
-    assert_refused(ends, "`hiding.place.count` has changed")
+    step, _ = importlib.import_module(name).step, importlib.import_module(f"{name}.place")
+    others = sorted({it.partition(".")[0] for it in sys.modules} - {name})
+    ends = Drill(tmp_path, {"": (lambda _: lambda: Run(step, {}, ignore=others), [])}).run()[""]
+    assert_refused(ends, f"`{name}.place.count` has changed")
+
+
+def test_a_global_of_the_scripts_that_only_an_operator_reaches_is_sealed(tmp_path):
+    def script(_):
+        source = "calls = []\ndef gain(x): calls.append(0); return x + 1"
+        exec(source, main := vars(sys.modules["__main__"]))
+        torch.library.custom_op(
+            "test::gain", main["gain"], mutates_args=(), schema="(Tensor x) -> Tensor"
+        )
+        return lambda: Run(lambda n: torch.ops.test.gain(torch.ones(1)), {})
+
+    assert_refused(Drill(tmp_path, {"": (script, [])}).run()[""], "`calls.0` has changed")
 
 
 def test_a_rank_that_comes_first_disturbs_no_message_of_the_others(job, tmp_path):

@@ -93,22 +93,29 @@ def test_torchdatas_loader(tmp_path):
                 if form == "wrapped":
                     data = Endless(loader)
                     return fitting(trip, model, lambda: model(next(data)).sum(), data=data)
+                notes = [0]
+                if form == "by epochs":
+                    sampler = torchdata.sampler.StatefulDistributedSampler(rows, 1, 0)
+                    loader = torchdata.StatefulDataLoader(rows, 2, sampler=sampler)
                 batches = iter(loader)
 
                 def loss_of():
                     nonlocal batches
                     if (batch := next(batches, None)) is None:
+                        if form == "by epochs":
+                            notes[0] += 1
+                            sampler.set_epoch(notes[0])
                         batch = next(batches := iter(loader))
                     return model(batch).sum()
 
-                return fitting(trip, model, loss_of, loader=loader)
+                return fitting(trip, model, loss_of, loader=loader, notes=notes)
 
             return build
 
         # An epoch has four batches, and these go back to each place in one.
         return script, [(1, "update", it, "fail") for it in (4, 5, 6)] + [(0, "update", 8, "host")]
 
-    scripts = {it: scripted(it) for it in ("an epoch a step", "wrapped", "plain")}
+    scripts = {it: scripted(it) for it in ("an epoch a step", "wrapped", "plain", "by epochs")}
     scripts |= {f"{it}, workers": scripted(it, num_workers=1) for it in ("wrapped", "plain")}
     for ends in drill(tmp_path, scripts, every=1).values():
         assert_same_bits(ends)

@@ -99,6 +99,19 @@ def test_a_named_run_spans_starts_and_is_refused_by_another_script(tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+def test_a_later_call_never_resumes_one_that_the_script_gave_up(job, tmp_path):
+    job.variables["GRAYWIRE_RUN"] = "sweep"
+
+    def main():
+        init()
+        for amount in 1, 2:
+            with pytest.raises(KeyboardInterrupt):
+                train(adding(amount, [], stop_at=7), 9, every=2, memory=tmp_path)
+        return train(adding(3, []), 9, every=2, memory=tmp_path).state["total"].item()
+
+    assert job.run(main) == [108] * 4 and not list(tmp_path.iterdir())
+
+
 @pytest.mark.parametrize("places", ["0", "*"])
 def test_a_damaged_copy_is_never_loaded(tmp_path, places):
     start(tmp_path, 1, stop_at=7, GRAYWIRE_RUN="a")

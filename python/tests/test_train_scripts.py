@@ -4,6 +4,7 @@ A name that begins with a bug's is the script of that bug, as it reads with `bui
 """
 
 import copy
+import dataclasses
 import functools
 import io
 import itertools
@@ -41,6 +42,11 @@ class Applying(nn.Module):
 
     def forward(self, x):
         return self.function(x)
+
+
+@dataclasses.dataclass
+class Progress:
+    seen: int = 0
 
 
 def make_model():
@@ -332,6 +338,32 @@ def declared_state_holds_a_view_that_a_load_would_part(run, model):
     return lambda n: n > 10 and notes["late"].add_(1) and late.sum().item()
 
 
+@refused("unreduced gradients")
+def ddp_notes_which_parameters_were_used_in_earlier_steps(run, model):
+    run.state["other"] = other = nn.parallel.DistributedDataParallel(
+        nn.Linear(1, 1), find_unused_parameters=True
+    )
+
+    def accumulate(n):
+        with other.no_sync():
+            other(torch.ones(1)).backward()
+
+    return accumulate
+
+
+@refused("`notes` cannot be saved", "a set's order")
+def a_set_is_declared(run, model):
+    run.state["notes"] = notes = {"seen": {8, 0}}
+    return lambda n: next(iter(notes["seen"]))
+
+
+@refused("`notes.last.<memory>` is not brought back")
+def declared_state_holds_a_view_of_a_gradient(run, model):
+    run.state |= {"notes": (notes := {}), "it": (it := torch.ones(1, requires_grad=True))}
+    it.grad = torch.zeros(1)
+    return at(0, lambda: notes.update(last=it.grad.detach()))
+
+
 @refused("`count` cannot be saved", "has no `state_dict`")
 def a_number_is_declared(run, model):
     run.state["count"] = 0
@@ -432,16 +464,29 @@ def x10304_x10501_x10502_x10503_declared(run, model):
 def generators_and_containers(run, model):
     own = np.random.default_rng(0), random.Random(0), torch.Generator().manual_seed(0)
     seen, losses = Counter(), []
-    notes = {"words": set(), "layout": torch.ones(2, 3).t(), "sparse": torch.eye(2).to_sparse()}
+    notes = {"words": {}, "layout": torch.ones(2, 3).t(), "sparse": torch.eye(2).to_sparse()}
     run.state |= dict(zip("abc", own, strict=True), seen=seen, losses=losses, notes=notes)
 
     def draw(n):
         if n == 0:
             random.seed(0), np.random.seed(0)
         seen[n % 3] += 1
-        notes["words"].add(str(n))
+        notes["words"][str(n)] = None
         losses.append(own[0].random() + own[1].random() + torch.rand((), generator=own[2]).item())
         return (losses[-1] + random.random() + np.random.rand()) / 9 / notes["layout"].stride(1)
+
+    return draw
+
+
+@kept
+def numpys_objects_and_a_dataclass(run, model):
+    parent, old, array = np.random.default_rng(1), np.random.RandomState(1), np.ones(3)
+    run.state |= dict(parent=parent, old=old, array=array, progress=(progress := Progress()))
+
+    def draw(n):
+        array[:] += old.rand()
+        progress.seen += 1
+        return (parent.spawn(1)[0].random() if n % 4 == 3 else 1) / array[0] / progress.seen
 
     return draw
 

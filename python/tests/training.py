@@ -103,7 +103,7 @@ class Drill:
         prepared = self.prepare()
         for index, (script, faults) in list(enumerate(self.scripts.values()))[first:]:
             # A replacement goes straight to the script that the job is in.
-            _train._returned = index
+            _train._calls = index
             arguments = () if prepared is None else (prepared,)
             torch.manual_seed(index)
             build = script(_tripper(f"{folder}/{index}-fault", faults, rank), *arguments)

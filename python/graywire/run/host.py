@@ -69,16 +69,18 @@ class Host:
             elif start == self.start and what == "exited":
                 self._on_exit(rank, detail)
             elif start == self.start:
-                self._on_word(rank, what)
+                self._on_word(rank, what, detail)
 
-    def _on_word(self, rank: int, what: str) -> None:
+    def _on_word(self, rank: int, what: str, detail: Any = None) -> None:
         if (self.said.get(rank), what) != ("replacing", "entered"):
             self.said[rank] = what
         self._note(is_training=True, is_replacing="replacing" in self.said.values())
         if what == "committed":
-            self.may_replace = True
-            self._note(has_progressed=True)
+            # A replacement can join only the first call of `train`.
+            self.may_replace = detail[0] == 1
+            self._note(progress=detail)
         elif what == "returned":
+            self.may_replace = False
             self._note(has_returned=True)
         elif what == "drained" and self.forker.lease.is_draining:
             self._note(is_leaving=True)

@@ -6,7 +6,7 @@ replaces a rank by itself only in the simplest case, and any doubt about that is
 
 import logging
 import secrets
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 _log = logging.getLogger("graywire.run")
@@ -30,10 +30,11 @@ class Report(NamedTuple):
     is_refusal: bool = False
     is_done: bool = False
     is_leaving: bool = False
-    #: Whether any rank has entered ``train``, has committed a snapshot, and has left ``train``.
+    #: Whether any rank has entered ``train``, and whether any has left it.
     is_training: bool = False
-    has_progressed: bool = False
     has_returned: bool = False
+    #: Which call of ``train`` has last committed a snapshot, and of which step.
+    progress: Sequence[int] = ()
     #: Whether a rank has been forked again, and has yet to load its state.
     is_replacing: bool = False
 
@@ -47,6 +48,7 @@ class Plan(NamedTuple):
     #: The jobs that have ended so far, and how many of those since the last new snapshot.
     restarts: int = 0
     failures: int = 0
+    progress: Sequence[int] = ()
     is_training: bool = False
     #: Whether some launcher could take a place.
     has_spare: bool = False
@@ -63,9 +65,11 @@ def decide(
     if not plan.job:
         return _fill(plan, reports, silent, hosts)
     members = [reports[it] for it in plan.places if it in reports and reports[it].job == plan.job]
+    progress = max([list(plan.progress), *(list(it.progress) for it in members)])
     plan = plan._replace(
+        progress=progress,
         is_training=plan.is_training or any(it.is_training for it in members),
-        failures=0 if any(it.has_progressed for it in members) else plan.failures,
+        failures=0 if progress > list(plan.progress) else plan.failures,
         has_spare=any(it not in plan.places and it not in silent for it in reports),
     )
     if sum(it.is_done for it in members) == hosts:

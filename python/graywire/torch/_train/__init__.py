@@ -36,8 +36,9 @@ _UPGRADE = (
     "number of steps: see docs/training.md, and the upgrade step in CHANGELOG.md"
 )
 
-#: How many calls of ``train`` have returned in this process.
-_returned = 0
+#: How many calls of ``train`` this process has made, and the last one's snapshots.
+_calls = 0
+_last: Snapshots | None = None
 
 
 @dataclass
@@ -87,9 +88,12 @@ def train(
         raise TypeError("".join(f"`{it}` is no argument. " for it in old_options) + _UPGRADE)
     if every is not None and (not isinstance(every, int) or every < 1):
         raise ValueError(f"`every` must be a whole number of steps above zero, and not {every!r}")
-    global _returned
+    global _calls, _last
+    if _last:
+        _last.erase()
+    _calls += 1
     _lease.tell("entered")
-    snapshots = Snapshots(memory, _returned + 1, steps, f"{every=}, {compare=}")
+    _last = snapshots = Snapshots(memory, _calls, steps, f"{every=}, {compare=}")
     try:
         run = _Training(build, steps, every, compare, snapshots).run(most_retries)
     except Refused:
@@ -104,7 +108,6 @@ def train(
     finally:
         snapshots.close()
         _job.label(None)
-    _returned += 1
     return run
 
 

@@ -40,9 +40,10 @@ class Directory:
         for other in base.glob("graywire-run-*"):
             watcher.erase_if_unheld(str(other))
         pid, launch = _launcher()
-        digest = hashlib.sha256(
-            repr((os.getuid(), name or launch or job, call)).encode()
-        ).hexdigest()
+        if call > 1:
+            # A script that is started again may skip calls, so no later call is known to be the same.
+            name, pid, launch = None, 0, ""
+        digest = hashlib.sha256(repr((os.getuid(), name or launch or job)).encode()).hexdigest()
         self.root = base / f"graywire-{'named' if name else 'run'}-{digest[:32]}"
         with contextlib.ExitStack() as stack:
             lock = _hold(self.root)

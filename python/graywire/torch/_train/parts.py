@@ -10,6 +10,7 @@ import logging
 import os
 import pathlib
 import sys
+import sysconfig
 import threading
 import types
 import weakref
@@ -24,14 +25,19 @@ from torch.optim import Optimizer
 
 from graywire import Communicator
 from graywire.torch._train.pieces import local, name_of, pack
-from graywire.torch._train.state import State, is_loader
+from graywire.torch._train.state import State, is_loader, numpys_state
 
 #: The key that says that an object has state which cannot be listed.
 OPAQUE = object()
-#: Their globals and classes are not looked into. Their instances are.
-_PACKAGES = {*sys.stdlib_module_names, "graywire", "numpy", "torch", "torchdata", "transformers"}
+_EXTENSIONS = sysconfig.get_config_var("DESTSHARED")
+#: Stands for a module that some code imports by a computed name.
+_ANY = "*"
+#: Their globals and classes, like the standard library's, are not looked into. Their instances are.
+_PACKAGES = {"graywire", "numpy", "torch", "torchdata", "transformers"}
+_PACKAGES |= {"tqdm"}
 _VALUES = {type(None), bool, int, float, complex, str, bytes, range, pathlib.PosixPath}
 _VALUES |= {torch.dtype, torch.device, torch.Size, *np.ScalarType} - {memoryview, np.void}
+_DATA = {list, dict, set, collections.Counter, collections.defaultdict, torch.Tensor, np.ndarray}
 #: These hold nothing of the training's from one step to the next.
 _MACHINERY = (
     *(dist.ProcessGroup, dist.DeviceMesh, dist.Store, dist.Reducer, dist.Logger, Communicator),
@@ -57,7 +63,7 @@ _NOISE |= {"_module_parameters", "_dynamo_static_input_type"}
 
 
 class Settings:
-    """Stands for the process's environment and PyTorch's settings."""
+    """Stands for the process's environment, PyTorch's settings and the script's data."""
 
     def parts(self, ignored: set[str]) -> dict[Any, Any]:
         # `torch.compile` notes where its caches are.
@@ -72,6 +78,18 @@ class Settings:
             # PyTorch's newer settings of precision make the last one raise.
             with contextlib.suppress(RuntimeError):
                 parts[f"$torch.{name}()"] = getattr(torch, name)()
+        for module in "torch.nn.modules.module", "torch.optim.optimizer":
+            items = vars(sys.modules[module]).items()
+            parts |= {
+                f"${k}": v for k, v in items if k.startswith("_global_") and k.endswith("hooks")
+            }
+        # PyTorch may hold a function of the script's out of sight, as it does an operator's.
+        script = {} if "__main__" in ignored else vars(sys.modules["__main__"])
+        for it in list(script.values()):
+            it = it._init_fn if isinstance(it, torch.library.CustomOpDef) else it
+            if type(it) is types.FunctionType and it.__globals__ is script:
+                named = _globals(script, _names_in(it.__code__)[0]).items()
+                parts |= {k: v for k, v in named if is_value(v) or type(v) in _DATA}
         return parts
 
 
@@ -98,7 +116,8 @@ class Inspector:
         return not is_data and self._is_trusted(type(it).__module__)
 
     def _is_trusted(self, module: Any) -> bool:
-        return str(module).partition(".")[0] in self.packages
+        package = str(module).partition(".")[0]
+        return package in self.packages or _is_standard(package)
 
     def _parts(self, it: Any) -> dict[Any, Any]:
         kind: Any = type(it)
@@ -151,7 +170,7 @@ class Inspector:
             return {"<data>": f"{name_of([data])} {it.dtype} {it.shape}"}
         if isinstance(it, np.random.Generator | np.random.RandomState):
             return _digest(
-                it.bit_generator.state if isinstance(it, np.random.Generator) else it.get_state()
+                numpys_state(it) if isinstance(it, np.random.Generator) else it.get_state()
             )
         if isinstance(it, Optimizer):
             groups = [[id(p) for p in group["params"]] for group in it.param_groups]
@@ -176,7 +195,7 @@ class Inspector:
         if self._is_trusted(function.__globals__.get("__name__")):
             return parts
         names, imports = _names_in(function.__code__)
-        for name in imports:
+        for name in sorted({*imports, *(_own_modules() if _ANY in imports else ())} - {_ANY}):
             package = (name or function.__globals__["__package__"]).partition(".")[0]
             parts |= {} if self._is_trusted(package) else {f"${package}": sys.modules.get(package)}
         return parts | _members(vars(function)) | _globals(function.__globals__, names)
@@ -216,6 +235,27 @@ def _globals(namespace: dict[str, Any], names: frozenset[str] | None) -> dict[An
     return {prefix + it: namespace[it] for it in sorted(wanted) if it in namespace}
 
 
+def _is_standard(package: str) -> bool:
+    """A script's own module may have the name of one of Python's."""
+    if package not in sys.stdlib_module_names:
+        return False
+    file = getattr(sys.modules.get(package), "__file__", None)
+    return not file or file.startswith((os.path.dirname(os.__file__), _EXTENSIONS))
+
+
+def _own_modules() -> list[str]:
+    """Those that are no part of an installed package, nor the script itself."""
+    files = {
+        name: str(vars(it).get("__file__"))
+        for name, it in list(sys.modules.items())
+        if type(it) is types.ModuleType
+    }
+    own = (
+        name for name, file in files.items() if file.endswith(".py") and "-packages/" not in file
+    )
+    return [name for name in own if not name.startswith("__")]
+
+
 def _held_by_fsdp(layer: FSDPModule) -> dict[Any, Any]:
     """FSDP2 keeps the gradients that it has not yet reduced to itself."""
     state = layer._get_fsdp_state()
@@ -246,6 +286,8 @@ def _names_in(code: types.CodeType) -> tuple[frozenset[str] | None, tuple[str, .
             elif it.opname.endswith(("_GLOBAL", "_NAME")):
                 names.add(it.argval)
     is_any = names & {"globals", "eval", "exec"} or ("sys" in names and "modules" in code.co_names)
+    if {"import_module", "__import__"} & {it for each in codes for it in each.co_names}:
+        imports.add(_ANY)
     return None if is_any else frozenset(names), tuple(sorted(imports))
 
 

@@ -60,7 +60,7 @@ class _Pickler(pickle._Pickler):
             super().memoize(it)  # type: ignore[misc]
 
 
-def pack(value: Any, known: Sequence[Any] = ()) -> Stream:
+def pack(value: Any, known: Sequence[Any] = (), is_state: bool = False) -> Stream:
     """A pickle, and then the tensors' data. Objects in ``known`` are referred to by their places."""
     head, data, met = io.BytesIO(), [], list(known)
     meshes = [it for it in known if isinstance(it, DeviceMesh)]
@@ -70,7 +70,8 @@ def pack(value: Any, known: Sequence[Any] = ()) -> Stream:
         if id(it) in places:
             return "known", places[id(it)]
         if type(it) in (set, frozenset):
-            # Their order differs from process to process.
+            if is_state and len(it) > 1:
+                raise TypeError("no load can bring back a set's order: use a dictionary's keys")
             return "set", type(it), sorted(it, key=repr)
         if not isinstance(it, torch.Tensor):
             return None

@@ -115,7 +115,9 @@ class Seal:
         owners: dict[int, str] = {}
         for at, address in enumerate(map(_address, self.state.tensors)):
             found.append(("<the tensors' memory>", owners.setdefault(address, f"tensor {at}")))
-        owners = dict.fromkeys(map(_address, self.arrays), "what is undeclared") | owners
+        saved = [it.grad for it in self.state.tensors if it.is_leaf]
+        saved += [x for it in self.state.optimizers for s in it.state.values() for x in s.values()]
+        owners = dict.fromkeys(map(_address, self.arrays + saved), "another's") | owners
         for path, it, parts in views:
             if OPAQUE in parts:
                 raise TypeError(_unseen(path, it))

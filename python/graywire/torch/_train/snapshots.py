@@ -85,6 +85,7 @@ class Snapshots:
         scripts = gather(self.script)
         if len(record.table) != len(rows) or (is_new_start and record.script != scripts[0]):
             self.close()
+            self.directory = None
             raise Refused(
                 f"this run has the name of another, whose snapshots are of {len(record.table)} ranks "
                 f"in {record.script}. Give each run a GRAYWIRE_RUN of its own"
@@ -130,7 +131,7 @@ class Snapshots:
         if self.pending:
             self.record, self.pending = self.pending._replace(after=after), None
             self._keep()
-            _lease.tell("committed")
+            _lease.tell("committed", [self.call, self.record.step])
             if any(it[5] for it in self.rows):
                 # No rank begins another step, and the next job goes on from this snapshot.
                 dist.barrier()
@@ -167,11 +168,14 @@ class Snapshots:
     def erase(self) -> None:
         if self.directory:
             self.directory.erase()
+            self.close()
+            self.directory = None
 
     def close(self) -> None:
+        """Other processes may then take the snapshots, which this one can still erase."""
+        self.live, self.transfers = {}, []
         if self.directory:
             self.directory.close()
-        self.directory = None
 
     def _open(self) -> bool:
         """Returns whether every rank is new to this call."""

@@ -1,7 +1,9 @@
 """Saves and loads the declared state: what replicas may have alike, and what is each rank's own."""
 
 import contextlib
+import dataclasses
 import random
+import types
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
@@ -10,6 +12,7 @@ import torch
 from torch.distributed.fsdp import FSDPModule
 from torch.distributed.tensor import DTensor
 from torch.nn import Module
+from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from graywire.torch import _job
@@ -20,6 +23,7 @@ if TYPE_CHECKING:
 
 #: A module's attributes that are saved with it. The last is DDP's.
 _FLAGS = ("training", "require_forward_param_sync")
+_UNREDUCED = "<unreduced gradients>"
 _USUAL = set(vars(Module()))
 
 
@@ -40,6 +44,11 @@ def set_generators(states: Any) -> None:
     np.random.set_state(states[1])
     torch.set_rng_state(states[2])
     torch.cuda.set_rng_state_all(states[3])
+
+
+def numpys_state(generator: np.random.Generator) -> tuple[Any, int]:
+    bits = generator.bit_generator
+    return bits.state, getattr(bits.seed_seq, "n_children_spawned", 0)
 
 
 def is_loader(it: Any, kind: str = "StatefulDataLoader") -> bool:
@@ -63,6 +72,9 @@ class State:
                 for path, layer in it.named_modules(prefix=name):
                     self.layers.append(layer)
                     self.saved[id(layer)] = set(_FLAGS)
+                    if isinstance(layer, DistributedDataParallel) and layer.find_unused_parameters:
+                        vars(layer)[_UNREDUCED] = False
+                        layer.register_forward_pre_hook(_note_unreduced)
                     if type(layer).get_extra_state is not Module.get_extra_state:
                         self.saved[id(layer)] |= set(vars(layer)) - _USUAL
                         self.selves[path] = layer
@@ -77,6 +89,8 @@ class State:
                 own.append(it)
             else:
                 self.selves[name] = it
+                if is_loader(it) and hasattr(it.sampler, "set_epoch"):
+                    self.saved[id(it.sampler)] = {"epoch", "yielded", "next_yielded"}
         self.shared = list({id(it): it for it in shared}.values())
         self.own = list({id(it): it for it in own}.values())
         self.tensors = [*self.shared, *self.own]
@@ -94,12 +108,12 @@ class State:
         drawn, selves = pack(generators()), []
         for name, it in self.selves.items():
             with _naming(f"`{name}` cannot be saved"):
-                selves.append(pack(_state_of(it), self.known))
+                selves.append(pack(_state_of(it), self.known, is_state=True))
         if name_of(drawn) != name_of(pack(generators())):
             raise Unsaved("a `state_dict` draws random numbers, so a snapshot would change the run")
         with _naming("the state cannot be saved"):
             optimizers = [(list(it.state.items()), it.param_groups) for it in self.optimizers]
-            shared = pack((_values(self.shared), optimizers), self.known)
+            shared = pack((_values(self.shared), optimizers), self.known, is_state=True)
             flags = [{k: vars(it)[k] for k in _FLAGS if k in vars(it)} for it in self.layers]
             own = pack((_values(self.own), flags, seal.contents()), self.known)
         return [shared, own, drawn, *selves]
@@ -133,6 +147,12 @@ class State:
         return lost and f"`{lost}` is not brought back by a load, or is shared with another object"
 
 
+def _note_unreduced(wrapper: Module, _inputs: Any) -> None:
+    """DDP's reducer keeps to itself which parameters were used under `no_sync`. This shows the seal."""
+    if torch.is_grad_enabled():
+        vars(wrapper)[_UNREDUCED] = not wrapper.require_backward_grad_sync
+
+
 def _values(tensors: list[torch.Tensor]) -> list[Any]:
     return [(local(it).detach(), it.requires_grad, it.grad) for it in tensors]
 
@@ -143,7 +163,11 @@ def _state_of(it: Any) -> Any:
     if is_loader(it):
         # Asked for its state, a loader that has no iterator would make one.
         position = it.next_iter_state if it._iterator is None else it.state_dict()
-        return it._iterator is not None, position, it.generator and it.generator.get_state()
+        generator, epoch = (
+            it.generator and it.generator.get_state(),
+            getattr(it.sampler, "epoch", None),
+        )
+        return it._iterator is not None, position, generator, epoch
     if hasattr(it, "state_dict") and hasattr(it, "load_state_dict"):
         return it.state_dict()
     match it:
@@ -151,12 +175,16 @@ def _state_of(it: Any) -> Any:
             return list(it.items())
         case list():
             return list(it)
-        case torch.Generator():
+        case np.ndarray():
+            return it.copy()
+        case torch.Generator() | np.random.RandomState():
             return it.get_state()
         case random.Random():
             return it.getstate()
         case np.random.Generator():
-            return it.bit_generator.state
+            return numpys_state(it)
+        case _ if dataclasses.is_dataclass(it) or isinstance(it, types.SimpleNamespace):
+            return vars(it)
     raise TypeError(f"a {type(it).__name__} has no `state_dict` and `load_state_dict`")
 
 
@@ -170,20 +198,31 @@ def _put(it: Any, saved: Any) -> None:
     elif isinstance(it, dict):
         it.clear()
         it.update(dict(saved))
-    elif isinstance(it, list):
+    elif isinstance(it, list | np.ndarray):
         it[:] = saved
     elif isinstance(it, np.random.Generator):
-        it.bit_generator.state = saved
+        it.bit_generator.state, spawned = saved
+        if more := spawned - numpys_state(it)[1]:
+            it.spawn(more)
+    elif dataclasses.is_dataclass(it) or isinstance(it, types.SimpleNamespace):
+        _put(vars(it), saved)
     else:
         it.setstate(saved) if isinstance(it, random.Random) else it.set_state(saved)
 
 
-def _put_loader(loader: Any, has_iterator: bool, position: Any, generator: Any) -> None:
+def _put_loader(loader: Any, has_iterator: bool, position: Any, generator: Any, epoch: Any) -> None:
     """torchdata loads into the next iterator, but the script may hold the one that `build` made."""
     held = loader._iterator
+    if epoch is not None:
+        loader.sampler.epoch = epoch
     loader.load_state_dict(position or {})
     if has_iterator:
         loader._iterator = loaded = loader._get_iterator()
+        # A distributed sampler would skip ahead only at its next use, which may be in a new epoch.
+        if (drawn := getattr(loader.sampler, "next_yielded", None)) is not None:
+            loader.sampler.next_yielded, loader.sampler.yielded = drawn - 1 if drawn else None, 0
+            if drawn:
+                next(getattr(loaded._sampler_iter, "sampler_iter", loaded._sampler_iter))
         if held is not None:
             held.__dict__, loaded.__dict__, loader._iterator = vars(loaded), vars(held), held
     if generator is not None:
