@@ -58,3 +58,9 @@ ids, which containers that share `/dev/shm` cannot see of each other. If the wat
 - `StatefulDataLoader.state_dict()` makes an iterator if there is none, which draws from the global generator, so the snapshot itself would have changed the run.
   Its `load_state_dict` acts only on the next iterator, while the script holds the last. Both have a special case, and any other `state_dict` that draws is refused.
 - DDP makes `modules_buffers` anew in each step if the model has buffers, and Dynamo marks parameters. The seal's list of such bookkeeping needs upkeep with each PyTorch. It errs by refusing.
+- The first version still ended with other bits in a dozen ways: [Z301](bugs/Z301-holes-in-the-seal.md), [Z302](bugs/Z302-a-step-swallows-a-failure.md) and
+  [Z303](bugs/Z303-a-later-call-resumes-an-earlier-one.md). The seal is a list of the places where Python and PyTorch can keep state, and more may be missing from it.
+
+## Its size
+
+It was meant to stay under 1,000 lines. It has 1,630, of which 1,260 are code. The run's directory, the special cases for libraries and the mended holes are most of what the prototype lacked.
