@@ -143,10 +143,8 @@ impl SeedRun {
             }
             // Callers act on the first of two names, so that is held to the same standard.
             Cause::Silent(who) | Cause::Partitioned(who, _) => is_out_of_reach(who),
-            Cause::Late(who) => {
-                let waits = self.passes_messages(failure) && (is_network || facts.is_struck());
-                facts.stragglers.contains(&who.rank) || is_out_of_reach(who) || waits
-            }
+            Cause::Late(who) => facts.stragglers.contains(&who.rank) || is_out_of_reach(who),
+            Cause::Waiting => self.passes_messages(failure) && (is_network || facts.is_struck()),
             Cause::Deadline => is_network,
             Cause::Mismatch { odd, other, .. } => self.odd_one().is_some_and(|rank| {
                 // With no third voice there is no majority.
@@ -162,8 +160,7 @@ impl SeedRun {
             Cause::Unacknowledged(_)
             | Cause::Invalid(..)
             | Cause::Resync(_)
-            | Cause::Withdrew(_)
-            | Cause::Waiting => false,
+            | Cause::Withdrew(_) => false,
         }
     }
 
