@@ -2,7 +2,7 @@
 //!
 //! A job here holds one process for each rank, so the old ones lose power. The rest cannot tell that from a cut.
 
-use graywire_engine::{Error, GroupId, NicMap, Request, Votes};
+use graywire_engine::{Done, Error, GroupId, NicMap, Request, Votes};
 use graywire_plan::Layout;
 use graywire_wire::Rank;
 
@@ -17,15 +17,21 @@ fn replace_unseen(job: &mut Job, ranks: &[Rank]) {
     job.run_for(MOMENT);
 }
 
-fn resyncs(job: &mut Job, group: GroupId, ranks: &[Rank]) -> bool {
+fn ask(job: &mut Job, group: GroupId, ranks: &[Rank]) -> Vec<Result<Done, Error>> {
     let tickets =
         Vec::from_iter(ranks.iter().map(|&it| job.submit(it, group, Request::ResyncAt(0))));
-    tickets.into_iter().filter(|&it| job.wait(it).result.is_ok()).count() > 0
+    tickets.into_iter().map(|it| job.wait(it).result).collect()
 }
 
-/// The callers try again, so that only a bar can stop them.
+fn resyncs(job: &mut Job, group: GroupId, ranks: &[Rank]) -> bool {
+    ask(job, group, ranks).iter().any(Result::is_ok)
+}
+
+/// Callers that are told once of a job that may have gone on try again, so only a bar stops them.
 fn grows_whole(job: &mut Job) -> bool {
-    (0..2).any(|_| resyncs(job, WORLD, &job.ranks()))
+    let first = ask(job, WORLD, &job.ranks());
+    first.iter().any(Result::is_ok)
+        || first.contains(&Err(Error::Outlived)) && resyncs(job, WORLD, &job.ranks())
 }
 
 #[test]

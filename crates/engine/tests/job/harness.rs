@@ -352,6 +352,7 @@ impl Job {
     #[track_caller]
     pub fn give_step(&mut self, group: GroupId, ranks: &[Rank]) {
         if self.engine(ranks[0]).must_resync(group) {
+            assert!(self.incarnations.iter().any(|&it| it > 1), "nobody has been replaced");
             let resync = |&rank| self.submit(rank, group, Request::ResyncAt(0));
             for ticket in Vec::from_iter(ranks.iter().map(resync)) {
                 self.wait(ticket).result.unwrap();

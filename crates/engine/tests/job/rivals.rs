@@ -333,9 +333,12 @@ impl Callers {
     fn go_on(&mut self, plans: &[Vec<Rank>]) -> Option<Vec<Rank>> {
         let origin = self.origin;
         // The first resync may be refused, only to warn its caller.
-        for plan in [None, None].into_iter().chain(plans.iter().map(Some)) {
+        for (turn, plan) in [None, None].into_iter().chain(plans.iter().map(Some)).enumerate() {
             if let Some((_, ranks)) = self.jobs().pop() {
                 return Some(ranks);
+            }
+            if turn == 1 && self.warned.is_empty() {
+                continue;
             }
             match plan.cloned() {
                 Some(ranks) => self.ask(&(origin, ranks.clone()), || Request::Shrink {
