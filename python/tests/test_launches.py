@@ -103,6 +103,24 @@ def test_a_dead_rank_is_given_only_to_a_process_that_presents_the_launch(rank):
     assert ask([rank(1, GRAYWIRE_LAUNCH=launch)], join) == ["True"]
 
 
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_living_rank_is_replaced_by_one_that_presents_the_launch_and_is_told(rank, is_paused):
+    kept, old = (rank(it, GRAYWIRE_LAUNCH="a") for it in range(2))
+    assert ask([kept, old], "total(comm := graywire.init(), 1)") == ["2", "2"]
+    if is_paused:
+        old.send_signal(signal.SIGSTOP)
+    try:
+        new = rank(1, GRAYWIRE_LAUNCH="a")
+        print("(comm := graywire.init()).is_replacement", file=new.stdin)
+        assert ask([kept], "total(comm, 1)")[0].startswith("StepFailed")
+        ask([kept], "comm.recover()")
+        assert new.stdout.readline() == "True\n"
+        assert ask([kept, new], "(comm.resync(1), total(comm, 1))[1]") == ["2", "2"]
+    finally:
+        old.send_signal(signal.SIGCONT)
+    assert ask([old], "total(comm, 1000)")[0].startswith("Superseded")
+
+
 def slurm(job, rank):
     return dict(SLURM_JOB_ID=77, SLURM_STEP_ID=job, SLURM_PROCID=rank, SLURM_NTASKS=2)
 
