@@ -1445,3 +1445,74 @@ Someone who wrote none of them read the difference itself, and not the lists abo
 | X8601's expected failure is not strict | It never was, and only its reason has changed. It failed in each run here, but should pass on a kernel that cannot sign TCP. So it shows the bug, but would not tell of its mending. Nor would those of X9602, X9706 and X9711 |
 
 The documents were read against the promises. `docs/pytorch.md` had named more that `train` cannot see than [X8701](bugs/X8701-what-train-cannot-see.md) did. That bug now lists it all, and has a second expected failure, but two of its cases have none.
+
+## A second reading of all changes since c8ec037e
+
+The reader wrote none of them but the last section's, and read the difference itself. No fault, limit, timing, workload or seed has changed, except where a row says so.
+The upgrade steps are the documented ones: a launch for ranks that are started by hand, one step from every member after a replacement, `done(within)` for a look, and `build` and `Run` for `train`.
+
+### Steps and replacements
+
+| Change | Ruling |
+|---|---|
+| Tests of the engine, the library, the command and Python, the laboratory's and the simulator's workers, and the audit's clients give a step after a replacement | **As strict.** Most give 0, which proves nothing of the step, but their own agreement follows. `replacements.rs` tests the step itself |
+| The harness's `give_step` resyncs whenever it is asked to | It was **looser**: `assert_recovers` would have passed a demand with no replacement. It now asserts that there has been one |
+| Resyncs with no replacement also give a step, in `messages.rs`, `regrowths.rs` and the fuzzers | **Objection stands.** A resync with no step is still offered, and no fuzzer makes one now. Only directed tests do |
+| `orphans.rs` is deleted. `inheritance.rs` and three tests of `test_failures.py` expect `ResyncNeeded` where they expected a failed call | **Stricter,** since no sum is allowed at all. `replacements.rs` has the five layouts, and the expected failure now passes. The other three cases tested the keepers, which are gone |
+| `count_fuzz.rs` and the model of the commit protocol | **Stricter.** No call of a dead process is excused. The 20 seeds that one test lost are the same runs as its neighbour's |
+| `test_a_wait_that_times_out_leaves_the_call_running`, and `test_a_new_process_meets_the_survivors` when they start again | The old tests required the bugs Y1 and Z901. **As strict** in their new forms, and the refusals have tests |
+| Five tests of `messages.rs` and two rules of the check, on the one receive that fails before a replacement's first message | **Stricter.** No message passes until the step is given, and a rule that excused such a failure is gone. A call that failed by another's abandon is no longer among the earlier errors that are tried |
+| `a_resync_needs_no_acknowledgement` expects a demand for the step | **Stricter.** The old steps pass once the calls are acknowledged |
+| The campaign's judge accepts `ResyncNeeded` | **As strict:** only if a member has been restarted |
+| `audit/check` accepts `ResyncNeeded` | It was **looser**, until a rule asked for the replacement or the mismatch behind each |
+| `unruly_check.py` judges each era apart | **Stricter** on pairing, with three excuses fewer. Its rule on a replacement's count went with that behaviour. **Objection stands:** its callers used never to resync, and nothing fails an era that no replacement explains |
+| Seed 230 of `message_fuzz.rs`, and seeds 65001829 and 89200450 of `known_failures.rs`, no longer fail | Nothing was mended: their runs have shifted. **Objection stands:** [X8802](bugs/X8802-a-recovery-times-out-after-all-faults.md) and [X4906](bugs/X4906-two-rare-seeds-with-a-store-that-forgets.md) are open, and no test shows either |
+
+### Hosts that end unseen
+
+| Change | Ruling |
+|---|---|
+| `doubles.rs`, `succession.rs`, `shrinks.rs` and `test_containers.py` expect a refusal where one host went on, and two tests of `handle_hosts` are deleted | **Stricter** on safety: three expected failures pass. The promise to go on is narrower, and the changelog says so |
+| `forks.rs`, `regrowths.rs`, `forsaken.rs` and others first assert `Outlived` | **As strict.** `most_of_a_job_is_killed_at_once_and_replaced` allows it without requiring it, since that depends on real time |
+| `grows_whole` in `doubles.rs` and `go_on` in `rivals.rs` try twice | They were **looser**, since any first error was forgiven. They now try again only after the warning |
+| `rivals.rs` no longer excuses one server, and requires a warning for lost sums | **Stricter** |
+
+### Launches and the store
+
+| Change | Ruling |
+|---|---|
+| `test_rivals.py`, four tests of unnamed jobs in `test_keys.py`, two of `latest` and `next`, and the unit tests of the directory's gate are deleted | **Sound.** Those set-ups are refused, and `test_launches.py` shows that the refusal is what stops the sum 1001. The replacement of a paused or a running rank, which is then told `Superseded`, was **lost** with them, and is back there |
+| `test_attempts.py` is `test_restarts.py`, with no wait between restarts | **Stricter.** That ends the objection to 7fc7b8c5, and three expected failures pass |
+| `..._lingers_in_init` gives the new rank 0 a store of its own, and X9403's two runs have a launch each | The faults are **easier** than they were, so these alone prove less. One lent store is in `test_an_elastic_restart_joins_no_worker_of_a_lost_agent`, with real agents. One launch for two runs is a false statement |
+| A stranger's error is a timeout that names the launch, and two launches may share a key | **As strict** on sums. The stranger is told later |
+| `test_groups_that_share_a_key_and_a_port_keep_their_sums_apart` no longer pins the port | **Looser** than its name: the groups share only the key and `MASTER_PORT`. No port is chosen in Python now |
+| `store.rs` removes the log and kills the daemon, where it removed the directory. The daemon's four unit tests, `strangers.rs` and `contract.rs` | **As strict.** The fault is harder. The test of a silent store's port asks for it by the daemon's word, and starts no second job |
+
+### `train`
+
+| Change | Ruling |
+|---|---|
+| Four files of tests of the hand-over, and most of `test_train.py`, are deleted. The expected failures are `test_train_scripts.py` | **Sound.** They tested guesses that are gone. Each script is refused by name with no fault, or keeps its bits through two faults |
+| The random models, `TORCH_DISTRIBUTED_DEBUG=DETAIL`, and a rank that is in no subgroup were dropped. The late message's steps no longer passed any message | They were **lost**, and still apply. They are back in `test_train_random.py` and `test_train_groups.py`, and pass. The random jobs now always have four ranks and one call, and also lose hosts |
+| Three tests of `test_torch.py`, `test_bounds.py` and `test_examples.py` | **As strict,** with the same faults and seeds |
+| The check's rule that no step is applied again is two rules on how far a replay goes back | **Sound.** A replay is the design, and a step that takes effect twice still changes the digest. A new lie shows the second rule |
+
+### The simulator and the check
+
+| Change | Ruling |
+|---|---|
+| `a_job_that_never_pauses_is_mostly_in_time_on_slower_links`: at most 4 of 36 onsets are late, in 6 steps, where 16 given ones of 18 had to be in time, in 4 | The old test was wrong: which seeds are late moves with any byte, and a quicker job ended before the link could be left. **As strict** in share, with the same 200 ms, and the old seeds are among the new. c8ec037e is said to be late in 7. The limit is today's count, so it has no slack, and one seed may go late if another comes in time |
+| Two expected failures, of `crowds.rs` and `scale.rs`, must now pass | **Stricter** |
+| The five servers of `crowds.rs` are expected to be told late, and not fenced | Still a known issue. The test stops at the first late rank, so it does not show that none is fenced |
+| `audit/check/known.py` files findings under open bugs | **As strict:** each is still printed, and the exit status is not 0. Sums, outcomes and messages can have no entry. Its bounds were fitted to one run, and Z1001's takes 100 needless failures in any trial, so it could hide a new cause of those |
+| The check lets `close` raise that a message may be lost | The old rule was wrong, since that is documented. It needs a fault that the message met, and two lies show it. **Sound** |
+| A plan is also run in three shares; the carrier's contract allows trains; a planted bug has moved with its code; a stand-in GPU has two more methods | **As strict,** or stricter |
+
+### The reader's own
+
+Nobody else has checked these, nor the three tests above that were made stricter again.
+
+| Change | |
+|---|---|
+| Z406's expected failure must now pass | Its steps are the same |
+| The campaign's judge no longer lets a healthy member be named as late for waiting for a message | In just those cases it accepts `Cause::Waiting`, which names nobody |

@@ -21,7 +21,7 @@ Of 26,000 more seeds, six gave two causes, and these were traced later.
 A write cannot be taken back, so only members that never write a close of their own would avoid that. They would be fenced whenever most of the deciders are lost, as [X1405](X1405-two-causes-for-one-failure.md) shows.
 To tell every member of a nomination that has carried would make it rarer, and has not been tried. Seed 89200450 gives two causes too, as it did at `1ed237b`, and was not traced. It has passed since joins grew by a few bytes, which mended nothing, so no test shows this bug now.
 
-**Test.** `lab/sim/tests/known_failures.rs`: `a_close_without_the_deciders_has_their_cause_and_its_names_in_order`, `a_member_asks_the_deciders_before_it_writes_a_close`, `the_deciders_are_given_time_to_agree_when_the_store_comes_back`, and for the rest `known_issue_a_store_that_forgets_costs_a_cause`.
+**Test.** `lab/sim/tests/known_failures.rs`: `a_close_without_the_deciders_has_their_cause_and_its_names_in_order`, `a_member_asks_the_deciders_before_it_writes_a_close`, `the_deciders_are_given_time_to_agree_when_the_store_comes_back`. No test shows the rest.
 
 **Cost.** Where the store is slow and the deciders answer but do not agree, a failure is known up to two fifths of the margin later, and the store has that much less time before the fence.
 
