@@ -1,4 +1,4 @@
-"""The documented recipe, on a real Slurm whose two nodes are network namespaces."""
+"""The documented recipe, on a real Slurm whose nodes are network namespaces."""
 
 import os
 import re
@@ -34,22 +34,29 @@ ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 SelectType=select/cons_tres
 SlurmdParameters=config_overrides
-NodeName=node[0-1] CPUs=2
+NodeName=node[0-{1}] CPUs=2
 PartitionName=all Nodes=ALL Default=YES State=UP
+"""
+SILENCE = """
+table inet silence {
+    chain in { type filter hook input priority 0; iifname != lo drop; }
+    chain out { type filter hook output priority 0; oifname != lo drop; }
+}
 """
 
 
 class Cluster:
     def __init__(self, network: namespaces.Network, directory: Path) -> None:
-        self.network, self.directory = network, directory
-        (directory / "slurm.conf").write_text(CONFIGURATION.format(directory))
-        (directory / "hosts").write_text("127.0.0.1 localhost\n10.0.0.1 node0\n10.0.0.2 node1\n")
+        self.network, self.directory, nodes = network, directory, range(len(network.hosts))
+        (directory / "slurm.conf").write_text(CONFIGURATION.format(directory, nodes[-1]))
+        names = "".join(f"10.0.0.{node + 1} node{node}\n" for node in nodes)
+        (directory / "hosts").write_text(f"127.0.0.1 localhost\n{names}")
         (directory / "key").write_bytes(os.urandom(32))
         files = [f"--{it}-file={directory}/munge.{it}" for it in ("pid", "seed")]
         self.start(0, "munged", "-Ff", "--key-file=key", "--socket=munge.socket", *files)
         eventually((directory / "munge.socket").exists)
         self.start(0, "slurmctld", "-D")
-        for node in (0, 1):
+        for node in nodes:
             self.start(node, "slurmd", "-D")
 
     def start(self, node: int, *command: object) -> subprocess.Popen:
@@ -132,3 +139,28 @@ def test_srun_and_mpirun_each_start_one_job_in_an_allocation(tmp_path):
             job = cluster.start(0, "sbatch", "--wait", "--output=said", *allocation.split(), script)
             status, said = job.wait(PATIENCE_S), (tmp_path / "said").read_text()
             assert (status, said.count("sum 3\n")) == (0, 2), f"{allocation}, {launcher}: {said}"
+
+
+def test_a_spare_takes_the_place_of_a_node_whose_networks_fall_silent(tmp_path):
+    def train(name: str, is_harmed: bool) -> str:
+        (output := tmp_path / name).touch()
+        job = cluster.start(
+            0, "sbatch", "--wait", "--nodes=3", f"--output={output}",
+            EXAMPLES / "spares.sh", EXAMPLES / "resilient.py", "--steps=100",
+        )  # fmt: skip
+        if is_harmed:
+            eventually(lambda: "step 9 " in output.read_text() or job.poll() is not None)
+            # The first node runs Slurm's controller, and one of the others has a place.
+            host = network.hosts[int(re.findall(r"node([12]) takes place", output.read_text())[0])]
+            host.run("nft", "-f", "-", input=SILENCE)
+            eventually(lambda: "after 1 restarts" in output.read_text() or job.poll() is not None)
+            host.run("nft", "delete", "table", "inet", "silence")
+        assert job.wait(PATIENCE_S) == 0, output.read_text()
+        digests = re.findall(r"rank \d weights (\w+)", output.read_text())
+        assert len(digests) == 4 and len(set(digests)) == 1, output.read_text()
+        assert output.read_text().count("step 0 ") == 1, output.read_text()
+        return digests[0]
+
+    with namespaces.Network(hosts=3, nics=2) as network:
+        cluster = Cluster(network, tmp_path)
+        assert train("calm", is_harmed=False) == train("harmed", is_harmed=True)
