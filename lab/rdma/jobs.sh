@@ -1,7 +1,7 @@
 # Sourced in the rig's namespaces: runs a job on the hosts, and checks what its ranks have printed.
 
 # Variables that every rank gets, beside a launcher's.
-SETTINGS=""
+SETTINGS="GRAYWIRE_CARRIER=verbs GRAYWIRE_REGISTERED_MIB=32"
 RANKS_A_HOST=1
 # rdma-rank makes every kind of call in so many.
 CYCLE=12
@@ -20,8 +20,8 @@ start_rank() {
         local status=0
         on "$(host_of "$rank")" "echo \$BASHPID >rank$rank.pid; exec env RANK=$rank" \
             "WORLD_SIZE=$((HOSTS * RANKS_A_HOST)) LOCAL_RANK=$((rank % RANKS_A_HOST))" \
-            "MASTER_ADDR=host0 MASTER_PORT=$PORT GRAYWIRE_KEY=$KEY GRAYWIRE_INTERFACES=$interfaces" \
-            "GRAYWIRE_LAUNCH=$PORT $SETTINGS $*" >>"$JOB/$rank" || status=$?
+            "MASTER_ADDR=host0 MASTER_PORT=$PORT GRAYWIRE_KEY=$KEY GRAYWIRE_LAUNCH=$PORT" \
+            "GRAYWIRE_INTERFACES=$interfaces $SETTINGS $*" >>"$JOB/$rank" || status=$?
         echo "$status" >"$JOB/$rank.ending"
         mv "$JOB/$rank.ending" "$JOB/$rank.status"
     } &
@@ -31,6 +31,7 @@ start_rank() {
 start_job() {
     local rank jobs=("$RUN"/job.*)
     JOB=$(mktemp -d "$RUN/job.XXXXXX")
+    COMMAND=("$@")
     PORT=$((20000 + 4 * ${#jobs[@]})) KEY=$(tr -d - </proc/sys/kernel/random/uuid)
     ln -sfn "$JOB" "$RUN/job.latest"
     on 0 rm -f stop
@@ -58,10 +59,12 @@ await_job() {
 # count_lines RANK PATTERN
 count_lines() { grep -cE "$2" "$JOB/$1" || true; }
 
+check_running() {
+    ! compgen -G "$JOB/*.status" >/dev/null || fail "a rank has ended too soon"
+}
+
 has_printed() {
-    (($(count_lines "$1" "$2") >= $3)) && return
-    ! compgen -G "$JOB/*.status" >/dev/null || fail "a rank ended before rank $1 printed '$2'"
-    return 1
+    (($(count_lines "$1" "$2") >= $3)) || { check_running && false; }
 }
 
 # await_line RANK PATTERN [COUNT]: no rank may end meanwhile.
@@ -78,8 +81,27 @@ finish_job() {
     await_job
     split=$(for rank in $(ranks); do cat "$JOB/$rank"; done |
         awk '$1 == "call" && $4 != "fenced" {print $2, $4}' | sort -u | awk 'seen[$1]++ {print $1}')
-    [ -z "$split" ] || fail "these calls had two outcomes: $split"
+    [ -z "$split" ] || fail "a call had two outcomes: $(grep -C 3 "^call ${split%%$'\n'*} " "$JOB"/[0-9]*)"
     (($#)) || ! grep -E '^call .* (failed|fenced)' "$JOB"/[0-9]* || fail "a call did not complete"
+}
+
+# total NAME: the sum of one of the totals that the ranks of rdma-rank have printed.
+total() {
+    awk -v name="$1" '$1 == "totals" {for (i = 2; i < NF; i++) if ($i == name) n += $(i + 1)}
+        END {printf "%.0f\n", n}' "$JOB"/[0-9]*
+}
+
+has_carried() {
+    check_running
+    (($(counter 0 "$1" rcvd_pkts) >= $2))
+}
+
+# await_rdma [RAIL]: waits until more than a few checks have come by RDMA, on that rail or on each.
+await_rdma() {
+    local rail
+    for rail in ${1:-$(rails)}; do
+        await "RDMA on rail $rail" has_carried "$rail" $(($(counter 0 "$rail" rcvd_pkts) + 100))
+    done
 }
 
 # Ends the ranks that a failed test has left, and mends every link.
@@ -87,7 +109,10 @@ tidy_up() {
     local host rail
     mend
     for host in $(hosts); do
-        for rail in $(rails); do disturb "$host" "$rail"; done
+        for rail in $(rails); do
+            on "$host" "ip link set rail$rail up"
+            disturb "$host" "$rail"
+        done
         on "$host" 'for file in rank*.pid; do kill -KILL $(<$file); done 2>/dev/null; rm -f rank*.pid'
     done
 }

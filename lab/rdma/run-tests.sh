@@ -23,6 +23,8 @@ for name in "${names[@]}"; do
     # Bash would ignore `set -e` in a shell that is itself the condition of an `if`.
     (
         shopt -s inherit_errexit
+        set -E
+        trap 'echo "${BASH_SOURCE[0]}:$LINENO: $BASH_COMMAND failed" >&2' ERR
         "test_$name"
     ) >"$RUN/output" 2>&1 &
     if wait $!; then
@@ -30,7 +32,8 @@ for name in "${names[@]}"; do
     else
         failures=$((failures + 1))
         echo "FAILED  $name"
-        tail -n 25 "$RUN/output" "$RUN"/job.latest/* "$RUN"/*.console 2>/dev/null || true
+        find "$RUN/output" "$RUN/job.latest/" "$RUN"/*.console -type f -size +0 \
+            -exec tail -v -n 20 {} + 2>/dev/null || true
         tidy_up
     fi
 done

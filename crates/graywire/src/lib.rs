@@ -53,12 +53,12 @@ pub use handle::{Handle, Pending};
 #[doc(hidden)]
 pub use join::{bootstrap::Reservation, host::neighbourhood};
 pub use join::{spawn::set_store_command, store_daemon::serve_store};
-pub use settings::{Attachment, Settings, Socket, derive_key, fresh_key, read_key};
+pub use settings::{Attachment, RdmaSettings, Settings, Socket, derive_key, fresh_key, read_key};
 
 pub use graywire_engine::{
-    Buffers, Call, Cause, Detection, Detour, Done, Event, FailedRank, FencedCall, GroupId,
-    GroupSnapshot, Network, NicLoad, Policy, Request, SharedBuffer, Snapshot, StreamEnd, Striping,
-    Uplinks,
+    Buffers, Call, CarrierKind, Cause, Detection, Detour, Done, Event, FailedRank, FencedCall,
+    GroupId, GroupSnapshot, Network, NicLoad, Policy, Request, SharedBuffer, Snapshot, StreamEnd,
+    Striping, Uplinks,
 };
 pub use graywire_plan::{Collective, Layout, Member, Schedule};
 pub use graywire_store::Credentials;

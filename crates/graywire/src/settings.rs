@@ -3,6 +3,7 @@
 //! `docs/library.md` lists the variables.
 
 mod launcher;
+mod rdma;
 mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,12 +14,13 @@ use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
-use graywire_engine::{Network, Policy};
+use graywire_engine::{CarrierKind, Network, Policy};
 use graywire_store::Credentials;
 use graywire_sum::SumMode;
 use graywire_wire::{Key, MAX_RANKS, Rank};
 pub(crate) use launcher::PROGRAM;
 use launcher::{Placement, qualify};
+pub use rdma::RdmaSettings;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use variables::Variables;
@@ -80,9 +82,11 @@ pub struct Settings {
     ///
     /// It gains a way through a network that blocks UDP. It is off because it is slower, and hides losses from the
     /// hosts' detector: `tcp` took 1.11 to 1.53 times as long as UDP, and signing has since more than halved its
-    /// rate. What RDMA would gain was not measured. Turn it on where UDP is blocked. See `journal/libfabric.md`, and
+    /// rate. Turn it on where UDP is blocked. See `journal/libfabric.md`, and
     /// S13 in `journal/bugs`.
     pub libfabric: Option<String>,
+    /// How packets are marked, and how much memory RDMA NICs are given. The policy chooses the carrier.
+    pub rdma: RdmaSettings,
     /// How long a call may take.
     pub deadline: Duration,
     /// How long to wait for the other ranks, at the start and in recovery.
@@ -162,6 +166,7 @@ impl Settings {
             mtu: None,
             ports: None,
             libfabric: None,
+            rdma: RdmaSettings::default(),
             deadline: Duration::from_secs(300),
             join_timeout: Duration::from_secs(600),
             sum: SumMode::default(),
@@ -205,6 +210,7 @@ impl Settings {
         let Placement { seat, local_rank, is_spread, launch } = env.placement()?;
         let base = Self::new(seat.rank, seat.size);
         let interfaces = env.text("GRAYWIRE_INTERFACES").unwrap_or_default();
+        let policy = env.policy()?;
         let settings = Self {
             local_rank,
             master: env.master(is_spread)?.unwrap_or(base.master),
@@ -224,7 +230,8 @@ impl Settings {
             deadline: env.seconds("GRAYWIRE_DEADLINE")?.unwrap_or(base.deadline),
             join_timeout: env.seconds("GRAYWIRE_JOIN_TIMEOUT")?.unwrap_or(base.join_timeout),
             sum: env.get("GRAYWIRE_SUM")?.unwrap_or(base.sum),
-            policy: env.policy()?,
+            rdma: RdmaSettings::read(env, policy.carrier)?,
+            policy,
             trusts_network: env.get("GRAYWIRE_AUTHENTICATE_DATA")? == Some(false),
             predecessors_stopped: env.get("GRAYWIRE_PREDECESSORS_STOPPED")? == Some(true),
             fabric: env.get("GRAYWIRE_FABRIC")?,
@@ -266,13 +273,16 @@ impl Settings {
             ("GRAYWIRE_TRANSPORT", show(policy.transport)),
             ("GRAYWIRE_DETECTION", show(policy.detection)),
             ("GRAYWIRE_WATCH_IDLE_LINKS", show(policy.watch_idle_links)),
+            ("GRAYWIRE_CARRIER", show(policy.carrier)),
             ("GRAYWIRE_DETOUR", show(policy.detour)),
             ("GRAYWIRE_AUTHENTICATE_DATA", show(is_chosen.then_some(policy.authenticate_data))),
             ("GRAYWIRE_PREDECESSORS_STOPPED", show(self.predecessors_stopped.then_some(true))),
             ("GRAYWIRE_FABRIC", show(self.fabric)),
         ];
         let set = variables.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));
-        set.chain(self.etcd.iter().flat_map(Credentials::to_env)).collect()
+        set.chain(self.rdma.to_env())
+            .chain(self.etcd.iter().flat_map(Credentials::to_env))
+            .collect()
     }
 
     /// The whole identity of this start, which a replacement must be given as its `launch`.
@@ -312,6 +322,16 @@ impl Settings {
             format!("{STORE_PORT} must be a port from 1 to 65535")
         } else if self.mtu.is_some_and(|mtu| mtu < LEAST_MTU) {
             format!("the MTU must be at least {LEAST_MTU}")
+        } else if self.libfabric.as_ref().is_some_and(|it| it.to_lowercase().contains("verbs")) {
+            "libfabric's verbs provider crashes at exit: unset GRAYWIRE_LIBFABRIC, and set \
+             GRAYWIRE_CARRIER=verbs"
+                .into()
+        } else if self.policy.carrier == CarrierKind::Verbs
+            && (self.libfabric.is_some() || self.fabric.is_some())
+        {
+            "GRAYWIRE_CARRIER=verbs cannot be used with libfabric or the emulated fabric".into()
+        } else if let Some(problem) = self.rdma.problem() {
+            problem
         } else {
             return Ok(());
         };
@@ -396,6 +416,7 @@ impl Variables<'_> {
             watch_idle_links: self
                 .get("GRAYWIRE_WATCH_IDLE_LINKS")?
                 .unwrap_or(base.watch_idle_links),
+            carrier: self.get("GRAYWIRE_CARRIER")?.unwrap_or(base.carrier),
             detour: self.get("GRAYWIRE_DETOUR")?.unwrap_or(base.detour),
             authenticate_data: self
                 .get("GRAYWIRE_AUTHENTICATE_DATA")?

@@ -1,6 +1,6 @@
 //! Datagrams over libfabric (OpenFabrics Interfaces), which is loaded at run time.
 //!
-//! This uses a reliable unconnected endpoint (`FI_EP_RDM`) of a provider that has IP addresses, such as `tcp` or `verbs`.
+//! This uses a reliable unconnected endpoint (`FI_EP_RDM`) of a provider that has IP addresses, such as `tcp`.
 //! It promises only what UDP does, since a provider may take minutes to give up on a dead path, and cannot be made to let
 //! go of a buffer sooner. So every datagram is in memory of the endpoint's own, each peer has a bounded queue, and what
 //! does not fit or cannot be sent is dropped. Acknowledgements and failover are left to the layers above.

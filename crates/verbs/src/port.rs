@@ -11,8 +11,8 @@ use graywire_rdma::Address;
 
 use crate::abi::{self, Context, Functions, GidEntry, Owned, PortAttr, check};
 
-/// The table is read whole, and a port has 256 entries at most.
-const MOST_GIDS: usize = 4096;
+/// The table is read whole, and the kernel takes its length in 16 bits.
+const MOST_GIDS: usize = u16::MAX as usize / size_of::<GidEntry>();
 /// The most that RoCE's headers and checksum add to a packet, with IPv6.
 const HEADERS_BYTES: usize = 40 + 8 + 12 + 4;
 

@@ -35,6 +35,7 @@ const MARK: u64 = 0;
 pub struct Trial {
     outlet: QueuePair,
     inlet: QueuePair,
+    can_send: bool,
     device: Arc<Device>,
     rail: Rail,
     counters: LossCounters,
@@ -48,7 +49,7 @@ impl Trial {
         let device = Arc::new(Device::open(&rail, arena.clone())?);
         let create = || QueuePair::create(&device, &rail, MESSAGES);
         let (outlet, inlet, counters) = (create()?, create()?, LossCounters::of(&device.port));
-        let trial = Self { outlet, inlet, device, rail, counters, arena };
+        let trial = Self { outlet, inlet, can_send: false, device, rail, counters, arena };
         trial.fill(0..MESSAGE_BYTES, pattern);
         Ok(trial)
     }
@@ -63,9 +64,10 @@ impl Trial {
         [self.outlet.address(), self.inlet.address()]
     }
 
-    /// Connects to the `next` host's receiver and the `last` one's sender, and grants the latter room.
+    /// Connects to the `next` host's receiver and the `last` one's sender, and grants the latter
+    /// room. The error is of the way in. If the way out fails, the next host will say so.
     pub fn connect(&mut self, next: Address, last: Address, psn: u32) -> io::Result<()> {
-        self.outlet.connect(next, psn)?;
+        self.can_send = self.outlet.connect(next, psn).is_ok();
         self.inlet.connect(last, psn)?;
         self.counters.read();
         // SAFETY: the queue pair exists, and each range is read only after its completion.
@@ -73,12 +75,17 @@ impl Trial {
         (0..MESSAGES).try_for_each(grant)
     }
 
-    /// Sends to the next host, and checks every byte from the last. All must have connected.
-    /// Returns how many gaps the port has counted in what came, and how many packets that was.
-    pub fn exchange(&mut self) -> io::Result<(u64, u64)> {
-        // SAFETY: the queue pair exists, and the source is never written again.
-        let send = |_| unsafe { self.outlet.poster().send(&self.device, 1, SOURCE) };
-        (0..MESSAGES).try_for_each(send)?;
+    /// Starts to send to the next host, which must have connected.
+    pub fn send(&self) {
+        for _ in (0..MESSAGES).filter(|_| self.can_send) {
+            // SAFETY: the queue pair exists, and the source is never written again.
+            let _ = unsafe { self.outlet.poster().send(&self.device, 1, SOURCE) };
+        }
+    }
+
+    /// Checks every byte from the last host. Returns how many gaps the port has counted meanwhile,
+    /// and how many packets have come.
+    pub fn receive(&mut self) -> io::Result<(u64, u64)> {
         for index in 0..MESSAGES {
             self.await_receive(0)?;
             if !self.holds(target(index), pattern) {
@@ -92,7 +99,7 @@ impl Trial {
 
     /// Tests the carrier's one assumption: once a queue pair has been destroyed, the NIC never again
     /// writes to what was posted to it. The port streams to itself, and the receiver is destroyed in
-    /// mid-stream. Says whether every fence held. The other hosts must have ended their exchanges.
+    /// mid-stream. Says whether every fence held. The other hosts must have received all.
     pub fn fences_hold(mut self) -> io::Result<bool> {
         self.outlet.destroy()?;
         self.inlet.destroy()?;

@@ -166,13 +166,14 @@ fn send_and_barrier(call: &mut Call<'_>) -> Result<bool, Error> {
     let ((own, root), size) = (call.own_and_root(), call.world.size());
     let (to, tag) = ((root + size / 2) % size, call.number as u32);
     let (message, mut received) = (call.part(root, to), call.zeros(1));
+    let mut passed = Ok(());
     call.timed(|world| {
-        let passed = match own {
+        passed = match own {
             _ if own == root => world.send(&message, to, tag),
             _ if own == to => world.receive(&mut received, Some(root), tag).map(drop),
             _ => Ok(()),
         };
-        world.barrier().and(passed)
+        world.barrier()
     })?;
-    Ok(own != to || received == message)
+    Ok(passed.is_ok() && (own != to || received == message))
 }

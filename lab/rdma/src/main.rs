@@ -2,7 +2,8 @@
 //!
 //! `rdma-rank [ELEMENTS [KIND]]` prints `call NUMBER KIND ok|failed|fenced MILLISECONDS` for each
 //! call. It exits with an error at the first wrong result. After a failed call it waits for the job
-//! to be whole. The job ends once there is a file named `stop` where rank 0 runs.
+//! to be whole. The job ends once there is a file named `stop` where rank 0 runs, and each
+//! rank then prints its carriers' `totals`.
 
 mod calls;
 
@@ -34,6 +35,11 @@ fn run() -> Result<(), Box<dyn std::error::Error>> {
         kinds = vec![KINDS[0], *kind];
     }
     let world = Communicator::from_env()?;
+    // Inputs depend only on a call's number, which the ranks agree on, so any step will do.
+    let resync = || world.resync_at(0);
+    if world.is_replacement() {
+        resync()?;
+    }
     loop {
         let number = world.calls()?;
         let (name, make) = kinds[number as usize % kinds.len()];
@@ -48,8 +54,17 @@ fn run() -> Result<(), Box<dyn std::error::Error>> {
         };
         println!("call {number} {name} {outcome} {:.1}", call.took.as_secs_f64() * 1e3);
         if outcome != "ok" {
-            world.recover()?;
+            resync()?;
         } else if call.is_last {
+            let totals = world.snapshot()?.transport;
+            println!(
+                "totals sent {} rdma {} copied {} abandoned {} rejected {}",
+                totals.bytes_sent,
+                totals.rdma_bytes_sent,
+                totals.rdma_bytes_copied,
+                totals.queue_pairs_abandoned,
+                totals.frames_rejected
+            );
             return Ok(world.close()?);
         }
     }

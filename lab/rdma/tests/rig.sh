@@ -1,6 +1,6 @@
-# The rig itself: its rails carry RDMA, and its faults reach RDMA's packets.
+# The rig itself: its rails carry RDMA, and a job that does not ask for RDMA uses none.
 
-SHORT+=(every_rail_carries_rdma collectives_by_udp)
+SHORT+=(every_rail_carries_rdma)
 
 # ping_pong RAIL COUNT: so many messages of 16 KiB each way, which the receiver checks.
 ping_pong() {
@@ -24,6 +24,8 @@ test_every_rail_carries_rdma() {
 }
 
 test_collectives_by_udp() {
+    local SETTINGS="" before
+    before=$(counter 0 0 rcvd_pkts)
     start_job rdma-rank
     await_calls "$CYCLE"
     lose 1 0 100
@@ -31,4 +33,5 @@ test_collectives_by_udp() {
     (($(dropped) > 0))
     mend
     finish_job
+    (($(total sent) > 0 && $(total rdma) == 0 && $(counter 0 0 rcvd_pkts) == before))
 }

@@ -134,6 +134,7 @@ impl Scenario {
             watch_idle_links: Policy::default().watch_idle_links,
             detour: self.job.detour,
             authenticate_data: self.job.authenticate_data,
+            carrier: Default::default(),
         }
     }
 

@@ -9,6 +9,7 @@ use serde::Serialize;
 use super::loss::is_lossy;
 use super::measure::PathResult;
 use super::rail::Host;
+use super::rdma::{NicResult, Tested};
 
 /// A path is slow if the upper quartile of all paths is so many times quicker.
 const SLOW_FACTOR: f64 = 4.0;
@@ -21,6 +22,16 @@ pub struct Report {
     pub problems: Vec<String>,
     servers: usize,
     rails: Vec<RailSummary>,
+    /// One for each rail, if the verbs carrier is to be used.
+    rdma: Vec<RdmaSummary>,
+}
+
+/// How many of a rail's NICs passed each test.
+#[derive(Clone, Debug, Default, Serialize)]
+struct RdmaSummary {
+    opened: usize,
+    reached: usize,
+    fences_held: usize,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -46,7 +57,8 @@ impl Report {
             Vec::from_iter(paths.iter().filter(|it| has(it.from, it.rail) && has(it.to, it.rail)));
         let usual_rate =
             quantile(paths.iter().filter_map(|it| it.bits_per_second()), 0.75).unwrap_or(0.0);
-        let mut report = Self { problems: Vec::new(), servers: hosts.len(), rails: Vec::new() };
+        let (problems, rails, rdma) = Default::default();
+        let mut report = Self { problems, servers: hosts.len(), rails, rdma };
         for rail in 0..hosts.iter().map(|it| it.nics.len()).max().unwrap_or(0) {
             let paths = Vec::from_iter(paths.iter().copied().filter(|it| it.rail == rail));
             report.check_settings(hosts, rail);
@@ -63,6 +75,44 @@ impl Report {
             });
         }
         report
+    }
+
+    /// Takes what each server has found of its RDMA NICs.
+    pub(super) fn add_rdma(&mut self, hosts: &[Host], servers: &[Vec<NicResult>]) {
+        self.rdma.resize(self.rails.len(), RdmaSummary::default());
+        for (server, (host, results)) in hosts.iter().zip(servers).enumerate() {
+            for (rail, result) in results.iter().enumerate().take(host.nics.len()) {
+                let name = name_of(hosts, server, rail);
+                match result {
+                    Ok(tested) => self.check_rdma(hosts, (&name, rail), tested),
+                    Err(error) => self.problems.push(format!("{name} has no RDMA: {error}")),
+                }
+            }
+        }
+    }
+
+    fn check_rdma(&mut self, hosts: &[Host], (name, rail): (&str, usize), tested: &Tested) {
+        let Tested { device, from, arrival, fences_hold } = tested;
+        let summary = &mut self.rdma[rail];
+        summary.opened += 1;
+        summary.reached += usize::from(arrival.is_ok());
+        summary.fences_held += usize::from(*fences_hold == Ok(true));
+        let is_known = hosts.get(*from).is_some_and(|it| rail < it.nics.len());
+        let sender = if is_known { name_of(hosts, *from, rail) } else { "a server".into() };
+        self.problems.extend(match *arrival {
+            Err(ref error) => Some(format!("RDMA from {sender} to {name} fails: {error}")),
+            Ok((gaps, packets)) => is_lossy(gaps, packets).then(|| {
+                format!("RDMA from {sender} to {name} loses packets: {gaps} gaps in {packets}")
+            }),
+        });
+        self.problems.extend(match fences_hold {
+            Ok(true) => None,
+            Ok(false) => Some(format!(
+                "{device} of {name} wrote to memory after its queue pair was destroyed, so sums \
+                 could be wrong: do not use GRAYWIRE_CARRIER=verbs with it"
+            )),
+            Err(error) => Some(format!("the fences of {device} of {name} are untested: {error}")),
+        });
     }
 
     /// What needs no traffic to see.
@@ -211,6 +261,14 @@ impl fmt::Display for Report {
                 rate(it.least_bits_per_second),
                 rate(it.median_bits_per_second),
             )?;
+        }
+        if !self.rdma.is_empty() {
+            writeln!(f, "\nrail    RDMA opened        reached    fences held")?;
+        }
+        for (rail, it) in self.rdma.iter().enumerate() {
+            let [opened, reached, held] = [it.opened, it.reached, it.fences_held]
+                .map(|it| format!("{it} of {}", self.servers));
+            writeln!(f, "{rail:>4} {opened:>14} {reached:>14} {held:>14}")?;
         }
         writeln!(f)?;
         self.problems.iter().take(MOST_PRINTED).try_for_each(|it| writeln!(f, "! {it}"))?;

@@ -2,28 +2,29 @@
 //!
 //! It reads the job's own settings and binds as the job does, but runs no engine, so it works where the job does
 //! not. The ranks meet through the store. Each server's first rank measures its rails, and rank 0
-//! puts each bad path down to a NIC, a pair of NICs or a whole rail (`findings`).
+//! puts each bad path down to a NIC, a pair of NICs or a whole rail (`findings`). With the verbs carrier they
+//! test RDMA on each rail too (`rdma`).
 
 mod findings;
 mod loss;
 pub(crate) mod measure;
 mod rail;
 mod rate;
+mod rdma;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use graywire_store::Client;
-use graywire_wire::Rank;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::During;
 use crate::join::bootstrap::Bootstrap;
 use crate::join::{Countdown, absence, decode, encode, launches, membership};
-use crate::net::interface;
+use crate::net::interface::{self, Interface};
 use crate::tuning::PATIENCE;
-use crate::{Error, Settings, fresh_key};
+use crate::{CarrierKind, Error, Settings, fresh_key};
 pub use findings::Report;
 use measure::PathResult;
 use rail::{Host, Rail};
@@ -78,7 +79,7 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
     if let Some(absence) = plan.absence {
         return Err(Error::Start(absence));
     }
-    let outcome = run.carry_out(&plan.hosts, settings.rank, &rails, show);
+    let outcome = run.carry_out(&plan.hosts, settings, (&interfaces, &rails), show);
     bootstrap.leave(&store, settings.rank, settings.size, Countdown::endless());
     outcome
 }
@@ -128,10 +129,11 @@ impl<'a> Run<'a> {
     fn carry_out(
         &self,
         hosts: &[Host],
-        rank: Rank,
-        rails: &[Rail],
+        settings: &Settings,
+        (interfaces, rails): (&[Interface], &[Rail]),
         show: impl FnOnce(&Report),
     ) -> Result<bool, Error> {
+        let (rank, tests_rdma) = (settings.rank, settings.policy.carrier == CarrierKind::Verbs);
         if let Some(own) = hosts.iter().position(|it| it.rank == rank) {
             let barrier = |phase: &str| {
                 self.claim(&format!("{phase}/{own}"), &(), PHASE_PATIENCE)?;
@@ -139,13 +141,24 @@ impl<'a> Run<'a> {
             };
             let paths = measure::all(rails, hosts, own, barrier)?;
             self.claim(&format!("paths/{own}"), &paths, PHASE_PATIENCE)?;
+            if tests_rdma {
+                let swap = |addresses: &rdma::Addresses| {
+                    self.claim(&format!("queue-pairs/{own}"), &(own, addresses.clone()), PATIENCE)?;
+                    self.gather_in_order("queue-pairs/", hosts.len())
+                };
+                let nics = rdma::all(settings, interfaces, own, swap, barrier)?;
+                self.claim(&format!("rdma/{own}"), &(own, nics), PHASE_PATIENCE)?;
+            }
         }
         if rank != 0 {
             let verdict = self.store.wait(&self.name("verdict"), 4 * PHASE_PATIENCE);
             return read(&verdict.during("waiting for rank 0's verdict")?);
         }
         let paths = self.gather::<Vec<PathResult>>("paths/", hosts.len())?.concat();
-        let report = Report::new(hosts, &paths);
+        let mut report = Report::new(hosts, &paths);
+        if tests_rdma {
+            report.add_rdma(hosts, &self.gather_in_order("rdma/", hosts.len())?);
+        }
         show(&report);
         self.claim("verdict", &report.problems.is_empty(), PHASE_PATIENCE)
     }
@@ -160,6 +173,15 @@ impl<'a> Run<'a> {
     {
         let stands = self.store.claim(&self.name(entry), &encode(value)?, patience);
         read(&stands.during("writing to the store")?)
+    }
+
+    /// Each server's entry, which it has written beside its number.
+    fn gather_in_order<T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+        count: usize,
+    ) -> Result<Vec<T>, Error> {
+        Ok(BTreeMap::<usize, T>::from_iter(self.gather(prefix, count)?).into_values().collect())
     }
 
     fn gather<T: DeserializeOwned>(&self, prefix: &str, count: usize) -> Result<Vec<T>, Error> {

@@ -45,6 +45,7 @@ impl Rail {
     pub fn open(own: &Interface, all: &[Interface], settings: &Settings) -> io::Result<Self> {
         let range = settings.ports.as_ref();
         let socket = ports::bind_one(own.address, range, DatagramSocket::bind)?;
+        socket.mark(settings.rdma.traffic_class);
         let listener = ports::bind_one(own.address, range, TcpListener::bind)?;
         let shares_subnet = all.iter().any(|it| it.name != own.name && own.is_near(it.address));
         // For both of these the kernel uses the greater of the interface's value and that of `all`.

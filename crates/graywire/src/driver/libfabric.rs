@@ -26,7 +26,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Provider {
     name: String,
     // Whether the name ends in `,trusted`. That gains the use of a provider whose connections the kernel cannot
-    // sign, such as `verbs`, which has never been run or measured. It is off because one message from a stranger can
+    // sign. None has been measured. It is off because one message from a stranger can
     // then crash the rank. Turn it on only if no stranger can reach that provider's network. See
     // `journal/bugs/S13-libfabric-open-to-strangers.md`.
     is_trusted: bool,

@@ -149,6 +149,13 @@ impl Log {
         self.say(Level::WARN, "unreachable", vec![("cause", json!(evidence))]);
     }
 
+    /// Tells that payload from this `link` to that endpoint goes by UDP, though RDMA was asked for.
+    pub fn no_rdma(&self, link: Rank, peer: Rank, cause: &str) {
+        let [link, peer] = [link, self.map.nic_of(peer)].map(|nic| json!(self.map.name_of(nic)));
+        let fields = vec![("link", link), ("peer", peer), ("cause", json!(cause))];
+        self.say(Level::WARN, "no-rdma", fields);
+    }
+
     pub fn breakdown(&self, reason: &str, panic: &Panic) {
         let mut fields = vec![("cause", json!(reason))];
         fields.extend(panic.origin.as_ref().map(|origin| ("at", json!(origin))));

@@ -98,6 +98,11 @@ pub fn create_pollers(
 /// Errors are ignored below. With valid descriptors the only one possible is an interruption, and
 /// any wake-up may be spurious anyway.
 impl Poller {
+    /// Lets `source` end a sleep for as long as it is readable.
+    pub fn add(&self, source: impl AsFd) -> std::io::Result<()> {
+        Ok(self.sources.add(source, EpollEvent::new(EpollFlags::EPOLLIN, 0))?)
+    }
+
     pub fn set_alarm(&mut self, at: Time) {
         if at != self.set_for || at <= now() {
             self.set_for = at;

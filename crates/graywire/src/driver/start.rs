@@ -22,6 +22,7 @@ use super::restarts::Restarts;
 use super::ring::{self, Ring};
 use super::slot::Completions;
 use super::store_work::look_up_in;
+use super::verbs::{VerbsNics, VerbsRails};
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
 use crate::control::{ControlEndpoint, ControlSocket};
 use crate::error::During;
@@ -179,6 +180,7 @@ impl Ports {
                 .collect(),
         };
         let sockets = sockets.during("opening the NIC's socket")?;
+        sockets.iter().for_each(|socket| socket.mark(settings.rdma.traffic_class));
         let nics: Result<Vec<_>, _> = sockets.iter().map(DatagramSocket::address).collect();
         let mut nics = nics.during("opening the NIC's socket")?;
         let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, usize::MAX);
@@ -331,6 +333,7 @@ impl Registration {
         let local_ranks = layout.members_of(layout.server_of(rank));
         let (heap, heap_file) =
             SharedHeap::create(local_ranks.len()).during("making shared memory")?;
+        let verbs = VerbsNics::open(&settings, &ports.interfaces, &nics, &heap)?;
         let callers_heap = Arc::new(heap.downgrade());
         let watched = Monitored {
             neighbours: LocalPeers::new(
@@ -375,6 +378,7 @@ impl Registration {
         let (poller, interest, outer_poller) =
             sleep::create_pollers(&sockets, sockets.others(), &*inbox.eventfd)
                 .during("setting up epoll")?;
+        verbs.iter().try_for_each(|it| it.join(&poller)).during("setting up epoll")?;
         let reopener = ports
             .provider
             .map(|it| it.reopener(inbox.clone()))
@@ -392,7 +396,13 @@ impl Registration {
             policy: settings.policy,
             network,
         };
-        let engine = Engine::new(config, Arc::new(heap.clone()), peers.peer_view(), now());
+        let (engine, verbs) = match verbs {
+            Some(nics) => nics.start(config, peers.peer_view()),
+            None => (
+                Engine::new(config, Arc::new(heap.clone()), peers.peer_view(), now()),
+                VerbsRails::default(),
+            ),
+        };
         let (log, size) = (Log::new(rank, nics.clone()), settings.size);
         let recorder = Recorder::new(&settings, key, own, &nics);
         let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);
@@ -404,6 +414,7 @@ impl Registration {
             bar: Bar::new(rank, local_ranks, placement),
             engine,
             sockets,
+            verbs,
             reopener,
             interest,
             peers,

@@ -118,6 +118,7 @@ impl DatagramSocket {
         let socket = Self::bind_freely(address)?;
         socket.limit_unsent(getsockopt(&self.udp, sockopt::SndBuf)?)?;
         socket.date_arrivals();
+        socket.mark(self.traffic_class());
         socket.leave_by(self.pin.lock().as_ref().map(|(name, _)| name.as_str()));
         Ok(socket)
     }
@@ -127,6 +128,7 @@ impl DatagramSocket {
         let socket = Self::bind_freely(SocketAddr::new(self.address()?.ip(), 0))?;
         // It is never read, so strays must not pile up in it.
         socket.set(libc::SOL_SOCKET, libc::SO_RCVBUF, 0);
+        socket.mark(self.traffic_class());
         Ok(socket)
     }
 
@@ -166,6 +168,16 @@ impl DatagramSocket {
         if !self.set(libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, 1) {
             self.set(libc::IPPROTO_IP, libc::IP_PKTINFO, 1);
         }
+    }
+
+    /// Gives its datagrams this traffic class. Linux keeps IPv4's on a socket of either family.
+    pub fn mark(&self, traffic_class: u8) {
+        self.set(libc::IPPROTO_IP, libc::IP_TOS, traffic_class.into());
+        self.set(libc::IPPROTO_IPV6, libc::IPV6_TCLASS, traffic_class.into());
+    }
+
+    pub fn traffic_class(&self) -> u8 {
+        getsockopt(&self.udp, sockopt::Ipv4Tos).unwrap_or(0) as u8
     }
 
     /// Refuses to send while about this much has yet to leave the host, counting the kernel's overhead.
