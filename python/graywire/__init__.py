@@ -67,4 +67,10 @@ __all__ = [
     "Superseded",
     "TimedOut",
     "init",
+    "nccl_plugin",
 ]
+
+
+def nccl_plugin() -> str:
+    """The path to give NCCL as ``NCCL_NET_PLUGIN``. Only a Python process can load that file."""
+    return os.path.abspath(_native.__file__)

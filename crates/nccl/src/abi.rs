@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::comm::{Comm, End, MOST_BYTES, Ticket};
-use crate::plugin::{Handle, Listener, Plugin};
+use crate::plugin::{ContextId, Handle, Listener, Plugin, traffic_class};
 
 // The values of `ncclResult_t`.
 const SUCCESS: c_int = 0;
@@ -32,10 +32,23 @@ const NAME: &CStr = c"graywire";
 
 type Logger = unsafe extern "C" fn(c_int, c_ulong, *const c_char, c_int, *const c_char, ...);
 type Out<'a, T> = &'a mut MaybeUninit<T>;
+/// `ncclNetCommConfig_t`, whose one field is `trafficClass`.
+type Config<'a> = Option<&'a c_int>;
 type Unused = *mut c_void;
 
 /// A process's plugin, once it has started. A forked child finds its ancestors', and starts its own behind them.
 struct Slot(OnceLock<(Result<Plugin>, Box<Slot>)>);
+
+/// What NCCL keeps for each communicator, from version 11 on. Its address is its name.
+struct Context {
+    traffic_class: u8,
+}
+
+impl Context {
+    fn id(&self) -> ContextId {
+        ptr::from_ref(self).addr()
+    }
+}
 
 static PLUGIN: Slot = Slot(OnceLock::new());
 static LOGGER: OnceLock<Logger> = OnceLock::new();
@@ -194,18 +207,30 @@ extern "C" fn init_v10(logger: Option<Logger>, _profiler: Unused) -> c_int {
 }
 
 extern "C" fn init(
-    context: Out<Unused>,
+    out: Out<Option<Box<Context>>>,
     _: u64,
-    _: Unused,
+    config: Config,
     logger: Option<Logger>,
     profiler: Unused,
 ) -> c_int {
-    context.write(ptr::dangling_mut());
-    init_v10(logger, profiler)
+    let out = out.write(None);
+    match init_v10(logger, profiler) {
+        SUCCESS => guard(|| {
+            *out = Some(Box::new(Context { traffic_class: traffic_class(config)? }));
+            Ok(())
+        }),
+        failure => failure,
+    }
 }
 
-extern "C" fn finalize(_context: Unused) -> c_int {
-    SUCCESS
+/// A forked child that has started no plugin has nothing to close.
+extern "C" fn finalize(context: Option<Box<Context>>) -> c_int {
+    guard(|| {
+        if let (Some(context), Ok(plugin)) = (context, plugin()) {
+            plugin.finalize(context.id());
+        }
+        Ok(())
+    })
 }
 
 extern "C" fn devices(count: Out<c_int>) -> c_int {
@@ -280,22 +305,24 @@ fn open(out: Out<Option<Box<Comm>>>, make: impl FnOnce(&Plugin) -> Result<Option
 
 extern "C" fn connect_v10(
     _: c_int,
-    _: Unused,
+    config: Config,
     handle: &Handle,
     out: Out<Option<Box<Comm>>>,
     _: Unused,
 ) -> c_int {
-    open(out, |plugin| Ok(plugin.connect(handle)?.map(End::Sender)))
+    open(out, |plugin| Ok(plugin.connect(0, handle, traffic_class(config)?)?.map(End::Sender)))
 }
 
 extern "C" fn connect(
-    _: Unused,
+    context: &Context,
     _: c_int,
     handle: &Handle,
     out: Out<Option<Box<Comm>>>,
     _: Unused,
 ) -> c_int {
-    open(out, |plugin| Ok(plugin.connect(handle)?.map(End::Sender)))
+    open(out, |plugin| {
+        Ok(plugin.connect(context.id(), handle, context.traffic_class)?.map(End::Sender))
+    })
 }
 
 extern "C" fn accept(listener: &mut Listener, out: Out<Option<Box<Comm>>>, _: Unused) -> c_int {

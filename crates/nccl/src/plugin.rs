@@ -1,6 +1,7 @@
 //! What a process has one of, however many communicators it makes.
 
 use std::collections::BTreeMap;
+use std::ffi::c_int;
 use std::io::{Error, ErrorKind, Result};
 
 use graywire::Settings;
@@ -16,7 +17,17 @@ pub struct Plugin {
     pub node: Node,
     pub interfaces: Vec<String>,
     /// NCCL calls again with the same handle until it is given a connection.
-    connecting: Mutex<BTreeMap<Handle, Sender>>,
+    connecting: Mutex<BTreeMap<(ContextId, Handle), Sender>>,
+}
+
+/// One of NCCL's communicators. Version 10 does not tell them apart, and has 0 for all.
+pub type ContextId = usize;
+
+/// The traffic class in a communicator's configuration, which is negative if it has none.
+pub fn traffic_class(configured: Option<&c_int>) -> Result<u8> {
+    let class = configured.map_or(0, |&class| class.max(0));
+    let problem = |_| format!("a trafficClass of {class} does not fit in a packet's header");
+    u8::try_from(class).map_err(|it| Error::new(ErrorKind::InvalidInput, problem(it)))
 }
 
 pub struct Listener {
@@ -64,14 +75,25 @@ impl Plugin {
         Ok((Listener { receiver: Some(receiver) }, handle))
     }
 
-    pub fn connect(&self, handle: &Handle) -> Result<Option<Sender>> {
-        let begun = self.connecting.lock().remove(handle);
-        let sender = begun.map_or_else(|| self.node.connect(handle).map_err(Error::other), Ok)?;
+    pub fn connect(
+        &self,
+        context: ContextId,
+        handle: &Handle,
+        class: u8,
+    ) -> Result<Option<Sender>> {
+        let begun = self.connecting.lock().remove(&(context, *handle));
+        let begin = || self.node.connect_in_class(handle, class).map_err(Error::other);
+        let sender = begun.map_or_else(begin, Ok)?;
         if sender.is_open()? {
             return Ok(Some(sender));
         }
-        self.connecting.lock().insert(*handle, sender);
+        self.connecting.lock().insert((context, *handle), sender);
         Ok(None)
+    }
+
+    /// Closes what a communicator had begun to connect. NCCL says nothing else when it gives that up.
+    pub fn finalize(&self, context: ContextId) {
+        self.connecting.lock().retain(|&(owner, _), _| owner != context);
     }
 
     /// It has no deadline, as in NCCL's own transports: the peer may hold the handle while it waits for a third rank.

@@ -17,6 +17,8 @@ mod spans;
 mod standing;
 mod watch;
 
+// This library exports the plugin's tables too, so the wheel holds one copy of the code for both.
+use nccl_net_graywire as _;
 use pyo3::prelude::*;
 
 #[pymodule(name = "_native")]

@@ -11,12 +11,12 @@ use graywire_engine::Snapshot;
 use parking_lot::Mutex;
 
 use super::connection::{Connection, Connections, Message};
-use super::handshake::Handle;
+use super::handshake::Target;
 use crate::fork::ProcessLocal;
 use crate::shm::peers::ring;
 
 pub enum Command {
-    Connect(Handle, Arc<Connection>),
+    Connect(Target, Arc<Connection>),
     Send(Arc<Connection>, Message, Bytes),
     /// Drops the sender once all has been delivered, after ending every session if so asked.
     Flush(bool, mpsc::Sender<()>),

@@ -34,6 +34,20 @@ pub(super) struct Handle {
     pub addresses: Vec<IpAddr>,
 }
 
+/// A listener to connect to, and the traffic class to do it in.
+#[derive(Clone)]
+pub(super) struct Target {
+    pub handle: Handle,
+    pub class: u8,
+}
+
+impl Target {
+    /// What the connections of one session have in common.
+    pub fn session(&self) -> ([u8; 16], u8) {
+        (self.handle.secret, self.class)
+    }
+}
+
 fn own_build() -> [u8; 8] {
     host::digest(join::BUILD.as_bytes()).to_le_bytes()
 }
@@ -79,6 +93,8 @@ pub(super) struct Greeting {
     pub queue_bytes: u32,
     /// The sender's is the one that counts, but either side may ask for payload to be authenticated.
     pub policy: Policy,
+    /// The sender's, which the receiver takes too.
+    pub traffic_class: u8,
 }
 
 impl Greeting {

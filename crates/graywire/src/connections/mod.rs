@@ -37,11 +37,11 @@ use crate::error::During;
 pub use crate::fork::ProcessLocal;
 use crate::net::interface;
 use crate::shm::heap::SharedHeap;
-use crate::{Error, Settings, fresh_key};
+use crate::{CarrierKind, Error, Settings, fresh_key};
 use commands::{Command, Commands, DriverState};
 use connection::{Connection, INHERITED, LINGER};
 pub use handshake::HANDLE_BYTES;
-use handshake::Handle;
+use handshake::{Handle, Target};
 #[doc(hidden)]
 pub use session::exercise;
 pub use stream::{Receiver, Sender};
@@ -54,11 +54,16 @@ pub struct Node {
     handle: Handle,
     /// How many senders it has made.
     senders: AtomicU32,
+    traffic_class: u8,
 }
 
 impl Node {
-    /// Of the `settings`, it uses the interfaces, MTU, ports, key, deadline and policy.
+    /// Of the `settings`, it uses the interfaces, MTU, ports, traffic class, key, deadline and policy.
     pub fn start(settings: &Settings) -> Result<Self, Error> {
+        if settings.policy.carrier != CarrierKind::Udp {
+            let problem = "these connections go only by UDP: unset GRAYWIRE_CARRIER";
+            return Err(Error::Settings(problem.into()));
+        }
         let (interfaces, _) = interface::choose_with_dead(settings)?;
         let (heap, _) = SharedHeap::create(1).during("reserving memory")?;
         let (queue, inbox) = mpsc::channel();
@@ -75,7 +80,14 @@ impl Node {
             })),
         };
         let handle = driver::start(settings, interfaces, heap.clone(), &commands, inbox)?;
-        Ok(Self { commands, heap: ProcessLocal::new(heap), handle, senders: 0.into() })
+        let traffic_class = settings.rdma.traffic_class;
+        Ok(Self {
+            commands,
+            heap: ProcessLocal::new(heap),
+            handle,
+            senders: 0.into(),
+            traffic_class,
+        })
     }
 
     /// The names of the interfaces that have an address and a carrier signal.
@@ -102,11 +114,22 @@ impl Node {
 
     /// Starts to connect, and does not wait. If the handle has been used before, the connection is closed at once.
     pub fn connect(&self, handle: &[u8; HANDLE_BYTES]) -> Result<Sender, Error> {
+        self.connect_in_class(handle, 0)
+    }
+
+    /// The same for a connection whose packets, both ways, have this traffic class. One that the
+    /// settings give comes first. Each class has its own session.
+    pub fn connect_in_class(
+        &self,
+        handle: &[u8; HANDLE_BYTES],
+        class: u8,
+    ) -> Result<Sender, Error> {
         self.check_process()?;
         let handle = Handle::decode(handle)?;
+        let class = if self.traffic_class == 0 { class } else { self.traffic_class };
         let sender = self.senders.fetch_add(1, Relaxed).wrapping_add(1);
         let connection = Connection::new((handle.connection, sender));
-        self.commands.post(Command::Connect(handle, connection.clone()));
+        self.commands.post(Command::Connect(Target { handle, class }, connection.clone()));
         Ok(Sender::new(connection, self.commands.clone(), (*self.heap).clone()))
     }
 

@@ -11,7 +11,7 @@ use graywire_wire::{Key, Time};
 use super::greeter::Greeter;
 use super::{Driver, GREETINGS, Peer};
 use crate::connections::connection::Connections;
-use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Terms};
+use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Target, Terms};
 use crate::connections::session::Session;
 use crate::net::interface::{self, Interface};
 use crate::net::socket::DatagramSocket;
@@ -35,15 +35,17 @@ pub(super) struct Proposal {
 }
 
 impl Driver {
-    /// The proposal to the process with this handle, which is made if there is none.
-    pub(super) fn propose(&mut self, handle: Handle) -> io::Result<&mut Proposal> {
-        let known = self.proposals.iter().find(|(_, it)| it.handle.secret == handle.secret);
+    /// The proposal to the target's process in its class, which is made if there is none.
+    pub(super) fn propose(&mut self, target: Target) -> io::Result<&mut Proposal> {
+        let session_of = |it: &Proposal| (it.handle.secret, it.greeting.traffic_class);
+        let known = self.proposals.iter().find(|(_, it)| session_of(it) == target.session());
+        let Target { handle, class } = target;
         let token = match known {
             Some((&token, _)) => token,
             None => {
                 let token = fresh_key().map_err(io::Error::other)?.tag("token", &[]) << 1
                     | u64::from(SENDER);
-                let (sockets, greeting) = self.open_sockets(token)?;
+                let (sockets, greeting) = self.open_sockets(token, class)?;
                 let (connections, greet_at) = (Connections::default(), now());
                 let hopes = handle.addresses.clone();
                 let proposal = Proposal {
@@ -151,7 +153,7 @@ impl Driver {
             return Some(());
         }
         if !self.peers.contains_key(&token) {
-            let added = (self.open_sockets(token))
+            let added = (self.open_sockets(token, other.traffic_class))
                 .and_then(|(sockets, own)| self.add_peer(sockets, own, &other, key).map(drop));
             // The peer greets again, and by then a port may be free.
             let may_wait = |error: &io::Error| {
@@ -172,7 +174,11 @@ impl Driver {
         Some(())
     }
 
-    fn open_sockets(&self, token: u64) -> io::Result<(Vec<DatagramSocket>, Greeting)> {
+    fn open_sockets(
+        &self,
+        token: u64,
+        traffic_class: u8,
+    ) -> io::Result<(Vec<DatagramSocket>, Greeting)> {
         let (mut sockets, mut nics) = (Vec::new(), Vec::new());
         let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, u32::MAX as usize);
         for Interface { name, address, .. } in &self.interfaces {
@@ -182,6 +188,7 @@ impl Driver {
                 DatagramSocket::bind_freely,
             )?;
             socket.limit_unsent(UNSENT_BYTES)?;
+            socket.mark(traffic_class);
             // An interface that has gone is a dead rail, and keeps its place.
             let mtu = socket
                 .mtu_of(name)
@@ -202,6 +209,7 @@ impl Driver {
             datagram_bytes: datagram_bytes as u16,
             queue_bytes: queue_bytes as u32,
             policy: self.settings.policy_for(true),
+            traffic_class,
         };
         Ok((sockets, greeting))
     }

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use super::commands::{Command, Commands, DriverState};
 use super::connection::{Connection, LINGER, Message};
-use super::handshake::{Greeting, Handle};
+use super::handshake::{Greeting, Handle, Target};
 use super::session::Session;
 use super::status;
 use crate::driver::{DriverInbox, DriverInput};
@@ -63,7 +63,7 @@ struct Driver {
     /// The one that they all have.
     port: u16,
     /// Connections that wait for a session to end and free its ports.
-    deferred: Vec<(Handle, Arc<Connection>)>,
+    deferred: Vec<(Target, Arc<Connection>)>,
     /// When a session last ended.
     ended_at: Time,
     proposals: FxHashMap<u64, Proposal>,
@@ -234,8 +234,8 @@ impl Driver {
         if self.deferred.is_empty() {
             return Time::NEVER;
         }
-        for (handle, connection) in std::mem::take(&mut self.deferred) {
-            self.obey(Command::Connect(handle, connection));
+        for (target, connection) in std::mem::take(&mut self.deferred) {
+            self.obey(Command::Connect(target, connection));
         }
         now() + GREETING_INTERVAL
     }
@@ -274,20 +274,23 @@ impl Driver {
 
     fn obey(&mut self, command: Command) {
         match command {
-            Command::Connect(handle, connection) => {
-                let secret = Some(handle.secret);
+            Command::Connect(target, connection) => {
+                let is_wanted = |it: &Peer| {
+                    it.secret.map(|secret| (secret, it.greeting.traffic_class))
+                        == Some(target.session())
+                };
                 let mut peers = self.peers.values_mut();
-                if let Some(peer) = peers.find(|it| it.secret == secret && it.session.is_open()) {
+                if let Some(peer) = peers.find(|it| is_wanted(it) && it.session.is_open()) {
                     peer.session.open(now(), connection);
                     return peer.hasten();
                 }
                 let may_wait = self.may_free_ports();
-                match self.propose(handle.clone()) {
+                match self.propose(target.clone()) {
                     Ok(proposal) => {
                         drop(proposal.connections.insert(connection.name(), connection))
                     }
                     Err(error) if may_wait && error.kind() == io::ErrorKind::AddrInUse => {
-                        self.deferred.push((handle, connection))
+                        self.deferred.push((target, connection))
                     }
                     Err(error) => drop(connection.refusal.set(format!("opening sockets: {error}"))),
                 }
