@@ -116,3 +116,34 @@ tidy_up() {
         on "$host" 'for file in rank*.pid; do kill -KILL $(<$file); done 2>/dev/null; rm -f rank*.pid'
     done
 }
+
+PASSED=0 FAILED=0
+
+# attempt LABEL COMMAND...: runs a test in a shell of its own, which any failing command ends.
+# Bash would ignore `set -e` in there if this, or that shell, were the condition of an `if`.
+attempt() {
+    local label=$1 began=$SECONDS
+    shift
+    rm -f "$RUN/job.latest"
+    (
+        shopt -s inherit_errexit
+        set -E
+        trap 'echo "${BASH_SOURCE[0]}:$LINENO: $BASH_COMMAND failed" >&2' ERR
+        "$@"
+    ) >"$RUN/output" 2>&1 &
+    if wait $!; then
+        PASSED=$((PASSED + 1))
+        echo "ok      $label ($((SECONDS - began)) s)"
+    else
+        FAILED=$((FAILED + 1))
+        echo "FAILED  $label"
+        find "$RUN/output" "$RUN/job.latest/" "$RUN"/*.console -type f -size +0 \
+            -exec tail -v -n 20 {} + 2>/dev/null || true
+        tidy_up
+    fi
+}
+
+conclude() {
+    echo "$PASSED passed, $FAILED failed"
+    ((PASSED > 0 && FAILED == 0))
+}

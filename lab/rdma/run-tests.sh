@@ -16,26 +16,7 @@ for name in "${names[@]}"; do
 done
 
 boot 2 2
-failures=0
 for name in "${names[@]}"; do
-    began=$SECONDS
-    rm -f "$RUN/job.latest"
-    # Bash would ignore `set -e` in a shell that is itself the condition of an `if`.
-    (
-        shopt -s inherit_errexit
-        set -E
-        trap 'echo "${BASH_SOURCE[0]}:$LINENO: $BASH_COMMAND failed" >&2' ERR
-        "test_$name"
-    ) >"$RUN/output" 2>&1 &
-    if wait $!; then
-        echo "ok      $name ($((SECONDS - began)) s)"
-    else
-        failures=$((failures + 1))
-        echo "FAILED  $name"
-        find "$RUN/output" "$RUN/job.latest/" "$RUN"/*.console -type f -size +0 \
-            -exec tail -v -n 20 {} + 2>/dev/null || true
-        tidy_up
-    fi
+    attempt "$name" "test_$name"
 done
-echo "$((${#names[@]} - failures)) passed, $failures failed"
-((failures == 0))
+conclude
