@@ -60,10 +60,9 @@ pub struct Slot {
 }
 
 impl Arena {
-    /// As many slots as fit in `bytes` of `heap`, which also gives whatever is not put in a slot.
-    pub fn new(heap: Arc<dyn Heap>, bytes: usize) -> Self {
-        let slots = bytes / SLOT_BYTES;
-        let mut block = heap.allocate(slots * SLOT_BYTES);
+    /// As many slots as fit in `block`. Whatever is not put in a slot comes from `heap`.
+    pub fn new(mut block: Box<dyn Block>, heap: Arc<dyn Heap>) -> Self {
+        let slots = (*block).as_ref().len() / SLOT_BYTES;
         let word = |first: usize| AtomicU64::new(u64::MAX >> (64 - (slots - first).min(64)));
         Self(Arc::new(Shared {
             base: (*block).as_mut().as_mut_ptr(),

@@ -19,14 +19,14 @@ use crate::context::{Cause, Context, PATIENCE, RdmaConfig};
 use crate::control::{Control, Name, Says};
 use crate::inlet::Inlet;
 use crate::outlet::Outlet;
-use crate::{Address, Arena, DEPTH, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId};
+use crate::{Address, Arena, DEPTH, Nic, NicEvent, QueuePairId};
 
 /// A queue pair that has been idle for this long, which is many steps, gives way to a new one.
 const IDLE: Duration = Duration::from_secs(10);
 /// After so many queue pairs in a row have failed to open, the operator is told.
 const FAILURES_TOLD: u32 = 3;
-/// One service takes no more events than the queue pairs can have had waiting when it began.
-const MOST_EVENTS: usize = 2 * MOST_QUEUE_PAIRS * DEPTH;
+/// One service takes no more events, so that checking their tags cannot hold up a deadline.
+const MOST_EVENTS: usize = 4 * DEPTH;
 
 /// When a peer may next be offered a queue pair.
 #[derive(Default)]
@@ -43,7 +43,7 @@ pub struct RdmaCarrier<N: Nic> {
     outlets: BTreeMap<EndpointId, Outlet>,
     inlets: BTreeMap<EndpointId, Inlet>,
     backoffs: FxHashMap<EndpointId, Backoff>,
-    /// Control messages wait here until the completions that came before them have been read.
+    /// Control messages wait here for the next service, and some until it is no longer behind.
     unread: Vec<Control>,
     troubles: VecDeque<(EndpointId, Cause)>,
     /// Whether the last service left some of the NIC's events.
@@ -83,7 +83,10 @@ impl<N: Nic> RdmaCarrier<N> {
             self.cx.events.push_back(event);
         }
         for control in std::mem::take(&mut self.unread) {
-            self.handle_control(now, control);
+            match self.is_behind && control.says.tells_of_a_stall() {
+                true => self.unread.push(control),
+                false => self.handle_control(now, control),
+            }
         }
         self.inlets.values_mut().for_each(|inlet| inlet.report(now, None, &mut self.cx));
         let due = self.outlets.iter().filter(|(_, outlet)| outlet.next_wake() <= now);

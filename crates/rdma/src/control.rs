@@ -36,6 +36,13 @@ pub(crate) enum Says {
     Closed,
 }
 
+impl Says {
+    /// Whether it would make completions that have not been read yet look like a stall.
+    pub fn tells_of_a_stall(self) -> bool {
+        matches!(self, Self::Query(_) | Self::Receipt { answers: Some(_), .. })
+    }
+}
+
 impl Control {
     pub fn encode(&self) -> Packet {
         let mut head = [0; HEAD_BYTES];

@@ -7,7 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use graywire_rdma::{Address, Arena};
-use graywire_transport::PrivateHeap;
+use graywire_transport::{Block, PrivateHeap};
 
 use crate::abi::Wc;
 use crate::counters::LossCounters;
@@ -43,9 +43,15 @@ pub struct Trial {
 }
 
 impl Trial {
-    /// Opens the port as a job would, with `bytes` of registered memory or what the tests need.
-    pub fn open(rail: Rail, bytes: usize) -> io::Result<Self> {
-        let arena = Arena::new(Arc::new(PrivateHeap), bytes.max((1 + MESSAGES) * MESSAGE_BYTES));
+    /// The least memory that the tests need.
+    pub const LEAST_BYTES: usize = (1 + MESSAGES) * MESSAGE_BYTES;
+
+    /// Opens the port as a job would, and registers all of `block`.
+    pub fn open(rail: Rail, block: Box<dyn Block>) -> io::Result<Self> {
+        let arena = Arena::new(block, Arc::new(PrivateHeap));
+        if arena.memory().len() < Self::LEAST_BYTES || !arena.memory().cast::<u64>().is_aligned() {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
         let device = Arc::new(Device::open(&rail, arena.clone())?);
         let create = || QueuePair::create(&device, &rail, MESSAGES);
         let (outlet, inlet, counters) = (create()?, create()?, LossCounters::of(&device.port));
@@ -161,7 +167,7 @@ impl Trial {
     }
 
     fn fill(&self, range: Range<usize>, word: impl Fn(usize) -> u64) {
-        // SAFETY: the range is in the arena, which is aligned as `malloc` does, and has no slots out.
+        // SAFETY: the range is in the arena, which is aligned and has no slots out.
         self.words(range).for_each(|(index, at)| unsafe { at.write_volatile(word(index)) });
     }
 

@@ -9,7 +9,10 @@ use graywire_rdma::Address;
 use graywire_verbs::trial::Trial;
 use serde::{Deserialize, Serialize};
 
+use crate::error::During;
 use crate::net::interface::Interface;
+use crate::net::rdma;
+use crate::shm::heap::SharedHeap;
 use crate::{Error, Settings};
 
 /// Any will do, since the queue pairs are new and few.
@@ -39,8 +42,9 @@ pub fn all(
     swap: impl FnOnce(&Addresses) -> Result<Vec<Addresses>, Error>,
     barrier: impl Fn(&str) -> Result<(), Error>,
 ) -> Result<Vec<NicResult>, Error> {
-    let open =
-        |it: &Interface| Trial::open(it.rdma_rail(settings), settings.rdma.registered_bytes());
+    let (heap, _) = SharedHeap::create(1).during("reserving memory")?;
+    let bytes = settings.rdma.registered_bytes().max(Trial::LEAST_BYTES);
+    let open = |it| Trial::open(rdma::rail(it, settings), rdma::memory(&heap, bytes)?);
     let trials = Vec::from_iter(interfaces.iter().map(|it| open(it).map_err(text)));
     let all = swap(&trials.iter().map(|it| it.as_ref().ok().map(Trial::addresses)).collect())?;
 

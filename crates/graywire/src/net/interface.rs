@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 
 use graywire_store::Address;
-use graywire_verbs::{Options, Rail};
 use graywire_wire::MAX_RANKS;
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::{InterfaceFlags, if_nametoindex};
 use nix::sys::socket::SockaddrStorage;
 
 use crate::error::During;
-use crate::{Error, RdmaSettings, Settings};
+use crate::{Error, Settings};
 
 const MOST_INTERFACES: usize = 64;
 
@@ -130,13 +129,6 @@ fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
 }
 
 impl Interface {
-    /// Its RDMA port, as these `settings` would use it.
-    pub fn rdma_rail(&self, settings: &Settings) -> Rail {
-        let RdmaSettings { traffic_class, service_level, pkey_index, .. } = settings.rdma;
-        let options = Options { traffic_class, service_level, pkey_index, mtu: settings.mtu };
-        Rail { interface: self.name.clone(), address: self.address, options }
-    }
-
     /// If its address is none of those `here`, what it has now in its place.
     pub fn renumbered<'a>(&self, here: &'a [Self]) -> Option<&'a Self> {
         let is_kept =

@@ -8,6 +8,7 @@ mod allowance;
 mod batch;
 pub mod interface;
 mod ofi;
+pub mod rdma;
 pub mod socket;
 mod sockets;
 mod source_ports;

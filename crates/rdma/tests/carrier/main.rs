@@ -6,12 +6,15 @@ mod seeds;
 mod traffic;
 mod wire;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_multipath::Carrier;
+use graywire_multipath::{Carrier, HealthEvent, HealthSource};
 use graywire_nic::contract::{self, Rig};
-use graywire_rdma::{Cause, DEPTH, MOST_QUEUE_PAIRS, SLOT_BYTES};
-use graywire_wire::Time;
+use graywire_nic::{Monitoring, Reachability, Watch};
+use graywire_rdma::{Cause, DEPTH, MOST_QUEUE_PAIRS, NicEvent, SLOT_BYTES};
+use graywire_topology::{Layout, NicMap};
+use graywire_wire::{Direction, Time};
 use network::{Contract, Network};
 use traffic::{PIECE_BYTES, Traffic};
 use wire::Weather;
@@ -188,4 +191,29 @@ fn queue_pairs_are_capped_and_idle_ones_give_way() {
     exchange(&mut traffic, late..=late);
     let after = [0, late as usize].map(|end| traffic.counters(end).rdma_bytes_sent);
     assert_eq!(after, before.map(|bytes| bytes + (8 << 10)));
+}
+
+#[test]
+fn a_loss_that_the_port_counts_is_grounds_to_probe_and_no_verdict() {
+    let frames_sent = |has_loss: bool| {
+        let mut network = Network::new(1, 8, 32, true);
+        network.map = Arc::new(NicMap::one_each(Arc::new(Layout::uniform(4, 2, 4))));
+        let reach = Reachability { cross_rail: true, steered: false };
+        network.monitoring = Monitoring::Probes(reach, Watch::OnLoss);
+        network.ends = (0..8).map(|own| network.start(own, 0)).collect();
+        while network.now < Time::ZERO + SECOND {
+            let is_due = has_loss && network.now < Time::ZERO + SECOND / 2;
+            let events = &mut network.ends[0].carrier.nic().events;
+            events.extend(is_due.then_some(NicEvent::Loss(Direction::Up)));
+            network.advance(network.now + MILLISECOND);
+            for end in &mut network.ends {
+                while let Some(event) = end.carrier.poll_health(network.now) {
+                    assert!(!matches!(event, HealthEvent::Verdict(it) if it.is_failure()));
+                }
+            }
+        }
+        network.frames.sent
+    };
+    let [quiet, suspicious] = [false, true].map(frames_sent);
+    assert!(suspicious > quiet + 1000, "{quiet} frames with no loss, and {suspicious} with");
 }

@@ -9,7 +9,7 @@ use graywire_nic::contract::Rig;
 use graywire_nic::{FrameCarrier, Monitoring, RailCarrier};
 use graywire_rdma::{Arena, RdmaCarrier, RdmaConfig, SLOT_BYTES};
 use graywire_topology::{EndpointId, Layout, NicMap};
-use graywire_transport::{PrivateHeap, Recovery, TransportConfig};
+use graywire_transport::{Heap, PrivateHeap, Recovery, TransportConfig};
 use graywire_wire::{Key, Time};
 
 use crate::nic::{Contents, RocePacket, SimulatedNic};
@@ -33,7 +33,9 @@ pub struct Network {
     /// The part of RDMA's packets in which a stranger changes a bit, and mends the checksum.
     pub tampering: f32,
     pub random: Rng,
-    map: Arc<NicMap>,
+    /// These two are for the processes that start from now on.
+    pub monitoring: Monitoring,
+    pub map: Arc<NicMap>,
     slots: usize,
     authenticate_data: bool,
 }
@@ -50,6 +52,7 @@ impl Network {
             tampering: 0.0,
             random,
             map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(ends, 1, ends)))),
+            monitoring: Monitoring::Off,
             slots,
             authenticate_data,
         };
@@ -74,8 +77,8 @@ impl Network {
             repath: false,
             scale: Default::default(),
         };
-        let frames = FrameCarrier::new(config, Monitoring::Off, &self.map, heap.clone(), self.now);
-        let arena = Arena::new(heap, self.slots * SLOT_BYTES);
+        let frames = FrameCarrier::new(config, self.monitoring, &self.map, heap.clone(), self.now);
+        let arena = Arena::new(heap.allocate(self.slots * SLOT_BYTES), heap);
         let nic = SimulatedNic::new(own as u16, arena.clone(), self.random.fork());
         let seed = Key(self.random.u128(..).to_le_bytes());
         let config = RdmaConfig { own, key: KEY, seed, authenticate_data };

@@ -76,7 +76,7 @@ pub struct SimulatedNic {
     queue_pairs: BTreeMap<QueuePairId, QueuePair>,
     commands: VecDeque<(QueuePairId, Command)>,
     busy_until: Option<Time>,
-    events: VecDeque<NicEvent>,
+    pub events: VecDeque<NicEvent>,
     outbox: Vec<RocePacket>,
     random: Rng,
 }

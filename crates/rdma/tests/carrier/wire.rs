@@ -29,7 +29,8 @@ pub struct Wire<T> {
     pub weather: Weather,
     /// By the time of arrival, and then the order of sending.
     on_the_way: BTreeMap<(Time, u64), T>,
-    sent: u64,
+    /// How many have not been lost.
+    pub sent: u64,
     random: Rng,
 }
 
