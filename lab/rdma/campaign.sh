@@ -5,6 +5,7 @@
 
 FAULTS=(gray dead late reordering flapping killed dead_one_way dead_to_rdma duplicating very_gray paused down late)
 
+ELEMENTS=40009
 boot 2 2
 for run in $(seq "$1" "$2"); do
     RANDOM=$run

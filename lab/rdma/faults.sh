@@ -3,8 +3,6 @@
 # Each takes a host and a rail. It lasts for a cycle of calls or more, checks that it has hit
 # something, and then ends.
 
-ROCE='udp dport 4791'
-
 has_dropped() {
     check_running
     (($(dropped) >= $1))
@@ -81,7 +79,7 @@ fault_killed() {
 # A fault is a name, a host and a rail. RDMA must flow there again afterwards.
 endure() {
     local fault name host rail may_fail=()
-    start_job rdma-rank
+    start_job rdma-rank "${ELEMENTS:-100003}"
     await_calls 1
     for fault; do
         read -r name host rail <<<"$fault"

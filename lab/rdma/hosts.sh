@@ -6,6 +6,8 @@
 RUN=$RIG/run
 # The longest that anything may take, in seconds. It only ends a hang, and is no test of speed.
 PATIENCE=600
+# Matches RoCE's packets, in nftables.
+ROCE='udp dport 4791'
 # Folders that guests see too, read-only and at the same paths.
 SHARES=(/usr "$RUN/programs")
 
@@ -93,6 +95,10 @@ boot() {
     for rail in m $(rails); do ip link add "rail$rail" up mtu 4200 type bridge; done
     ip address add 10.78.0.254/24 dev railm
     nft -f - <<<'table bridge faults { chain wire { type filter hook forward priority 0; }; }'
+    nft -f - <<<'table bridge faults { chain arrivals { type filter hook postrouting priority 0; }; }'
+    for rail in $(rails); do
+        nft add rule bridge faults arrivals oifname "h0r$rail" "$ROCE" meta length gt 1000 counter
+    done
     make_initrd "$RUN/initrd"
     for host in $(hosts); do start_guest "$host"; done
     for host in $(hosts); do await "host $host to boot" is_up "$host"; done
@@ -112,6 +118,11 @@ lose() {
 # How many packets the links have dropped since they were last mended.
 dropped() {
     nft list chain bridge faults wire | awk '/packets/ {n += $(NF - 3)} END {print n + 0}'
+}
+
+# arrived RAIL: how many packets of RDMA's payload that rail has brought to host 0.
+arrived() {
+    nft list chain bridge faults arrivals | awk -v tap="\"h0r$1\"" '$2 == tap {print $(NF - 2)}'
 }
 
 # Ends all loss.

@@ -93,14 +93,14 @@ total() {
 
 has_carried() {
     check_running
-    (($(counter 0 "$1" rcvd_pkts) >= $2))
+    (($(arrived "$1") >= $2))
 }
 
 # await_rdma [RAIL]: waits until more than a few checks have come by RDMA, on that rail or on each.
 await_rdma() {
     local rail
     for rail in ${1:-$(rails)}; do
-        await "RDMA on rail $rail" has_carried "$rail" $(($(counter 0 "$rail" rcvd_pkts) + 100))
+        await "RDMA on rail $rail" has_carried "$rail" $(($(arrived "$rail") + 50))
     done
 }
 

@@ -1,0 +1,70 @@
+# A carrier for RDMA
+
+No RDMA hardware was used. Every figure is from a simulated NIC, or from Soft-RoCE in QEMU guests with no KVM, on three cores of a busy machine.
+
+## The problem
+
+The stall that Graywire exists to cure is RoCE's: a little loss, go-back-N, and a timer of a second or more. Graywire had only sockets, which need 10 to 20 cores for one NIC of 400 Gbit/s.
+libfabric's `verbs` provider sat under the transport, so the processor still framed and copied every byte, and it crashed at exit in 3 runs of 9. It is now refused.
+
+RDMA brings one new way to be wrong. A packet may be delayed for any time, and the NIC then writes it to memory with no software in between.
+
+## Which operation
+
+An earlier spike used RDMA WRITE with immediate into slots that the receiver granted by UDP. It showed that only the receiver's own fence stops a late write.
+
+| Option | For | Against |
+|---|---|---|
+| WRITE with immediate, as in the spike and in NCCL | It can place bytes in a GPU's buffer | The peer holds a key to all the slots. A stranger who has seen it can change a slot *after* its tag has been checked, so the default would need a copy before the check. Each new queue pair needs a new key, which means registering again or memory windows. Grants carry addresses |
+| **SEND into posted slots** | No peer has any right to memory, so a slot cannot change after its completion, and the tag is checked in place. One registration for life. A grant is a local act, and the credit is a constant | It cannot serve NCCL's GPU buffers, if they must be placed out of order |
+| SEND with a shared receive queue | Memory does not grow with peers | A queue pair that dies in mid-message keeps a slot, and nothing says which. From Soft-RoCE's design, not tried |
+| UC or UD | No go-back-N | The spike found that UC takes a late first packet of any PSN, and UD needs 12 million packets a second |
+
+Only the second was built into the product: the first cannot keep a stranger from changing a sum without a further pass over every byte. Their speeds were not compared, since Soft-RoCE would say nothing of them.
+
+## Where it sits
+
+It wraps the carrier that sends frames, and uses that for set-up, receipts and as its fallback. So the multipath layer's resending, its filter of duplicates and the hosts' detector are all unchanged,
+and a queue pair may be given up at any moment, for any reason, at no risk. The price is that a network which passes no RDMA still works, slowly. So that is logged, counted, and found by the doctor.
+
+The spike sent its control messages on every rail. Here they keep to their own, since a carrier knows of no other, and a dead rail's fence needs no network.
+
+## Telling a stall from a slow peer
+
+| Option | |
+|---|---|
+| A short timer in the NIC | The spike measured 0.5 s to an error at a timeout of 14. Shorter ones fail healthy queue pairs under PFC. The NIC's timer is left at 1.07 s, and never matters |
+| Abandon after a fixed silence, as the spike did at 100 ms | A peer that waits for a core looks the same |
+| The NIC's acknowledgements | They say that the peer's NIC runs. A forked child keeps a dead rank's queue pairs answering for ever |
+| **Ask by UDP, and abandon after three answers of "nothing new"** | A paused peer keeps its queue pair. In virtual time a stall ends in under 15 ms, against the NIC's 1,074 |
+
+Wrong guesses:
+
+- The estimate of the usual wait began at 50 ms and only decayed, so a young queue pair took far too long to call a stall. The first sample now replaces the guess, as in RFC 6298.
+- The check that proves a queue pair was empty, as in the spike. That would pass a path whose MTU is too small, and each new queue pair would then stall. It fills a packet now.
+- One turn took all of a NIC's completions, which could be 128 MB of tags to check. It takes 64. A query must then wait until the rest have been read, or a busy receiver would answer "nothing new".
+
+## Memory
+
+The heap gives idle pages back with `MADV_REMOVE`, and the spike saw a write complete into pages that had gone.
+
+| Option | |
+|---|---|
+| Register each piece as it is sent | It blocks, and would hand a caller's pages to the NIC |
+| Register the whole heap, or use on-demand paging | The heap is a terabyte of address space. Not every NIC pages on demand |
+| Buffers apart from the heap | Two more copies, and neighbours could not read what arrives |
+| **One block of the heap that is never freed, cut into slots** | The heap needed no change. The engine is given the arena as its heap, so its pieces are born registered. When the arena runs low a piece is copied, and nothing waits |
+
+A slot is 128 KiB for a piece of 56, because the room for an exact partial sum of `f32` is up to 2.3 times the piece for 1,024 ranks. So under half of the registered memory holds payload.
+
+## Testing the tests
+
+Four bugs are planted (`lab/sim/planted`). At first the seeds missed `fence-not-awaited`, which frees the slots when the destruction has been asked for and not yet done: a packet had to
+arrive within that millisecond. The tests now ask the simulated NIC, at every allocation, whether it may still touch that slot, and seed 1 finds the bug.
+1,500 seeds sent 8.3 GB by RDMA and abandoned 13,853 queue pairs with no wrong byte.
+
+In the rig, the first failure was the test program's: it recovered from a kill with no resync, so its next receive failed. And the kernel refused a table of 4,096 GIDs, since it takes that length in 16 bits.
+
+## Figures
+
+FIGURES
