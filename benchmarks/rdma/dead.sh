@@ -4,7 +4,7 @@
 #   lab/rdma/rig benchmarks/rdma/dead.sh [TRIALS]
 
 source benchmarks/rdma/times.sh
-boot 2 4
+boot 2 4 2
 for trial in $(seq "${1:-20}"); do
     start_job rdma-rank $((1 << 18)) all-reduce
     await_rdma

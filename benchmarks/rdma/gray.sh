@@ -40,7 +40,7 @@ mpi() {
 }
 
 mpicc -O2 -o "$RUN/programs/mpi" benchmarks/peers/mpi.c -lm
-boot 2 4
+boot 2 4 2
 for _ in $(seq "${1:-3}"); do
     graywire "Graywire, 4 NICs" 4 0
     graywire "Graywire, 3 NICs" 3 0
