@@ -65,6 +65,7 @@ arrive within that millisecond. The tests now ask the simulated NIC, at every al
 
 In the rig, the first failure was the test program's: it recovered from a kill with no resync, so its next receive failed. And the kernel refused a table of 4,096 GIDs, since it takes that length in 16 bits.
 
-## Figures
+## The rig
 
-FIGURES
+Two faults of QEMU 7.2's emulation killed guests, each once. With two processors, a kernel met a stale `int3` while it patched its own code at boot, so tests have one processor a host.
+Then a kernel had a double fault just after a `cmpxchg16b`, with part of a pointer in its flags. QEMU's helper for that instruction seems to read flags that have not been brought up to date, so guests' kernels are told not to use it.

@@ -145,6 +145,7 @@ pub enum TransportEvent {
 
 /// Running totals.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     /// Payload bytes sent for the first time.
     pub bytes_sent: u64,
