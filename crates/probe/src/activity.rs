@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use graywire_wire::Time;
+use graywire_wire::{Direction, Time};
 
 /// A job that has been quiet for this long has paused. It counts as at work for twice its usual pause.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
@@ -144,6 +144,12 @@ impl Activity {
         self.payload_at = now;
         self.unspent[1] += u64::from(is_first);
         self.losses = self.losses.saturating_sub(1);
+    }
+
+    /// Notes payload that is in no frame, of which so many `packets` would have had their loss reported.
+    pub fn note_hidden_payload(&mut self, now: Time, direction: Direction, packets: u64) {
+        self.payload_at = now;
+        self.unspent[usize::from(direction == Direction::Down)] += packets;
     }
 
     /// How many probes the link is owed: what traffic and earlier probes have left of [`FRAME_INTERVAL`]'s rate.

@@ -9,9 +9,10 @@ use graywire_multipath::{Carrier, CarrierEvent};
 use graywire_nic::FrameCarrier;
 use graywire_topology::EndpointId;
 use graywire_transport::Counters;
-use graywire_wire::{Key, Time};
+use graywire_wire::{Direction, Key, Time};
 
 use crate::control::{Control, Name, Says};
+use crate::nic::PACKET_BYTES;
 use crate::segment::Tagger;
 use crate::{Arena, MOST_QUEUE_PAIRS, Nic, QueuePairId, Slot};
 
@@ -135,6 +136,12 @@ impl<N: Nic> Context<N> {
     pub fn fence(&mut self, queue_pair: QueuePair) {
         self.nic.destroy(queue_pair.id);
         self.fences.insert(queue_pair.id, queue_pair);
+    }
+
+    /// Spares the link probes while payload crosses it. They are still owed if losses go uncounted.
+    pub fn note_payload(&mut self, now: Time, direction: Direction, bytes: usize) {
+        let packets = if self.nic.counts_losses() { bytes / PACKET_BYTES } else { 0 };
+        self.frames.handle_hidden_payload(now, direction, packets as u64);
     }
 
     pub fn tell(&mut self, now: Time, peer: EndpointId, name: Name, says: Says) {

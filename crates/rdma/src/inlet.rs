@@ -9,7 +9,7 @@ use bytes::Bytes;
 use graywire_multipath::{CarrierEvent, Packet};
 use graywire_topology::EndpointId;
 use graywire_transport::{Block, MAX_BODY_BYTES};
-use graywire_wire::Time;
+use graywire_wire::{Direction, Time};
 use zerocopy::FromBytes;
 
 use crate::context::{Cause, Context, QueuePair};
@@ -73,6 +73,7 @@ impl Inlet {
             NicEvent::Received(_, bytes) => {
                 self.moved_at = now;
                 self.take(bytes, cx).ok_or(Cause::Rejected)?;
+                cx.note_payload(now, Direction::Down, bytes);
             }
             NicEvent::Failed(_, error) => return Err(Cause::Nic(error)),
             NicEvent::Sent(_) | NicEvent::Destroyed(_) | NicEvent::Loss(_) => {}

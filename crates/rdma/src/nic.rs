@@ -15,6 +15,9 @@ pub const DEPTH: usize = 16;
 /// A rank of a large all-reduce has some thirty peers. Bodies for any further peer go in frames.
 pub const MOST_QUEUE_PAIRS: usize = 64;
 
+/// The payload of a packet at the largest MTU.
+pub(crate) const PACKET_BYTES: usize = 4096;
+
 /// The carrier's own name for a queue pair. Unlike the NIC's number, it is not soon used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueuePairId {
@@ -79,6 +82,9 @@ pub trait Nic: Send + 'static {
     /// # Safety
     /// Nobody may use it until the receive's [`NicEvent::Received`], or [`NicEvent::Destroyed`].
     unsafe fn post_receive(&mut self, id: QueuePairId, range: Range<usize>);
+
+    /// Whether its port has the counters that a [`NicEvent::Loss`] comes from.
+    fn counts_losses(&self) -> bool;
 
     /// The next thing that it has done.
     fn poll(&mut self) -> Option<NicEvent>;

@@ -13,11 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use graywire_multipath::{Carrier, CarrierEvent, Packet};
 use graywire_topology::EndpointId;
-use graywire_wire::Time;
+use graywire_wire::{Direction, Time};
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::context::{Cause, Context, PATIENCE, QueuePair};
 use crate::control::Says;
+use crate::nic::PACKET_BYTES;
 use crate::segment::{HEADER_BYTES, Header, MOST_PAYLOAD_BYTES};
 use crate::{DEPTH, Nic, NicEvent, Priority};
 
@@ -28,8 +29,8 @@ const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(50);
 /// So many fruitless queries, each after twice the last one's wait, show a stall.
 const MOST_QUERIES: u32 = 3;
 
-/// The padding of a check, which fills a packet of the largest MTU.
-static CHECK: [u8; 4096] = [0; _];
+/// The padding of a check, which fills a packet.
+static CHECK: [u8; PACKET_BYTES] = [0; _];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
@@ -284,6 +285,7 @@ impl Outlet {
         // fence. The header's place is next written `DEPTH` segments on, once this one is settled.
         unsafe { cx.nic.post_send(*id, [start..start + HEADER_BYTES, range]) };
         cx.counters.rdma_bytes_sent += counted;
+        cx.note_payload(now, Direction::Up, payload.len());
         sends.push_back(payload);
         self.unreceipted.push_back(None);
         self.posted += 1;

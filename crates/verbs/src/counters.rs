@@ -34,6 +34,11 @@ impl LossCounters {
         counters
     }
 
+    /// Whether the port has any of them, for each way.
+    pub fn exist(&self) -> bool {
+        self.ways.iter().all(|(_, files, _)| !files.is_empty())
+    }
+
     /// How many losses there have been each way since the last reading. It may block.
     pub fn read(&mut self) -> [(Direction, u64); 2] {
         let count = |file| std::fs::read_to_string(file).ok()?.trim().parse::<u64>().ok();
@@ -49,8 +54,10 @@ fn only_new_losses_are_reported() {
     let folder = tempfile::tempdir().unwrap();
     let set = |name, text| std::fs::write(folder.path().join(name), text).unwrap();
     set("packet_seq_err", "70\n");
+    assert!(!LossCounters::within(folder.path().into()).exist());
     set("out_of_sequence", "5\n");
     let mut counters = LossCounters::within(folder.path().into());
+    assert!(counters.exist());
     set("packet_seq_err", "73\n");
     assert_eq!(counters.read(), [(Direction::Up, 3), (Direction::Down, 0)]);
     set("packet_seq_err", "");

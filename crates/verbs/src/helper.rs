@@ -5,6 +5,8 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -40,6 +42,7 @@ pub(crate) struct Shared {
     /// Rung after each reply.
     pub bell: EventFd,
     pub device: OnceLock<Arc<Device>>,
+    pub counts_losses: AtomicBool,
 }
 
 pub(crate) struct Helper {
@@ -56,7 +59,8 @@ impl Helper {
         let poller = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
         poller.add(&bell, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
-        let shared = Arc::new(Shared { poller, bell, device: OnceLock::new() });
+        let shared =
+            Arc::new(Shared { poller, bell, device: OnceLock::new(), counts_losses: false.into() });
         Ok(Self { queue_pairs: FxHashMap::default(), shared, rail, arena, counters: None, replies })
     }
 
@@ -67,7 +71,8 @@ impl Helper {
         }
         let device = Arc::new(Device::open(&self.rail, self.arena.clone())?);
         self.shared.poller.add(device.channel(), EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
-        self.counters = Some(LossCounters::of(&device.port));
+        let counters = self.counters.insert(LossCounters::of(&device.port));
+        self.shared.counts_losses.store(counters.exist(), Relaxed);
         Ok(self.shared.device.get_or_init(|| device).clone())
     }
 

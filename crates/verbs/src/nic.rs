@@ -5,6 +5,7 @@ use std::io;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
 use graywire_rdma::{Address, Arena, DEPTH, Nic, NicEvent, QueuePairId};
@@ -55,7 +56,7 @@ impl VerbsNic {
 
     /// Says whether there are no events, and any that come will make the descriptor readable.
     pub fn may_sleep(&mut self) -> bool {
-        let Shared { poller, bell, device } = &*self.shared;
+        let Shared { poller, bell, device, .. } = &*self.shared;
         if poller.wait(&mut [EpollEvent::empty()], EpollTimeout::ZERO) != Ok(0) {
             let _ = bell.read();
             if let Some(Err(error)) = device.get().map(|it| it.rearm()) {
@@ -139,6 +140,10 @@ impl Nic for VerbsNic {
     unsafe fn post_receive(&mut self, id: QueuePairId, range: Range<usize>) {
         // SAFETY: as above.
         self.post(id, |poster, device, id| unsafe { poster.receive(device, id, range) });
+    }
+
+    fn counts_losses(&self) -> bool {
+        self.shared.counts_losses.load(Relaxed)
     }
 
     fn poll(&mut self) -> Option<NicEvent> {

@@ -26,6 +26,16 @@ fn pair(slots: usize) -> Traffic {
     Traffic::connected(Network::new(1, 2, slots, true))
 }
 
+/// Four servers of two NICs, which probe each other.
+fn probing(watch: Watch) -> Network {
+    let mut network = Network::new(1, 8, 64, true);
+    network.map = Arc::new(NicMap::one_each(Arc::new(Layout::uniform(4, 2, 4))));
+    let reach = Reachability { cross_rail: true, steered: false };
+    network.monitoring = Monitoring::Probes(reach, watch);
+    network.ends = (0..8).map(|own| network.start(own, 0)).collect();
+    network
+}
+
 /// Sends a window of pieces from end 0 to end 1, and says how long they took.
 fn burst(traffic: &mut Traffic) -> Duration {
     (0..DEPTH).for_each(|_| traffic.send([0, 1], PIECE_BYTES));
@@ -196,11 +206,7 @@ fn queue_pairs_are_capped_and_idle_ones_give_way() {
 #[test]
 fn a_loss_that_the_port_counts_is_grounds_to_probe_and_no_verdict() {
     let frames_sent = |has_loss: bool| {
-        let mut network = Network::new(1, 8, 32, true);
-        network.map = Arc::new(NicMap::one_each(Arc::new(Layout::uniform(4, 2, 4))));
-        let reach = Reachability { cross_rail: true, steered: false };
-        network.monitoring = Monitoring::Probes(reach, Watch::OnLoss);
-        network.ends = (0..8).map(|own| network.start(own, 0)).collect();
+        let mut network = probing(Watch::OnLoss);
         while network.now < Time::ZERO + SECOND {
             let is_due = has_loss && network.now < Time::ZERO + SECOND / 2;
             let events = &mut network.ends[0].carrier.nic().events;
@@ -216,4 +222,20 @@ fn a_loss_that_the_port_counts_is_grounds_to_probe_and_no_verdict() {
     };
     let [quiet, suspicious] = [false, true].map(frames_sent);
     assert!(suspicious > quiet + 1000, "{quiet} frames with no loss, and {suspicious} with");
+}
+
+#[test]
+fn payload_stands_in_for_probes_only_if_the_port_counts_its_losses() {
+    let frames_sent = |has_counters: bool| {
+        let mut traffic = Traffic::new(probing(Watch::Always));
+        let ends = traffic.network.ends.iter_mut();
+        ends.for_each(|end| end.carrier.nic().has_counters = has_counters);
+        for _ in 0..500 {
+            (0..8).for_each(|from| traffic.send([from, from ^ 2], PIECE_BYTES));
+            traffic.run_for(MILLISECOND);
+        }
+        traffic.network.frames.sent
+    };
+    let [counted, uncounted] = [true, false].map(frames_sent);
+    assert!(uncounted > counted + 8 * 2000, "{counted} frames with counters, {uncounted} without");
 }

@@ -71,6 +71,7 @@ pub struct SimulatedNic {
     lid: u16,
     arena: Arena,
     pub queue_pairs_made: usize,
+    pub has_counters: bool,
     /// The longest that a command takes.
     pub slowness: Duration,
     queue_pairs: BTreeMap<QueuePairId, QueuePair>,
@@ -89,6 +90,7 @@ impl SimulatedNic {
             lid,
             arena,
             queue_pairs_made,
+            has_counters: true,
             slowness,
             queue_pairs,
             commands,
@@ -267,6 +269,10 @@ impl Nic for SimulatedNic {
         let receives = &mut self.queue_pair(id).receives;
         receives.push_back(range);
         assert!(receives.len() <= DEPTH, "the receive queue is full");
+    }
+
+    fn counts_losses(&self) -> bool {
+        self.has_counters
     }
 
     fn poll(&mut self) -> Option<NicEvent> {
