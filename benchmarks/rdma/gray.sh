@@ -7,7 +7,7 @@
 # it shows stalls and says nothing of speed.
 
 source benchmarks/rdma/times.sh
-BYTES=$((4 << 20)) CALLS=20 MPI_CALLS=6
+BYTES=$((4 << 20)) CALLS=12 MPI_CALLS=4
 
 # graywire LABEL NICS PERCENT: the fault begins once RDMA flows, and every call from then on is timed.
 graywire() {

@@ -290,6 +290,10 @@ impl<N: Nic> Carrier for RdmaCarrier<N> {
         self.cx.frames.repeats(to)
     }
 
+    fn round_trip(&self, now: Time) -> Duration {
+        self.cx.frames.round_trip(now)
+    }
+
     fn silent_since(&self, to: EndpointId) -> Option<Time> {
         let outlet = self.outlets.get(&to).and_then(Outlet::silent_since);
         outlet.into_iter().chain(self.cx.frames.silent_since(to)).min()
