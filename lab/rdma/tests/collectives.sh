@@ -1,12 +1,20 @@
 # Every kind of call by the verbs carrier, with every element checked, through each kind of fault.
 
-SHORT+=(healthy_links dead_late_and_killed)
+SHORT+=(the_carrier_alone)
 
 test_healthy_links() {
     start_job rdma-rank
     await_rdma
     await_calls "$CYCLE"
     finish_job
+    (($(total rdma) > 0 && $(total rejected) == 0))
+}
+
+# No link is ever taken out of service, so the carrier meets each fault for as long as it lasts. Nor
+# does the test wait for a link's return, which takes probes minutes on a starved machine.
+test_the_carrier_alone() {
+    local SETTINGS="$SETTINGS GRAYWIRE_DETECTION=off"
+    endure "dead_to_rdma 0 0" "late 1 1" "killed 1 0"
     (($(total rdma) > 0 && $(total rejected) == 0))
 }
 
