@@ -65,7 +65,42 @@ arrive within that millisecond. The tests now ask the simulated NIC, at every al
 
 In the rig, the first failure was the test program's: it recovered from a kill with no resync, so its next receive failed. And the kernel refused a table of 4,096 GIDs, since it takes that length in 16 bits.
 
+The doctor's test of fences was run once with the destruction left out, and it then named all four NICs.
+
+## Figures
+
+The median all-reduce of 4 MiB, in ms, between two guests of four NICs. The machine was shared, and unchanged code varied by 1.7 times.
+
+| | Four NICs | Three | Four, one losing 0.5% |
+|---|--:|--:|--:|
+| Graywire, before payload stood in for probes | 783, and 1,272 | 503, and 865 | 720 |
+| Graywire, after | 747 | 622 | |
+| That on a trusted fabric | 588 | | |
+| With no probes; and on a trusted fabric too | 363; 293 | | |
+| Graywire by UDP, trusted | 438 | | |
+| Open MPI on UCX | 137 | | 2,904 |
+
+| Target | |
+|---|---|
+| A gray link costs at most 1.1 times what three NICs take | Missed: 1.43. It cost nothing beside four sound NICs, but in the emulator each NIC's probes cost more than the NIC brings |
+| And a tenth of Open MPI's time | Missed: a quarter. With no fault Graywire was 5.7 times slower there |
+| A stall of 200 ms when a NIC dies | Not measured. The one trial came while the host gave the machine half of its time, and calls with no fault took up to 4.6 s |
+| No pass over forwarded payload | No copy, on the simulated NIC. None in the rig's all-reduce either, but two hosts forward nothing |
+| 200 runs through faults | Not reached. All 24 of the rig's tests then passed once, and so did 36 runs of the campaign, which were its first 15 up to three times over. DDP kept every bit for 184 steps through 12 faults. No result was wrong |
+
+The prober saw none of RDMA's payload, so it probed at its full rate in the midst of calls. Payload now stands in for probes, which the simulated NIC shows. The rig shows no gain from that:
+it carries fewer packets a second than the probes that a link is owed.
+
+With half of the machine's time stolen, probes took three minutes to bring a mended link back. So the short set of tests runs with detection off.
+
+## Left to do
+
+- A day on two real servers: the doctor first, then speed, PFC and mlx5's counters.
+- The 200 runs and the dead NIC's stall, on a quiet machine.
+- A queue pair for each worker. One thread cannot fill a real NIC.
+- NCCL's plugin over the carrier. Each of its sessions has its own carriers, which would have to share one device and one arena. GPU memory then needs WRITE, or receives posted in order, and a fence before a buffer is reported complete.
+
 ## The rig
 
-Two faults of QEMU 7.2's emulation killed guests, each once. With two processors, a kernel met a stale `int3` while it patched its own code at boot, so tests have one processor a host.
+Two faults of QEMU 7.2's emulation killed guests. With two processors, a kernel met a stale `int3` while it patched its own code at boot, so tests have one processor a host.
 Then a kernel had a double fault just after a `cmpxchg16b`, with part of a pointer in its flags. QEMU's helper for that instruction seems to read flags that have not been brought up to date, so guests' kernels are told not to use it.
