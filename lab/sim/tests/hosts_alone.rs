@@ -1,5 +1,7 @@
 //! P3 in direct mode with its defaults, and the cases in which it is known to break.
 
+use std::sync::LazyLock;
+
 use graywire_judge::Report;
 use graywire_scenario::{Options, Scenario};
 
@@ -152,31 +154,31 @@ fn known_issue_a_dead_link_is_late_soon_after_a_long_stall() {
     assert_in_time_after_a_stall(250);
 }
 
-/// The onsets, directions and seeds that are late. Which those are moves with any change of timing.
-const LATE_ON_SLOWER_LINKS: [(u32, &str, u64); 2] = [(1500, "up", 5), (900, "down", 2)];
-
-/// Its queues hold 100 ms of the job's own frames.
-fn assert_in_time_on_slower_links((at_ms, way, seed): (u32, &str, u64)) {
-    let job = r#"steps = 4, compute = "0ms", buckets = ["2 x f32[262144]"]"#;
-    let loss = GRAY.replace("1500", &at_ms.to_string()).replace("down", way);
-    let report = report(seed, &SMALL.replace("100Mbit", "40Mbit"), job, &[&loss]);
-    let took_ms = report.faults[0].rerouted_ms;
-    assert!(took_ms.is_some_and(|ms| ms <= 200.0), "late on seed {seed}, {way}: {report}");
-}
+/// Those of 36 onsets that are late, in a job whose queues hold 100 ms of its own frames. Which they
+/// are moves with any change of timing.
+static LATE_ON_SLOWER_LINKS: LazyLock<Vec<(u32, &str, u64)>> = LazyLock::new(|| {
+    let job = r#"steps = 6, compute = "0ms", buckets = ["2 x f32[262144]"]"#;
+    let is_late = |&(at_ms, way, seed): &(u32, &str, u64)| {
+        let loss = GRAY.replace("1500", &at_ms.to_string()).replace("down", way);
+        let report = report(seed, &SMALL.replace("100Mbit", "40Mbit"), job, &[&loss]);
+        report.faults[0].rerouted_ms.is_none_or(|ms| ms > 200.0)
+    };
+    [(1500, "down"), (1500, "up"), (900, "down")]
+        .into_iter()
+        .flat_map(|(at_ms, way)| (1..=12).map(move |seed| (at_ms, way, seed)))
+        .filter(is_late)
+        .collect()
+});
 
 #[test]
 fn a_job_that_never_pauses_is_mostly_in_time_on_slower_links() {
-    [(1500, "down"), (1500, "up"), (900, "down")]
-        .into_iter()
-        .flat_map(|(at_ms, way)| (1..=6).map(move |seed| (at_ms, way, seed)))
-        .filter(|it| !LATE_ON_SLOWER_LINKS.contains(it))
-        .for_each(assert_in_time_on_slower_links);
+    assert!(LATE_ON_SLOWER_LINKS.len() <= 4, "late: {:?}", *LATE_ON_SLOWER_LINKS);
 }
 
 #[test]
 #[should_panic(expected = "late")]
 fn known_issue_a_job_that_never_pauses_is_late_on_slower_links() {
-    LATE_ON_SLOWER_LINKS.into_iter().for_each(assert_in_time_on_slower_links);
+    assert!(LATE_ON_SLOWER_LINKS.is_empty(), "late: {:?}", *LATE_ON_SLOWER_LINKS);
 }
 
 const NONSTOP: &str = r#"steps = 7, compute = "0ms", buckets = ["2 x f32[524288]"]"#;
