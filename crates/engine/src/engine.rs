@@ -6,7 +6,7 @@ mod shrinks;
 mod workers;
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub struct Engine {
     processes: Processes,
     unconfirmed: Unconfirmed,
     recent: Recent,
+    /// The names of the closes and exits that this rank has passed on.
+    relayed: BTreeSet<String>,
     effects: Effects,
     next_ticket: u64,
     has_work: bool,
@@ -127,6 +129,7 @@ impl Engine {
             processes: Processes::default(),
             unconfirmed: Unconfirmed::default(),
             recent: Recent::default(),
+            relayed: BTreeSet::new(),
             effects,
             next_ticket: 0,
             has_work: false,
@@ -291,6 +294,7 @@ impl Engine {
             self.has_work |= budget.work_bytes == 0;
         }
         ended.into_iter().for_each(|(id, epoch)| links.cancel(id, epoch, effects));
+        effects.round_trip = links.multipath.round_trip(now);
         let health = links.multipath.health();
         let running = |rank| !health.exited().contains(&rank);
         let waits = groups.active.values_mut().flat_map(|it| it.waits(now));

@@ -261,6 +261,11 @@ impl<C: Carrier> Multipath<C> {
         self.router.oldest_unacknowledged()
     }
 
+    /// The longest that any of this rank's NICs has lately waited for its answers.
+    pub fn round_trip(&self, now: Time) -> std::time::Duration {
+        self.router.round_trip(now)
+    }
+
     /// Whether more than `bytes` of any stream have not been delivered.
     pub fn exceeds(&self, bytes: usize) -> bool {
         self.router.exceeds(bytes)

@@ -55,8 +55,7 @@ fn assert_grows_slowly(counts: [u64; 3]) {
 }
 
 #[test]
-#[should_panic(expected = "144 servers")]
-fn known_issue_the_busiest_ranks_frames_grow_with_the_job_when_the_store_is_lost() {
+fn the_busiest_ranks_frames_hardly_grow_with_the_job_even_if_the_store_is_lost() {
     let store = r#"event.2={at="step 1 + 1ms",for="1500ms",target="store",kind="pause"}"#;
     assert_grows_slowly(lose_a_server(&[store]).map(|it| it.busiest_rank().1));
 }

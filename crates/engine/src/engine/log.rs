@@ -66,6 +66,7 @@ impl Engine {
 
     /// Takes the entries that peers have `told`, and passes on those of this rank's that are overdue.
     pub(super) fn bypass_store(&mut self, told: Vec<(Rank, Purpose, Bytes)>) {
+        let mut news = Vec::new();
         for (from, purpose, value) in told {
             let entry = self.open_entry(&value);
             if let Some(close @ LogEntry::LogRecord { log_record: LogRecord::Close(_), .. }) =
@@ -73,9 +74,13 @@ impl Engine {
                 && purpose == Purpose::Tell
             {
                 self.unconfirmed.hold(close);
+                news.push(close.clone());
             }
             match entry {
-                Some(entry @ LogEntry::Exited { .. }) => self.apply(entry),
+                Some(entry @ LogEntry::Exited { .. }) => {
+                    news.push(entry.clone());
+                    self.apply(entry)
+                }
                 Some(entry @ LogEntry::LogRecord { group: id, .. }) => {
                     let Some(group) = self.groups.fetch(id, &mut self.effects) else {
                         // It may be opened before the store is back.
@@ -96,15 +101,23 @@ impl Engine {
         }
         for entry in self.unconfirmed.take_overdue(self.effects.now) {
             let is_exit = matches!(entry, LogEntry::Exited { .. });
-            let id =
-                if let LogEntry::LogRecord { group, .. } = entry { group } else { GroupId::WORLD };
             if is_exit {
                 self.apply(entry.clone());
             }
-            let Some(group) = self.groups.fetch(id, &mut self.effects) else { continue };
+            let Some(group) = self.groups.fetch(audience(&entry), &mut self.effects) else {
+                continue;
+            };
             match is_exit {
                 true => group.tell_all(&entry, &mut self.effects),
                 false => group.handle_overdue(&entry, &mut self.effects),
+            }
+        }
+        // This comes last, since what is sent in an epoch's name is cancelled at its end.
+        for entry in news {
+            if let Some(group) = self.groups.fetch(audience(&entry), &mut self.effects)
+                && self.relayed.insert(entry.name())
+            {
+                group.relay(&entry, &mut self.effects);
             }
         }
     }
@@ -203,4 +216,9 @@ impl Engine {
         }
         true
     }
+}
+
+/// The communicator whose members are to hear of `entry`.
+fn audience(entry: &LogEntry) -> GroupId {
+    if let LogEntry::LogRecord { group, .. } = *entry { group } else { GroupId::WORLD }
 }

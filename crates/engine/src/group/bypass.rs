@@ -2,6 +2,7 @@
 //!
 //! Evidence is as good from a peer as from the log, so members send theirs to the *deciders*, the root
 //! and the witnesses, who answer with what they know. A decider that has left the epoch answers with its close.
+//! In a large communicator both go by [relays](super::routes).
 //!
 //! All should take the *same* close, and so give the same cause. The deciders choose it, since they outlast the store.
 //! Each stands by one cause only, and so majorities never carry two. One *nominates* a close, others second it, and the one
@@ -13,17 +14,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use graywire_multipath::Class;
 use graywire_plan::Member;
 use graywire_wire::{Rank, Time};
 
 use super::Group;
-use super::timing::{CROWD, store_patience};
+use super::timing::store_patience;
 use crate::Cause;
 use crate::effects::Effects;
-use crate::entry::{Close, LogEntry, LogRecord};
-use crate::message::{MessageKind, Purpose};
+use crate::entry::{Close, LogEntry, LogRecord, Report};
+use crate::message::Purpose;
 
 /// How often a member asks the deciders again, each time after twice as long.
 const MOST_QUESTIONS: u32 = 6;
@@ -38,6 +37,8 @@ pub(super) struct Bypass {
     pub first_answered_at: Option<Time>,
     asked_at: Time,
     questions: u32,
+    /// How many of those no other server has answered.
+    pub unanswered_questions: u32,
     nominated_at: Time,
     has_proposed: bool,
     /// The cause that this member has nominated, proposed or seconded.
@@ -54,7 +55,7 @@ pub(super) struct Bypass {
 impl Bypass {
     /// Notes that nothing is left to settle.
     pub fn rest(&mut self) {
-        (self.questions, self.first_answered_at) = (0, None);
+        (self.questions, self.unanswered_questions, self.first_answered_at) = (0, 0, None);
     }
 }
 
@@ -65,7 +66,17 @@ impl Group {
             && *epoch == self.epoch.number
             && !matches!(log_record, LogRecord::Close(_))
         {
-            self.tell(self.deciders(), Purpose::Ask, entry, effects);
+            match log_record {
+                LogRecord::Known { .. } => self.ask_upward(log_record.clone(), effects),
+                // It would show the deciders only that another server is running, as those at the top
+                // do. But an answer shows this member that it is not cut off.
+                LogRecord::Report(Report { is_reply: false, local: None, peer: None, .. })
+                    if self.parents().is_some() =>
+                {
+                    self.ask_upward(self.knowledge(), effects)
+                }
+                _ => self.tell(self.deciders(), Purpose::Ask, entry, effects),
+            }
             self.read(entry, false, effects);
         }
     }
@@ -98,7 +109,7 @@ impl Group {
         if let LogRecord::Known { report: Some((rank, report)), .. } = log_record
             && is_current
             && !self.is_decider()
-            && self.deciders().any(|it| it == from)
+            && self.is_above(from)
         {
             self.epoch.diagnosis.adopt(*rank, report.clone(), &self.membership);
         }
@@ -123,27 +134,20 @@ impl Group {
             (_, LogRecord::Close(close)) if is_current && self.is_decider() => {
                 self.spread(close.clone(), effects)
             }
-            _ => self.read(entry, false, effects),
+            _ => {
+                let known = self.participant.evidence();
+                self.read(entry, false, effects);
+                let is_news = epoch == self.epoch.number && self.participant.evidence() != known;
+                if is_news && purpose == Purpose::Ask && !self.is_decider() && !self.is_above(from)
+                {
+                    self.ask_upward(self.knowledge(), effects);
+                }
+            }
         }
         if purpose != Purpose::Tell {
             self.answer(from, epoch, effects);
         }
         is_current && epoch != self.epoch.number
-    }
-
-    /// Sends an entry to every member that is not known to be gone.
-    pub fn tell_all(&self, entry: &LogEntry, effects: &mut Effects) {
-        self.tell(self.running(), Purpose::Tell, entry, effects);
-    }
-
-    /// Whether its members are so many that what all send to one has to be paced.
-    pub fn is_crowd(&self) -> bool {
-        self.membership.size() > CROWD
-    }
-
-    /// The class of a message that one member may send to all, or all to one.
-    pub fn class_for_all(&self) -> fn(u64) -> Class {
-        if self.is_crowd() { Class::Crowded } else { Class::Urgent }
     }
 
     /// Asks again, or nominates or proposes a close, if it is time to.
@@ -156,9 +160,11 @@ impl Group {
             return self.spread(close.clone(), effects);
         }
         if self.ask_at() <= now {
-            self.epoch.bypass.asked_at = now;
-            self.epoch.bypass.questions += 1;
-            self.tell_deciders(Purpose::Ask, self.knowledge(), effects);
+            let bypass = &mut self.epoch.bypass;
+            let is_unanswered = bypass.questions > 0 && bypass.answered_at < Some(bypass.asked_at);
+            bypass.unanswered_questions += u32::from(is_unanswered);
+            (bypass.asked_at, bypass.questions) = (now, bypass.questions + 1);
+            self.ask_upward(self.knowledge(), effects);
         }
         if self.nominate_at() <= now {
             self.epoch.bypass.nominated_at = now;
@@ -211,40 +217,8 @@ impl Group {
         (self.ripe_at(knew) + wait).max(from + wait.min((call.fence_at() - from) / 4))
     }
 
-    pub(super) fn tell_deciders(&self, purpose: Purpose, record: LogRecord, effects: &mut Effects) {
-        let entry = self.membership.entry(self.epoch.number, record);
-        self.tell(self.deciders(), purpose, &entry, effects);
-    }
-
-    pub(super) fn tell(
-        &self,
-        members: impl IntoIterator<Item = Member>,
-        purpose: Purpose,
-        entry: &LogEntry,
-        effects: &mut Effects,
-    ) {
-        let body = Bytes::from(entry.seal(&self.resources.key).value);
-        for to in members.into_iter().filter(|&it| it != self.membership.me) {
-            // The deciders are few, and the rest wait for them to agree.
-            let is_among_deciders =
-                self.is_decider() && self.participant.tree().deciders().any(|it| it == to);
-            let class = if is_among_deciders { Class::Urgent } else { self.class_for_all() };
-            self.context(effects).send_as(to, MessageKind::Entry(purpose), body.clone(), class);
-        }
-    }
-
-    /// Those that are not known to be gone.
-    fn deciders(&self) -> impl Iterator<Item = Member> {
-        let deciders = self.participant.tree().deciders();
-        deciders.filter(|&member| !self.participant.ledger().is_gone(member))
-    }
-
     fn is_last_decider(&self) -> bool {
         self.deciders().all(|member| member == self.membership.me)
-    }
-
-    fn running(&self) -> impl Iterator<Item = Member> {
-        (0..self.membership.size()).filter(|&member| !self.participant.ledger().is_gone(member))
     }
 
     pub(super) fn answer(&self, to: Member, epoch: u32, effects: &mut Effects) {
@@ -279,12 +253,11 @@ impl Group {
 
     /// Applies a close that the log may lack, writes it there, and tells every member.
     fn spread(&mut self, close: Close, effects: &mut Effects) {
-        let members = Vec::from_iter(self.running());
         let entry = self.membership.entry(self.epoch.number, LogRecord::Close(close));
         effects.entries.push_back(entry.clone());
         self.read(&entry, false, effects);
         // What is sent in an epoch's name is cancelled at its end, so this goes in the next one's.
-        self.tell(members, Purpose::Tell, &entry, effects);
+        self.tell_all(&entry, effects);
     }
 
     /// Seconds a close, unless it stands by another cause. Says whether most of the deciders that are left now have.

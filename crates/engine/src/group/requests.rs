@@ -160,7 +160,9 @@ impl Group {
             buffers: Loan::new(buffers),
             called_at,
             deadline,
-            settling_delay: effects.settling_delay,
+            settling_delay: effects
+                .settling_delay
+                .saturating_add(self.relaying_time(effects.round_trip)),
             workers: Default::default(),
             unfinished_shares: 0,
             result: Vec::new(),

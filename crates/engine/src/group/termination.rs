@@ -13,7 +13,6 @@ use super::context::SendContext;
 use super::timing::{CROWD, LATE_VOTES, Slots, store_patience};
 use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogRecord};
-use crate::message::Purpose;
 use crate::outcome::{Evidence, Start};
 
 #[derive(Default)]
@@ -247,7 +246,7 @@ impl Group {
         termination.has_written = true;
         // The deciders can answer sooner than the store, which is all that a join needs.
         if known.limit > 0 && self.participant.is_in_epoch() {
-            self.tell_deciders(Purpose::Ask, record.clone(), effects);
+            self.ask_upward(record.clone(), effects);
         }
         self.context(effects).append(record);
     }

@@ -6,7 +6,7 @@ use graywire_engine::{Cause, Error, GroupId, Request};
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
-use crate::harness::{Job, buffers, call};
+use crate::harness::{DEADLINE, Job, buffers, call};
 use crate::shrinks::{assert_sums, cut_apart, shrink};
 
 const SERVERS: u32 = 40;
@@ -97,8 +97,8 @@ fn and_so_is_one_that_reaches_only_a_server_that_is_far_from_the_deciders() {
 }
 
 #[test]
-#[should_panic(expected = "Fenced")]
-fn known_issue_five_servers_that_reach_only_one_other_are_fenced_without_the_store() {
+#[should_panic(expected = "told late")]
+fn known_issue_five_servers_that_reach_only_one_other_are_told_late_without_the_store() {
     let (mut job, few) = (Job::new(SERVERS, 8), [10, 11, 12, 13, 15]);
     let others = (0..SERVERS).filter(|it| !few.contains(it) && *it != 33);
     cut_apart(&mut job, &ranks_of(few), &ranks_of(others));
@@ -122,6 +122,21 @@ fn an_all_to_all_ends_soon_after_a_server_was_paused() {
         job.run_for(Duration::from_millis(millis));
     }
     assert!(tickets.iter().all(|&it| job.has_ended(it)), "the checks crowd it out");
+}
+
+/// The usual margin is 250 ms, and nothing fails before that begins.
+#[test]
+fn the_margin_of_a_large_job_grows_with_its_round_trips() {
+    let mut job = Job::new(9, 8);
+    job.reading_time.extend(job.ranks().into_iter().map(|it| (it, Duration::from_millis(5))));
+    for ticket in Vec::from_iter(job.ranks().into_iter().map(|rank| job.all_reduce(rank, 1))) {
+        job.wait(ticket).result.unwrap();
+    }
+    let usual_alarm = job.now + DEADLINE - Duration::from_millis(250);
+    let tickets = Vec::from_iter((0..71).map(|rank| job.all_reduce(rank, 1)));
+    let ended = job.wait(tickets[0]);
+    assert!(matches!(ended.result, Err(Error::Failed { .. })), "{:?}", ended.result);
+    assert!(ended.at < usual_alarm, "{:?} too late", ended.at - usual_alarm);
 }
 
 #[test]
