@@ -27,7 +27,7 @@ It also moved the timing of `a_job_that_never_pauses_is_mostly_in_time_on_slower
 So the searches are not the only cause. With that attempt, the 256 real ranks took 4.1 s with no pause. After one they took over 25 s with no checks through third servers, 9.5 s with no searches at all, and 1.4 s with no copies by other rails either.
 Those are single runs, on a busy machine.
 
-**Fix.** Probes, copies and searches all [back off](../backing-off.md), and a server's ranks take turns at one search. No one of those was enough, which is why the six failed.
+**Fix.** Probes, copies and searches all [back off](../backing-off.md), and a server's ranks take turns at one search. It was measured in jobs of engines, and the real ranks were not run again.
 The test's 32 ranks now end 0.15 s after a pause of 0.3 s and 0.25 s after one of 1 s, and the 64 end 0.2 s after one of 1 s.
 
 **Test.** `crates/engine/tests/job/crowds.rs`, `an_all_to_all_ends_soon_after_a_server_was_paused`.

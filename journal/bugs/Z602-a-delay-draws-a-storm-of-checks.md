@@ -2,7 +2,7 @@
 
 **State:** mended.
 
-**How it showed.** From 512 real ranks on, steps failed with no fault, and a lost server was sent 16,000 to 52,000 packets a second. Once simulated hosts paid for their packets, 256 ranks did not join, and 24 never recovered from a partition.
+**How it showed.** From 512 real ranks on, steps failed with no fault, and a lost server was sent 16,000 to 52,000 packets a second. Once simulated hosts paid for their packets, 256 ranks that take 100 µs over each had not made a step after 0.5 s.
 
 **Cause.** One late message became a copy on each rail, and then a search of twenty paths for each pair of ranks, and another at each third server. Every one of those flows was probed every 20 ms. A server that had fallen behind so never caught up.
 
