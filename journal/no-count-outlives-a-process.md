@@ -27,7 +27,7 @@ that misses it is told as of any join.
   own groups wait too, while groups that are made after the recovery do not.
 - **A job whose processes are all new** needs none, as no new job does. But a process that has worked in a shrunk job has no count in the whole one either. So a replacement that opens any
   communicator before it has joined the job is adrift there too.
-- **Messages are not refused.** A stream has its own warning of a new sender, and a replacement may want its state before it can give a step.
+- **Messages are refused too.** At first they were not, as a stream had its own warning of a new sender. A retry loop swallowed that ([Z1201](bugs/Z1201-a-restarted-stage-takes-later-messages.md)).
 
 ## What went wrong on the way
 

@@ -1,5 +1,6 @@
 """No ordinary loop adds up different steps. Step n's input is 10 ** n, so a sum shows what is in it."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -89,6 +90,35 @@ def test_a_script_that_is_started_again_is_refused_by_the_plain_retry_loop(job):
     job.await_death(1)
     job.start(main, 1)
     assert job.results() == [([3, 30], True), ([], True), ([3, 30], True)]
+
+
+@pytest.mark.parametrize("lost", [0, 1])
+def test_so_is_a_stage_of_a_pipeline(job, lost):
+    job.size, meet = 2, fork.Barrier(2, timeout=PATIENCE_S)
+
+    def exchange(comm, step):
+        while True:
+            with contextlib.suppress(graywire.StepFailed):
+                comm.send(np.array([10**step]), 1 - comm.rank)
+                comm.receive(data := np.array([0]), 1 - comm.rank)
+                return data[0]
+
+    def main():
+        comm, got = graywire.init(), []
+        with pytest.raises(graywire.ResyncNeeded):
+            for step in range(4):
+                if step == 2 and not comm.is_replacement:
+                    meet.wait()
+                    if comm.rank == lost:
+                        die()
+                got.append(exchange(comm, step))
+        comm.resync(2)
+        return [*got, exchange(comm, 2)]
+
+    job.start(main)
+    job.await_death(lost)
+    job.start(main, lost)
+    assert job.results(1 - lost, lost) == [[1, 10, 100], [100]]
 
 
 def test_so_is_it_if_the_survivors_close_and_join_again(job):

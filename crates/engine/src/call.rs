@@ -286,7 +286,7 @@ pub enum Error {
         /// The call's label.
         step: u64,
     },
-    /// The callers are not known to be at one place. Every member's collectives end in this way,
+    /// The callers are not known to be at one place. Every member's calls end in this way,
     /// as does a resync with no step, until all have made a [`Request::ResyncAt`] with one step.
     #[error(
         "a rank has been replaced or has joined anew after an error, or the ranks have not given \

@@ -301,8 +301,6 @@ impl Group {
         self.resync_streams(self.participant.generation(), effects);
         if is_first {
             self.begin_streams(start.epoch, effects);
-        } else {
-            self.point_to_point.renew_warnings(start.epoch);
         }
         effects.report(Event::Joined { group: self.membership.id, epoch: start.epoch });
 

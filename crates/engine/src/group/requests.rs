@@ -108,7 +108,6 @@ impl Group {
             effects.garbage.add(result);
             self.recall_shares(number, workers, effects);
             let error = self.refusal(place, call.step);
-            self.note_failed_call(&error);
             if let Error::Fenced { step } = error {
                 self.fence.add_undecided(place, step, number);
             }
@@ -136,7 +135,6 @@ impl Group {
                 // Nothing commits unless every member has run it.
                 self.fence.add(FencedCall { place, step, committed: Some(false) });
             }
-            self.note_failed_call(&error);
             return effects.complete(ticket, Err(error), Some(buffers));
         }
         if let Err(problem) = call.check(&mut *buffers, self.membership.me, self.membership.size())

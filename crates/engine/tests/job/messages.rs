@@ -67,6 +67,21 @@ impl Job {
         }
     }
 
+    /// Follows a recovery that has admitted a replacement for rank `new`.
+    fn assert_only_a_step_lets_messages_pass(&mut self, new: Rank, old: Rank) {
+        let pairs = [(new, old), (old, new)];
+        for (from, to) in pairs {
+            assert_eq!(self.send(from, to, 0, 100), Err(Error::ResyncNeeded));
+            self.run_for(MOMENT);
+            assert_eq!(self.receive(to, from, 0), Err(Error::ResyncNeeded));
+        }
+        self.resync_all();
+        for (from, to) in pairs {
+            self.send_all(from, to, 10..14);
+            (10..14).for_each(|value| assert_eq!(self.receive(to, from, 0), Ok(value)));
+        }
+    }
+
     fn delivery(&mut self, rank: Rank) -> Delivery {
         let now = self.now;
         self.engine(rank).delivery(now, Time::NEVER)
@@ -190,7 +205,7 @@ fn a_refused_receives_message_can_be_received_after_a_shrink() {
 }
 
 #[test]
-fn whole_messages_outlive_their_sender_and_its_replacements_come_after_an_error() {
+fn whole_messages_outlive_their_sender_and_its_replacements_wait_for_the_step() {
     for is_read_before_recovery in [false, true] {
         let mut job = Job::new(3, 1);
         job.send_all(0, 1, 0..2);
@@ -201,42 +216,55 @@ fn whole_messages_outlive_their_sender_and_its_replacements_come_after_an_error(
         job.fail_a_step(1);
         let read = |job: &mut Job| {
             (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
-            assert!(has_failed_for(job.receive(1, 0, 0), 0));
+            job.receive(1, 0, 0)
         };
         if is_read_before_recovery {
-            read(&mut job);
+            assert!(has_failed_for(read(&mut job), 0));
         }
         job.start(0);
         job.recover();
-        job.send_all(0, 1, [10]);
-        job.send(0, 1, 1, 60).unwrap();
         if !is_read_before_recovery {
-            read(&mut job);
+            assert_eq!(read(&mut job), Err(Error::ResyncNeeded));
         }
-        assert_eq!(job.receive(1, 0, 0), Ok(10));
         assert_eq!(job.receive(1, 0, 1), Ok(50));
-        assert!(has_failed_for(job.receive(1, 0, 1), 0));
-        assert_eq!(job.receive(1, 0, 1), Ok(60));
-        job.send_all(1, 0, [11]);
-        assert_eq!(job.receive(0, 1, 0), Ok(11));
+        job.assert_only_a_step_lets_messages_pass(0, 1);
+    }
+}
+
+/// Whatever the survivor has been told so far, and whether or not anything had come.
+#[test]
+fn no_earlier_error_lets_a_replacements_messages_pass() {
+    let errors: [fn(&mut Job); 4] = [
+        |_| {},
+        |job| job.fail_a_step(1),
+        |job| assert!(job.receive(1, 0, 0).is_err()),
+        |job| assert!(job.receive(1, 0, 1).is_err()),
+    ];
+    for (error, has_come) in errors.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut job = Job::new(3, 1);
+        job.deaf.extend([1, 2].into_iter().filter(|_| !has_come));
+        job.send(0, 1, 2, 0).unwrap();
+        job.run_for(MOMENT);
+        job.kill(0);
+        job.run_for(MOMENT);
+        job.deaf.clear();
+        error(&mut job);
+        job.start(0);
+        job.recover();
+        job.assert_only_a_step_lets_messages_pass(0, 1);
     }
 }
 
 #[test]
-fn an_error_on_another_tag_before_the_last_messages_does_not_stand_for_their_end() {
+fn nor_does_an_orderly_exit() {
     let mut job = Job::new(3, 1);
-    job.send_all(0, 1, 0..2);
-    job.run_for(MOMENT);
     job.kill(0);
-    assert!(has_failed_for(job.receive(1, 0, 1), 0));
-    (0..2).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
     job.start(0);
     job.recover();
-    job.send_all(0, 1, [100]);
-    job.send(0, 1, 1, 60).unwrap();
-    assert_eq!(job.receive(1, 0, 1), Ok(60));
-    assert!(has_failed_for(job.receive(1, 0, 0), 0));
-    assert_eq!(job.receive(1, 0, 0), Ok(100));
+    job.close(2);
+    job.run_for(DEADLINE);
+    assert_eq!(job.send(0, 1, 0, 10), Err(Error::ResyncNeeded));
+    assert_eq!(job.receive(1, 0, 0), Err(Error::ResyncNeeded));
 }
 
 /// The store has lost an epoch, so the replacement takes itself for a member of the one in which 7 was sent.
@@ -257,28 +285,7 @@ fn a_replacement_on_a_store_that_is_behind_gets_none_of_its_predecessors_message
     job.lagging.clear();
     job.run_for(DEADLINE / 2);
     job.recover();
-    job.send_all(1, 0, [8]);
-    assert_eq!(job.receive(0, 1, 0), Ok(8));
-}
-
-#[test]
-fn a_replacement_is_an_error_even_if_nothing_had_come_unless_a_call_has_said_so() {
-    for has_called in [false, true] {
-        let mut job = Job::new(3, 1);
-        job.deaf.extend([1, 2]);
-        job.send_all(0, 1, [0]);
-        job.kill(0);
-        job.run_for(MOMENT);
-        job.deaf.clear();
-        if has_called {
-            job.fail_a_step(1);
-        }
-        job.start(0);
-        job.recover();
-        job.send_all(0, 1, [10]);
-        assert!(has_called || has_failed_for(job.receive(1, 0, 0), 0));
-        assert_eq!(job.receive(1, 0, 0), Ok(10));
-    }
+    job.assert_only_a_step_lets_messages_pass(0, 1);
 }
 
 #[test]
@@ -445,8 +452,7 @@ fn a_replacement_on_an_empty_store_gets_none_of_its_predecessors_messages() {
     job.send_all(0, 1, 2..3);
     job.run_for(DEADLINE);
     job.recover();
-    job.send_all(0, 1, 10..14);
-    (10..14).for_each(|value| assert_eq!(job.receive(1, 0, 0), Ok(value)));
+    job.assert_only_a_step_lets_messages_pass(1, 0);
 }
 
 #[test]
@@ -471,27 +477,6 @@ fn a_rank_that_was_told_that_a_resync_timed_out_does_not_go_on_with_its_old_stre
     }
     job.send_all(1, 0, 0..1);
     assert_eq!(job.receive(0, 1, 0), Ok(0));
-}
-
-#[test]
-fn a_call_that_failed_for_another_cause_is_no_warning_of_a_replacement() {
-    let mut job = Job::new(3, 1);
-    job.deaf.extend([1, 2]);
-    job.send_all(0, 1, [0]);
-    let now = job.now;
-    job.engine(2).abandon(now, WORLD);
-    job.run_for(MOMENT);
-    job.kill(0);
-    job.run_for(MOMENT);
-    job.deaf.clear();
-    let call = job.all_reduce(1, 1);
-    let error = job.wait(call).result;
-    assert!(matches!(error, Err(Error::Failed { cause: Cause::Abandoned(_), .. })), "{error:?}");
-    job.start(0);
-    job.recover();
-    job.send_all(0, 1, [10]);
-    assert!(has_failed_for(job.receive(1, 0, 0), 0));
-    assert_eq!(job.receive(1, 0, 0), Ok(10));
 }
 
 #[test]

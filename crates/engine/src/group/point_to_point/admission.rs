@@ -33,7 +33,7 @@ impl Group {
             return effects.complete(ticket, Err(error), request.into_buffers());
         }
         self.follow_state(effects);
-        let (failure, confirms) = (self.failure(), matches!(request, Request::Deliver { .. }));
+        let confirms = matches!(request, Request::Deliver { .. });
         let PointToPoint { outbox, streams, mailbox, has_missed_resync, .. } =
             &mut self.point_to_point;
         match request {
@@ -54,7 +54,6 @@ impl Group {
                 let membership = &self.membership;
                 mailbox.receive(
                     Transfer::new((group, ticket), (peer, tag), buffers, (called_at, deadline)),
-                    |from| failure(Cause::Restarted(membership.culprit(membership.rank_of(from)))),
                     streams,
                     &mut SendContext { membership, epoch: self.epoch.number, effects },
                 );
@@ -197,10 +196,8 @@ impl Group {
             LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
         };
         if let Some(member) = self.membership.member_of(rank) {
-            let departure =
-                Departure { cause, is_orderly, successor_from, is_successor_met: false };
-            let has_joined = self.participant.member_state() != MemberState::New;
-            self.point_to_point.depart(member, departure, has_joined, &mut effects.garbage);
+            let departure = Departure { cause, is_orderly, successor_from };
+            self.point_to_point.depart(member, departure, &mut effects.garbage);
         }
     }
 
@@ -216,15 +213,6 @@ impl Group {
         outbox.work(bytes, streams, departures, context);
         streams.post(bytes, context);
         mailbox.expire(context.effects);
-    }
-
-    /// Notes that a collective's error has told the caller of a member's end, if it has.
-    pub(in crate::group) fn note_failed_call(&mut self, error: &Error) {
-        if let Error::Failed { cause: Cause::Exited(who) | Cause::Restarted(who), .. } = error
-            && let Some(member) = self.membership.member_of(who.rank)
-        {
-            self.point_to_point.mailbox.note_named(member);
-        }
     }
 
     /// Lets receives take the messages that refused ones had left, as a recovery would. The caller has turned to a shrink.
@@ -267,6 +255,11 @@ impl Group {
             if self.participant.generation() <= self.point_to_point.mailbox.resynced_in {
                 self.point_to_point.apply_pending_breaks(effects);
             }
+            if self.must_resync() {
+                self.point_to_point.refuse(|_| Some(Error::ResyncNeeded), effects);
+            } else {
+                self.point_to_point.mailbox.resume();
+            }
             return;
         }
         let refusals = self.refusals();
@@ -292,11 +285,13 @@ impl Group {
                 None => self.refusal(self.participant.calls(), None),
             }
         });
+        let unagreed = (goes_on && self.must_resync()).then_some(Error::ResyncNeeded);
         move |peer| match peer.and_then(|peer| departures.get(&peer)) {
             Some(departure) if departure.is_orderly => {
                 Some(failure(fault.as_ref().unwrap_or(&departure.cause).clone()))
             }
-            _ => refusal.clone().filter(|_| !goes_on || peer.is_none() && is_alone),
+            _ if !goes_on || peer.is_none() && is_alone => refusal.clone(),
+            _ => unagreed.clone(),
         }
     }
 

@@ -9,7 +9,9 @@
 //! - A transfer that times out breaks its stream, since those behind it would each take the place of another.
 //! - A resync discards the messages from before it, and so mends every stream. Each message bears the epoch that its
 //!   sender had last joined, by which its receiver knows an old one, however late that comes.
-//! - Messages that are whole outlive their sender. A receive fails between them and its replacement's first.
+//! - Messages that are whole outlive their sender, and receives beyond them fail.
+//! - A replacement may be anywhere in its program. So once one has joined, nothing is sent and no
+//!   receive waits until all members have given one step.
 //!
 //! | Part | Concern |
 //! |---|---|
@@ -153,21 +155,9 @@ impl PointToPoint {
         !self.is_disturbed && departures.len() > 0 && departures.all(|it| it.is_orderly)
     }
 
-    /// Follows a member's exit or its replacement. Nobody can have sent to this process unless it `has_joined`.
-    fn depart(
-        &mut self,
-        member: Member,
-        departure: Departure,
-        has_joined: bool,
-        garbage: &mut Garbage,
-    ) {
-        let (earlier, successor_from) = (self.departures.get(&member), departure.successor_from);
-        let has_come = self.streams.get(member).is_some_and(|it| it.heard_in.is_some());
-        if earlier.is_none_or(|it| it.is_successor_met) && has_joined
-            || has_come && earlier.is_none_or(|it| it.successor_from.is_some())
-        {
-            self.mailbox.handle_exit(member, has_come);
-        }
+    /// Follows a member's exit or its replacement.
+    fn depart(&mut self, member: Member, departure: Departure, garbage: &mut Garbage) {
+        let successor_from = departure.successor_from;
         self.departures.insert(member, departure);
         match successor_from {
             None => self.streams.handle_exit(member, garbage),
@@ -175,17 +165,6 @@ impl PointToPoint {
                 self.outbox.handle_replacement(member);
                 self.streams.handle_replacement(member, epoch, garbage);
                 self.mailbox.handle_replacement(member, garbage);
-            }
-        }
-    }
-
-    /// Follows a join of `epoch`, whose processes may have ended by the time that it is learnt of. They may have sent
-    /// messages that never came, so a warning of their predecessors' ends does not do for theirs.
-    pub fn renew_warnings(&mut self, epoch: u32) {
-        for (&member, departure) in &mut self.departures {
-            match departure.successor_from {
-                Some(first) if first <= epoch => departure.is_successor_met = true,
-                successor_from => self.mailbox.warn_again(member, successor_from.is_some()),
             }
         }
     }
@@ -205,8 +184,9 @@ impl PointToPoint {
             self.refuse(|peer| peer.is_none_or(|it| it == member).then(|| error.clone()), effects);
             self.departures.remove(&member);
         }
-        self.streams.epoch = epoch;
-        self.mailbox.resume();
+        if std::mem::replace(&mut self.streams.epoch, epoch) != epoch {
+            self.mailbox.resume();
+        }
         self.is_disturbed &= !is_calm;
     }
 

@@ -27,8 +27,6 @@ pub(super) struct Transfer<Peer> {
 pub(super) struct Departure {
     pub cause: Cause,
     pub is_orderly: bool,
-    /// Whether this member has learnt late of a join with the successor, whose own end then needs a warning too.
-    pub is_successor_met: bool,
     /// The first epoch of the next, once there is one.
     pub successor_from: Option<u32>,
 }
