@@ -45,4 +45,4 @@ A program that takes replacements needs one more line, and a replacement one mor
 grew whole by a recovery are gone. The engine has 332 lines fewer and 291 more, which include the new errors and requests, and the driver and the multipath layer 60 fewer in all.
 The judge of `audit/unruly.py` no longer has to guess where a replacement's count began.
 
-What is left needs a false statement: ranks that give one step from different places, or that resync with no step when no rank has been replaced and go on from different places.
+What is left needs a false statement: ranks that give one step from different places, or that are stopped by one call and go on from different places ([Z1202](bugs/Z1202-a-recovery-with-no-step.md)).

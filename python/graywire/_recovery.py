@@ -35,7 +35,7 @@ def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | Non
     """Like ``parent.shrink``, for callers that go on from here whichever calls each had made."""
     rest = _countdown(timeout or parent._native.join_timeout)
     shrunk = Communicator(parent._native.shrink(members, rest()))
-    # With a replacement among them, its collectives say that they must give their step.
+    # If they may be at different steps, its collectives say that they must give their step.
     with contextlib.suppress(ResyncNeeded):
         shrunk._native.resync(None, rest()).result()
     return shrunk
@@ -60,7 +60,8 @@ def recover_all(
             rejoiner = _Rejoiner(others)
             rejoiner.wait(world._native.resync(step, rest())).result()
             _meet(world, rest(), rejoiner)
-            resyncs = [each._native.resync(step, rest()) for each in others]
+            # The first has shown that all are at one place.
+            resyncs = [each._native.resync(step or 0, rest()) for each in others]
             if all(_ends_while_whole(resync, world) for resync in resyncs):
                 for resync in resyncs:
                     resync.result()

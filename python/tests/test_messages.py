@@ -146,6 +146,8 @@ def test_it_breaks_the_stream_with_a_replacement_that_has_yet_to_come(job, kind,
             is_broken = False
         except graywire.StreamBroken:
             is_broken = True
+        except graywire.ResyncNeeded:
+            is_broken = comm.is_replacement
         meet.wait()
         return is_broken
 
@@ -153,7 +155,7 @@ def test_it_breaks_the_stream_with_a_replacement_that_has_yet_to_come(job, kind,
     job.await_death(1)
     assert timed_out.wait(PATIENCE_S)
     job.start(main, 1)
-    assert job.results() == [not resyncs, not resyncs and kind == "send"]
+    assert job.results() == [not resyncs] * 2
 
 
 def test_a_wait_that_times_out_takes_its_receive_with_it(job):

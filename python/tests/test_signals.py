@@ -150,7 +150,7 @@ def assert_missed_resync(comm):
         comm.receive(np.zeros(1), 0)
     with pytest.raises(graywire.Fenced):
         comm.barrier()
-    comm.resync()
+    comm.resync(0)
     comm.barrier()
 
 
@@ -192,7 +192,7 @@ def test_a_signal_that_is_pending_as_a_resync_ends_fences(job):
             has_resynced.set()
             with pytest.raises(graywire.StepFailed):
                 comm.barrier()
-            comm.resync()
+            comm.resync(0)
             return comm.barrier()
         signal.signal(signal.SIGALRM, ring)
         signal.setitimer(signal.ITIMER_REAL, 0.05)
@@ -266,7 +266,7 @@ def test_a_call_that_is_interrupted_at_any_point_changes_nothing_later(job, kind
             return data, start_and_wait if kind == "start" else lambda: comm.all_reduce(data), start
 
         # A call that is interrupted before it starts is not counted, and its peer's is.
-        return comm, prepare, comm.resync
+        return comm, prepare, lambda: comm.resync(0)
 
     after_result, fenced_after_result = interrupt_everywhere(job, setup)
     # A caller that was not fenced would take the call for one that had not happened, and repeat it.
@@ -313,7 +313,7 @@ def test_a_transfer_that_is_interrupted_and_repeated_shifts_no_message(job, kind
                 transfer_from(1)
             assert is_sender or got == [1, 2][: len(got)], f"{got} at point {point}"
             meet.wait()
-            comm.resync()
+            comm.resync(0)
 
     job.run(main)
 
@@ -351,7 +351,7 @@ def test_a_pytorch_call_that_is_interrupted_at_any_point_changes_nothing_later(j
             return data, call, start
 
         def recover():
-            graywire.torch.recover()
+            graywire.torch.recover(0)
             assert not torch.is_inference_mode_enabled()
 
         return comm, prepare, recover
@@ -440,7 +440,7 @@ def test_so_has_a_call_that_fails_or_follows_a_failure(job, is_retry):
                 assert is_over.value or is_fenced == (comm.calls > before), f"at point {point}"
             meet.wait()
             comm.abandon()
-            comm.resync()
+            comm.resync(0)
             if is_over.value:
                 return
 

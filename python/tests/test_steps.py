@@ -249,3 +249,29 @@ def test_every_group_of_a_mesh_waits_for_the_step(job):
         job.await_death(rank)
     job.start(main, 2, 3)
     assert job.results() == [[400, 200, 200, 400]] * 4
+
+
+def test_a_late_rank_of_a_mesh_leaves_the_ranks_at_different_steps(job):
+    """No rank is replaced. Ranks 2 and 3 finish the step that fails for ranks 0 and 1."""
+    has_failed = fork.Barrier(job.size, timeout=PATIENCE_S)
+
+    def main():
+        graywire.torch.init_process_group()
+        columns, rows = init_device_mesh("cpu", (2, 2)).get_all_groups()
+        step = dist.get_rank() // 2
+        assert torch_total(0, columns) == 2
+        if step:
+            assert torch_total(0, rows) == 2
+        elif dist.get_rank() == 0:
+            with pytest.raises(graywire.TimedOut):
+                work = dist.all_reduce(torch.tensor([1]), group=rows, async_op=True)
+                work.wait(timedelta(seconds=0.05))
+        has_failed.wait()
+        with pytest.raises(graywire.ResyncNeeded, match=r"torch\.recover\(step\)"):
+            graywire.torch.recover()
+        with pytest.raises(graywire.StepMismatch):
+            graywire.torch.recover(step)
+        graywire.torch.recover(1)
+        return torch_total(1, columns)
+
+    assert job.run(main) == [20] * 4

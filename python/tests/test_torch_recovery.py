@@ -125,7 +125,7 @@ def test_a_callback_of_a_failed_step_makes_no_call_in_the_retry(job, start):
     def main():
         graywire.torch.init_process_group()
         second, future = fail_with_a_callback(start, late)
-        graywire.torch.recover()
+        graywire.torch.recover(0)
         if future:
             with contextlib.suppress(RuntimeError):
                 future.wait()
@@ -144,9 +144,9 @@ def test_a_callback_that_never_returns_holds_a_recovery_up_only_for_its_timeout(
         if dist.get_rank() == 0:
             clock = SimpleNamespace(monotonic=lambda: math.inf)
             with mock.patch.object(_callbacks, "time", clock), pytest.raises(graywire.TimedOut):
-                graywire.torch.recover()
+                graywire.torch.recover(0)
         may_return.set()
-        graywire.torch.recover()
+        graywire.torch.recover(0)
         return total(10)
 
     assert job.run(main) == [20] * 2
@@ -179,7 +179,7 @@ def test_no_callback_outlives_a_recovery_that_no_collectives_failure_began(job, 
             with contextlib.suppress(graywire.GraywireError):
                 start_sum().wait()
             time.sleep(0.8)
-        graywire.torch.recover()
+        graywire.torch.recover(0)
         return is_over.is_set() or dist.get_rank() == 1, total(10, second)
 
     assert job.run(main) == [(True, 20)] * 2
@@ -204,10 +204,10 @@ def test_a_listener_that_posts_again_after_an_error_lets_a_recovery_begin(job, s
             monotonic=lambda: 0 if time.monotonic() < end else math.inf, sleep=time.sleep
         )
         with mock.patch.object(_callbacks, "time", clock), contextlib.suppress(graywire.TimedOut):
-            graywire.torch.recover()
+            graywire.torch.recover(0)
             return True
         has_given_up.set()
-        graywire.torch.recover()
+        graywire.torch.recover(0)
         return False
 
     assert job.run(main) == [True] * 2

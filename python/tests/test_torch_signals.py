@@ -114,7 +114,7 @@ def test_an_exception_that_takes_a_failures_place_fences_and_the_failure_itself_
             goes_on = rank == 0 and interrupt(fail, point)
             # PyTorch logs the failure, and Python's logging swallows some exceptions.
             assert is_fenced() == (comm.calls > before and not told), f"at point {point}"
-            comm.resync()
+            comm.resync(0)
             dist.broadcast(verdict := torch.tensor(goes_on), 0)
             if not verdict:
                 return

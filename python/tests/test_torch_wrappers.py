@@ -65,7 +65,7 @@ def train(model, passes, fails_at=None, wrap=lambda model: model):
             assert not kept, error
             # An error's traceback refers to the wrapper. A replacement would have neither.
             kept.append(error if dist.get_rank() == 0 else None)
-            graywire.torch.recover()
+            graywire.torch.recover(0)
             wrapped = wrap(model)
             continue
         optimizer.step()
@@ -111,10 +111,10 @@ def test_a_step_cannot_go_on_without_the_gradients_that_a_recovery_has_discarded
         if recovers:
             loss(model, 0).backward()
             for go_on in [optimizer.step, lambda: loss(model, 1).backward()]:
-                graywire.torch.recover()
+                graywire.torch.recover(0)
                 with pytest.raises(graywire.GraywireError, match="first microbatch"):
                     go_on()
-            graywire.torch.recover()
+            graywire.torch.recover(0)
         first = loss(model, 0)
         optimizer.zero_grad(set_to_none)
         first.backward()
@@ -138,7 +138,7 @@ def test_an_fsdp2_model_is_refused_where_pytorch_cannot_reset_it(job):
         loss(model, 0).backward()
         if hasattr(FSDPModule, "reset_iter_state"):
             del type(model._get_fsdp_state())._reset_iter_state
-        graywire.torch.recover()
+        graywire.torch.recover(0)
         with pytest.raises(graywire.GraywireError, match="build it again"):
             loss(model, 0)
 
@@ -169,7 +169,7 @@ def test_a_wrapper_that_cannot_be_reset_is_refused(job, kind):
         init()
         loss(used := wrap(), 0).backward()
         unused = wrap()
-        graywire.torch.recover()
+        graywire.torch.recover(0)
         with pytest.raises(graywire.GraywireError, match=r"in use before graywire\.torch\.recover"):
             loss(used, 0)
         loss(unused, 0).backward()

@@ -113,7 +113,11 @@ pub enum Request {
     /// A replacement has no such count, so once one has joined they end as [`Error::ResyncNeeded`].
     Join,
     /// Waits until every member has asked the same, and counts them all as having made as many collectives. It is
-    /// for callers that go on from one place whatever each had reached, as by agreeing on the step.
+    /// for callers that go on from one place whatever each had reached.
+    ///
+    /// All get [`Error::ResyncNeeded`] unless they must have been stopped by the same call: none has
+    /// a fenced call that may have committed, or has used messages or another communicator since
+    /// the job's last resync.
     ///
     /// If the communicator is whole, its calls that are under way fail, as do those of members that only join.
     ///
@@ -289,10 +293,10 @@ pub enum Error {
     /// The callers are not known to be at one place. Every member's calls end in this way,
     /// as does a resync with no step, until all have made a [`Request::ResyncAt`] with one step.
     #[error(
-        "a rank has been replaced or has joined anew after an error, or the ranks have not given \
-         one step, so their next calls might not match; every member, replacements included, must \
-         call `resync(step)` with the step that it will do next (`graywire.torch.recover(step)` \
-         under PyTorch, `resync_at` in Rust)"
+        "a rank has been replaced or has joined anew after an error, or the ranks may be at \
+         different steps, so their next calls might not match; every member, replacements \
+         included, must call `resync(step)` with the step that it will do next \
+         (`graywire.torch.recover(step)` under PyTorch, `resync_at` in Rust)"
     )]
     ResyncNeeded,
     /// The members gave different steps in a resync. All of them are told the same.

@@ -3,6 +3,7 @@
 mod log;
 mod requests;
 mod shrinks;
+mod usage;
 mod workers;
 
 use std::any::Any;
@@ -60,6 +61,7 @@ pub struct Engine {
     relayed: BTreeSet<String>,
     effects: Effects,
     next_ticket: u64,
+    usage: usage::Usage,
     has_work: bool,
     /// Whether a communicator has been opened since they were all told of the degraded servers.
     has_opened: bool,
@@ -132,6 +134,7 @@ impl Engine {
             relayed: BTreeSet::new(),
             effects,
             next_ticket: 0,
+            usage: usage::Usage::Nothing,
             has_work: false,
             has_opened: false,
             has_silenced_workers: false,

@@ -310,10 +310,10 @@ impl Communicator {
     }
 
     /// Waits until every member has called this too, even if the communicator is whole. Their next collectives
-    /// then run together, however many each has made. The caller must see to it that they are the same one, as
-    /// by agreeing on the step first.
+    /// then run together, however many each has made.
     ///
-    /// Meanwhile the others' collectives fail. After a replacement it is [`Error::ResyncNeeded`].
+    /// Meanwhile the others' collectives fail. It is [`Error::ResyncNeeded`] after a replacement,
+    /// and whenever the members [may be at different steps](Request::Resync).
     pub fn resync(&self) -> Result<u64, Error> {
         self.join(Request::Resync)
     }

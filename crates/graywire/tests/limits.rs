@@ -49,7 +49,7 @@ fn a_full_heap_stops_no_call_or_message() {
             assert!(heard == input(other, number, elements));
         }
         world.barrier().unwrap();
-        world.resync().unwrap();
+        world.resync_at(0).unwrap();
     });
 }
 

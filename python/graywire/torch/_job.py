@@ -88,7 +88,8 @@ def recover(step: int | None = None) -> None:
 
     ``step`` is the one that this rank will do next. If the ranks' differ, all get
     :class:`graywire.StepMismatch`, which tells a replacement where the others are, and must call
-    this again. After a replacement, to give none raises :class:`graywire.ResyncNeeded`.
+    this again. To give none raises :class:`graywire.ResyncNeeded` wherever the ranks may be at
+    different steps: see :meth:`graywire.Communicator.resync`.
     """
     _rejoin(step)
     reset_wrappers()

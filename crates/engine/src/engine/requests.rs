@@ -111,6 +111,7 @@ impl Engine {
             self.effects.complete(ticket, Err(error), None);
             return ticket;
         }
+        self.note_request(group, &request);
         match (self.groups.get_mut(group), request) {
             (Some(_), Request::Shrink { origin, ranks }) => {
                 self.shrinks.add(Shrink::new(ticket, [origin, group], ranks, called_at, deadline));

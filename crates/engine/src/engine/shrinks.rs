@@ -169,7 +169,7 @@ impl Shrinks {
         self.retired.contains(&group)
     }
 
-    fn origin_of(&self, group: GroupId) -> GroupId {
+    pub fn origin_of(&self, group: GroupId) -> GroupId {
         self.origins.get(&group).copied().unwrap_or(group)
     }
 

@@ -28,6 +28,16 @@ impl Fence {
         self.calls.iter().map(|&(call, _)| call).collect()
     }
 
+    /// Whether the end of some call will be known only with the present epoch's record.
+    pub fn awaits_record(&self) -> bool {
+        self.calls.iter().any(|(_, number)| number.is_some())
+    }
+
+    /// Whether the others may have gone on from a call that the caller takes to have failed.
+    pub fn may_hide_a_commit(&self) -> bool {
+        self.calls.iter().any(|(call, number)| number.is_none() && call.committed != Some(false))
+    }
+
     /// Lists a call whose end is known.
     pub fn add(&mut self, call: FencedCall) {
         self.insert(call, None);

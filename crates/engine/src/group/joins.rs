@@ -141,6 +141,14 @@ impl Group {
         }
     }
 
+    /// Has its next join find the callers' places in doubt, unless all give one step. A lone
+    /// member has nobody to differ from.
+    pub fn require_step(&mut self) {
+        if self.membership.size() > 1 {
+            self.participant.require_step();
+        }
+    }
+
     /// Whether this process has ever been through a join.
     pub fn has_joined(&self) -> bool {
         self.latest_start().is_some()
@@ -281,7 +289,13 @@ impl Group {
     /// Comes before anything that may lead to a vote for a join.
     pub(super) fn heed_bar(&mut self, effects: &Effects) {
         let is_member = |&rank: &Rank| self.membership.member_of(rank).is_some();
-        self.participant.set_barred(effects.barred.iter().any(is_member));
+        // A vote to resync with no step says whether a fenced call committed, so it waits to know.
+        let has_no_step = intent_of(&self.joiners) == Some(Intent::Resync(None));
+        let must_wait = has_no_step && self.fence.awaits_record();
+        self.participant.set_barred(must_wait || effects.barred.iter().any(is_member));
+        if has_no_step && self.fence.may_hide_a_commit() {
+            self.require_step();
+        }
         self.participant.set_subgroups_shrink(effects.subgroups_shrink);
     }
 

@@ -1,6 +1,6 @@
 //! A caller that was fenced goes on only once it has been told how its calls ended.
 
-use graywire_engine::{Cause, Error, FencedCall, Request};
+use graywire_engine::{Cause, Error, Event, FencedCall, Request};
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
@@ -17,7 +17,7 @@ fn assert_fenced(job: &mut Job, rank: Rank) {
 fn one_committed_and_one_failed() -> Job {
     let mut job = Job::new(1, 2);
     let first = [0, 1].map(|rank| add(&mut job, rank, WORLD, 1));
-    while job.events.iter().all(|it| !matches!(it, (1, graywire_engine::Event::Held { .. }))) {
+    while job.events.iter().all(|it| !matches!(it, (1, Event::Held { .. }))) {
         job.run_for(MOMENT / 1000);
     }
     let (second, now) = (add(&mut job, 1, WORLD, 1), job.now);
@@ -55,13 +55,63 @@ fn calls_are_counted_and_fenced_until_that_is_acknowledged() {
     assert_in_step(&mut job, WORLD);
 }
 
+fn resync(job: &mut Job, request: fn() -> Request) -> [Result<(), Error>; 2] {
+    [0, 1].map(|rank| job.submit(rank, WORLD, request())).map(|it| job.wait(it).result.map(drop))
+}
+
+const NEEDS_STEP: [Result<(), Error>; 2] = [const { Err(Error::ResyncNeeded) }; 2];
+
 #[test]
-fn a_resync_needs_no_acknowledgement() {
+fn a_resync_needs_no_acknowledgement_but_a_step_if_a_fenced_call_committed() {
     let mut job = one_committed_and_one_failed();
-    for ticket in [0, 1].map(|rank| job.submit(rank, WORLD, Request::Resync)) {
-        job.wait(ticket).result.unwrap();
-    }
+    assert_eq!(resync(&mut job, || Request::Resync), NEEDS_STEP);
+    assert_eq!(resync(&mut job, || Request::ResyncAt(0)), [Ok(()), Ok(())]);
     assert_in_step(&mut job, WORLD);
+
+    let mut job = one_committed_and_one_failed();
+    job.engine(1).acknowledge(WORLD).unwrap();
+    assert_eq!(resync(&mut job, || Request::Resync), [Ok(()), Ok(())]);
+    assert_in_step(&mut job, WORLD);
+}
+
+#[test]
+fn one_that_is_asked_for_at_once_waits_to_know_whether_the_call_committed() {
+    for commits in [false, true] {
+        let mut job = Job::new(1, 2);
+        let others = commits.then(|| add(&mut job, 0, WORLD, 1));
+        add(&mut job, 1, WORLD, 1);
+        while commits && job.events.iter().all(|it| !matches!(it, (1, Event::Held { .. }))) {
+            job.run_for(MOMENT / 1000);
+        }
+        let now = job.now;
+        job.engine(1).abandon(now, WORLD);
+        let fenced = job.submit(1, WORLD, Request::Resync);
+        others.into_iter().for_each(|it| assert_eq!(job.wait(it).output, [2]));
+        let resyncs = [job.submit(0, WORLD, Request::Resync), fenced];
+        let ends = resyncs.map(|it| job.wait(it).result.map(drop));
+        assert_eq!(ends, if commits { NEEDS_STEP } else { [Ok(()), Ok(())] });
+    }
+}
+
+#[test]
+fn it_needs_a_step_too_if_any_member_has_used_messages_or_another_communicator() {
+    for is_message in [false, true] {
+        let mut job = Job::new(1, 2);
+        let now = job.now;
+        let own = job.engine(1).open(now, "own", &[1]).unwrap();
+        job.join(own, &[1]);
+        let used = match is_message {
+            true => {
+                job.submit(1, WORLD, Request::Send { to: 0, tag: 0, buffers: buffers(&[1], 0) })
+            }
+            false => add(&mut job, 1, own, 1),
+        };
+        job.wait(used).result.unwrap();
+        assert_eq!(resync(&mut job, || Request::Resync), NEEDS_STEP);
+        assert_eq!(resync(&mut job, || Request::ResyncAt(0)), [Ok(()), Ok(())]);
+        assert_in_step(&mut job, WORLD);
+        assert_eq!(resync(&mut job, || Request::Resync), [Ok(()), Ok(())]);
+    }
 }
 
 #[test]

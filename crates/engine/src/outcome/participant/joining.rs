@@ -157,6 +157,11 @@ impl Participant {
         (self.joining.calls, self.joining.is_adrift) = (count.calls, count.is_adrift);
     }
 
+    /// Notes that its caller's place is in doubt, until all have given one step.
+    pub fn require_step(&mut self) {
+        self.joining.is_adrift = true;
+    }
+
     /// Takes back the count that a resync has lowered. Its caller must be fenced until the next.
     pub fn count_at_least(&mut self, calls: u64) {
         self.joining.calls = self.joining.calls.max(Some(calls));
