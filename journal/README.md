@@ -139,3 +139,8 @@ The older entries use names that the code has since exchanged for the field's ow
 - [views.md](views.md): membership as numbered views, and its model check.
 - [workers.md](workers.md): the seams of the data path, and the workers' design.
 - [race.md](race.md): why speed is measured between namespaces, and what the rivals are given.
+- [launcher.md](launcher.md): warm restarts, leases and spare hosts, and what a lost host costs.
+- [backing-off.md](backing-off.md): why retries at a fixed rate stopped large jobs, and what each way of backing off gained.
+- [relays.md](relays.md): how word of a failure reaches thousands of ranks without the store.
+- [rdma-carrier.md](rdma-carrier.md): slots, grants and fences for RDMA, and what Soft-RoCE showed.
+- [testing-the-refusals.md](testing-the-refusals.md): other loops, launchers and scripts, tried by someone who wrote none of the fixes.

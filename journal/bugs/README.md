@@ -497,6 +497,9 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z202: A job that waits for a replacement welcomes any process at PyTorch's store](Z202-pytorchs-store-welcomes-anyone.md).
 - [Z203: Ordinary set-ups in which Gloo starts, and Graywire did not](Z203-set-ups-in-which-gloo-starts.md).
 - [Z204: Two programs that one task runs are taken for one job](Z204-two-programs-of-one-task.md).
+- [Z301: `train` did not see some state, and ended with other bits](Z301-holes-in-the-seal.md).
+- [Z302: a step that caught a subgroup's failure was committed](Z302-a-step-swallows-a-failure.md).
+- [Z303: a later call of `train` resumed one that the script had given up](Z303-a-later-call-resumes-an-earlier-one.md).
 - [Z401: On a mesh, errors name healthy ranks](Z401-a-mesh-blames-healthy-ranks.md).
 - [Z402: A subgroup's re-plan names the wrong server](Z402-a-replan-names-the-wrong-server.md).
 - [Z403: `status` calls ranks late that are only waiting](Z403-status-hides-the-straggler.md).
@@ -506,5 +509,10 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z601: Dials of the store keep a large job from starting](Z601-dials-keep-a-large-job-from-starting.md).
 - [Z602: A delay draws a storm of probes, copies and checks](Z602-a-delay-draws-a-storm-of-checks.md).
 - [Z701: A subgroup's first shrink may leave no sign](Z701-a-subgroups-first-shrink-may-leave-no-sign.md).
+- [Z801: The plugin ignores NCCL's traffic class](Z801-the-plugin-ignores-the-traffic-class.md).
+- [Z802: A `connect` that NCCL gives up is kept for ever](Z802-a-connect-that-nccl-gives-up-is-kept.md).
+- [Z803: libfabric's `verbs` provider crashes at exit](Z803-libfabrics-verbs-provider-crashes-at-exit.md).
 - [Z901: Survivors that make a new default group are added to a restarted script's first step](Z901-a-new-default-group-after-an-error.md).
 - [Z1101: A stage that leaves after a fault is blamed for leaving](Z1101-a-stage-that-leaves-after-a-fault-is-blamed.md).
+- [Z1201: A restarted stage of a pipeline is given a later step's messages](Z1201-a-restarted-stage-takes-later-messages.md).
+- [Z1202: A recovery with no step adds up different steps, with no rank replaced](Z1202-a-recovery-with-no-step.md).
