@@ -1462,6 +1462,8 @@ The upgrade steps are the documented ones: a launch for ranks that are started b
 | `count_fuzz.rs` and the model of the commit protocol | **Stricter.** No call of a dead process is excused. The 20 seeds that one test lost are the same runs as its neighbour's |
 | `test_a_wait_that_times_out_leaves_the_call_running`, and `test_a_new_process_meets_the_survivors` when they start again | The old tests required the bugs Y1 and Z901. **As strict** in their new forms, and the refusals have tests |
 | Five tests of `messages.rs` and two rules of the check, on the one receive that fails before a replacement's first message | **Stricter.** No message passes until the step is given, and a rule that excused such a failure is gone. A call that failed by another's abandon is no longer among the earlier errors that are tried |
+| Tests of signals, callbacks and wrappers, and `limits.rs`, give a step to a resync that had none | **As strict** in what they test. They show that a program of c8ec037e's which is fenced, or uses messages or subgroups, must now take that step |
+| `test_it_breaks_the_stream_with_a_replacement_that_has_yet_to_come` | **As strict.** With no resync both ends are now refused, where one was |
 | `a_resync_needs_no_acknowledgement` expects a demand for the step | **Stricter.** The old steps pass once the calls are acknowledged |
 | The campaign's judge accepts `ResyncNeeded` | **As strict:** only if a member has been restarted |
 | `audit/check` accepts `ResyncNeeded` | It was **looser**, until a rule asked for the replacement or the mismatch behind each |
@@ -1501,7 +1503,8 @@ The upgrade steps are the documented ones: a launch for ranks that are started b
 
 | Change | Ruling |
 |---|---|
-| `a_job_that_never_pauses_is_mostly_in_time_on_slower_links`: at most 4 of 36 onsets are late, in 6 steps, where 16 given ones of 18 had to be in time, in 4 | The old test was wrong: which seeds are late moves with any byte, and a quicker job ended before the link could be left. **As strict** in share, with the same 200 ms, and the old seeds are among the new. c8ec037e is said to be late in 7. The limit is today's count, so it has no slack, and one seed may go late if another comes in time |
+| `a_job_that_never_pauses_is_mostly_in_time_on_slower_links` counts 36 onsets in 6 steps, where 16 given ones of 18 had to be in time, in 4 | The old test was wrong: which seeds are late moves with any byte, and a quicker job ended before the link could be left. A limit of 4 is **as strict** in share, with the same 200 ms |
+| That replacement fails, with 8 late, and is now an expected failure that allows 12 | **Looser, and the objection stands.** A test that passed with one onset in nine late now guards only one in three. c8ec037e is reported late in 7 of the 36, which the reader did not run, so the old share was probably luck. But the count went from 4 to 8 between two versions of the back-off, and 36 onsets cannot tell that from a regression. It needs several hundred onsets on both commits, and A9 mended |
 | Two expected failures, of `crowds.rs` and `scale.rs`, must now pass | **Stricter** |
 | The five servers of `crowds.rs` are expected to be told late, and not fenced | Still a known issue. The test stops at the first late rank, so it does not show that none is fenced |
 | `audit/check/known.py` files findings under open bugs | **As strict:** each is still printed, and the exit status is not 0. Sums, outcomes and messages can have no entry. Its bounds were fitted to one run, and Z1001's takes 100 needless failures in any trial, so it could hide a new cause of those |
