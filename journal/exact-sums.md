@@ -63,6 +63,8 @@ that is now a pure function.
 
 ## Speed
 
+Summing 16-bit floats [in `f32`](short-sums.md) is up to three times as fast.
+
 GB/s of operands at native size on one 2.3 GHz core, 64 KiB pieces in cache, Cauchy data
 (`cargo bench -p graywire-sum`). The machine was shared, with a load of 10 to 160 on 32 cores, so
 differences under a fifth mean little. The last four rows are medians of three runs.
