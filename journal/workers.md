@@ -68,9 +68,9 @@ no design can give back memory that is being read. Pieces are copies, so no NIC 
 
 ## The driver's side
 
-- **How many.** Each rank says how many cores it may use. The job's count of threads is the least, over its ranks, of those cores divided by the ranks of that machine. It goes in the roster,
+- **How many.** Each rank says how many cores it may use. The job's count of threads is the least, over its ranks, of those cores divided by the ranks that have the same ones. It goes in the roster,
   since all must deal alike, and a replacement keeps to it.
-- **Sockets.** A worker has a socket on every rail, all with one port, which its rank's contact names. One port for all threads, steered by `SO_REUSEPORT` and a filter, would spare the roster.
+- **Sockets.** A worker has a socket on every rail, whose ports its rank's contact names. One port for all threads, steered by `SO_REUSEPORT` and a filter, would spare the roster.
   But a NIC's receive offload merges datagrams that have the same ports, and would hand two workers' to one.
 - **One window for each NIC.** The threads' carriers on a NIC share the coupled window's controller. It takes all their acknowledgements, and each busy thread may use an equal part. No thread waits for its lock.
 - **Several ranks a host.** A worker reaches the same worker of a neighbour by `poll_local` and `handle_local`, which the engine's tests use. The driver needs a pair of rings for each worker, and workers' heaps that neighbours can map.

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use std::os::fd::RawFd;
 use std::time::Duration;
 
-use graywire_engine::{CarrierKind, Network, Policy};
+use graywire_engine::{CarrierKind, MOST_WORKERS, Network, Policy};
 use graywire_store::Credentials;
 use graywire_sum::SumMode;
 use graywire_wire::{Key, MAX_RANKS, Rank};
@@ -76,6 +76,10 @@ pub struct Settings {
     pub server: Option<String>,
     /// The largest packet to send in direct mode, if less than the interface's.
     pub mtu: Option<usize>,
+    /// How many threads share a large collective's work, from 1 to 16, where each server has one rank. The job has
+    /// the least that any rank gives. By default that is the rank's share of its cores, up to 8, but 1 on the
+    /// loopback interface or with a range of `ports`.
+    pub threads: Option<usize>,
     /// The ports on which a rank may listen in direct mode. By default the kernel chooses.
     pub ports: Option<RangeInclusive<u16>>,
     /// The libfabric provider that carries direct mode's frames, such as `tcp`. By default UDP does.
@@ -164,6 +168,7 @@ impl Settings {
             interfaces: Vec::new(),
             server: None,
             mtu: None,
+            threads: None,
             ports: None,
             libfabric: None,
             rdma: RdmaSettings::default(),
@@ -225,6 +230,7 @@ impl Settings {
             interfaces: interfaces.split_terminator(',').map(|name| name.trim().into()).collect(),
             server: env.text("GRAYWIRE_SERVER"),
             mtu: env.get("GRAYWIRE_MTU")?,
+            threads: env.get("GRAYWIRE_THREADS")?,
             ports: env.ports("GRAYWIRE_PORTS")?,
             libfabric: env.text("GRAYWIRE_LIBFABRIC"),
             deadline: env.seconds("GRAYWIRE_DEADLINE")?.unwrap_or(base.deadline),
@@ -260,6 +266,7 @@ impl Settings {
             ("GRAYWIRE_INTERFACES", interfaces),
             ("GRAYWIRE_SERVER", show(&self.server)),
             ("GRAYWIRE_MTU", show(self.mtu)),
+            ("GRAYWIRE_THREADS", show(self.threads)),
             (
                 "GRAYWIRE_PORTS",
                 self.ports.as_ref().map(|it| format!("{}-{}", it.start(), it.end())),
@@ -332,6 +339,8 @@ impl Settings {
             "GRAYWIRE_CARRIER=verbs cannot be used with libfabric or the emulated fabric".into()
         } else if let Some(problem) = self.rdma.problem() {
             problem
+        } else if self.threads.is_some_and(|it| !(1..=1 + MOST_WORKERS).contains(&it)) {
+            format!("GRAYWIRE_THREADS must be from 1 to {}", 1 + MOST_WORKERS)
         } else {
             return Ok(());
         };

@@ -6,7 +6,13 @@
 //! higher target, so it acts only on a path that stands out.
 //!
 //! On a fabric that was declared it covers only the flows that cross oversubscribed uplinks, and its size is known.
+//!
+//! A rank's threads each have an endpoint on the NIC. Those share one controller, and each that is busy
+//! may use an equal part of its window.
 
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use graywire_wire::Time;
@@ -19,33 +25,75 @@ use crate::tuning::PRESUMED_SENDERS;
 /// More than any NIC has in flight.
 const MOST_BYTES: f32 = (1 << 30) as f32;
 
+/// What a NIC's endpoints have in common.
+struct Controller {
+    /// It is never waited for, so a thread that is stuck holds up no other.
+    throttle: Mutex<Throttle>,
+    /// What the throttle last gave.
+    bytes: AtomicUsize,
+    queueing_ns: AtomicU64,
+    /// How many endpoints await anything.
+    busy: AtomicUsize,
+}
+
 pub(crate) struct CoupledWindow {
-    throttle: Throttle,
+    controller: Arc<Controller>,
     /// What the flows have in flight and have asked to have acknowledged. A peer that is silent counts for nothing.
-    pub awaited_bytes: usize,
+    awaited_bytes: usize,
     was_limited: bool,
     pace: TokenBucket,
+    /// The window that the pace was set for.
+    paced_bytes: usize,
 }
 
 impl CoupledWindow {
     pub fn new(config: &TransportConfig) -> Self {
         let initial_bytes = config.initial_bytes() * usize::from(PRESUMED_SENDERS);
         let part = config.uplink_share_bytes().unwrap_or(initial_bytes) as f32 / MOST_BYTES;
-        Self {
-            throttle: Throttle::new(part, config.has_marks()),
-            awaited_bytes: 0,
-            was_limited: false,
-            pace: TokenBucket::default(),
-        }
+        let throttle = Throttle::new(part, config.has_marks());
+        Self::under(Arc::new(Controller {
+            bytes: ((throttle.part * MOST_BYTES) as usize).into(),
+            throttle: Mutex::new(throttle),
+            queueing_ns: 0.into(),
+            busy: 0.into(),
+        }))
     }
 
+    /// One for another endpoint on the same NIC.
+    pub fn sibling(&self) -> Self {
+        Self::under(Arc::clone(&self.controller))
+    }
+
+    fn under(controller: Arc<Controller>) -> Self {
+        let (paced_bytes, pace) = (controller.bytes.load(Relaxed), TokenBucket::default());
+        Self { controller, awaited_bytes: 0, was_limited: false, pace, paced_bytes }
+    }
+
+    /// The NIC's window.
+    pub fn whole_bytes(&self) -> usize {
+        self.controller.bytes.load(Relaxed)
+    }
+
+    /// This endpoint's part of it.
     pub fn bytes(&self) -> usize {
-        (self.throttle.part * MOST_BYTES) as usize
+        let sharers = self.controller.busy.load(Relaxed) + usize::from(self.awaited_bytes == 0);
+        if sharers > 1 { self.whole_bytes() / sharers } else { self.whole_bytes() }
+    }
+
+    /// Learns that a flow, which awaited so many bytes `before`, now awaits so many.
+    pub fn recount(&mut self, before: usize, after: usize) {
+        let was_busy = self.awaited_bytes > 0;
+        self.awaited_bytes = self.awaited_bytes + after - before;
+        match (was_busy, self.awaited_bytes > 0) {
+            (false, true) => _ = self.controller.busy.fetch_add(1, Relaxed),
+            (true, false) => _ = self.controller.busy.fetch_sub(1, Relaxed),
+            _ => {}
+        }
     }
 
     /// The queue that every flow met throughout the last round trip.
     pub fn queueing(&self) -> Duration {
-        self.throttle.queueing
+        Duration::from_nanos(self.controller.queueing_ns.load(Relaxed))
     }
 
     /// When a bulk frame may next be sent, unless an acknowledgement comes first.
@@ -73,14 +121,20 @@ impl CoupledWindow {
         if config.oversubscribed.is_some() {
             return;
         }
+        let Ok(mut throttle) = self.controller.throttle.try_lock() else { return };
         let frame = config.increase_bytes() as f32 / MOST_BYTES;
         let is_limited = std::mem::take(&mut self.was_limited);
-        if self.throttle.update(now, &Feedback { is_limited, ..feedback }, feedback.target, frame)
-            || feedback.lost > 0
-        {
-            let least = 4.0 * config.grain_bytes() as f32 / MOST_BYTES;
-            self.throttle.part = self.throttle.part.max(least);
-            let bytes = self.bytes();
+        let has_changed =
+            throttle.update(now, &Feedback { is_limited, ..feedback }, feedback.target, frame)
+                || feedback.lost > 0;
+        if has_changed {
+            throttle.part = throttle.part.max(4.0 * config.grain_bytes() as f32 / MOST_BYTES);
+            self.controller.bytes.store((throttle.part * MOST_BYTES) as usize, Relaxed);
+            self.controller.queueing_ns.store(throttle.queueing.as_nanos() as u64, Relaxed);
+        }
+        drop(throttle);
+        let bytes = self.bytes();
+        if std::mem::replace(&mut self.paced_bytes, bytes) != bytes || has_changed {
             self.pace.set(bytes, period, burst_bytes(bytes, period, feedback.target).min(bytes));
         }
     }

@@ -55,8 +55,9 @@ impl Scheduler {
     /// Brings the lists up to date after anything has happened to a sender.
     fn refile(&mut self, context: &mut FlowContext, id: FlowId, flow: &mut FlowEntry) {
         let (config, awaited_bytes) = (&context.config, flow.sender.awaited_bytes());
-        context.coupled.awaited_bytes += awaited_bytes;
-        context.coupled.awaited_bytes -= std::mem::replace(&mut flow.awaited_bytes, awaited_bytes);
+        context
+            .coupled
+            .recount(std::mem::replace(&mut flow.awaited_bytes, awaited_bytes), awaited_bytes);
         let turn = flow.sender.turn(config);
         let deadline = if turn.is_none() { flow.sender.deadline(config) } else { None };
         relist(&mut self.ready, id, &mut flow.turn, turn);
@@ -131,6 +132,12 @@ impl Endpoint {
             queued: 0,
             bottlenecks: BTreeSet::new(),
         }
+    }
+
+    /// Makes this endpoint, which has sent nothing yet, share its NIC's window with `other`. Together they
+    /// then take no more of a link than one would, and each may be on a thread of its own.
+    pub fn share_window_with(&mut self, other: &Self) {
+        self.context.coupled = other.context.coupled.sibling();
     }
 
     /// Ties the tags of every stream to `receiver`, which may be this endpoint, to one process. Both ends must be given

@@ -267,7 +267,7 @@ impl Sender {
         let (cut, serial) =
             self.progress.flight.transmit(now, now.max(context.link_free_at), place);
         self.active_at = now;
-        self.interleaved = config.interleaved_messages(context.coupled.bytes());
+        self.interleaved = config.interleaved_messages(context.coupled.whole_bytes());
         self.window.pace.charge(now, weight_bytes(config, cut));
         if self.is_coupled {
             context.coupled.handle_sent(now, weight_bytes(config, cut));

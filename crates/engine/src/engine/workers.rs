@@ -29,7 +29,11 @@ impl Engine {
             let endpoints = self.config.map.endpoints_of(self.config.rank).to_vec();
             self.effects.orders.push(index, Command::Start(endpoints, self.started));
         }
-        Some(Worker::new(index, &self.config, heap, now))
+        let mut worker = Worker::new(index, &self.config, heap, now);
+        for (index, own) in self.links.multipath.carriers().iter().enumerate() {
+            worker.carrier(index).share_window_with(own.frames());
+        }
+        Some(worker)
     }
 
     /// The next order, and the worker that it is for, counted in the order in which they were made.

@@ -167,6 +167,11 @@ impl Worker {
         (!self.is_silenced).then(|| self.carrier(index).poll_frame(now, out))?
     }
 
+    /// Whether a link, and not the processor, is what holds its pieces back.
+    pub fn is_link_bound(&self) -> bool {
+        self.links.is_link_bound()
+    }
+
     /// When to run the loop again if no input comes; in the past if there is work now.
     pub fn next_wake(&self) -> Time {
         match self.has_work || self.links.multipath.has_output() {

@@ -51,6 +51,7 @@ pub enum DriverInput {
     Moved(Process, usize, SocketAddr),
     /// The fault that the agent now reports for the interface of this index, and that verdict's version.
     Agent(usize, Option<LinkFault>, u64),
+    Report(Box<graywire_engine::Report>),
     /// The engine was given a command, and may have work.
     Nudge,
     /// The rank cannot go on.

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use graywire_engine::{Config, Detection, Engine, Network, NicMap};
+use graywire_engine::{CarrierKind, Config, Detection, Engine, Network, NicMap};
 use graywire_plan::Layout;
 use graywire_store::Client;
 use graywire_sum::with_default_floats;
@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use super::answers::{self, DriverCell};
 use super::bar::Bar;
 use super::core::{Core, CoreParts};
+use super::crew::Crew;
 use super::first_join::FirstJoin;
 use super::libfabric::Provider;
 use super::log::Log;
@@ -29,6 +30,7 @@ use crate::error::During;
 use crate::flight::Recorder;
 use crate::fork::{ProcessLocal, Unshared};
 use crate::join::bootstrap::Bootstrap;
+use crate::join::cores::{Cores, USUAL_THREADS};
 use crate::join::membership::{self, JobMembership, RankInfo};
 use crate::join::place::{self, Ended, Place};
 use crate::join::presence::{Presence, Task};
@@ -51,6 +53,8 @@ const SPIN: Duration = Duration::from_millis(2);
 /// A rank's sockets, and what it tells the job about them.
 struct Ports {
     sockets: Vec<DatagramSocket>,
+    /// The same for each worker that the job may turn out to have.
+    workers: Vec<Vec<DatagramSocket>>,
     ofi: Vec<graywire_ofi::Endpoint>,
     provider: Option<Provider>,
     liveness_connections: Vec<Unshared<TcpListener>>,
@@ -68,6 +72,8 @@ struct Map {
     nics: Arc<NicMap>,
     network: Network,
     route: Destination,
+    /// One for each worker.
+    worker_routes: Vec<Destination>,
     datagram_bytes: usize,
     spin: Duration,
 }
@@ -213,6 +219,20 @@ impl Ports {
             datagram_bytes = ofi.iter().map(|it| it.whole_bytes()).fold(datagram_bytes, usize::min);
             queue_bytes = graywire_ofi::QUEUE_BYTES;
         }
+        let is_plain =
+            settings.fabric.is_none() && provider.is_none() && policy.carrier == CarrierKind::Udp;
+        // A range has no ports to spare, and on the loopback interface ranks would rather share memory.
+        let usual = if is_exposed && range.is_none() { USUAL_THREADS } else { 1 };
+        let threads = if is_plain { settings.threads.unwrap_or(usual) } else { 1 };
+        let open = |_| {
+            let bind = |it: &Interface| ports::bind_one(it.address, range, DatagramSocket::bind);
+            let sockets = interfaces.iter().map(bind).collect::<std::io::Result<Vec<_>>>()?;
+            sockets.iter().for_each(|socket| socket.mark(settings.rdma.traffic_class));
+            let ports = sockets.iter().map(|it| Ok(it.address()?.port()));
+            ports.collect::<std::io::Result<Vec<_>>>().map(|ports| (sockets, ports))
+        };
+        let opened: std::io::Result<(Vec<_>, Vec<_>)> = (1..threads).map(open).collect();
+        let (workers, worker_ports) = opened.during("opening the workers' sockets")?;
         // A socket that listens on every interface is found by the one that reaches the master.
         let address = ControlSocket::specify(nics[preferred].ip(), &settings.master);
         let address = address.during("finding a route to the master")?;
@@ -230,10 +250,16 @@ impl Ports {
         let nonce = fresh_key()?.0;
         let rank_info = RankInfo {
             nonce,
-            contact: Contact { nics, liveness_connection: (address, port).into() },
+            contact: Contact {
+                nics,
+                liveness_connection: (address, port).into(),
+                workers: worker_ports,
+            },
             control: control_socket.address(),
             task: Task::own(&nonce),
             machine: join::host::machine(),
+            cores: Cores::own(),
+            threads: settings.threads,
             network: join::host::network_namespace(),
             server: membership::server(settings),
             rail_bits: prefix_bits.filter(|_| settings.interfaces.len() > 1),
@@ -246,6 +272,7 @@ impl Ports {
         let (here, rails) = (interface::all(), interface::rails(settings));
         let ports = Self {
             sockets,
+            workers,
             ofi,
             provider,
             liveness_connections,
@@ -271,7 +298,8 @@ impl Ports {
         if is_posing || self.rank_info.rail_bits.is_none() {
             return;
         }
-        for (socket, interface) in self.sockets.iter().zip(&self.interfaces) {
+        let threads = self.workers.iter().chain([&self.sockets]);
+        for (socket, interface) in threads.flat_map(|it| it.iter().zip(&self.interfaces)) {
             socket.leave_by(Some(&interface.name));
         }
     }
@@ -291,6 +319,7 @@ impl Map {
             nics: Arc::new(NicMap::one_each(Arc::new(layout))),
             network: attachment.network,
             route: Destination::Leaf(attachment.leaf, fabric.attachment(rank).0, attachment.port),
+            worker_routes: Vec::new(),
             datagram_bytes: rank_info.datagram_bytes,
             // The emulator needs the cores more, and its links take milliseconds.
             spin: Duration::ZERO,
@@ -298,18 +327,24 @@ impl Map {
     }
 
     fn of_membership(membership: &JobMembership, rank: Rank) -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let cores = Cores::own().count;
         let nics = Arc::new(membership.map());
-        let mut addresses = vec![SocketAddr::from(([0; 4], 0)); nics.endpoints() as usize];
-        for (rank, contact) in (0..).zip(membership.contacts()) {
-            for (&endpoint, &address) in nics.endpoints_of(rank).iter().zip(&contact.nics) {
-                addresses[endpoint as usize] = address;
+        let route = |sockets_of: &dyn Fn(&Contact) -> Vec<SocketAddr>| {
+            let mut addresses = vec![SocketAddr::from(([0; 4], 0)); nics.endpoints() as usize];
+            for (rank, contact) in (0..).zip(membership.contacts()) {
+                for (&endpoint, address) in nics.endpoints_of(rank).iter().zip(sockets_of(contact))
+                {
+                    addresses[endpoint as usize] = address;
+                }
             }
-        }
+            Destination::Direct(addresses)
+        };
+        let worker_route = |worker| route(&|it| it.worker_addresses(worker));
         Self {
+            route: route(&|it| it.nics.clone()),
+            worker_routes: (0..membership.workers()).map(worker_route).collect(),
             nics,
             network: membership.network(),
-            route: Destination::Direct(addresses),
             datagram_bytes: membership.datagram_bytes,
             spin: if membership.ranks_beside(rank) <= cores { SPIN } else { Duration::ZERO },
         }
@@ -327,7 +362,7 @@ impl Registration {
     ) -> Result<Driver, Error> {
         let Self { settings, own, ended, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
-        let Map { nics, network, route, datagram_bytes, spin } = map;
+        let Map { nics, network, route, worker_routes, datagram_bytes, spin } = map;
         let layout = nics.ranks().clone();
         let (key, Process { rank, incarnation }) = (bootstrap.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -396,13 +431,24 @@ impl Registration {
             policy: settings.policy,
             network,
         };
-        let (engine, verbs) = match verbs {
+        let (mut engine, verbs) = match verbs {
             Some(nics) => nics.start(config, peers.peer_view()),
             None => (
                 Engine::new(config, Arc::new(heap.clone()), peers.peer_view(), now()),
                 VerbsRails::default(),
             ),
         };
+        let (mut crew, workers) = (Crew::default(), worker_routes.len());
+        for (sockets, route) in ports.workers.into_iter().zip(worker_routes) {
+            let heap = SharedHeap::private(workers).during("making a worker's heap")?;
+            let mut sockets = SocketSet::new(sockets, nics.clone(), route, wiring, &heap)
+                .during("setting up epoll")?;
+            if settings.ports.is_none() {
+                sockets.vary_source_ports();
+            }
+            crew.add(&mut engine, (sockets, heap), inbox.clone(), !spin.is_zero())
+                .during("starting a worker's thread")?;
+        }
         let (log, size) = (Log::new(rank, nics.clone()), settings.size);
         let recorder = Recorder::new(&settings, key, own, &nics);
         let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);
@@ -413,6 +459,7 @@ impl Registration {
             restarts: Restarts::new(own, settings.join_timeout),
             bar: Bar::new(rank, local_ranks, placement),
             engine,
+            crew,
             sockets,
             verbs,
             reopener,

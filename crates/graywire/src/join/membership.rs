@@ -15,6 +15,7 @@ use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
 use super::absence::{self, Absence};
+use super::cores::Cores;
 use super::host::{digest, neighbourhood};
 use super::presence::Task;
 use super::{Countdown, decode, encode};
@@ -41,6 +42,9 @@ pub struct RankInfo {
     pub control: SocketAddr,
     pub task: Task,
     pub machine: u64,
+    pub cores: Cores,
+    /// How many threads it was told to have.
+    pub threads: Option<usize>,
     /// Its [network namespace](super::host::network_namespace).
     pub network: u64,
     pub server: u64,
@@ -76,7 +80,8 @@ struct RankSlot {
     /// Of its first process's nonce.
     mark: u32,
     contact: Contact,
-    machine: u32,
+    /// The number of its [set of cores](Cores::set).
+    cores: u32,
     server: u32,
 }
 
@@ -162,14 +167,24 @@ impl JobMembership {
         if let Some(odd) = rank_infos.iter().position(|it| it.libfabric != first.libfabric) {
             return Err(format!("ranks 0 and {odd} differ in GRAYWIRE_LIBFABRIC"));
         }
-        let (mut machines, mut servers) = (BTreeMap::new(), BTreeMap::new());
+        let (mut sets, mut servers) = (BTreeMap::new(), BTreeMap::new());
         let slots = rank_infos.iter().map(|rank_info| RankSlot {
             mark: rank_info.mark(),
             contact: rank_info.contact.clone(),
-            machine: number(&mut machines, rank_info.machine),
+            cores: number(&mut sets, rank_info.cores.set),
             server: number(&mut servers, rank_info.server),
         });
-        let slots = Vec::from_iter(slots);
+        let mut slots = Vec::from_iter(slots);
+        let mut sharers = vec![0; sets.len()];
+        slots.iter().for_each(|slot| sharers[slot.cores as usize] += 1);
+        let workers = |(it, slot): (&RankInfo, &RankSlot)| {
+            let threads = it.threads.unwrap_or(it.cores.count / sharers[slot.cores as usize]);
+            threads.saturating_sub(1).min(it.contact.workers.len())
+        };
+        // Workers cannot reach a neighbour's memory, and such ranks share a call's work already.
+        let is_each_alone = servers.len() == slots.len() && slots.len() > 1;
+        let workers = rank_infos.iter().zip(&slots).map(workers).min().filter(|_| is_each_alone);
+        slots.iter_mut().for_each(|slot| slot.contact.workers.truncate(workers.unwrap_or(0)));
         let least =
             |of: fn(&RankInfo) -> usize| rank_infos.iter().map(of).min().unwrap_or_default();
         let queue_bytes = least(|rank_info| rank_info.queue_bytes);
@@ -202,6 +217,11 @@ impl JobMembership {
                 .into())
         } else if self.slots[rank as usize].contact.nics.len() != rank_info.contact.nics.len() {
             Err(format!("rank {rank} had another number of interfaces when the job began"))
+        } else if self.workers() > rank_info.contact.workers.len() {
+            Err(format!(
+                "the job's ranks have {0} threads each; set GRAYWIRE_THREADS={0}",
+                1 + self.workers()
+            ))
         } else if self.libfabric != rank_info.libfabric {
             Err("the job began with another GRAYWIRE_LIBFABRIC".into())
         } else if self.contacts().any(|it| it.nics.is_empty()) {
@@ -229,7 +249,7 @@ impl JobMembership {
 
     /// Ranks of a server that have the same address share a NIC.
     pub fn map(&self) -> NicMap {
-        let interfaces = |(rank, Contact { nics, liveness_connection }): (usize, &Contact)| {
+        let interfaces = |(rank, Contact { nics, liveness_connection, .. }): (usize, &Contact)| {
             // The loopback has no link to share, so ranks that have nothing else each stand for a NIC.
             let name = |(rail, nic): (usize, &SocketAddr)| {
                 let dead_rail = nic.ip().is_unspecified().then_some(rail);
@@ -269,10 +289,15 @@ impl JobMembership {
         self.slots.iter().map(|slot| &slot.contact)
     }
 
-    /// How many ranks compete for the cores of `rank`'s machine.
+    /// How many workers every rank has.
+    pub fn workers(&self) -> usize {
+        self.contacts().next().map_or(0, |it| it.workers.len())
+    }
+
+    /// How many ranks compete for `rank`'s cores.
     pub fn ranks_beside(&self, rank: Rank) -> usize {
-        let machine = self.slots[rank as usize].machine;
-        self.slots.iter().filter(|slot| slot.machine == machine).count()
+        let cores = self.slots[rank as usize].cores;
+        self.slots.iter().filter(|slot| slot.cores == cores).count()
     }
 }
 
@@ -289,9 +314,17 @@ pub struct Contact {
     pub nics: Vec<SocketAddr>,
     /// Where it takes liveness connections on the interface that it prefers. The others have the same port.
     pub liveness_connection: SocketAddr,
+    /// Each worker's port on each of those interfaces.
+    pub workers: Vec<Vec<u16>>,
 }
 
 impl Contact {
+    /// The sockets of its worker of this index.
+    pub fn worker_addresses(&self, worker: usize) -> Vec<SocketAddr> {
+        let ports = self.workers.get(worker).into_iter().flatten();
+        self.nics.iter().zip(ports).map(|(nic, &port)| (nic.ip(), port).into()).collect()
+    }
+
     /// Where it takes liveness connections on each of its interfaces.
     pub fn liveness_addresses(&self) -> Vec<SocketAddr> {
         let at = |nic: &SocketAddr| match nic.ip().is_unspecified() {
@@ -314,10 +347,16 @@ mod tests {
         RankInfo {
             nonce: [nonce; 16],
             libfabric: None,
-            contact: Contact { nics: vec![address], liveness_connection: address },
+            contact: Contact {
+                nics: vec![address],
+                liveness_connection: address,
+                workers: Vec::new(),
+            },
             control: address,
             task: Task::own(&[nonce]),
             machine: 0,
+            cores: Cores::default(),
+            threads: None,
             network: 0,
             server: nonce.into(),
             rail_bits: Some(24),

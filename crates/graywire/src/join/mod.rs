@@ -12,6 +12,7 @@
 pub mod absence;
 pub mod bootstrap;
 mod build;
+pub mod cores;
 mod countdown;
 pub mod host;
 mod kit;

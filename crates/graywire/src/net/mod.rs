@@ -16,7 +16,7 @@ mod splice;
 
 use std::net::SocketAddr;
 
-use graywire_engine::{EndpointId, Engine, FrameCarrier, Outbound};
+use graywire_engine::{EndpointId, Engine, FrameCarrier, Outbound, Worker};
 use graywire_wire::datagram::{self, Addressee, CarrierStalls, Envelope, Gaps};
 use graywire_wire::frame::{KEEPALIVE_BYTES, MAX_OVERHEAD_BYTES};
 use graywire_wire::{Key, Rank, Time};
@@ -40,6 +40,16 @@ pub trait Carriers {
 }
 
 impl Carriers for Engine {
+    fn carrier(&mut self, index: usize) -> &mut FrameCarrier {
+        self.carrier(index)
+    }
+
+    fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound> {
+        self.poll_outbound(now, index, out)
+    }
+}
+
+impl Carriers for Worker {
     fn carrier(&mut self, index: usize) -> &mut FrameCarrier {
         self.carrier(index)
     }

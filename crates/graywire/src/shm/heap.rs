@@ -92,6 +92,16 @@ impl SharedHeap {
         let (shared, file) = Mapping::create(bytes.min(file_size) as usize)?;
         let private = (ranks == 1).then(|| Mapping::private(bytes as usize).ok());
         let mapping = private.flatten().unwrap_or(shared);
+        Ok((Self::on(mapping)?, file))
+    }
+
+    /// A heap that no neighbour can map, for one of a rank's so many `workers`.
+    pub fn private(workers: usize) -> io::Result<Self> {
+        let (address_space, _) = getrlimit(Resource::RLIMIT_AS)?;
+        Self::on(Mapping::private(((address_space / 4).min(1 << 40) / workers as u64) as usize)?)
+    }
+
+    fn on(mapping: Mapping) -> io::Result<Self> {
         if !mapping.covers(0, HEADER_BYTES) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
@@ -102,7 +112,7 @@ impl SharedHeap {
             free_lists: Mutex::new(FreeLists { frontier: HEADER_BYTES, ..FreeLists::default() }),
             adoptable: Mutex::default(),
         };
-        Ok((Self(Arc::new(inner)), file))
+        Ok(Self(Arc::new(inner)))
     }
 
     pub fn mapping(&self) -> &Mapping {
