@@ -40,7 +40,10 @@ impl Link {
                 repath: false,
                 scale: Default::default(),
             };
-            FrameCarrier::new(config, Monitoring::Off, &map, Arc::new(PrivateHeap), Time::ZERO)
+            let heap = Arc::new(PrivateHeap);
+            let mut end = FrameCarrier::new(config, Monitoring::Off, &map, heap, Time::ZERO);
+            end.allow_trains();
+            end
         };
         let (ends, random) = ([0, 1].map(end), fastrand::Rng::with_seed(1));
         Self { ends, now: Time::ZERO, frames: Vec::new(), is_cut: false, loss, random }

@@ -31,6 +31,7 @@ impl Switch {
             }
             FrameKind::Broadcast => return self.audience(port, &frame),
             FrameKind::Data
+            | FrameKind::Train
             | FrameKind::PathCheck
             | FrameKind::Ack
             | FrameKind::HostProbe

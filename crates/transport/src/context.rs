@@ -35,6 +35,8 @@ pub(crate) struct FlowContext {
     pub arrived_at: Time,
     pub detours: Detours,
     pub outage: Outage,
+    /// Whether the driver carries trains.
+    pub allows_trains: bool,
     pub coupled: CoupledWindow,
     pub queue_target: QueueTarget,
     /// How much longer than their paths' round trips bulk messages have lately taken, smoothed.

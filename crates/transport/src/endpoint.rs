@@ -26,6 +26,7 @@ use crate::segment::Segment;
 use crate::sender::Sender;
 use crate::shares::CreditAllocator;
 use crate::signer::{Signer, StreamId};
+use crate::train::{Departure, TrainFrame};
 use crate::{
     Counters, FlowId, Heap, MAX_BODY_BYTES, Outbound, Queue, TransportConfig, TransportEvent,
     TransportMessage,
@@ -96,6 +97,8 @@ pub struct Endpoint {
     scheduler: Scheduler,
     acks_due: VecDeque<FlowId>,
     held: DelayedAcks,
+    /// The train of which the driver has taken only some frames.
+    departure: Option<Departure>,
     queued: u64,
     /// The peers whose links are a bottleneck.
     bottlenecks: BTreeSet<Rank>,
@@ -121,6 +124,7 @@ impl Endpoint {
                 waiting: Duration::ZERO,
                 detours: Default::default(),
                 outage: Default::default(),
+                allows_trains: false,
                 coupled: CoupledWindow::new(&config),
                 queue_target: Default::default(),
             },
@@ -129,6 +133,7 @@ impl Endpoint {
             scheduler: Scheduler::default(),
             acks_due: VecDeque::new(),
             held: DelayedAcks::default(),
+            departure: None,
             queued: 0,
             bottlenecks: BTreeSet::new(),
         }
@@ -138,6 +143,11 @@ impl Endpoint {
     /// then take no more of a link than one would, and each may be on a thread of its own.
     pub fn share_window_with(&mut self, other: &Self) {
         self.context.coupled = other.context.coupled.sibling();
+    }
+
+    /// Lets large messages go as trains, which only a driver that sends straight to the peer can carry.
+    pub fn allow_trains(&mut self) {
+        self.context.allows_trains = true;
     }
 
     /// Ties the tags of every stream to `receiver`, which may be this endpoint, to one process. Both ends must be given
@@ -235,14 +245,16 @@ impl Endpoint {
                 });
             });
         }
+        self.departure.take_if(|it| tokens.contains(&it.token));
         tokens
     }
 
-    /// Takes a `Data` or `Ack` frame.
+    /// Takes a `Data`, `Train` or `Ack` frame.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
         let taken = match frame.kind {
             _ if frame.destination != self.context.config.rank => None,
             FrameKind::Data | FrameKind::PathCheck => self.handle_segment(now, frame),
+            FrameKind::Train => self.handle_train(now, frame),
             FrameKind::Ack if is_ack_copy(frame.body) => self.handle_copy(now, frame.body),
             FrameKind::Ack => self.handle_ack(now, frame.source, frame.body, true),
             _ => None,
@@ -275,9 +287,27 @@ impl Endpoint {
         if receiver.stream() != stream {
             receiver.follow(context, stream);
         }
+        let urgency = receiver.handle(now, context, segment, frame);
+        self.follow_arrival(now, id, urgency);
+        Some(())
+    }
+
+    /// Likewise. A train never begins a stream, so only a receiver that exists can want one.
+    fn handle_train(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
+        let (id, part) =
+            (FlowId { peer: frame.source, urgent: false }, TrainFrame::parse(frame.body)?);
+        let urgency =
+            self.receivers.get_mut(&id)?.handle_train(now, &mut self.context, &part, frame)?;
+        if urgency != AckUrgency::Nothing {
+            self.follow_arrival(now, id, urgency);
+        }
+        Some(())
+    }
+
+    fn follow_arrival(&mut self, now: Time, id: FlowId, urgency: AckUrgency) {
         self.held.handle_segment(now);
-        let until = now + context.config.max_ack_delay();
-        match receiver.handle(now, context, segment, frame) {
+        let until = now + self.context.config.max_ack_delay();
+        match urgency {
             AckUrgency::Nothing => {}
             AckUrgency::Soon => self.held.hold(until, id, false),
             AckUrgency::OnceIdle => self.held.hold(until, id, true),
@@ -288,7 +318,6 @@ impl Endpoint {
                 self.with_sender(FlowId { urgent, ..id }, |sender, _| sender.hurry());
             }
         }
-        Some(())
     }
 
     fn handle_ack(&mut self, now: Time, peer: Rank, body: &[u8], is_straight: bool) -> Option<()> {
@@ -330,6 +359,11 @@ impl Endpoint {
 
     /// As [`poll_frame`](Self::poll_frame), but a large payload is not copied.
     pub fn poll_outbound(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<Outbound> {
+        if let Some(departure) = &mut self.departure {
+            let (frame, is_last) = departure.write(out);
+            self.departure.take_if(|_| is_last);
+            return Some(frame);
+        }
         if let Some(id) = self.acks_due.take_next() {
             return self.write_ack(id, out);
         }
@@ -341,6 +375,15 @@ impl Endpoint {
         } else {
             None
         };
+        let has_train = |id: &FlowId| {
+            self.senders.get(id).is_some_and(|it| it.sender.has_train(now, &self.context))
+        };
+        // A train's datagrams are full, so an acknowledgement gains nothing by going with one.
+        if let Some(id) = next.filter(has_train).filter(|_| !self.held.is_overdue(now)) {
+            self.departure = Some(self.with_sender(id, |sender, it| sender.poll_train(now, it))??);
+            self.held.handle_segment(now);
+            return self.poll_outbound(now, data, out);
+        }
         // One that shares a datagram goes in front, since only a datagram's end can be sent by reference.
         if let Some(id) = self.held.due(now, next.map(|id| id.peer)) {
             return self.write_ack(id, out);
@@ -480,7 +523,10 @@ impl Endpoint {
 
     /// When `poll_frame` next has something to do with this `data`; in the past if it has now.
     pub fn next_wake(&self, data: bool) -> Time {
-        if !self.acks_due.is_empty() || self.context.detours.has_output() {
+        if !self.acks_due.is_empty()
+            || self.departure.is_some()
+            || self.context.detours.has_output()
+        {
             return Time::ZERO;
         }
         let deadline = self.next_deadline().map_or(Time::NEVER, |(deadline, _)| deadline);

@@ -13,6 +13,7 @@
 //! | Module | Mechanism |
 //! |---|---|
 //! | `segment`, `ack`, `signer` | The two frames, and how they are authenticated |
+//! | `train` | A whole message at once, under one tag |
 //! | `outbox` | Cuts messages into segments |
 //! | `outbound` | Spares a large payload the copy into its frame |
 //! | `heap` | Where arriving messages are put |
@@ -57,6 +58,7 @@ mod sender;
 mod shares;
 mod signer;
 mod throttle;
+mod train;
 mod tuning;
 mod window;
 

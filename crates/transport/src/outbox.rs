@@ -69,6 +69,11 @@ impl Outbox {
         Some(message.order + (company * self.offset / message.message.body.len().max(1)) as u64)
     }
 
+    /// The message that the next cut will begin, unless one is partly cut.
+    pub fn unbegun(&self) -> Option<&QueuedMessage> {
+        self.messages.get(self.cursor).filter(|_| self.offset == 0)
+    }
+
     /// Takes up to `limit_bytes` from the upcoming message. The first of several cuts takes `opening_bytes` less, if
     /// the last has room for them.
     pub fn cut(&mut self, limit_bytes: usize, opening_bytes: usize) -> Option<SegmentRef> {

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use graywire_wire::{Direction, Frame, Rank, Time};
 
 use crate::ack::Grant;
@@ -14,6 +15,7 @@ use crate::context::FlowContext;
 use crate::segment::{MessageHeader, Segment};
 use crate::shares::Claim;
 use crate::signer::StreamId;
+use crate::train::{Arrival, Manifest, TrainFrame};
 use crate::tuning::PRESUMED_SENDERS;
 use crate::{
     Block, HEAD_BYTES, Recovery, TransportConfig, TransportEvent, TransportMessage, base_rtt, path,
@@ -34,6 +36,7 @@ struct Early {
 }
 
 /// Whether a segment calls for an acknowledgement, beyond any that is already due.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum AckUrgency {
     Nothing,
     /// With the next frame that goes that way, or after a moment.
@@ -49,6 +52,7 @@ pub(crate) struct Receiver {
     urgent: bool,
     expected: u64,
     assembly: Option<Assembly>,
+    train: Option<Box<Arrival>>,
     /// Entry `n` is segment `expected + n`.
     early: VecDeque<Option<Early>>,
     /// The serial of the latest frame.
@@ -76,6 +80,7 @@ impl Receiver {
             urgent,
             expected: context.signer.origin(stream),
             assembly: None,
+            train: None,
             early: VecDeque::new(),
             echo: u16::MAX,
             path: 0,
@@ -117,25 +122,83 @@ impl Receiver {
         segment: &Segment<'_>,
         frame: &Frame<'_>,
     ) -> AckUrgency {
-        let marked = frame.congested;
-        let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
-        if skipped > 0 && !marked && self.marked == 0 {
-            context.note_loss(self.stream.source, Direction::Down, skipped as u32);
-        }
-        (self.echo, self.path, self.wants_detour) = (segment.serial, frame.path, segment.detour);
-        self.arrived_at = now.min(context.arrived_at);
-        self.largest_bytes = self.largest_bytes.max(segment.payload.len());
-        self.arrivals = self.arrivals.saturating_add(1);
-        self.marked = self.marked.saturating_add(marked.into());
-        if !self.urgent {
-            context.shares.count(now, &mut self.claim, segment.payload.len(), segment.backlogged);
-        }
+        let skipped = self.note_arrival(now, context, segment, frame, (1, segment.payload.len()));
         let is_new = !segment.bare && self.accept(context, segment);
         context.counters.frames_discarded += u64::from(!segment.bare && !is_new);
         if self.ack_due || !segment.ask && skipped <= 0 {
             return AckUrgency::Nothing;
         }
         self.answer(&context.config, segment, is_new && skipped == 0)
+    }
+
+    /// Takes a frame of a train, and says what that calls for. `None` if it ends one whose tag is wrong.
+    pub fn handle_train(
+        &mut self,
+        now: Time,
+        context: &mut FlowContext,
+        part: &TrainFrame<'_>,
+        frame: &Frame<'_>,
+    ) -> Option<AckUrgency> {
+        let is_wanted = |(it, _): &(Manifest, _)| {
+            let ahead = it.number.wrapping_sub(self.expected);
+            it.stream == self.stream.id && ahead < span_segments(&context.config) as u64
+        };
+        if let Some((manifest, tag)) = part.opening.filter(is_wanted) {
+            let block = context.heap.allocate(manifest.message.body_bytes as usize);
+            self.train = Some(Box::new(Arrival { manifest, tag, block, next: 0 }));
+        }
+        let is_taken = self.train.as_mut().is_some_and(|it| it.add(part));
+        context.counters.frames_discarded += u64::from(!is_taken);
+        let Some(train) = self.train.take_if(|it| it.is_whole()) else {
+            return Some(AckUrgency::Nothing);
+        };
+        let Arrival { manifest, tag, block, .. } = *train;
+        let body = block.freeze(manifest.message.body_bytes as usize);
+        context
+            .signer
+            .train(self.stream, manifest.number, &manifest.fields(), &body)
+            .verify(&tag)
+            .ok()?;
+        let frames = manifest.frames();
+        if manifest.number != self.expected || self.assembly.is_some() || !self.early.is_empty() {
+            let each = |index| self.handle(now, context, &manifest.segment(index, &body), frame);
+            return (0..frames).map(each).max();
+        }
+        let first = manifest.segment(0, &body);
+        let skipped = self.note_arrival(now, context, &first, frame, (frames as u16, body.len()));
+        self.largest_bytes = self.largest_bytes.max(manifest.segment(1, &body).payload.len());
+        self.expected = self.expected.wrapping_add(frames as u64);
+        self.deliver(context, TransportMessage { head: manifest.message.head, body: body.clone() });
+        Some(match self.ack_due {
+            true => AckUrgency::Nothing,
+            false => self.answer(&context.config, &first, skipped == 0),
+        })
+    }
+
+    /// Counts so many frames and bytes, from `segment` on, and returns how many serials they skipped.
+    fn note_arrival(
+        &mut self,
+        now: Time,
+        context: &mut FlowContext,
+        segment: &Segment<'_>,
+        frame: &Frame<'_>,
+        (frames, bytes): (u16, usize),
+    ) -> i16 {
+        let marked = frame.congested;
+        let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
+        if skipped > 0 && !marked && self.marked == 0 {
+            context.note_loss(self.stream.source, Direction::Down, skipped as u32);
+        }
+        self.echo = segment.serial.wrapping_add(frames).wrapping_sub(1);
+        (self.path, self.wants_detour) = (frame.path, segment.detour);
+        self.arrived_at = now.min(context.arrived_at);
+        self.largest_bytes = self.largest_bytes.max(segment.payload.len());
+        self.arrivals = self.arrivals.saturating_add(frames.into());
+        self.marked = self.marked.saturating_add(marked.into());
+        if !self.urgent {
+            context.shares.count(now, &mut self.claim, bytes, segment.backlogged);
+        }
+        skipped
     }
 
     /// When to acknowledge `segment`, which `is_next` if it was new and followed no gap.
@@ -218,7 +281,7 @@ impl Receiver {
         let MessageHeader { body_bytes, head } = opening;
         let body_bytes = body_bytes as usize;
         if body_bytes == 0 {
-            self.deliver(context, TransportMessage { head, body: bytes::Bytes::new() });
+            self.deliver(context, TransportMessage { head, body: Bytes::new() });
         } else if body_bytes == payload.len()
             && let Some(body) = context.heap.adopt(payload)
         {

@@ -16,6 +16,7 @@ use crate::path::PathSelector;
 use crate::rtt::RttEstimator;
 use crate::segment::{MessageHeader, Segment};
 use crate::signer::StreamId;
+use crate::train::{self, Departure, Manifest};
 use crate::window::CongestionWindow;
 use crate::{FlowId, HEAD_BYTES, Outbound, Recovery, TransportConfig, TransportEvent};
 
@@ -88,6 +89,8 @@ pub(crate) struct Sender {
     delay_wait: Duration,
     /// Whether it has been [hurried](Self::hurry) since its last answer.
     was_hurried: bool,
+    /// How many more frames must go one by one, with no loss, before a train may.
+    probation_frames: u32,
 }
 
 impl Sender {
@@ -111,6 +114,7 @@ impl Sender {
             least_wait: Duration::ZERO,
             delay_wait: Duration::ZERO,
             was_hurried: false,
+            probation_frames: 0,
         }
     }
 
@@ -296,6 +300,7 @@ impl Sender {
         };
         context.counters.frames_sent += 1;
         self.repeats += (f32::from(reason == Reason::Repair) - self.repeats) / 1024.0;
+        self.probation_frames = self.probation_frames.saturating_sub(1);
         match reason {
             Reason::New => context.counters.bytes_sent += u64::from(cut.bytes),
             Reason::Repair | Reason::Probe => context.counters.frames_resent += u64::from(!bare),
@@ -313,6 +318,80 @@ impl Sender {
             ),
             payload: segment.leaves_hole().then(|| self.outbox.share(cut)),
         })
+    }
+
+    /// Whether its turn can be a whole message, as a train. That takes a flow on which nothing is amiss,
+    /// and windows beside which a message is small.
+    pub fn has_train(&self, now: Time, context: &FlowContext) -> bool {
+        let (config, StreamState { flight, receiver, unanswered_probes, .. }) =
+            (&context.config, &self.progress);
+        let is_sound = context.allows_trains
+            && !self.id.urgent
+            && config.recovery == Recovery::Selective
+            && config.interleaved_messages(context.coupled.whole_bytes()) == 0
+            && (self.probation_frames, *unanswered_probes, self.probe_due) == (0, 0, false)
+            && receiver.is_some()
+            && flight.repair().is_none()
+            && !context.outage.is_on(now)
+            && !context.mtus.contains_key(&self.id.peer);
+        is_sound
+            && self.outbox.unbegun().is_some_and(|it| {
+                let (bytes, (first, end)) = (it.message.body.len(), flight.places());
+                let most_bytes =
+                    (self.window.bytes().min(context.coupled.bytes()) / 2).min(train::MOST_BYTES);
+                it.kind == FrameKind::Data
+                    && (config.frame_bytes + 1..=most_bytes).contains(&bytes)
+                    && (end - first) as usize + bytes / config.frame_bytes < span_segments(config)
+            })
+    }
+
+    /// Counts as sent the train that it [has](Self::has_train), and tags it.
+    pub fn poll_train(&mut self, now: Time, context: &mut FlowContext) -> Option<Departure> {
+        let QueuedMessage { token, message, .. } = self.outbox.unbegun()?;
+        let (token, head, body) = (*token, message.head, message.body.clone());
+        let (config, StreamState { stream, origin, flight, .. }) =
+            (&context.config, &mut self.progress);
+        if flight.flying_bytes() == 0 {
+            self.awaited_since = now;
+        }
+        let (mut first, mut frames, flying_bytes) = (None, 0, flight.flying_bytes());
+        while let Some(cut) =
+            self.outbox.cut(config.frame_bytes, train::OPENING_BYTES.min(config.frame_bytes / 2))
+        {
+            let place = flight.push(cut, weight_bytes(config, cut));
+            let (_, serial) = flight.transmit(now, now.max(context.link_free_at), place);
+            first = first.or(Some((place, serial, cut.bytes)));
+            frames += 1;
+            if cut.last {
+                break;
+            }
+        }
+        let ((place, serial, first_bytes), weight_bytes) =
+            (first?, flight.flying_bytes() - flying_bytes);
+        let manifest = Manifest {
+            number: origin.wrapping_add(place),
+            serial,
+            stream: stream.id,
+            backlogged: flight.flying_bytes() + self.outbox.uncut_bytes()
+                > self.window.even_bytes(),
+            detour: context.detours.is_wanted(self.id.peer),
+            message: MessageHeader { body_bytes: body.len() as u32, head },
+            first_bytes: first_bytes as u16,
+            frame_bytes: config.frame_bytes as u16,
+        };
+        let stream = *stream;
+        (self.active_at, self.interleaved, self.progress.unasked_bytes) = (now, 0, 0);
+        self.repeats *= 1.0 - (frames as f32 / 1024.0).min(1.0);
+        self.window.pace.charge(now, weight_bytes);
+        if self.is_coupled {
+            context.coupled.handle_sent(now, weight_bytes);
+        }
+        context.counters.frames_sent += frames;
+        context.counters.bytes_sent += body.len() as u64;
+        let path = if config.repath { self.path.choose(now, 0) } else { 0 };
+        let tag =
+            context.signer.train(stream, manifest.number, &manifest.fields(), &body).finalize();
+        Some(Departure { token, stream, path, manifest, tag, body, next: 0 })
     }
 
     /// A padded frame, if the search for the path's MTU wants one. The next acknowledgement tells its fate.
@@ -415,6 +494,9 @@ impl Sender {
         let flying_bytes = flight.flying_bytes();
         let news = flight.acknowledge(expected, ack, context.config.recovery);
         self.probe_due &= flight.flying_bytes() > 0;
+        if news.lost > 0 {
+            self.probation_frames = train::CLEAN_FRAMES;
+        }
         for (token, queued_at) in (0..news.delivered).filter_map(|_| self.outbox.deliver()) {
             context.events.push_back(TransportEvent::Delivered(token));
             if !self.id.urgent {

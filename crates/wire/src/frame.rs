@@ -47,6 +47,9 @@ pub enum FrameKind {
     Broadcast = 9,
     /// As `Data`, for a message that only tests a path. It has no payload, so it may enter a faulty link.
     PathCheck = 10,
+    /// Part of a message that has one tag over all its frames, so the CRC covers only the header. Only
+    /// direct mode has these.
+    Train = 11,
 }
 
 impl FrameKind {
@@ -64,6 +67,7 @@ impl FrameKind {
             8 => Self::MiniProbe,
             9 => Self::Broadcast,
             10 => Self::PathCheck,
+            11 => Self::Train,
             _ => return None,
         })
     }
@@ -104,7 +108,7 @@ impl<'a> Frame<'a> {
             return (bytes == MINI_PROBE).then_some(mini_probe);
         };
         let (header, body) = covered.split_first_chunk::<HEADER_BYTES>()?;
-        (crc32c(covered) == u32::from_le_bytes(*check)).then_some(Self {
+        (check_of(covered, &[]) == u32::from_le_bytes(*check)).then_some(Self {
             kind: FrameKind::of(header)?,
             congested: header[1] & CONGESTED != 0,
             path: path_of(header),
@@ -189,10 +193,7 @@ pub fn seal_around(
     out[2..4].copy_from_slice(&(source as u16).to_le_bytes());
     out[4..6].copy_from_slice(&(destination as u16).to_le_bytes());
     let written = HEADER_BYTES + body_bytes;
-    let mut check = crc32c(&out[..written]);
-    if !rest.is_empty() {
-        check = extend(check, rest);
-    }
+    let check = check_of(&out[..written], rest);
     out[written + rest.len()..][..TRAILER_BYTES].copy_from_slice(&check.to_le_bytes());
     written + rest.len() + TRAILER_BYTES
 }
@@ -249,8 +250,18 @@ pub fn set_train(probe: &mut [u8], count: u16) {
     }
 }
 
+/// The CRC of a frame that begins with `start` and goes on with `rest`.
+#[inline]
+fn check_of(start: &[u8], rest: &[u8]) -> u32 {
+    match (start.first_chunk::<HEADER_BYTES>(), rest) {
+        (Some(header), _) if header[0] == FrameKind::Train as u8 => crc32c(header),
+        (_, []) => crc32c(start),
+        _ => extend(crc32c(start), rest),
+    }
+}
+
 fn write_check(frame: &mut [u8]) {
     if let Some((covered, check)) = frame.split_last_chunk_mut::<TRAILER_BYTES>() {
-        *check = crc32c(covered).to_le_bytes();
+        *check = check_of(covered, &[]).to_le_bytes();
     }
 }

@@ -81,7 +81,7 @@ impl Forger {
                 let addresses = [source, destination].map(u32::to_le_bytes);
                 *tag = KEY.tag("bulletin", &[addresses.as_flattened(), fields]).to_le_bytes();
             }
-            FrameKind::Probe | FrameKind::MiniProbe | FrameKind::Background => {}
+            FrameKind::Probe | FrameKind::MiniProbe | FrameKind::Background | FrameKind::Train => {}
         }
         checksum(frame)
     }

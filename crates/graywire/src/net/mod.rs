@@ -187,6 +187,9 @@ impl UdpNic {
         most_bytes: usize,
     ) -> bool {
         let (mut more, mut bytes) = (false, 0);
+        if matches!(route, Destination::Direct(_)) {
+            engine.carrier(index).allow_trains();
+        }
         if !self.is_blocked() {
             self.batch.set_receipt(self.cable.gaps.receipt());
             more = self.batch.fill(&self.source_ports, |out| {
