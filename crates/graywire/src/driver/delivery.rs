@@ -57,6 +57,10 @@ impl Driver {
         while self.command(attempt) == Ok(None) {
             std::thread::sleep(Duration::from_millis(1));
         }
+        // A worker may be in the middle of reading one piece.
+        while self.inspect(|engine| engine.is_copying_out(group)) == Ok(true) {
+            std::thread::sleep(Duration::from_micros(100));
+        }
     }
 
     /// Lets a send or a receive last `time` more at most.
