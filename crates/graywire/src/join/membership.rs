@@ -373,6 +373,23 @@ mod tests {
         assert_ne!(key_of(1), key_of(2));
     }
 
+    #[test]
+    fn the_job_has_the_threads_that_its_poorest_rank_has_cores_for() {
+        let rank = |nonce, count, set| {
+            let mut it = RankInfo { cores: Cores { count, set }, ..rank_info(nonce) };
+            it.contact.workers = vec![vec![9]; 7];
+            it
+        };
+        let workers = |ranks: &[RankInfo]| JobMembership::of(ranks).unwrap().workers();
+        assert_eq!(workers(&[rank(0, 64, 0), rank(1, 3, 1)]), 2);
+        assert_eq!(workers(&[rank(0, 64, 0), rank(1, 64, 1)]), 7);
+        assert_eq!(workers(&[rank(0, 4, 0), rank(1, 4, 0)]), 1, "they compete for those cores");
+        assert_eq!(workers(&[rank(0, 1, 0), rank(1, 1, 0)]), 0);
+        assert_eq!(workers(&[rank(0, 8, 0), RankInfo { threads: Some(1), ..rank(1, 8, 1) }]), 0);
+        let job = JobMembership::of(&[rank(0, 3, 0), rank(1, 3, 1)]).unwrap();
+        assert!(job.admit(1, &rank_info(1)).is_err_and(|it| it.contains("GRAYWIRE_THREADS=3")));
+    }
+
     /// As on a store that has gone back to when only that rank had come.
     #[test]
     fn nor_do_runs_that_share_only_rank_0s_claim() {
