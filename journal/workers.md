@@ -74,3 +74,27 @@ no design can give back memory that is being read. Pieces are copies, so no NIC 
   But a NIC's receive offload merges datagrams that have the same ports, and would hand two workers' to one.
 - **One window for each NIC.** The threads' carriers on a NIC share the coupled window's controller. It takes all their acknowledgements, and each busy thread may use an equal part. No thread waits for its lock.
 - **Several ranks a host.** A worker reaches the same worker of a neighbour by `poll_local` and `handle_local`, which the engine's tests use. The driver needs a pair of rings for each worker, and workers' heaps that neighbours can map.
+
+## What each step gained
+
+`benchmarks/race`, the Rust library, `bf16` but for 4 KiB of `f32`, on a quiet machine. Each figure is the median of three alternating runs, with their range, in ms.
+
+The seams alone changed nothing that the noise lets one see, though 2 x 4 is too noisy to exclude a fifth:
+
+| | Before | After |
+|---|--:|--:|
+| 4 x 1, 4 KiB | 0.174 (0.169 to 0.192) | 0.178 (0.178 to 0.178) |
+| 4 x 1, 1 MiB | 2.59 (2.51 to 2.70) | 2.79 (2.67 to 2.91) |
+| 4 x 1, 25 MiB | 61.6 (58.9 to 77.1) | 63.2 (57.9 to 68.0) |
+| 2 x 4, 4 KiB | 0.165 (0.160 to 0.190) | 0.193 (0.178 to 0.195) |
+| 2 x 4, 25 MiB | 63.6 (62.4 to 78.2) | 79.2 (60.9 to 99.0) |
+
+Workers alone, with no [trains](trains.md), on 4 hosts of 3 cores:
+
+| | One thread | Three | Gain |
+|---|--:|--:|--:|
+| 25 MiB, MTU 9,000 | 56.7 (55.8 to 59.3) | 29.1 (28.5 to 30.3) | 1.95 |
+| 25 MiB, MTU 1,500 | 70.5 (70.2 to 81.5) | 36.2 (33.7 to 36.5) | 1.95 |
+| 1 MiB, MTU 9,000 | 2.49 (2.48 to 2.61) | 1.78 (1.42 to 2.17) | 1.4 |
+
+The throw-away gained 2.2 to 2.4 from three threads, which it pinned to cores. These are not pinned.
