@@ -68,7 +68,7 @@ no design can give back memory that is being read. Pieces are copies, so no NIC 
 
 ## The driver's side
 
-- **How many.** Each rank says how many cores it may use. The job's count of threads is the least, over its ranks, of those cores divided by the ranks that have the same ones. It goes in the roster,
+- **How many.** `GRAYWIRE_WORKERS` counts the engine's thread too. Without it, each rank says how many cores it may use. The job's count of threads is the least, over its ranks, of those cores divided by the ranks that have the same ones. It goes in the roster,
   since all must deal alike, and a replacement keeps to it.
 - **Sockets.** A worker has a socket on every rail, whose ports its rank's contact names. One port for all threads, steered by `SO_REUSEPORT` and a filter, would spare the roster.
   But a NIC's receive offload merges datagrams that have the same ports, and would hand two workers' to one.
@@ -98,3 +98,14 @@ Workers alone, with no [trains](trains.md), on 4 hosts of 3 cores:
 | 1 MiB, MTU 9,000 | 2.49 (2.48 to 2.61) | 1.78 (1.42 to 2.17) | 1.4 |
 
 The throw-away gained 2.2 to 2.4 from three threads, which it pinned to cores. These are not pinned.
+
+Together with trains, 25 MiB takes 25.8 ms where it took 61.6. Gloo and Open MPI were not run beside it. They were 2.2 times as fast as the old code, which would put this about level with them, and the aim is twice their speed.
+
+## What comes next
+
+1. Measure what has not been: PyTorch's path beside the rivals, 256 MiB, processor time, loss and a dead NIC with links not the limit, and `benchmarks/direct-links/beside_tcp.py` with several workers.
+   That workers share a window has been tested only in virtual time (`transport/tests/threads.rs`).
+2. Lower the cost of one thread, which is still twice the throw-away's. [trains.md](trains.md) has the profile and five steps.
+3. Find why three threads gain 1.9. Try pinning them, and look at the engine's thread, which has a full share beside its probes and votes.
+4. Give workers to ranks that share a server, and to sends.
+5. Give the simulator's ranks workers, and the fuzzers a job that sends trains.

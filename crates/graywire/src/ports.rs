@@ -30,7 +30,7 @@ pub fn bind_all<T>(
     }
     let problem = range.map_or("no port is free on all the interfaces".into(), |range| {
         format!(
-            "no port of GRAYWIRE_PORTS={}-{} is free; each rank of a machine needs two",
+            "no port of GRAYWIRE_PORTS={}-{} is free; each rank of a machine needs two, and one for each further worker",
             range.start(),
             range.end()
         )

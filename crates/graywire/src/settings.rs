@@ -76,10 +76,10 @@ pub struct Settings {
     pub server: Option<String>,
     /// The largest packet to send in direct mode, if less than the interface's.
     pub mtu: Option<usize>,
-    /// How many threads share a large collective's work, from 1 to 16, where each server has one rank. The job has
+    /// How many threads share a large collective, the engine's own included: 1 to 16, where each server has one rank. The job has
     /// the least that any rank gives. By default that is the rank's share of its cores, up to 8, but 1 on the
     /// loopback interface or with a range of `ports`.
-    pub threads: Option<usize>,
+    pub workers: Option<usize>,
     /// The ports on which a rank may listen in direct mode. By default the kernel chooses.
     pub ports: Option<RangeInclusive<u16>>,
     /// The libfabric provider that carries direct mode's frames, such as `tcp`. By default UDP does.
@@ -168,7 +168,7 @@ impl Settings {
             interfaces: Vec::new(),
             server: None,
             mtu: None,
-            threads: None,
+            workers: None,
             ports: None,
             libfabric: None,
             rdma: RdmaSettings::default(),
@@ -230,7 +230,7 @@ impl Settings {
             interfaces: interfaces.split_terminator(',').map(|name| name.trim().into()).collect(),
             server: env.text("GRAYWIRE_SERVER"),
             mtu: env.get("GRAYWIRE_MTU")?,
-            threads: env.get("GRAYWIRE_THREADS")?,
+            workers: env.get("GRAYWIRE_WORKERS")?,
             ports: env.ports("GRAYWIRE_PORTS")?,
             libfabric: env.text("GRAYWIRE_LIBFABRIC"),
             deadline: env.seconds("GRAYWIRE_DEADLINE")?.unwrap_or(base.deadline),
@@ -266,7 +266,7 @@ impl Settings {
             ("GRAYWIRE_INTERFACES", interfaces),
             ("GRAYWIRE_SERVER", show(&self.server)),
             ("GRAYWIRE_MTU", show(self.mtu)),
-            ("GRAYWIRE_THREADS", show(self.threads)),
+            ("GRAYWIRE_WORKERS", show(self.workers)),
             (
                 "GRAYWIRE_PORTS",
                 self.ports.as_ref().map(|it| format!("{}-{}", it.start(), it.end())),
@@ -339,8 +339,8 @@ impl Settings {
             "GRAYWIRE_CARRIER=verbs cannot be used with libfabric or the emulated fabric".into()
         } else if let Some(problem) = self.rdma.problem() {
             problem
-        } else if self.threads.is_some_and(|it| !(1..=1 + MOST_WORKERS).contains(&it)) {
-            format!("GRAYWIRE_THREADS must be from 1 to {}", 1 + MOST_WORKERS)
+        } else if self.workers.is_some_and(|it| !(1..=1 + MOST_WORKERS).contains(&it)) {
+            format!("GRAYWIRE_WORKERS must be from 1 to {}", 1 + MOST_WORKERS)
         } else {
             return Ok(());
         };

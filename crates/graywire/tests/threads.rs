@@ -11,7 +11,7 @@ use job::{Job, die_in_turn, input, pause, step, sum};
 const ELEMENTS: usize = 2_000_000;
 
 fn threaded() -> Job {
-    let adjust = |it: &mut graywire::Settings| (it.threads, it.mtu) = (Some(3), Some(1500));
+    let adjust = |it: &mut graywire::Settings| (it.workers, it.mtu) = (Some(3), Some(1500));
     Job { adjust, ..Job::of(&[1, 1, 1]) }
 }
 
@@ -30,7 +30,7 @@ fn threads_give_the_same_sums_and_end_with_the_communicator() {
             step(&world, number, elements).unwrap();
         }
         assert_eq!(workers(), 2);
-        world.close();
+        world.close().unwrap();
         while workers() > 0 {
             std::thread::sleep(Duration::from_millis(5));
         }

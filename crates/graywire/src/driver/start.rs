@@ -223,7 +223,7 @@ impl Ports {
             settings.fabric.is_none() && provider.is_none() && policy.carrier == CarrierKind::Udp;
         // A range has no ports to spare, and on the loopback interface ranks would rather share memory.
         let usual = if is_exposed && range.is_none() { USUAL_THREADS } else { 1 };
-        let threads = if is_plain { settings.threads.unwrap_or(usual) } else { 1 };
+        let threads = if is_plain { settings.workers.unwrap_or(usual) } else { 1 };
         let open = |_| {
             let bind = |it: &Interface| ports::bind_one(it.address, range, DatagramSocket::bind);
             let sockets = interfaces.iter().map(bind).collect::<std::io::Result<Vec<_>>>()?;
@@ -259,7 +259,7 @@ impl Ports {
             task: Task::own(&nonce),
             machine: join::host::machine(),
             cores: Cores::own(),
-            threads: settings.threads,
+            threads: settings.workers,
             network: join::host::network_namespace(),
             server: membership::server(settings),
             rail_bits: prefix_bits.filter(|_| settings.interfaces.len() > 1),

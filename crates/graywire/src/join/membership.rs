@@ -219,7 +219,7 @@ impl JobMembership {
             Err(format!("rank {rank} had another number of interfaces when the job began"))
         } else if self.workers() > rank_info.contact.workers.len() {
             Err(format!(
-                "the job's ranks have {0} threads each; set GRAYWIRE_THREADS={0}",
+                "the job's ranks have {0} threads each; set GRAYWIRE_WORKERS={0}",
                 1 + self.workers()
             ))
         } else if self.libfabric != rank_info.libfabric {
@@ -387,7 +387,7 @@ mod tests {
         assert_eq!(workers(&[rank(0, 1, 0), rank(1, 1, 0)]), 0);
         assert_eq!(workers(&[rank(0, 8, 0), RankInfo { threads: Some(1), ..rank(1, 8, 1) }]), 0);
         let job = JobMembership::of(&[rank(0, 3, 0), rank(1, 3, 1)]).unwrap();
-        assert!(job.admit(1, &rank_info(1)).is_err_and(|it| it.contains("GRAYWIRE_THREADS=3")));
+        assert!(job.admit(1, &rank_info(1)).is_err_and(|it| it.contains("GRAYWIRE_WORKERS=3")));
     }
 
     /// As on a store that has gone back to when only that rank had come.
