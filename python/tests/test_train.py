@@ -342,6 +342,19 @@ def test_a_global_of_the_scripts_that_only_an_operator_reaches_is_sealed(tmp_pat
     assert_refused(Drill(tmp_path, {"": (script, [])}).run()[""], "`calls.0` has changed")
 
 
+def test_so_is_a_global_of_another_of_its_modules(tmp_path, monkeypatch):
+    (tmp_path / "kernels.py").write_text("calls = []\ndef gain(x): calls.append(0); return x + 1")
+    monkeypatch.syspath_prepend(tmp_path)
+
+    def script(_):
+        gain = importlib.import_module("kernels").gain
+        torch.library.define("test::gain", "(Tensor x) -> Tensor")
+        torch.library.impl("test::gain", "cpu", gain)
+        return lambda: Run(lambda n: torch.ops.test.gain(torch.ones(1)), {})
+
+    assert_refused(Drill(tmp_path, {"": (script, [])}).run()[""], "`kernels.calls.0` has changed")
+
+
 def test_a_rank_that_comes_first_disturbs_no_message_of_the_others(job, tmp_path):
     job.size = 3
 

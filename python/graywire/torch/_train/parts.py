@@ -65,6 +65,19 @@ _NOISE |= {"_module_parameters", "_dynamo_static_input_type"}
 class Settings:
     """Stands for the process's environment, PyTorch's settings and the script's data."""
 
+    def __init__(self, ignored: set[str]) -> None:
+        # PyTorch may hold a function of the script's, or of its modules', out of sight, as it does
+        # an operator's. So the data that any of their functions names is sealed.
+        self._named: list[tuple[dict[str, Any], frozenset[str] | None]] = []
+        for name in ("__main__", *_own_modules()):
+            package, namespace = name.partition(".")[0], vars(sys.modules[name])
+            if package in _PACKAGES | ignored or _is_standard(package):
+                continue
+            for it in list(namespace.values()):
+                it = it._init_fn if type(it) is torch.library.CustomOpDef else it
+                if type(it) is types.FunctionType and it.__globals__ is namespace:
+                    self._named.append((namespace, _names_in(it.__code__)[0]))
+
     def parts(self, ignored: set[str]) -> dict[Any, Any]:
         # `torch.compile` notes where its caches are.
         parts: dict[Any, Any] = {
@@ -83,13 +96,9 @@ class Settings:
             parts |= {
                 f"${k}": v for k, v in items if k.startswith("_global_") and k.endswith("hooks")
             }
-        # PyTorch may hold a function of the script's out of sight, as it does an operator's.
-        script = {} if "__main__" in ignored else vars(sys.modules["__main__"])
-        for it in list(script.values()):
-            it = it._init_fn if isinstance(it, torch.library.CustomOpDef) else it
-            if type(it) is types.FunctionType and it.__globals__ is script:
-                named = _globals(script, _names_in(it.__code__)[0]).items()
-                parts |= {k: v for k, v in named if is_value(v) or type(v) in _DATA}
+        for namespace, named in self._named:
+            items = _globals(namespace, named).items()
+            parts |= {k: v for k, v in items if is_value(v) or type(v) in _DATA}
         return parts
 
 

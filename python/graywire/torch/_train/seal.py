@@ -43,7 +43,7 @@ class Seal:
         self.seen: dict[int, Any] = (
             self.ignored | {id(it): it for it in declared} | (outer.seen if outer else {})
         )
-        roots = self.state.objects | roots | ({} if outer else {"": Settings()})
+        roots = self.state.objects | roots | ({} if outer else {"": Settings(self.names)})
         self.views = self.walk(roots, self.seen, self.inspector)
         self.arrays = list(filter(_address, self.seen.values()))
 
