@@ -10,10 +10,10 @@ import time
 import pytest
 import torch
 import torch.distributed as dist
-from conftest import PATIENCE_S, Job
+from conftest import PATIENCE_S, Job, fork
 from training import init
 
-from graywire.torch import Refused, Run, train
+from graywire.torch import Refused, Run, _job, train
 from graywire.torch._train import directory
 
 SCRIPT = """
@@ -110,6 +110,25 @@ def test_a_later_call_never_resumes_one_that_the_script_gave_up(job, tmp_path):
         return train(adding(3, []), 9, every=2, memory=tmp_path).state["total"].item()
 
     assert job.run(main) == [108] * 4 and not list(tmp_path.iterdir())
+
+
+def test_nor_does_it_erase_their_snapshots_under_a_rank_that_has_yet_to_leave(job, tmp_path):
+    job.size, is_waiting = 2, fork.Event()
+
+    def main():
+        init()
+        with pytest.raises(KeyboardInterrupt):
+            train(adding(1, [], stop_at=7), 9, every=2, memory=tmp_path)
+        if dist.get_rank() == 0:
+            meet = _job.meet
+            _job.meet = lambda: is_waiting.set() or meet()
+        else:
+            assert is_waiting.wait(PATIENCE_S)
+        is_kept = dist.get_rank() == 0 or any(tmp_path.iterdir())
+        train(adding(2, []), 9, every=2, memory=tmp_path)
+        return is_kept
+
+    assert job.run(main) == [True] * 2 and not list(tmp_path.iterdir())
 
 
 @pytest.mark.parametrize("places", ["0", "*"])

@@ -89,12 +89,17 @@ def train(
     if every is not None and (not isinstance(every, int) or every < 1):
         raise ValueError(f"`every` must be a whole number of steps above zero, and not {every!r}")
     global _calls, _last
-    if _last:
-        _last.erase()
     _calls += 1
     _lease.tell("entered")
-    _last = snapshots = Snapshots(memory, _calls, steps, f"{every=}, {compare=}")
+    snapshots = Snapshots(memory, _calls, steps, f"{every=}, {compare=}")
     try:
+        _job.label(0)
+        # The survivors wait for a replacement in a recovery.
+        _job.recover(0) if _job.communicator().is_replacement else _job.meet()
+        # Only now has every rank of this host left the last call, whose directory they share.
+        if _last:
+            _last.erase()
+        _last = snapshots
         run = _Training(build, steps, every, compare, snapshots).run(most_retries)
     except Refused:
         _lease.tell("refused")
@@ -131,9 +136,6 @@ class _Training:
         self.furthest, self.failures = -1, 0
 
     def run(self, most_retries: int) -> Run:
-        _job.label(0)
-        # The survivors wait for a replacement in a recovery.
-        _job.recover(0) if _job.communicator().is_replacement else _job.meet()
         while True:
             try:
                 if run := self.attempt():
