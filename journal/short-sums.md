@@ -1,7 +1,5 @@
 # Summing 16-bit floats in `f32`
 
-**State:** built and tested, and kept as [a patch](short-sums.patch), because a few cases are still slower.
-
 **The problem.** The exact sum of four `bf16` operands ran at 9.6 GB/s in cache, against 63 for the ordered one.
 Writing a partial ran at 6.0, and finishing two at 3.5. Every block was widened to `f64`, copied, and rounded or
 encoded at eight lanes a vector, though an `f32` holds nearly every such sum.
@@ -37,7 +35,7 @@ Two smaller changes came with it:
 
 ## Speed
 
-GB/s of operands, before / after, from the patch's `examples/speeds.rs`. Each is the best of four alternating runs
+GB/s of operands, before / after, from `crates/sum/examples/speeds.rs`. Each is the best of four alternating runs
 on a busy machine, where the ordered sum ran at 30 and not 63. So only the ratios mean much, and those within a
 tenth mean little. Two partials have four terms each, and eight have eight.
 
@@ -57,6 +55,8 @@ Masked data with -0, and data whose scale varies, ran like normal data in an ear
 Finishing four takes 1.5 times the ordered sum's time, where the roofline says 1.4. Combining and reading partials
 are still about 2 to 2.5 times their rooflines. The 16-bit losses come from blocks that are tried and then summed
 again. Summing only their doubtful tiles again is the next thing to build. The portable loss is not explained.
+
+We accepted the losses in bold, of up to about a sixth, for the gains on `bf16` with AVX-512, which is the usual case.
 
 ## Other options
 

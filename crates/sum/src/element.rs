@@ -35,6 +35,10 @@ pub trait Float: Element<Value: Into<f64>> {
     fn magnitude(bytes: &[u8]) -> Self::Bits;
     /// Rounds `value` once, to nearest even, and writes it.
     fn store_rounded(value: f64, bytes: &mut [u8]);
+    /// [`Element::load`], for a type of 32 bits or fewer.
+    fn load_short(bytes: &[u8]) -> f32;
+    /// [`Element::store`], likewise.
+    fn store_short(value: f32, bytes: &mut [u8]);
 }
 
 /// The upper half of an `f32`.
@@ -144,14 +148,14 @@ fn shift_to_even(bits: u32, by: u32) -> u32 {
     bits.wrapping_add((1 << (by - 1)) - 1 + (bits >> by & 1)) >> by
 }
 
-/// Rounds toward zero, then sets the last bit if anything was lost. Rounding the result to a
-/// narrower type gives what rounding `value` to it directly would.
+/// Cuts `value` to 14 bits, and sets the last if anything was lost. Rounding the result to a 16-bit
+/// type gives what rounding `value` to it directly would. An `f32` holds those bits unless they are
+/// too small to round to anything but zero.
 #[inline(always)]
 fn to_odd_f32(value: f64) -> f32 {
-    let nearest = value as f32;
-    let overshot = f64::from(nearest).abs() > value.abs();
-    let inexact = f64::from(nearest) != value;
-    f32::from_bits(nearest.to_bits().wrapping_sub(u32::from(overshot)) | u32::from(inexact))
+    const LOST: u64 = (1 << 39) - 1;
+    let bits = value.to_bits();
+    f64::from_bits((bits | ((bits & LOST) + LOST)) & !LOST) as f32
 }
 
 macro_rules! floats {
@@ -169,6 +173,16 @@ macro_rules! floats {
             #[inline(always)]
             fn store_rounded(value: f64, bytes: &mut [u8]) {
                 Self::store($narrow(value), bytes);
+            }
+
+            #[inline(always)]
+            fn load_short(bytes: &[u8]) -> f32 {
+                Self::load(bytes) as f32
+            }
+
+            #[inline(always)]
+            fn store_short(value: f32, bytes: &mut [u8]) {
+                Self::store(value.into(), bytes);
             }
         }
     )*};

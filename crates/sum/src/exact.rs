@@ -10,11 +10,12 @@
 
 use std::marker::PhantomData;
 
-use crate::block::{BLOCK, Layer};
+use crate::block::{BLOCK, ExponentRange, Layer, Short, Word};
 use crate::element::Float;
 use crate::expansion::Expansion;
 use crate::round::GIANT_SCALE;
 use crate::round::round;
+use crate::short::{self, ShortSums};
 use crate::{Isa, Malformed, Operand, Packing, kernel, layer};
 
 /// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
@@ -30,10 +31,24 @@ pub fn combine<T: Float>(
     elements: usize,
     out: &mut [u8],
 ) -> Result<usize, Malformed> {
-    let mut reduce = Accumulator::<T>::new(isa, operands, elements);
+    // An expansion adds longer lists in groups, and so might have other layers.
+    let mut reduce =
+        Accumulator::<T>::new(isa, operands, elements, operands.len() <= kernel::GROUP);
     let mut writer = CountingWriter { out, length: 0, packing };
+    let mut sums = Layer([0.0; BLOCK]);
     for start in (0..elements).step_by(BLOCK) {
         let count = BLOCK.min(elements - start);
+        let is_written = reduce.try_short(
+            count,
+            #[inline(always)]
+            |plain, layers| {
+                kernel::sum_short::<T>(isa, plain, layers, &mut sums)
+                    && writer.layer::<u32>(isa, &[1], bytemuck::cast_ref(&sums.0), BLOCK)
+            },
+        );
+        if is_written {
+            continue;
+        }
         reduce.next_block(count)?;
         writer.expansion(isa, &reduce.sums, count)?;
         if T::FILLS_WORD {
@@ -54,8 +69,17 @@ pub fn finish<T: Float>(
     operands: &[Operand<'_>],
     out: &mut [u8],
 ) -> Result<(), Malformed> {
-    let mut reduce = Accumulator::<T>::new(isa, operands, out.len() / T::BYTES);
+    let may_be_short = divisor <= short::MAX_DIVISOR && operands.len() <= short::MAX_OPERANDS;
+    let mut reduce = Accumulator::<T>::new(isa, operands, out.len() / T::BYTES, may_be_short);
     for out in out.chunks_mut(BLOCK * T::BYTES) {
+        let is_written = reduce.try_short(
+            out.len() / T::BYTES,
+            #[inline(always)]
+            |plain, layers| kernel::round_short::<T>(isa, plain, layers, divisor, out),
+        );
+        if is_written {
+            continue;
+        }
         reduce.next_block(out.len() / T::BYTES)?;
         isa.run(
             #[inline(always)]
@@ -70,6 +94,7 @@ struct Accumulator<'a, T> {
     /// What is left to read of each operand.
     plain: Vec<&'a [u8]>,
     encoded: Vec<&'a [u8]>,
+    short: Option<ShortSums<'a>>,
     sums: Expansion,
     giants: Expansion,
     words: Layer,
@@ -77,11 +102,26 @@ struct Accumulator<'a, T> {
 }
 
 impl<'a, T: Float> Accumulator<'a, T> {
-    fn new(isa: Isa, operands: &[Operand<'a>], elements: usize) -> Self {
+    fn new(isa: Isa, operands: &[Operand<'a>], elements: usize, may_be_short: bool) -> Self {
         let bytes = operands.iter().map(|operand| operand.bytes());
-        let (plain, encoded) = bytes.partition(|bytes| bytes.len() == elements * T::BYTES);
+        let (plain, encoded): (_, Vec<_>) =
+            bytes.partition(|bytes| bytes.len() == elements * T::BYTES);
         let (sums, giants) = Default::default();
-        Self { isa, plain, encoded, sums, giants, words: Layer::ZERO, element: PhantomData }
+        let short = (may_be_short && T::BYTES == 2 && elements >= BLOCK)
+            .then(|| ShortSums::new(isa, encoded.len()));
+        Self { isa, plain, encoded, short, sums, giants, words: Layer::ZERO, element: PhantomData }
+    }
+
+    /// Whether the next `count` elements were summed the quick way, by `sum`.
+    #[inline(always)]
+    fn try_short(&mut self, count: usize, sum: impl FnOnce(&[&[u8]], &[Short]) -> bool) -> bool {
+        match &mut self.short {
+            Some(short) if T::BYTES == 2 && count == BLOCK => self.isa.run(
+                #[inline(always)]
+                || short.try_block::<T>(&mut self.plain, &mut self.encoded, &mut self.words, sum),
+            ),
+            _ => false,
+        }
     }
 
     /// Sums the next `count` elements of every operand.
@@ -127,7 +167,7 @@ impl<'a, T: Float> Accumulator<'a, T> {
             let expansions = [&mut self.sums, &mut self.giants];
             for sums in expansions.into_iter().take(1 + usize::from(T::FILLS_WORD)) {
                 for depth in 0..*input.split_off_first().ok_or(Malformed)? {
-                    layer::decode(self.isa, input, count, &mut self.words)?;
+                    layer::decode(self.isa, input, count, self.words.bits_mut())?;
                     // Errors stay out of the top layer, where a +0 would erase the sign of a -0.
                     sums.add(self.isa, usize::from(depth > 0), &mut self.words);
                 }
@@ -184,23 +224,40 @@ impl CountingWriter<'_> {
 
     fn expansion(&mut self, isa: Isa, sums: &Expansion, count: usize) -> Result<(), Malformed> {
         self.put(&[u8::try_from(sums.layers().len()).map_err(|_| Malformed)?]);
+        let written = sums.layers().iter().all(|words| self.layer(isa, &[], words.bits(), count));
+        written.then_some(()).ok_or(Malformed)
+    }
+
+    /// Writes `prefix` and a layer, unless the words have no [`ExponentRange`].
+    #[inline(always)]
+    fn layer<W: Word>(
+        &mut self,
+        isa: Isa,
+        prefix: &[u8],
+        words: &[W; BLOCK],
+        count: usize,
+    ) -> bool {
+        let window = isa.run(
+            #[inline(always)]
+            || ExponentRange::around(words),
+        );
+        let Some(window) = window else { return false };
+        self.put(prefix);
         let packing = self.packing;
-        for words in sums.layers() {
-            let encode = |room: &mut _| {
-                isa.run(
-                    #[inline(always)]
-                    || layer::encode(isa, packing, words, count, room),
-                )
-            };
-            match self.out.get_mut(self.length..).and_then(<[u8]>::first_chunk_mut) {
-                Some(room) => self.length += encode(room),
-                None => {
-                    let mut room = [0; layer::MAX_BYTES];
-                    let length = encode(&mut room);
-                    self.put(&room[..length]);
-                }
+        let encode = |room: &mut _| {
+            isa.run(
+                #[inline(always)]
+                || layer::encode(isa, packing, words, window, count, room),
+            )
+        };
+        match self.out.get_mut(self.length..).and_then(<[u8]>::first_chunk_mut) {
+            Some(room) => self.length += encode(room),
+            None => {
+                let mut room = [0; layer::MAX_BYTES];
+                let length = encode(&mut room);
+                self.put(&room[..length]);
             }
         }
-        Ok(())
+        true
     }
 }

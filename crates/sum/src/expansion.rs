@@ -16,7 +16,7 @@ use crate::{Isa, kernel};
 /// The rounded sum, and what the rounding lost (Knuth's TwoSum). The loss is NaN if the sum is not
 /// finite.
 #[inline(always)]
-pub fn two_sum(a: f64, b: f64) -> (f64, f64) {
+pub fn two_sum<F: num_traits::Float>(a: F, b: F) -> (F, F) {
     let sum = a + b;
     let b_kept = sum - a;
     (sum, (a - (sum - b_kept)) + (b - b_kept))

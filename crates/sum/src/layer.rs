@@ -16,7 +16,7 @@
 //! Of `n` bytes of codes, byte `i` holds those of words `i`, `i + n`, `i + 2n` and `i + 3n`.
 
 use crate::block::ExponentRange;
-use crate::block::{BLOCK, Layer};
+use crate::block::{BLOCK, Layer, Word};
 use crate::kernel::{self, Body, Bytes, Codes};
 use crate::nibble::{self, Pairs};
 use crate::{Isa, Malformed, Packing};
@@ -72,21 +72,22 @@ fn lengths_of(isa: Isa, codes: &Codes, table: [u8; 4], elements: usize) -> Bytes
     lengths
 }
 
-/// Writes the first `elements` of `words`, whose others are +0, and returns the length.
+/// Writes the first `elements` of `words`, whose others are +0, and returns the length. `window` is
+/// the range around them.
 #[inline(always)]
-pub fn encode(
+pub fn encode<W: Word>(
     isa: Isa,
     packing: Packing,
-    words: &Layer,
+    words: &[W; BLOCK],
+    window: ExponentRange,
     elements: usize,
     out: &mut [u8; MAX_BYTES],
 ) -> usize {
-    let window = ExponentRange::around(words);
-    let mut narrow = Layer::ZERO;
-    for (narrow, word) in narrow.bits_mut().iter_mut().zip(&words.0) {
-        *narrow = window.narrow(word.to_bits());
+    let mut narrow = Layer([W::zero(); BLOCK]);
+    for (narrow, &word) in narrow.0.iter_mut().zip(words) {
+        *narrow = window.narrow(word);
     }
-    let needed = nibble::needed(isa, packing, narrow.bits_mut());
+    let needed = nibble::needed(isa, packing, &narrow.0);
     let (table, body_nibbles) = choose_lengths(isa, packing, &needed, elements);
     let stride = elements.div_ceil(4);
     let packed_bytes = HEADER_BYTES + stride + body_nibbles.div_ceil(2);
@@ -111,10 +112,10 @@ pub fn encode(
     let lengths = lengths_of(isa, &codes, table, elements);
     let mut end = HEADER_BYTES + stride;
     if let Some(pairs) = out[end..].first_chunk_mut().filter(|_| has_odd(table)) {
-        end += nibble::take(isa, narrow.bits_mut(), &lengths, pairs);
+        end += nibble::take(isa, &mut narrow.0, &lengths, pairs);
     }
     if let Some(body) = out[end..].first_chunk_mut() {
-        kernel::squeeze(isa, narrow.bits_mut(), &whole_bytes(&lengths), body);
+        kernel::squeeze(isa, &narrow.0, &whole_bytes(&lengths), body);
     }
     packed_bytes
 }
@@ -131,11 +132,11 @@ fn whole_bytes(lengths: &Bytes) -> Bytes {
     bytes
 }
 
-fn encode_sparse(words: &Layer, out: &mut [u8; MAX_BYTES]) -> usize {
+fn encode_sparse<W: Word>(words: &[W; BLOCK], out: &mut [u8; MAX_BYTES]) -> usize {
     let mut end = 2;
-    for (index, word) in words.0.iter().enumerate().filter(|(_, word)| word.to_bits() != 0) {
+    for (index, word) in words.iter().enumerate().filter(|(_, word)| !word.is_zero()) {
         out[end] = index as u8;
-        out[end + 1..end + ENTRY_BYTES].copy_from_slice(&word.to_le_bytes());
+        out[end + 1..end + ENTRY_BYTES].copy_from_slice(&word.value().to_le_bytes());
         end += ENTRY_BYTES;
     }
     out[..2].copy_from_slice(&[SPARSE, (end / ENTRY_BYTES) as u8]);
@@ -143,12 +144,13 @@ fn encode_sparse(words: &Layer, out: &mut [u8; MAX_BYTES]) -> usize {
 }
 
 /// Takes one layer of `elements` words from the front of `input`. The other words become +0.
+/// Short words also refuse a sound layer that might not fit them.
 #[inline(always)]
-pub fn decode(
+pub fn decode<W: Word>(
     isa: Isa,
     input: &mut &[u8],
     elements: usize,
-    words: &mut Layer,
+    words: &mut [W; BLOCK],
 ) -> Result<(), Malformed> {
     if input.first() == Some(&SPARSE) {
         return decode_sparse(input, elements, words);
@@ -167,7 +169,8 @@ pub fn decode(
     let window = ExponentRange { base: u16::from_le_bytes([base_low, base_high]), bits };
     let table = [short & 15, short >> 4, long & 15, long >> 4]
         .map(|name| if name > LONGEST_SHORT_NIBBLES { WORD_NIBBLES } else { name });
-    if bits > 11 {
+    let fits_short = || window.is_short() && table.iter().all(|&it| it <= WORD_NIBBLES / 2);
+    if bits > 11 || W::IS_SHORT && !fits_short() {
         return Err(Malformed);
     }
     let stride = elements.div_ceil(4);
@@ -177,24 +180,32 @@ pub fn decode(
     if let Some(pairs) = pairs {
         let (firsts, pairs_bytes) = nibble::read(isa, pairs, &lengths);
         let body = rest[taken + pairs_bytes..].first_chunk().ok_or(Malformed)?;
-        taken += pairs_bytes + kernel::spread(isa, body, &bytes, ExponentRange::WHOLE, words);
-        for ((word, &first), &length) in words.bits_mut().iter_mut().zip(&firsts).zip(&lengths) {
-            *word = window.widen(nibble::restore(*word, first, length));
+        let whole = ExponentRange::whole::<W>();
+        taken += pairs_bytes + kernel::spread(isa, body, &bytes, whole, words).ok_or(Malformed)?;
+        let mut seen = W::zero();
+        for ((word, &first), &length) in words.iter_mut().zip(&firsts).zip(&lengths) {
+            let narrow = nibble::restore(*word, first, length);
+            (*word, seen) = (window.widen(narrow), seen | narrow);
         }
+        (seen & window.excess()).is_zero().then_some(()).ok_or(Malformed)?;
     } else {
         let body = rest[taken..].first_chunk().ok_or(Malformed)?;
-        taken += kernel::spread(isa, body, &bytes, window, words);
+        taken += kernel::spread(isa, body, &bytes, window, words).ok_or(Malformed)?;
     }
     input.split_off(..HEADER_BYTES + taken).map(drop).ok_or(Malformed)
 }
 
-fn decode_sparse(input: &mut &[u8], elements: usize, words: &mut Layer) -> Result<(), Malformed> {
+fn decode_sparse<W: Word>(
+    input: &mut &[u8],
+    elements: usize,
+    words: &mut [W; BLOCK],
+) -> Result<(), Malformed> {
     let count = usize::from(input.split_off(..2).ok_or(Malformed)?[1]);
     let entries = input.split_off(..count * ENTRY_BYTES).ok_or(Malformed)?;
-    words.0.fill(0.0);
+    words.fill(W::zero());
     for &[index, ref word @ ..] in entries.as_chunks::<ENTRY_BYTES>().0 {
-        let slot = words.0[..elements].get_mut(usize::from(index));
-        *slot.ok_or(Malformed)? = f64::from_le_bytes(*word);
+        let slot = words[..elements].get_mut(usize::from(index));
+        *slot.ok_or(Malformed)? = W::of(f64::from_le_bytes(*word)).ok_or(Malformed)?;
     }
     Ok(())
 }
@@ -219,9 +230,10 @@ mod tests {
     }
 
     fn assert_survives_as(packing: Packing, words: &Layer, elements: usize) {
+        let window = ExponentRange::around(words.bits()).unwrap();
         let mut written = Isa::available().map(|isa| {
             let mut out = [0xa5; MAX_BYTES];
-            let length = encode(isa, packing, words, elements, &mut out);
+            let length = encode(isa, packing, words.bits(), window, elements, &mut out);
             out[..length].to_vec()
         });
         let bytes = written.next().unwrap();
@@ -230,7 +242,7 @@ mod tests {
             for following in [0, MAX_BYTES] {
                 let input = [bytes.clone(), vec![0xff; following]].concat();
                 let (mut rest, mut read) = (&input[..], Layer([f64::NAN; BLOCK]));
-                decode(isa, &mut rest, elements, &mut read).unwrap();
+                decode(isa, &mut rest, elements, read.bits_mut()).unwrap();
                 assert_eq!(rest.len(), following);
                 assert_eq!(read.0.map(f64::to_bits), words.0.map(f64::to_bits));
             }

@@ -25,6 +25,7 @@
 //! | `element` | Each type as bytes and as a number |
 //! | `native` | Every reduction but the exact sum |
 //! | `exact` | The exact sum, a block at a time. Start here, and go on in this order |
+//! | `short` | Summing 16-bit floats in `f32`, where that is proved to be enough |
 //! | `expansion` | Adding a block with no error |
 //! | `block`, `layer`, `nibble` | A block's partial sums, as words and as bytes |
 //! | `round`, `wide` | Rounding once: the quick ways, and the sure one |
@@ -42,6 +43,7 @@ mod native;
 mod nibble;
 mod reduction;
 mod round;
+mod short;
 mod stream;
 mod types;
 mod wide;

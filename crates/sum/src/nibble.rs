@@ -1,7 +1,7 @@
 //! Lets a word's length be odd in nibbles. Such a word puts its first nibble apart, so that the rest of it is whole
 //! bytes, which one instruction can move. Of `n` bytes of nibbles, byte `i` holds nibbles `i` and `i + n`.
 
-use crate::block::BLOCK;
+use crate::block::{BLOCK, Word};
 use crate::kernel::{self, Bytes};
 use crate::{Isa, Packing};
 
@@ -10,18 +10,10 @@ pub type Pairs = [u8; BLOCK / 2];
 
 /// For each word, how many nibbles come before the zeros at its end; rounded up to bytes, if that is the `packing`.
 #[inline(always)]
-pub fn needed(isa: Isa, packing: Packing, words: &[u64; BLOCK]) -> Bytes {
-    let bytes = kernel::occupancy(isa, words, !0);
-    let mut needed = [0; BLOCK];
-    for (needed, bytes) in needed.iter_mut().zip(&bytes) {
-        *needed = 2 * (bytes | bytes.wrapping_neg()).count_ones() as u8;
-    }
-    if packing == Packing::Tight {
-        let lows = kernel::occupancy(isa, words, 0x0f);
-        for ((needed, bytes), lows) in needed.iter_mut().zip(&bytes).zip(&lows) {
-            *needed -= u8::from(bytes & bytes.wrapping_neg() & !lows != 0);
-        }
-    }
+pub fn needed<W: Word>(isa: Isa, packing: Packing, words: &[W; BLOCK]) -> Bytes {
+    let mut needed = kernel::significant_bits(isa, words);
+    let spare = if packing == Packing::Tight { 3 } else { 7 };
+    needed.iter_mut().for_each(|bits| *bits = ((*bits + spare) & !spare) / 4);
     needed
 }
 
@@ -33,11 +25,11 @@ fn pairs_bytes(isa: Isa, lengths: &Bytes) -> usize {
 
 /// Moves the first nibble of each word of odd length to `out`, and returns how many bytes they take.
 #[inline(always)]
-pub fn take(isa: Isa, words: &mut [u64; BLOCK], lengths: &Bytes, out: &mut Pairs) -> usize {
+pub fn take<W: Word>(isa: Isa, words: &mut [W; BLOCK], lengths: &Bytes, out: &mut Pairs) -> usize {
     let mut firsts = [0; BLOCK];
     for ((word, first), length) in words.iter_mut().zip(&mut firsts).zip(lengths) {
-        *first = (*word >> 60) as u8;
-        *word <<= 4 * (length & 1);
+        *first = (*word >> (W::BITS - 4)).into() as u8;
+        *word = if length & 1 == 1 { *word << 4 } else { *word };
     }
     let (nibbles, bytes) = (kernel::gather_odd(isa, &firsts, lengths), pairs_bytes(isa, lengths));
     for ((pair, low), high) in out.iter_mut().zip(&nibbles).zip(&nibbles[bytes..][..BLOCK / 2]) {
@@ -60,6 +52,7 @@ pub fn read(isa: Isa, pairs: &Pairs, lengths: &Bytes) -> (Bytes, usize) {
 
 /// Undoes [`take`] for one word.
 #[inline(always)]
-pub fn restore(word: u64, first: u8, length: u8) -> u64 {
-    word >> (4 * (length & 1)) | u64::from(first) << 60
+pub fn restore<W: Word>(word: W, first: u8, length: u8) -> W {
+    let rest = if length & 1 == 1 { word >> 4 } else { word };
+    rest | W::truncate(first.into()) << (W::BITS - 4)
 }

@@ -108,8 +108,12 @@ impl Reduction {
     ) -> Result<(), Malformed> {
         self.check(operands, out.len())?;
         let divisor = if self.op == Op::Avg { self.ranks } else { 1 };
+        // One addition at native width is rounded once already.
+        let is_one_addition = divisor == 1
+            && matches!(self.dtype, Dtype::F32 | Dtype::F64)
+            && matches!(operands, [Operand::Raw(_), Operand::Raw(_)]);
         cpu::with_default_floats(|| match self.dtype {
-            _ if !self.is_exact_sum() => {
+            _ if !self.is_exact_sum() || is_one_addition => {
                 native::reduce(isa, self.dtype, self.op, divisor, operands, out);
                 Ok(())
             }

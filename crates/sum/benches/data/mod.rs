@@ -17,6 +17,8 @@ pub enum Data {
     Scaled,
     /// Nine in ten are zero, as in an embedding's gradient.
     Sparse,
+    /// Likewise, but each zero keeps the sign of the value that it masks.
+    Masked,
     /// Exponents uniform over sixty binades, or as many as the type has.
     Wide,
 }
@@ -33,8 +35,9 @@ impl Data {
                     Self::Normal => normal,
                     Self::Cauchy => own.sample(Cauchy::new(0.0, 1.0).unwrap()),
                     Self::Scaled => normal * (2.0 * shared.sample::<f64, _>(StandardNormal)).exp(),
-                    Self::Sparse if own.random_ratio(1, 10) => normal,
+                    Self::Sparse | Self::Masked if own.random_ratio(1, 10) => normal,
                     Self::Sparse => 0.0,
+                    Self::Masked => 0.0 * normal,
                     Self::Wide => normal * own.random_range(-42.0..18.0f64).exp2(),
                 };
             match dtype {

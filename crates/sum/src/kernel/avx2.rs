@@ -4,26 +4,12 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-pub use super::portable::{add_while_exact, gather_odd, scatter_odd, spread, squeeze, sum};
+pub use super::portable::{
+    add_while_exact, gather_odd, round_short, scatter_odd, significant_bits, spread, squeeze, sum,
+    sum_short,
+};
 use super::{Bytes, Codes};
 use crate::block::BLOCK;
-
-/// A bit for each byte that is zero.
-#[inline]
-#[target_feature(enable = "avx2")]
-fn zero_bytes(vector: __m256i) -> i32 {
-    _mm256_movemask_epi8(_mm256_cmpeq_epi8(vector, _mm256_setzero_si256()))
-}
-
-#[inline]
-#[target_feature(enable = "avx2")]
-pub fn occupancy(words: &[u64; BLOCK], mask: u8) -> Bytes {
-    let mut masks = [0; BLOCK / 4];
-    for (bits, &four) in masks.iter_mut().zip(words.as_chunks::<4>().0) {
-        *bits = !zero_bytes(_mm256_and_si256(cast(four), cast([mask; 32])));
-    }
-    cast(masks)
-}
 
 #[inline]
 #[target_feature(enable = "avx2,popcnt")]

@@ -12,7 +12,7 @@ mod avx512;
 mod portable;
 
 use crate::block::ExponentRange;
-use crate::block::{BLOCK, Layer};
+use crate::block::{BLOCK, Layer, Short, Word};
 use crate::cpu::{Isa, Level};
 use crate::element::Float;
 
@@ -27,11 +27,11 @@ pub type Bytes = [u8; BLOCK];
 pub type Codes = [u8; BLOCK / 4];
 
 macro_rules! kernels {
-    ($($(#[$doc:meta])* fn $name:ident $(<$t:ident>)? ($($arg:ident: $type:ty),*) -> $result:ty;)*) => {$(
+    ($($(#[$doc:meta])* fn $name:ident $(<$t:ident: $bound:ident>)? ($($arg:ident: $type:ty),*) -> $result:ty;)*) => {$(
         $(#[$doc])*
         #[inline(always)]
         #[allow(unused_unsafe, reason = "a borrowed kernel is safe to call")]
-        pub fn $name $(<$t: Float>)? (isa: Isa, $($arg: $type),*) -> $result {
+        pub fn $name $(<$t: $bound>)? (isa: Isa, $($arg: $type),*) -> $result {
             match isa.level() {
                 Level::Portable => portable::$name $(::<$t>)? ($($arg),*),
                 // SAFETY: an `Isa` is proof that the processor has its instructions.
@@ -48,19 +48,26 @@ macro_rules! kernels {
 kernels! {
     /// Adds the first blocks of plain `inputs`, of 32 bits or fewer, with no layer for errors.
     /// Returns true only if every addition, in order, is exact.
-    fn sum<T>(inputs: &[&[u8]], sums: &mut Layer) -> bool;
+    fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool;
+    /// Adds the first blocks of plain `inputs`, of 16 bits, and then `layers`: at least one operand
+    /// in all. Returns true only if each sum is infinite or was never rounded.
+    fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[Short], sums: &mut Short) -> bool;
+    /// Adds the same, and writes the sums over `divisor` as elements. Returns true only if each is
+    /// the true quotient rounded once. `divisor` is at most [`crate::short::MAX_DIVISOR`].
+    fn round_short<T: Float>(inputs: &[&[u8]], layers: &[Short], divisor: u32, out: &mut [u8]) -> bool;
     /// Adds some of the first `words` to `sums`, all exactly, and returns how many.
     fn add_while_exact(sums: &mut Layer, words: &Layer) -> usize;
-    /// For each word, a bit for each of its bytes that has any of the bits of `mask`.
-    fn occupancy(words: &[u64; BLOCK], mask: u8) -> Bytes;
+    /// For each word, how many bits come before the zeros at its end.
+    fn significant_bits<W: Word>(words: &[W; BLOCK]) -> Bytes;
     /// How many of `lengths` (each at most 16) are at most `limit`.
     fn count_within(lengths: &Bytes, limit: u8) -> usize;
     /// Each word's entry in `table`, when the codes take `stride` bytes.
     fn look_up(codes: &Codes, table: [u8; 4], stride: usize) -> Bytes;
-    /// Writes the leading `lengths` bytes (at most 8) of each word.
-    fn squeeze(words: &[u64; BLOCK], lengths: &Bytes, body: &mut Body) -> ();
-    /// Undoes [`squeeze`], widens the words, and returns how many bytes they took.
-    fn spread(body: &Body, lengths: &Bytes, window: ExponentRange, words: &mut Layer) -> usize;
+    /// Writes the leading `lengths` bytes (at most all) of each word.
+    fn squeeze<W: Word>(words: &[W; BLOCK], lengths: &Bytes, body: &mut Body) -> ();
+    /// Undoes [`squeeze`], widens the words, and returns how many bytes they took, unless one of
+    /// them has [excess](ExponentRange::excess) bits.
+    fn spread<W: Word>(body: &Body, lengths: &Bytes, window: ExponentRange, words: &mut [W; BLOCK]) -> Option<usize>;
     /// Those of `values` whose `lengths` are odd, in order, and then zeros.
     fn gather_odd(values: &Bytes, lengths: &Bytes) -> Bytes;
     /// Undoes [`gather_odd`], with zeros for the others.

@@ -4,8 +4,9 @@ use num_traits::{Bounded, One, Saturating, WrappingSub, Zero};
 
 use super::{Body, Bytes, Codes};
 use crate::block::ExponentRange;
-use crate::block::{BLOCK, Layer};
+use crate::block::{BLOCK, Layer, Short, Word};
 use crate::element::Float;
+use crate::expansion::two_sum;
 
 /// If the largest and the smallest of an element's terms are close enough, then every sum of them
 /// fits an `f64`. Finding those two, at native width, is far cheaper than checking each addition.
@@ -33,21 +34,97 @@ pub fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool {
     spans.fold(T::Bits::zero(), Ord::max).into() <= binades << T::FRACTION_BITS
 }
 
+/// Sums that are rounded to nearest, and the total size of each one's errors, which is NaN if the
+/// sum is not finite. Returns whether there were no errors.
+#[inline(always)]
+fn sum_with_slack<T: Float>(
+    inputs: &[&[u8]],
+    layers: &[Short],
+    sums: &mut Short,
+    slacks: &mut Short,
+) -> bool {
+    #[inline(always)]
+    fn add(sums: &mut Short, slacks: &mut Short, is_first: bool, terms: impl Iterator<Item = f32>) {
+        for ((sum, slack), term) in sums.0.iter_mut().zip(&mut slacks.0).zip(terms) {
+            let (rounded, error) = two_sum(*sum, term);
+            (*sum, *slack) =
+                if is_first { (term, term.abs() * 0.0) } else { (rounded, *slack + error.abs()) };
+        }
+    }
+
+    for (index, input) in inputs.iter().enumerate() {
+        let elements = input[..BLOCK * T::BYTES].chunks_exact(T::BYTES);
+        add(sums, slacks, index == 0, elements.map(T::load_short));
+    }
+    for (index, layer) in layers.iter().enumerate() {
+        add(sums, slacks, inputs.len() + index == 0, layer.0.iter().copied());
+    }
+    slacks.0.iter().fold(0, |any, slack| any | slack.to_bits()) == 0
+}
+
+#[inline(always)]
+pub fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[Short], sums: &mut Short) -> bool {
+    sum_with_slack::<T>(inputs, layers, sums, &mut Layer([0.0; BLOCK]))
+}
+
+#[inline(always)]
+pub fn round_short<T: Float>(
+    inputs: &[&[u8]],
+    layers: &[Short],
+    divisor: u32,
+    out: &mut [u8],
+) -> bool {
+    let (mut high, mut low) = (Layer([0.0; BLOCK]), Layer([0.0; BLOCK]));
+    if sum_with_slack::<T>(inputs, layers, &mut high, &mut low) {
+        store_quotients::<T>(&mut high, divisor, out);
+        return true;
+    }
+    let mut ordered = true;
+    for (high, low) in high.0.iter_mut().zip(&mut low.0) {
+        let (sum, slack) = (*high, *low);
+        // The margin covers the rounding of the slack, and of the bounds themselves.
+        let radius = 2.0 * (slack + sum.abs() * f32::EPSILON);
+        (*low, *high) = if slack == 0.0 { (sum, sum) } else { (sum - radius, sum + radius) };
+        ordered &= *low <= *high;
+    }
+    let mut from_low = [0; 2 * BLOCK];
+    store_quotients::<T>(&mut low, divisor, &mut from_low);
+    store_quotients::<T>(&mut high, divisor, out);
+    ordered && from_low == *out
+}
+
+#[inline(always)]
+fn store_quotients<T: Float>(sums: &mut Short, divisor: u32, out: &mut [u8]) {
+    if divisor > 1 {
+        sums.0.iter_mut().for_each(|sum| *sum /= divisor as f32);
+    }
+    for (&sum, out) in sums.0.iter().zip(out[..BLOCK * T::BYTES].chunks_exact_mut(T::BYTES)) {
+        T::store_short(sum, out);
+    }
+}
+
 /// Without directed rounding, checking an addition costs as much as finding its error.
 #[inline(always)]
 pub fn add_while_exact(_: &mut Layer, _: &Layer) -> usize {
     0
 }
 
+/// Older vector units cannot count zeros, but converting a word's last bit to a float does.
 #[inline(always)]
-pub fn occupancy(words: &[u64; BLOCK], mask: u8) -> Bytes {
-    const LOW: u64 = 0x7f7f_7f7f_7f7f_7f7f;
-    words.map(|word| {
-        let word = word & u64::from_ne_bytes([mask; 8]);
-        let top_bits = (((word & LOW) + LOW) | word) & !LOW;
-        // The product gathers the eight top bits in its top byte.
-        (top_bits.wrapping_mul(0x0002_0408_1020_4081) >> 56) as u8
-    })
+pub fn significant_bits<W: Word>(words: &[W; BLOCK]) -> Bytes {
+    let mut counts = [0; BLOCK];
+    let halves = bytemuck::cast_slice::<W, i32>(words).chunks_exact(W::BITS / 32);
+    for (count, halves) in counts.iter_mut().zip(halves) {
+        let (lower, upper) = match *halves {
+            [lower, upper] if cfg!(target_endian = "little") => (lower, upper),
+            [upper, lower] => (lower, upper),
+            _ => (0, halves[0]),
+        };
+        let (half, end) = if lower == 0 { (upper, 32) } else { (lower, 64) };
+        let exponent = ((half & half.wrapping_neg()) as f32).to_bits() >> 23 & 0xff;
+        *count = if half == 0 { 0 } else { end + 127 - exponent } as u8;
+    }
+    counts
 }
 
 #[inline(always)]
@@ -71,26 +148,33 @@ pub fn look_up(codes: &Codes, table: [u8; 4], stride: usize) -> Bytes {
 
 /// Stores whole words, each over what the last one had no need of.
 #[inline(always)]
-pub fn squeeze(words: &[u64; BLOCK], lengths: &Bytes, body: &mut Body) {
+pub fn squeeze<W: Word>(words: &[W; BLOCK], lengths: &Bytes, body: &mut Body) {
     let mut end = 0;
-    for (word, &length) in words.iter().zip(lengths) {
-        let kept = word.wrapping_shr(64 - 8 * u32::from(length));
+    for (&word, &length) in words.iter().zip(lengths) {
+        let kept = word.into().wrapping_shr(W::BITS as u32 - 8 * u32::from(length));
         body[end..end + 8].copy_from_slice(&kept.to_le_bytes());
         end += usize::from(length);
     }
 }
 
 #[inline(always)]
-pub fn spread(body: &Body, lengths: &Bytes, window: ExponentRange, words: &mut Layer) -> usize {
-    let mut end = 0;
-    for (word, &length) in words.bits_mut().iter_mut().zip(lengths) {
-        *word = bytemuck::pod_read_unaligned::<u64>(&body[end..end + 8]);
+pub fn spread<W: Word>(
+    body: &Body,
+    lengths: &Bytes,
+    window: ExponentRange,
+    words: &mut [W; BLOCK],
+) -> Option<usize> {
+    let (mut end, mut seen) = (0, W::zero());
+    for (word, &length) in words.iter_mut().zip(lengths) {
+        *word = bytemuck::pod_read_unaligned(&body[end..end + size_of::<W>()]);
         end += usize::from(length);
     }
-    for (word, &length) in words.bits_mut().iter_mut().zip(lengths) {
-        *word = window.widen(u64::from_le(*word).unbounded_shl(64 - 8 * u32::from(length)));
+    for (word, &length) in words.iter_mut().zip(lengths) {
+        let unused = (W::BITS - 8 * usize::from(length)) % W::BITS;
+        let narrow = if length == 0 { W::zero() } else { W::from_le(*word) << unused };
+        (*word, seen) = (window.widen(narrow), seen | narrow);
     }
-    end
+    (seen & window.excess()).is_zero().then_some(end)
 }
 
 #[inline(always)]

@@ -1,0 +1,159 @@
+//! The kernels that add 16-bit floats in `f32`.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+use super::{DOWN, UP, prefetch, read};
+use crate::Dtype;
+use crate::block::{BLOCK, Short};
+use crate::element::Float;
+
+/// Elements at a time: as many as the registers hold.
+const TILE: usize = 128;
+const VECTORS: usize = TILE / 16;
+
+/// `N` vectors of sums, rounded down and rounded up.
+pub struct Bounds<const N: usize> {
+    down: [__m512; N],
+    pub up: [__m512; N],
+}
+
+impl<const N: usize> Bounds<N> {
+    /// Those of the elements from `first` on.
+    #[inline]
+    #[target_feature(enable = "avx512bw,avx512dq")]
+    pub fn of<T: Float>(inputs: &[&[u8]], layers: &[Short], first: usize) -> Self {
+        let of_layer =
+            |layer: &Short| read::<[__m512; N]>(bytemuck::cast_slice(&layer.0), 4 * first);
+        let (mut up, inputs, layers) = match inputs {
+            [input, rest @ ..] => (load::<T, N>(input, first), rest, layers),
+            [] => (of_layer(&layers[0]), inputs, &layers[1..]),
+        };
+        let mut down = up;
+        let mut add = |terms: [__m512; N]| {
+            for at in 0..N {
+                up[at] = _mm512_add_round_ps::<UP>(up[at], terms[at]);
+                // Multiplying by one moves this addition to units that would be idle.
+                down[at] = _mm512_fmadd_round_ps::<DOWN>(terms[at], _mm512_set1_ps(1.0), down[at]);
+            }
+        };
+        for input in inputs {
+            add(load::<T, N>(input, first));
+        }
+        for layer in layers {
+            add(of_layer(layer));
+        }
+        Self { down, up }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512dq")]
+    pub fn are_equal(&self) -> bool {
+        let mut equal = !0;
+        for at in 0..N {
+            equal = _mm512_mask_cmpeq_ps_mask(equal, self.up[at], self.down[at]);
+        }
+        equal == !0
+    }
+}
+
+/// `N` vectors of 16-bit elements, from element `first` on.
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn load<T: Float, const N: usize>(input: &[u8], first: usize) -> [__m512; N] {
+    let bytes = &input[2 * first..][..32 * N];
+    let mut values = [_mm512_setzero_ps(); N];
+    for (line, pair) in values.as_chunks_mut::<2>().0.iter_mut().enumerate() {
+        prefetch(bytes, 2 * BLOCK + 64 * line);
+        for (half, value) in pair.iter_mut().enumerate() {
+            *value = if T::DTYPE == Dtype::F16 {
+                _mm512_cvtph_ps(read(bytes, 64 * line + 32 * half))
+            } else {
+                let places: [u16; 32] = std::array::from_fn(|at| (16 * half + at / 2) as u16);
+                cast(_mm512_maskz_permutexvar_epi16(
+                    0xaaaa_aaaa,
+                    cast(places),
+                    read(bytes, 64 * line),
+                ))
+            };
+        }
+    }
+    values
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq")]
+pub fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[Short], sums: &mut Short) -> bool {
+    for (index, sums) in sums.0.as_chunks_mut::<TILE>().0.iter_mut().enumerate() {
+        let bounds = Bounds::<VECTORS>::of::<T>(inputs, layers, index * TILE);
+        if !bounds.are_equal() {
+            return false;
+        }
+        *sums = cast(bounds.up);
+    }
+    true
+}
+
+#[inline]
+#[target_feature(enable = "avx512bw,avx512dq")]
+pub fn round_short<T: Float>(
+    inputs: &[&[u8]],
+    layers: &[Short],
+    divisor: u32,
+    out: &mut [u8],
+) -> bool {
+    for (index, out) in out[..2 * BLOCK].as_chunks_mut::<{ 2 * TILE }>().0.iter_mut().enumerate() {
+        let mut bounds = Bounds::<VECTORS>::of::<T>(inputs, layers, index * TILE);
+        let rounded = quotients::<T>(bounds.up, divisor);
+        if !bounds.are_equal() {
+            let mut sure = true;
+            for (down, up) in bounds.down.iter_mut().zip(bounds.up) {
+                sure &= _mm512_cmple_ps_mask(*down, up) == !0;
+                // Rounding down gives an exact zero the wrong sign.
+                *down = _mm512_mask_mov_ps(*down, _mm512_cmpeq_ps_mask(*down, up), up);
+            }
+            for (from_down, from_up) in
+                quotients::<T>(bounds.down, divisor).into_iter().zip(rounded)
+            {
+                sure &= _mm512_cmpneq_epi32_mask(from_down, from_up) == 0;
+            }
+            if !sure {
+                return false;
+            }
+        }
+        *out = cast(rounded);
+    }
+    true
+}
+
+/// The elements nearest to `sums` over `divisor`. What a NaN becomes is not defined.
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn quotients<T: Float>(mut sums: [__m512; VECTORS], divisor: u32) -> [__m512i; VECTORS / 2] {
+    if !divisor.is_power_of_two() {
+        for sum in &mut sums {
+            *sum = _mm512_div_ps(*sum, _mm512_set1_ps(divisor as f32));
+        }
+    } else if divisor > 1 {
+        for sum in &mut sums {
+            *sum = _mm512_mul_ps(*sum, _mm512_set1_ps(1.0 / divisor as f32));
+        }
+    }
+    let to_even = |value: __m512| {
+        let odd = _mm512_test_epi32_mask(cast(value), cast([1u32 << 16; 16]));
+        let half_down = _mm512_add_epi32(cast(value), cast([0x7fffu32; 16]));
+        _mm512_mask_add_epi32(half_down, odd, cast(value), cast([0x8000u32; 16]))
+    };
+    let uppers: [u16; 32] = std::array::from_fn(|at| 2 * at as u16 + 1);
+    let mut elements = [_mm512_setzero_si512(); VECTORS / 2];
+    for (elements, &[a, b]) in elements.iter_mut().zip(sums.as_chunks::<2>().0) {
+        *elements = if T::DTYPE == Dtype::F16 {
+            const NEAREST: i32 = _MM_FROUND_TO_NEAREST_INT;
+            cast([_mm512_cvtps_ph::<NEAREST>(a), _mm512_cvtps_ph::<NEAREST>(b)])
+        } else {
+            _mm512_permutex2var_epi16(to_even(a), cast(uppers), to_even(b))
+        };
+    }
+    elements
+}
