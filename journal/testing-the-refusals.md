@@ -6,7 +6,7 @@ Graywire claims that no ordinary caller or launcher gets a wrong sum by default,
 for which that was false. All ran as real processes on one machine, with two to four ranks. Inputs encoded the step, and the rank or the job, so that any mixing showed.
 A training script had to be refused, or end with a plain loop's bits, both with no fault and after a kill.
 
-**The claim was false in three loops and ten scripts.** All are now refused or right. The second batch of scripts found as many faults as the first, so more should be expected in `train`'s seal.
+**The claim was false in four loops and ten scripts.** All but [one loop](bugs/Z1204-a-whole-step-is-retried-over-several-communicators.md) are now refused or right. The second batch of scripts found as many faults as the first, so more should be expected in `train`'s seal.
 
 ## What was wrong
 
@@ -28,12 +28,12 @@ A training script had to be refused, or end with a plain loop's bits, both with 
 | | Cases |
 |---|---|
 | Loops that were refused, or ended in an error with no wrong sum | Retries that catch every exception or call `resync()`, beside a restart; all ranks replaced in turn; a restart among subgroups and on a mesh; retries of a timed-out work, receive and barrier; an alarm's exception |
-| Launches with right sums | Two `mpirun`s or torchruns at once; each inside the other; `mpirun` with two programs; a wrapper that runs one command again, also after a crash; one launch used twice in turn; restarts by torchrun (one agent, static, c10d) and by `graywire.run` |
+| Launches with right sums | Two `mpirun`s, torchruns or `torch.multiprocessing.spawn`s at once; `mpirun` and torchrun inside each other; `mpirun` with two programs; a wrapper that runs one command again, also after a crash; one launch used twice in turn; restarts by torchrun (one agent, static, c10d) and by `graywire.run` |
 | Scripts that kept their bits | BatchNorm, dropout, averaged and copied models, chained and plateau schedulers, `GradScaler`, accumulation, a static graph, spectral norm, LSTM with checkpointing, shuffled loaders, a trainer that saves itself, a step that swallows a failure |
 | Scripts that were refused with no fault | `lru_cache`, class attributes, an undeclared seed sequence, a kept graph, a compiled function's counter |
 | Runs that kept their bits through 15 kills at random times | DDP and FSDP2 under `graywire.run`, two runs side by side, DDP under torchrun. A run after a crashed one took nothing from it |
 
-The launches and the runs were tried before the fixes above.
+Most launches and all the runs were tried before the fixes above.
 
 ## The earlier repros, unchanged
 
@@ -47,9 +47,9 @@ The launches and the runs were tried before the fixes above.
 
 ## What is left
 
+- **A wrong answer:** a loop that retries a whole step over several plain communicators, with no resync and no labels ([Z1204](bugs/Z1204-a-whole-step-is-retried-over-several-communicators.md)).
 - **A job with no key cannot be joined again beside a restarted script.** A survivor's second `init` is a new job, and the new process's first is not, so all time out. The error does not say why. It was so before.
 - `train` refuses `ZeroRedundancyOptimizer`, and any set in its state.
 - A view of a parameter, a gradient or an optimizer's state that is first kept after the third step is refused only in a recovery.
-- Plain communicators pair calls by their counts. A loop over several that repeats a call which had succeeded, with no resync, can add up different steps (reasoned, not run).
 
-**Not tried:** a real Slurm, `torch.multiprocessing.spawn`, more than one machine, spare hosts, loaders with workers, and GPUs.
+**Not tried:** a real Slurm, more than one machine, spare hosts, loaders with workers, and GPUs.
