@@ -144,3 +144,5 @@ The older entries use names that the code has since exchanged for the field's ow
 - [relays.md](relays.md): how word of a failure reaches thousands of ranks without the store.
 - [rdma-carrier.md](rdma-carrier.md): slots, grants and fences for RDMA, and what Soft-RoCE showed.
 - [testing-the-refusals.md](testing-the-refusals.md): other loops, launchers and scripts, tried by someone who wrote none of the fixes.
+- [trains.md](trains.md): a piece as one train of frames under one tag, and the profile of what is left.
+- [short-sums.md](short-sums.md): 16-bit floats are summed in `f32` where that is proved to be enough.

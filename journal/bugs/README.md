@@ -22,6 +22,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
+- [Z1204: A loop that retries a whole step over several communicators adds up different steps](Z1204-a-whole-step-is-retried-over-several-communicators.md).
 
 ## Partly mended
 
@@ -516,3 +517,4 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z1101: A stage that leaves after a fault is blamed for leaving](Z1101-a-stage-that-leaves-after-a-fault-is-blamed.md).
 - [Z1201: A restarted stage of a pipeline is given a later step's messages](Z1201-a-restarted-stage-takes-later-messages.md).
 - [Z1202: A recovery with no step adds up different steps, with no rank replaced](Z1202-a-recovery-with-no-step.md).
+- [Z1203: A second call of `train` erases the snapshots under a rank that is still in the first](Z1203-a-second-train-erases-under-a-slow-rank.md).
