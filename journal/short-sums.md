@@ -87,3 +87,5 @@ We accepted the losses in bold, of up to about a sixth, for the gains on `bf16` 
   one rounded addition.
 - Those two runs came before the last changes to resting, boxing and the portable count of bits.
 - No bugs were planted, so what these tests would miss is not known.
+
+Two of the designs that lost are kept as patches, in [benchmarks/short-sums](../benchmarks/short-sums).
