@@ -2,7 +2,7 @@
 
 Ranks ask each other for a resync on the board, as a job's supervisor would. That says when to call, and never how a call ended.
 """
-import itertools, json, os, random, signal, subprocess, sys, threading, time, zlib
+import functools, itertools, json, os, random, signal, subprocess, sys, threading, time, zlib
 from time import monotonic as now
 
 import graywire
@@ -53,16 +53,17 @@ class Call(Act):
     """A collective. Those with one `key` have the same place in their ranks' counts, and those with one `meant` the same place in the callers' work.
     One with no key takes it from its own result: its first word adds up the ranks' clocks. `label` is the step number that it should have, and is not passed on."""
 
-    def __init__(self, comm, key, meant, kind, root, count, blocks=True, label=None):
+    def __init__(self, comm, key, meant, kind, root, count, blocks=True, label=None, patience=None):
         root, count = root * (kind in oracle.ROOTED), count * (kind != "barrier")
         self.key, self.array, self.out = key, oracle.given(seed, meant, me, kind, count, comm.size), oracle.blank(kind, count, comm.size)
         if not key:
             self.array[0] = time.monotonic_ns()
         words = [self.array] * (kind != "barrier") + [self.out] * (kind not in ("barrier", "all_reduce", "reduce", "broadcast")) + [root] * (kind in oracle.ROOTED)
+        blocks = blocks and not patience
         joins = blocks and isinstance(comm.failure, graywire.StepFailed)
-        super().__init__("sum", deadline + joins * join_timeout, key=key or [f"{pid}", next(serials)], label=label, place=comm.calls, joins=joins,
+        super().__init__("sum", patience or deadline + joins * join_timeout, key=key or [f"{pid}", next(serials)], label=label, place=comm.calls, joins=joins,
                          meant=meant, kind=kind, root=root, count=count, members=comm.members, skip=int(not key))
-        self.wait = (lambda: getattr(comm, kind)(*words)) if blocks else getattr(comm.start, kind)(*words).wait
+        self.wait = (lambda: getattr(comm, kind)(*words)) if blocks else functools.partial(getattr(comm.start, kind)(*words).wait, patience)
 
     def finish(self):
         return self.end(self.wait, self.state)
@@ -156,6 +157,9 @@ class Looper(Caller):
         shapes = [self.shape(first + i) for i in range(plot.choice([1, 1, 3]) if self.sound else 1)]
         if self.sound and not board[size, BEHAVE] and plot.random() < job.get("plots", 0):
             self.conspire(plot, shapes[0])
+        if self.sound and "impatience" in job and self.tempted(job["impatience"]):
+            note("misdeed", kind="impatient")
+            shapes[0]["patience"] = 10 ** dice.uniform(-4.5, -2.5)
         calls = [self.Call(self.comm, [self.era, self.made + i], [self.era, first + i], blocks=len(shapes) == 1, label=self.origin + self.made + i, **shape) for i, shape in enumerate(shapes)]
         good = [call.finish() for call in calls]
         self.made, self.done, self.sound = self.made + len(calls), self.done + sum(good), all(good)
@@ -225,7 +229,7 @@ class Postman(Caller):
                 Act("close", 2 * deadline + 1).end(self.comm.close)
                 leave()
             if not (call := self.Call(self.comm, None, ["any"], "all_reduce", 0, 61, blocks=False)).finish():
-                self.broken += call.outcome == "ResyncNeeded"  # Messages to and from a replacement go on for some rounds first.
+                self.broken += call.outcome == "ResyncNeeded"  # Its messages are tried for some rounds first.
                 self.send(), self.receive()
                 if self.recover() and self.comm.fenced_calls and self.acknowledge() is None:
                     self.broken = 7

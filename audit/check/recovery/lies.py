@@ -104,10 +104,6 @@ def plain(j):
     return next(letters(j, lambda one, then: one["sent"][0] == then["sent"][0] and not j.resynced(one["pid"], j.zero, then["t"] + 1) and then["id"] > 200))
 
 
-def replaced(j):
-    return letters(j, lambda one, then: one["sent"][0] != then["sent"][0] and not j.resynced(one["pid"], one["t"] - 1, then["t"]))
-
-
 @lie("leaves its buffer", *POSTS)
 def a_failed_receive_writes(j, events):
     next(ends(j, "StepFailed", "receive"))[0]["blank"] = False
@@ -134,22 +130,41 @@ def a_broken_stream_goes_on(j, events):
     plain(j)[0][0].update(outcome="TimedOut", blank=True)
 
 
+@lie("has timed out gives nothing", *POSTS)
+def a_replacements_broken_stream_goes_on(j, events):
+    next(letters(j, lambda one, then: one["sent"][0] == then["sent"][0] and not j.resynced(one["pid"], one["t"], then["t"]) and j.restarts(one["source"], one["began"])
+                 and j.life[one["sent"][0]][0]["t"] < one["began"]))[0][0].update(outcome="TimedOut", blank=True)
+
+
+def false_alarm(cause, rule, name):
+    def plant(j, events):
+        end, act = next(ends(j, "OK", "close", lambda act: not j.is_in_doubt(act, (act["rank"] + 1) % j.job["size"])))
+        end.update(outcome="GraywireError", cause=cause.format((act["rank"] + 1) % j.job["size"]))
+    plant.__name__ = name
+    LIES.append((plant, rule, POSTS))
+
+
+false_alarm("a message to rank {} was not confirmed by its deadline or that rank's exit, and may be lost", "may be lost only if", "a_close_doubts_a_message_that_nothing_hindered")
+false_alarm("the store has failed", "a call ends as OK", "a_close_raises_something_else")
+
+
 @lie("from before a resync", *POSTS)
 def a_resync_keeps_a_message(j, events):
-    (one, _), (then, _) = next(letters(j, lambda one, then: any(each["outcome"] == "OK" for each in j.resynced(one["pid"], one["t"], then["began"]))))
+    (one, _), (then, _) = next(letters(j, lambda one, then: any(
+        each["outcome"] == "OK" for each in j.resynced(one["pid"], max(one["t"], j.by_id[tuple(one["sent"])]["t"] or j.over), then["began"]))))
     then.update(sent=one["sent"], digest=one["digest"])
 
 
-@lie("comes after an error", *POSTS)
+@lie("comes after a resync", *POSTS)
 def a_replacement_slips_in(j, events):
-    (_, one), (_, then) = next(replaced(j))
-    gone = {act["id"] for act in j.life[one["pid"]] if act["outcome"] != "OK" and one["t"] < (act["t"] or 0) < then["t"]}
+    (_, one), (_, then) = next(letters(j, lambda one, then: one["sent"][0] != then["sent"][0]))
+    gone = {act["id"] for act in j.resynced(one["pid"], one["t"], then["t"])}
     events[:] = [event for event in events if event.get("pid") != one["pid"] or event.get("id") not in gone]
 
 
 @lie("before a good `close`", *POSTS)
 def a_close_loses_the_last_message(j, events):
-    next(one for one, _ in replaced(j) if j.life[one[1]["sent"][0]][-1]["verb"] == "close" and j.life[one[1]["sent"][0]][-1]["outcome"] == "OK")[0].update(outcome="StepFailed", blank=True)
+    next(then for (_, one), then in letters(j) if one["id"] + 1 == then[1]["id"] and any(j.farewells([one, then[1]])))[0].update(outcome="StepFailed", blank=True, step=0, blamed=0, cause="")
 
 
 @lie("an orderly exit", "post-closes")
@@ -160,7 +175,6 @@ def a_close_fails_the_others_sends(j, events):
 
 @lie("an orderly exit", "post-closes")
 def a_close_passes_for_the_senders_restart(j, events):
-    """Each stream's first good receive from a process stays, so that none of these is the one that must fail."""
     for _, (end, act) in list(letters(j, lambda one, then: one["sent"][0] == then["sent"][0])):
         end.update(outcome="StepFailed", blank=True, step=0, blamed=act["source"], cause=f"step 0 failed: rank {act['source']} (server {act['source'] // j.job['per']}) was restarted")
 
@@ -178,7 +192,7 @@ def plant(folders, lies=LIES, Judge=rules.Judge):
                 function(before, events)
             except StopIteration:
                 continue
-            found = lambda j: sum(rule in title for _, title, _ in j.findings)
+            found = lambda j: sum(rule in title and not bug for _, title, _, bug in j.findings)
             planted += 1
             missed += [function.__name__] * (found(Judge(job, events, 0)) <= found(before))
             break

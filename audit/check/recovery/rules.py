@@ -70,18 +70,10 @@ class Judge(judge.Judge):
         return starts
 
     def causes(self):
-        """One receive of a stream may fail for each replacement of its sender, however long after."""
-        acts, due, self.acts = self.acts, collections.Counter(), []
-        for act in acts:
+        for act in self.acts:
             if act["outcome"] == "StepFailed" and "restarted" in act.get("cause", ""):
                 self.rule("B2 D21", "no step fails for a restart that has not happened", self.restarts(act["blamed"], act["t"]), lambda: self.tell(act))
-            if act["verb"] == "receive" and f"rank {act['source']} " in act.get("cause", "") and "restarted" in act["cause"] and not any(fault.get("grave") for fault in self.around(act["began"], act["t"])):
-                due[act["rank"], act["tag"]] += 1
-                if due[act["rank"], act["tag"]] <= self.restarts(act["source"], act["t"]):
-                    continue
-            self.acts.append(act)
         super().causes()
-        self.acts = acts
 
     def shrinks(self):
         won = collections.defaultdict(dict)
@@ -122,10 +114,11 @@ class Judge(judge.Judge):
                 self.rule("D11 D22", "a receive that fails leaves its buffer", act["blank"], lambda: self.tell(act))
                 timed_out = act if act["outcome"] in BROKEN else timed_out
                 continue
-            if timed_out:
+            send = self.by_id.get(tuple(act["sent"]), {})
+            # A replacement begins new streams. A receive that began before the replacement had joined has broken only its predecessor's, which stays broken.
+            if timed_out and not (send and (self.life[send["pid"]][0]["t"] or 0) > timed_out["began"]):
                 self.rule("D22", "a stream in which a receive has timed out gives nothing until a resync", self.resynced(pid, timed_out["t"], act["t"]), lambda: f"{self.tell(timed_out)}; then {self.tell(act)}")
                 timed_out = None
-            send = self.by_id.get(tuple(act["sent"]), {})
             whole = (send.get("verb"), send.get("rank"), send.get("to"), send.get("tag")) == ("send", act["source"], act["rank"], act["tag"])
             whole = whole and send["outcome"] in ("OK", None) and act["digest"] == zlib.crc32(oracle.message(*act["sent"], act["tag"]))
             self.rule("D22", "a message is whole, is its receiver's, and was sent OK", whole, lambda: self.tell(act) + (f"; from {self.tell(send)}" if send else ""))
@@ -140,39 +133,26 @@ class Judge(judge.Judge):
             lost = [each for each in stream[first:place] if each["began"] > init["t"] and not (self.resynced(pid, since, act["t"]) and self.resynced(each["pid"], each["t"], send["began"]))]
             self.rule("D22", "messages come once, in order, and with none left out but by a resync", place >= first and not lost,
                       lambda: f"{self.tell(act)} got number {place}, where {first} was due" + (f"; lost: {self.tell(lost[0])}" if lost else ""))
-            if last and not same and not self.resynced(pid, since, act["t"]):
-                self.succession(last, act)
+            if last and not same:
+                self.rule("D22 D23 D77", "a replacement's first message comes after a resync", self.resynced(pid, since, act["t"]), lambda: self.tell(act))
             last = act, send
+        for act, send in self.farewells(receives):
+            self.rule("D22", "what was sent before a good `close` arrives", act["outcome"] == "OK", lambda: f"{self.tell(act)}, with {self.tell(send)} unread")
 
-    def succession(self, last, act):
-        """The last message from one process, and the first from the one that took its place."""
-        receive, send = last
-        self.rule("D22 D23", "a replacement's first message comes after an error", any(each["outcome"] not in ("OK", None) and receive["t"] < each["t"] < act["t"] for each in self.life[act["pid"]]), lambda: self.tell(act))
-        if self.life[send["pid"]][-1]["verb"] == "close" and self.life[send["pid"]][-1]["outcome"] == "OK":
-            final = self.sends[send["pid"], send["to"], send["tag"]][-1]
-            self.rule("D22", "what was sent before a good `close` arrives", final is send, lambda: f"{self.tell(final)} never came before {self.tell(act)}")
-
-    def heralds(self):
-        """The receives that are promised to fail: in each stream, one for each replacement of its sender, before that one's first message or a resync. It must say so."""
-        found, told = set(), set()
-        inits = [act for act in self.acts if act["verb"] == "init"]
-        resyncs = [act for act in self.acts if act["verb"] == "resync" and act["outcome"] == "OK"]
-        for act in self.acts:
-            if act["verb"] == "receive" and act["outcome"] == "OK":
-                told.add((act["pid"], act["tag"], act["sent"][0]))
-            elif act["verb"] == "receive" and f"rank {act['source']} " in act.get("cause", "") and "restarted" in act["cause"]:
-                for heir in [init for init in inits if init["rank"] == act["source"] and init["began"] < act["t"]][1:][-1:]:
-                    has_resynced = any(each["pid"] == act["pid"] and heir["began"] < each["began"] and each["t"] < act["began"] for each in resyncs)
-                    if not has_resynced and (stream := (act["pid"], act["tag"], heir["pid"])) not in told:
-                        found.add((act["pid"], act["id"])), told.add(stream)
-        return found
+    def farewells(self, receives):
+        """A receive that follows a good one, after the sender has closed well with more of that stream unread. Only a resync may have discarded the rest."""
+        for one, then in zip(receives, receives[1:]):
+            if one["outcome"] == "OK" and (sent := tuple(one["sent"])) in self.places:
+                close, unread = self.life[sent[0]][-1], self.sends[sent[0], one["rank"], one["tag"]][self.places[sent] + 1:]
+                if unread and (close["verb"], close["outcome"]) == ("close", "OK") and not any(self.resynced(pid, self.by_id[sent]["began"], then["t"]) for pid in (sent[0], one["pid"])):
+                    if close["t"] < then["began"]:
+                        yield then, unread[0]
 
     def partings(self):
-        """From an orderly exit until its replacement begins, if nothing else is amiss."""
-        heralds = self.heralds()
+        """From an orderly exit until its replacement begins, if nothing else is amiss. Whether a step was rightly asked for has a rule of its own."""
         for close in (act for act in self.acts if act["verb"] == "close" and act["outcome"] == "OK"):
             until = min((act["began"] for act in self.acts if act["verb"] == "init" and act["rank"] == close["rank"] and act["began"] > close["t"]), default=self.over)
             if len(self.around(close["began"], until)) == 1:
                 for act in self.acts:
                     if act["verb"] in ("send", "receive") and close["began"] < act["began"] and (act["t"] or until) < until and close["rank"] not in (act["rank"], act.get("to"), act.get("source")):
-                        self.rule("D22", "an orderly exit leaves the others' messages alone", act["outcome"] in ("OK", *BROKEN) or (act["pid"], act["id"]) in heralds, lambda: self.tell(act))
+                        self.rule("D22", "an orderly exit leaves the others' messages alone", act["outcome"] in ("OK", "ResyncNeeded", *BROKEN), lambda: self.tell(act))

@@ -168,6 +168,17 @@ def loops_late_commits(*where):
 
 
 @trial(2)
+def waits_retry(*where):
+    """A wait runs out, often just as its call commits, and the caller retries the step."""
+    return plots(Direct(*where, 4, 1, 2, store="own", habit="retry", impatience=40, **ALIKE), 12)
+
+
+@trial(2)
+def waits_tempest(*where):
+    return tempest(Direct(*where, 4, 1 + where[1] % 2, 2, store="own", habit="retry", impatience=20, **dict(EVERY, join_timeout=2)), True).settle()
+
+
+@trial(2)
 def joins_time_out(*where):
     """Ranks resync often, and a join's timeout is shorter than most faults."""
     return tempest(Direct(*where, 4, 1, 2, store="own", habit="retry", resyncs=6, **dict(ALIKE, deadline=0.5, join_timeout=0.3)), False).settle()

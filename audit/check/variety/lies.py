@@ -88,7 +88,10 @@ def a_receive_from_anyone_names_another_sender(g, _):
 
 @lie("in order", "post", "groups-post", "types-libfabric")
 def a_receive_from_anyone_drops_a_message(g, _):
-    next(ends(g, "OK", "receive", lambda act: act["id"] > 300 and not g.resynced(act["pid"], g.zero, act["t"] + 1)))[0].update(outcome="StepFailed", blank=True, source=None)
+    """Only a later message of that sender can show the gap."""
+    goes_on = lambda act: any(then["id"] > act["id"] and then["outcome"] == "OK" and then["verb"] == "receive" and (then["tag"], then["sent"][0]) == (act["tag"], act["sent"][0])
+                              and not g.resynced(act["pid"], g.zero, then["t"]) for then in g.life[act["pid"]])
+    next(ends(g, "OK", "receive", lambda act: act["id"] > 300 and not g.resynced(act["pid"], g.zero, act["t"] + 1) and goes_on(act)))[0].update(outcome="StepFailed", blank=True, source=None)
 
 
 @lie("no step fails", "post", "groups-post")

@@ -35,18 +35,6 @@ class Group(recovery.rules.Judge):
         for child in self.of["forked"]:
             self.rule("D33", "a forked child's call is refused, and changes nothing", "stopped" in child["said"] and child["intact"], lambda: str(child))
 
-    def causes(self):
-        """A receive from anyone may fail once for each replacement of any member."""
-        acts, due, self.acts = self.acts, collections.Counter(), []
-        for act in acts:
-            if act["verb"] == "receive" and "restarted" in act.get("cause", "") and not any(fault.get("grave") for fault in self.around(act["began"], act["t"])):
-                due[act["pid"], act["tag"], act["blamed"]] += 1
-                if due[act["pid"], act["tag"], act["blamed"]] <= self.restarts(act["blamed"], act["t"]):
-                    continue
-            self.acts.append(act)
-        super().causes()
-        self.acts = acts
-
     def stream(self, receives):
         """Those from anyone are one stream for each sender, and a timeout breaks them all."""
         for act in receives:
@@ -69,6 +57,6 @@ class Judge:
                    or "group" not in event and (name == "world" or event["what"] in ("fault", "stall", "over"))]
             if job.get("heirs"):  # A replacement in a shrunk job rightly finds it smaller.
                 own = [dict(event, size=len(members)) if event["what"] == "joined" else event for event in own]
-            self.groups[name] = group = Group(dict(job, group=name, size=len(members)), own, tellings)
+            self.groups[name] = group = Group(dict(job, group=name, members=members, size=len(members)), own, tellings)
             self.counts.update({what: n for what, n in group.counts.items() if name == "world" or what != "faults"})
             self.findings += group.findings
