@@ -416,7 +416,7 @@ The two trials also ran once more there with seed 880601, to get a record of the
 
 **A fault of the check, not yet mended.** The rule that a call ends as OK, Failed or Fenced also blames a `close` that truly says that a message may be lost, which it does more often since [X9205](bugs/X9205-flush-forgets-a-lost-message.md) was mended.
 
-[docs/audit.md](../docs/audit.md) has the runs on `f4703a2`.
+[The runs on `f4703a2`](#the-audit-of-f4703a2) follow.
 
 The long tests were run by the developers:
 
@@ -429,3 +429,121 @@ The long tests were run by the developers:
 | The frameworks' 16 tests, and the Python tests with PyTorch 2.8 | `f4703a2` | Passed |
 
 The engine changed in one line between those two commits, for [X9901](bugs/X9901-a-replacement-waits-for-its-own-reply.md).
+
+## The audit of `f4703a2`
+
+**Commit `f4703a2`, a release build. No result was wrong, no call was OK on one rank and Failed on another, no message was lost without an error, and no call hung.
+But it did not pass:** links were left late, healthy ranks were fenced when two servers were struck at once or the first of two was lost, steps failed beside a dead link or a short pause, ranks were told different causes, and one starved call was late.
+
+Someone who wrote none of the code recorded what every rank sent and got back while nodes failed under load, and checked the record against [each promise](../audit/promises.md).
+Every node was its own process. Each run had eight cores of a busy machine, and ran once, on a new seed, with no fault, limit or rule changed. Every planted lie was caught.
+
+| | Command | Result |
+|---|---|---|
+| The check | [`audit/check/run --seed 990601`](../audit/check/README.md): 84 trials, 1,683 faults | Broke B2, B3, B9 and D10, in 52 judgements |
+| | `--seed 990602`: 84 trials, 1,665 faults | The same four, in 25 |
+| | `--seed 990603`: 84 trials, 1,678 faults | The same four, in 64 |
+| Unruly callers | `python audit/unruly.py --seed 990605`: 205 faults | Held |
+| The first audit | [`audit/run --seed 990604`](../audit/README.md): 33 trials | Broke the 200 ms and the name in an error, in 22 judgements |
+| The repros | 159, of the bugs that the review of `5ce9171` found | 148 held, 6 showed their bug, and 5 can no longer run |
+
+### Each promise
+
+Judgements that broke, of all that were made. Most are of one call on one rank. The check's three runs are added up.
+
+| Promise | The check | Unruly callers | The first audit |
+|---|--:|--:|--:|
+| B1: a result is exact | 0 of 507,432 | 0 of 58,337 | 0 of 157,488 |
+| B1: a buffer is intact after an error | 0 of 35,574 | 0 of 19,999 | 0 of 9,027 |
+| B1: it is not touched once its call has ended | 0 of 162,553 |  | 0 of 7,010 |
+| B1: a call is OK only once all have made it alike | 0 of 481,893 | 0 of 58,337 | 0 of 22,972 |
+| B2: never OK here and Failed there | 0 of 129,696 | 0 of 22,832 | 0 of 23,843 |
+| B2: all are told the same step | 0 of 9,126 | 0 of 5,322 | 0 of 871 |
+| B2: a call ends by its deadline | **1** of 738,679 | 0 of 70,144 | 0 of 162,128 |
+| B2, D25: a join ends by its timeout | 0 of 34,406 |  |  |
+| B2, D12: only a rank that was struck is fenced | **17** of 2,109 |  | 0 of 570 |
+| B2: the first host's loss fences nobody (counted only when it does) | **13** |  |  |
+| B2: a call ends as OK, Failed or Fenced (counted only when it does not) | **2** |  |  |
+| B3: a link is left in 200 ms, by switches | **3** of 99 |  |  |
+| B3: by agents | **9** of 45 |  |  |
+| B3: by hosts alone | **32** of 174 |  |  |
+| B3: in the first audit, by switches or hosts |  |  | **6** of 37 |
+| B3: there, a link that flaps is left and kept out |  |  | **13** of 171 |
+| B3: no payload enters a link that all have left | 0 of 253 |  |  |
+| B3, B6: steps then stay within 15%, with switches | 0 of 15 |  | 0 of 10 |
+| B4, B7, B8: no healthy link is left, in a trial | 0 of 66 |  | 0 of 14 |
+| B5: a switch stays within 32 KB | 0 of 5,420 |  | 0 of 6,871 |
+| B8: a mended link returns by itself | 0 of 288 |  |  |
+| B9: no step fails without a cause | **51** of 42,562 | 0 of 17,392 | 0 of 876 |
+| B9: the job goes on once its faults are over | 0 of 1,563 | 0 of 30 | 0 of 380 |
+| B9, D24: of competing shrinks one wins | 0 of 209 |  |  |
+| D10: all are told the same cause | **13** of 9,126 | 0 of 5,322 | 0 of 871 |
+| D16: an exit is told in 500 ms | 0 of 211 |  | 0 of 219 |
+| D21: the error names the culprit | 0 of 713 |  | **3** of 800 |
+| D22: a message comes whole, once and in order | 0 of 87,644 | 0 of 9,862 | 0 of 7,198 |
+| D22, D23: a replacement's first message comes after an error | 0 of 664 |  |  |
+| D66: `train` leaves the weights of a run with no fault | 0 of 910 |  |  |
+
+No other rule broke. Not counted as broken are 162 failed calls of the trial `starved`, which allows them, and what a stall of the machine could explain: nine late links, and one of the first audit's ratios, of 1.154.
+All six of the check's measures of the 15% by hosts alone were unsure, so it says nothing of that.
+
+### Every failure
+
+Each was matched to its bug by its trial, its fault and its record. None was traced inside the library, so **every cause is only inferred,** except that of `close`, which the record shows. The check's times are by seed.
+
+| What happened | Trial | Times | Bug |
+|---|---|--:|---|
+| Two servers of three or four were struck in the same call, by a cut and by a pause, a kill or another cut. Healthy ranks were fenced. That the lost ranks were deciders is inferred | `groups-grid`, `types-libfabric`, `etcd-chaos` | 13, 0, 4 | [X1406](bugs/X1406-the-loss-of-two-deciders-fences.md) |
+| The second of two servers was fenced at the loss of the first, with the store | `two-servers-head` | 0, 4, 9 | [X1408](bugs/X1408-two-servers-lose-one-and-the-store.md) |
+| On one core with 24 busy loops, a call with a deadline of 5 s returned the right sum after 6.8 s. That rank's waits for the core were not recorded | `starved` | 0, 0, 1 | [H2](bugs/H2-a-starved-rank-returns-late.md) |
+| Three times, beside a dead link, ranks queued two or three large calls with a deadline of 1 s, and some met the margin. Once it was all three, and once the error named a healthy rank. One such call alone took 0.15 to 0.35 s. No long stall of the machine was seen; how much was the load, and how much the leaving of the link, is not known | `types-ordered` | 0, 4, 32 | [K8](bugs/K8-a-straggler-in-the-margin.md), [K30](bugs/K30-an-error-names-a-healthy-rank.md) |
+| Two ranks queued four calls with a deadline of 1 s, and one was paused for 0.3 s. A third, which made them one by one, came to the last 0.68 s after them. It failed, as did those behind it until all had recovered | `direct-skippers` | 15, 0, 0 | K8 |
+| `close` raised that a message may be lost. That was true: each time, three had been sent just as their receiver exited. [The documents promise this error](../docs/guarantees.md#messages), but the check's rule does not allow for it. **It is new in the check,** and the rule was left as it is | `post-closes`, `-tempest` | 0, 2, 0 | The cost of [X9205](bugs/X9205-flush-forgets-a-lost-message.md)'s fix |
+| The two sides of a split were told different causes | `fabric-unruly`, `-chaos`, `shrinks-forgotten` | 3, 4, 5 | [X1405](bugs/X1405-two-causes-for-one-failure.md) |
+| A call failed on a process that then died, and for another cause on a rank that had been paused | `groups-tempest` | 1, 0, 0 | [X4601](bugs/X4601-a-dead-process-takes-its-count-with-it.md) |
+| Switches took 231, 290 and 662 ms over loss in runs | `fabric-odd-loss` | 1, 2, 0 | [R3](bugs/R3-loss-in-runs.md) |
+| Agents took 377 to 571 ms over a loss of large frames, and three times over 600 | `agent-large` | 3, 3, 3 | [X2201](bugs/X2201-a-loss-that-spares-probes.md) |
+| Hosts took 207 to 558 ms for the same, and four times over 600 | `direct-large` | 4, 2, 1 | [X3](bugs/X3-large-frames-and-hosts-alone.md) |
+| Among three hosts, a link that lost 90% took 244 ms | `direct-three` | 1, 0, 0 | [X1001](bugs/X1001-a-link-that-loses-nearly-everything.md) |
+| Hosts took 226 and 360 ms among links that all lose, and eight times over 800 ms beside a tenant | `direct-noisy` | 4, 3, 3 | [A9](bugs/A9-hosts-alone-are-late.md) |
+| Hosts took 224 to 442 ms in a job that never pauses | `direct-nonstop` | 2, 0, 2 | A9 |
+| Hosts took 210 to 572 ms in an ordinary job, and 260 ms over a dead link beside a paused rank | `direct-gray`, `-held`, `-onsets`, `-paused` | 5, 1, 4 | A9 |
+| In the first audit, hosts took 216 to 638 ms over an idle link, and up to 322 ms over one that flaps | `direct-watched`, `-waking`, `-flapping`, `-flapping-4` | 6 and 13 | A9 |
+| There too, a step that failed beside a NIC of 10 Mbit/s named nobody | `lone` | 3 | [Limit 6](../docs/guarantees.md) |
+
+Five of the repros that showed their bug are of open ones: K8, A9, A11 (which is R3), [R8](bugs/R8-ordered-ring.md) and [R10](bugs/R10-large-frames-beside-a-tenant.md). The sixth is that of [A8](bugs/A8-a-deaf-link-among-three-hosts.md), which is mended: one link of four was left late, as before.
+Its record was not kept, so it is only inferred to be X1001.
+
+### Not run on this commit
+
+- The check's trial of the Rust library, `rust-tempest`, whose binding was not built. A developer ran it afterwards on the same Rust, with seed 990607, and it held: 801 results through 49 faults.
+- The repros of A5, H7, H14, O6 and O10, which cannot run on the mended code and [have been replaced](changed-tests.md); those of U5, U6, U8, M3 and M5, which are patches; and those of the bugs found since.
+- More than 48 ranks or one machine; B4 for an hour; GPUs and NCCL; the frameworks, but for their repros; libfabric's links; and [the other promises that the check lists](../audit/check/README.md#what-it-does-not-cover).
+
+`train` was changed after this commit. Only the three trials of PyTorch ran again, with the Python files of `a5037d8` on the same build and seed 990606, and held: 1,326 results and 244 checks of the weights, through 58 faults.
+They do not try the scripts for which `train` is [known to end with other weights](../README.md#known-issues).
+
+## After the refusals of restarted scripts
+
+**On `9330106d`,** a release build, `audit/check/run --seed 1010801` ran 84 of its 85 trials on seven shared cores, through 1,693 faults. From its ninth minute the hypervisor took 40 to 50% of the machine's time, and `torch-trains` did not start within its 40 s.
+No result of 78,223 was wrong, no outcome was split, no message was lost and no call hung. All 59 lies were caught. It broke B2, B3, B9 and D10 in 178 judgements:
+
+| What | Times | Bug |
+|---|--:|---|
+| A step failed with no grave fault | 132 | [Z1001](bugs/Z1001-a-halved-deadline-blames-a-healthy-rank.md), which was traced in these records |
+| A link was left late by hosts | 19 | A9 (14), X3 (4), X1001 (1) |
+| The same by switches, and by agents | 4, 2 | R3, X2201 |
+| Two causes across a split | 12 | X1405 |
+| Healthy ranks were fenced | 9 | X1408 (8), X1406 (1) |
+
+`direct-nonstop` left 7 links of 10 late, where the last audit had 0 to 2. That looked like a regression. But run in turn three times on the same busy machine, `c8ec037e` was late in 24 of 30 and this commit in 26.
+`fabric-odd-loss` was late in 4 of 5, where the last audit had 0 to 2. It was not compared.
+
+The list of known issues, `audit/check/known.py`, was written from these records and the last audit's. Two wrong rules were replaced then:
+
+| The rule | What it is now |
+|---|---|
+| Any error of `close` was a finding, though `close` must raise if a message may be lost | That one error needs a message to the rank that it names, which was on its way as that rank left or one of the two was struck. Any other error is still a finding |
+| A stream that had timed out gave nothing until a resync, though a replacement begins a new one | A message is exempt only if its sender joined after the receive that timed out had begun. Its predecessor's stream stays broken |
+
+The check then gained the rule that a replacement's first message comes after a resync. On these records it finds [Z1201](bugs/Z1201-a-restarted-stage-takes-later-messages.md), which the documents of that commit still allowed.

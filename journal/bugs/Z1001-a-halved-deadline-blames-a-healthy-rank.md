@@ -1,0 +1,22 @@
+# Z1001: A step fails at half its deadline, and the error blames a healthy rank
+
+**State:** open.
+
+**Found by.** The outside check, whose commonest finding is a step that fails with no grave fault.
+
+**How it showed.** With seed 1010801, on a virtual machine that was being robbed of half its processor time, 132 calls in five trials failed beside a dead link, a dead spine, a short pause or nothing.
+They were twelve failures. Each was first told when its oldest call had been open for 0.33 to 0.60 of its deadline, where the margin should begin at 0.75. Each said that some rank had "stopped answering", though all the ranks ran.
+
+**Cause.** A rank takes its two longest waits for a core in the last 15 s off each collective's deadline, up to half of it (`driver/deadlines.rs`). The margin of that half then begins at 0.375 of the deadline.
+So a call on busy cores, which is slow already, has half the usual time, and the rank that has least ends the step for all. In one more run of `types-ordered`, a client also read `shortened_for` after each call: the deadline was shortened in 1,043 calls of 1,069.
+A dead link or a short pause costs 100 to 300 ms, which fits in the whole deadline and not in that half.
+
+The shortening is [limit 2](../../docs/guarantees.md), and buys a timely return ([H2](H2-a-starved-rank-returns-late.md)). The fault is that nothing tells the caller. The error names a healthy rank, and not the shortened deadline.
+
+It does not explain every such failure. In that further run two of five came at the full deadline, with eight ranks on two cores, where one good call beside the dead link took 0.35 to 0.42 s. The check reports those as new.
+
+**Fix.** None yet. The error should say that the deadline was shortened, by how much and on which rank. A rank that is starved could also fence itself early, and leave the others their whole deadline.
+
+**Test.** `audit/check/run --only types-ordered` on two busy cores. `audit/check/known.py` takes a failure for this one only if it came between 0.30 and 0.72 of its deadline, after stalls of over a tenth of it.
+
+**Cost.** Steps fail that would have finished. No result is wrong.
