@@ -1513,9 +1513,48 @@ The upgrade steps are the documented ones: a launch for ranks that are started b
 
 ### The reader's own
 
-Nobody else has checked these, nor the three tests above that were made stricter again.
+[Another reader](#a-further-reading-of-the-last-changes) has checked the judge, and the three tests above that were made stricter again.
 
 | Change | |
 |---|---|
 | Z406's expected failure must now pass | Its steps are the same |
 | The campaign's judge no longer lets a healthy member be named as late for waiting for a message | In just those cases it accepts `Cause::Waiting`, which names nobody |
+
+## A further reading, of the last changes
+
+This reader wrote none of them, read the differences up to 5b6c2814, and ran nothing. No fault, limit, timing, workload or seed has changed, except where a row says so.
+Each upgrade step is the changelog's. Z406's test, the tests that were brought back and the check's new trials were not read.
+
+### The check
+
+| Change | Ruling |
+|---|---|
+| `close` may raise that a message may be lost | **Sound.** The guarantees promise that error. It needs a message to the rank that it names, and a fault or an exit that met it. Any other error breaks the old rule. A record shows only when a message was read, so one that had arrived and lay unread also excuses it |
+| A stream that has timed out may give a message, if its sender joined after that receive began | **Looser, and the objection stands.** The guarantees keep a stream broken by a recovery's timeout "even if its peer is then replaced". The rule on a replacement's first message does not fill the gap: it needs an earlier good receive, and takes a resync from before the timeout. A replacement's messages now need a resync anyway, so the old rule is right for today's product. *To mend:* remove the exemption in `stream` |
+| A replacement's first message must follow a resync, where any error would do. Three excuses for a failed receive are gone | **Stricter.** A resync that failed still counts |
+| What was sent before a good `close` is judged at each receive that follows a good one | **As strict.** The old occasion can no longer arise, and the lie has moved with the rule |
+| An orderly exit may be followed by `ResyncNeeded` | **As strict,** since a new rule asks for the replacement or the mismatch behind it |
+| `known.py` | No rule has changed, each finding is printed, and a lie counts only if it is found as new. **Objection stands** on its breadth. Z1001 takes 100 findings and X1406 takes 20 in any trial, new trials included. A9's entry for a filled link, X3's and X2201's take a link that is never left, and of all the entries for links only two bound the delay. A regression there gives exit status 3, as a run without one does. *To mend:* name the trials, and bound each delay |
+| `a_resync_keeps_a_message` and `a_receive_from_anyone_drops_a_message` are planted in fewer places, after each was missed | **Sound.** In those places the record showed no lie. So the check cannot see that a receive from anyone has dropped a sender's last message |
+
+### Tests
+
+| Change | Ruling |
+|---|---|
+| Four tests of `messages.rs` became three, and two more first expect `ResyncNeeded` | **Stricter** on what may pass, in both directions. One fault was **lost, and the objection stands:** another rank's abandon before the kill. It would be a fifth case of `no_earlier_error_lets_a_replacements_messages_pass` |
+| `a_resync_needs_no_acknowledgement` in `fencing.rs` | The old test required Z1202. **Stricter,** with the same fault |
+| `test_it_breaks_the_stream_with_a_replacement_that_has_yet_to_come` | **Stricter.** The survivor must still get `StreamBroken`, and only the replacement may get `ResyncNeeded` |
+| `test_a_new_process_meets_the_survivors`, and the other tests of `test_rendezvous.py` | **As strict.** The faults and assertions are the same. `test_second_groups.py` expects the refusal where no step is given |
+| `limits.rs`, and the tests of signals, recovery and wrappers, give step 0 | **As strict.** Nothing else has changed in those lines |
+| `contract.rs` allows trains | The losses and the seed are the same. But trains are now allowed in every case, so the contract is no longer checked without them, which is how the simulator runs. **Objection stands:** run both. The fuzzers forge no train either |
+| 0f78d114: the short set of RDMA tests has `the_carrier_alone`, where it had `healthy_links` and `dead_late_and_killed` | **Looser, and the objection stands.** The three faults are the same, but detection is off, because a starved machine slowed it. The old tests are unchanged in the full set, but `scripts/test` no longer meets those faults with the default detector |
+| `generators_and_containers` keeps a dictionary, where it kept a set | The workload has changed, since a set is now refused, and a script shows the refusal. **Sound** |
+| `test_a_module_that_a_step_imports_is_sealed`, and the count of restarts in `test_run_peers.py` | **As strict,** with more cases. The first now ignores all other modules |
+
+### The first reader's own
+
+| Change | Ruling |
+|---|---|
+| `give_step` asserts that a rank has been replaced | **Stricter** than before. Any earlier replacement in the job satisfies it, so it would pass a needless second demand |
+| `grows_whole` and `go_on` try again only after a warning | **Sound.** The second try is the documented step. Where the job must not go on, each tries at least as often as at c8ec037e. `go_on` also takes a warning from before its first try |
+| The campaign's judge accepts `Cause::Waiting`, and no healthy name | **Stricter.** The condition is the same, word for word, and now excuses only a cause that blames nobody |
