@@ -14,4 +14,4 @@ Each of these ended with other bits and no error, most of them with no fault, si
 | A set's order | A set in declared state is refused |
 | The parameters that DDP has seen used under `no_sync` | Refused. The reducer's own map cannot be read: its getter gave memory that had never been written |
 
-Each is a case in `python/tests/test_train_scripts.py` or a test in `test_train.py`. The data that the functions of the script's own modules name is sealed too, since an operator may be defined in any of them. An operator that belongs to an installed package, and that only PyTorch's dispatcher holds, is not followed: it counts among PyTorch's globals.
+Each is a case in `python/tests/test_train_scripts.py` or a test in `test_train.py`. The plain data that the functions of the script's own modules name is sealed too, since an operator may be defined in any of them: values, tensors, arrays, and containers of those. A first version followed their tables too, and in a program of many modules that took minutes and 4 GB a rank. So an object or a nested table that only such an operator reaches is not sealed. An operator that belongs to an installed package, and that only PyTorch's dispatcher holds, is not followed: it counts among PyTorch's globals.

@@ -68,15 +68,11 @@ class Settings:
     def __init__(self, ignored: set[str]) -> None:
         # PyTorch may hold a function of the script's, or of its modules', out of sight, as it does
         # an operator's. So the data that any of their functions names is sealed.
-        self._named: list[tuple[dict[str, Any], frozenset[str] | None]] = []
+        self._named: list[tuple[dict[str, Any], frozenset[str]]] = []
         for name in ("__main__", *_own_modules()):
             package, namespace = name.partition(".")[0], vars(sys.modules[name])
-            if package in _PACKAGES | ignored or _is_standard(package):
-                continue
-            for it in list(namespace.values()):
-                it = it._init_fn if type(it) is torch.library.CustomOpDef else it
-                if type(it) is types.FunctionType and it.__globals__ is namespace:
-                    self._named.append((namespace, _names_in(it.__code__)[0]))
+            if package not in _PACKAGES | ignored and not _is_standard(package):
+                self._named.append((namespace, _named_by_functions(namespace)))
 
     def parts(self, ignored: set[str]) -> dict[Any, Any]:
         # `torch.compile` notes where its caches are.
@@ -98,7 +94,9 @@ class Settings:
             }
         for namespace, named in self._named:
             items = _globals(namespace, named).items()
-            parts |= {k: v for k, v in items if is_value(v) or type(v) in _DATA}
+            # A module's tables of functions and objects could lead through the whole program.
+            is_script = namespace["__name__"] == "__main__"
+            parts |= {k: v for k, v in items if _is_plain(v) or (is_script and type(v) in _DATA)}
         return parts
 
 
@@ -242,6 +240,27 @@ def _globals(namespace: dict[str, Any], names: frozenset[str] | None) -> dict[An
     prefix = "$" if module == "__main__" else f"${module}."
     wanted = [it for it in namespace if not it.startswith("__")] if names is None else names
     return {prefix + it: namespace[it] for it in sorted(wanted) if it in namespace}
+
+
+def _is_plain(it: Any) -> bool:
+    """Whether this is a value, an array, a tensor, or a container of those."""
+    leaves = _VALUES | {torch.Tensor, np.ndarray}
+    if type(it) in leaves or type(it) not in _DATA:
+        return type(it) in leaves
+    return leaves.issuperset(map(type, it.values() if isinstance(it, dict) else it))
+
+
+def _named_by_functions(namespace: dict[str, Any]) -> frozenset[str]:
+    """Those of a module's globals whose names occur in its functions."""
+    codes = []
+    for it in list(namespace.values()):
+        it = it._init_fn if type(it) is torch.library.CustomOpDef else it
+        if type(it) is types.FunctionType and it.__globals__ is namespace:
+            codes.append(it.__code__)
+    for code in codes:
+        codes += [it for it in code.co_consts if isinstance(it, types.CodeType)]
+    names = {name for code in codes for name in code.co_names}
+    return frozenset(it for it in names & namespace.keys() if not it.startswith("__"))
 
 
 def _is_standard(package: str) -> bool:
