@@ -1558,3 +1558,8 @@ Each upgrade step is the changelog's. Z406's test, the tests that were brought b
 | `give_step` asserts that a rank has been replaced | **Stricter** than before. Any earlier replacement in the job satisfies it, so it would pass a needless second demand |
 | `grows_whole` and `go_on` try again only after a warning | **Sound.** The second try is the documented step. Where the job must not go on, each tries at least as often as at c8ec037e. `go_on` also takes a warning from before its first try |
 | The campaign's judge accepts `Cause::Waiting`, and no healthy name | **Stricter.** The condition is the same, word for word, and now excuses only a cause that blames nobody |
+
+### A bad address that became a good one
+
+`tools/cli/tests/run.rs`, `bad_input_is_named_and_starts_nothing`, gave `etcd://nowhere` as a bad store. An etcd address may now lack its port, so that one is
+well formed. The case now gives `etcd://127.0.0.1:port`, with the same status and message required. No second reader has checked this.

@@ -22,6 +22,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
+- [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md).
 - [Z1204: A loop that retries a whole step over several communicators adds up different steps](Z1204-a-whole-step-is-retried-over-several-communicators.md).
 
 ## Partly mended
@@ -66,6 +67,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Partly mended. A port is now held for an hour at most, where connections are signed. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
 - [X9101: Hosts alone leave a healthy link with a long queue if their reflectors pause](X9101-a-peers-pause-beside-a-queue.md). Partly mended. It is still open for queues of over 120 ms.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
+- [Z301: `train` did not see some state, and ended with other bits](Z301-holes-in-the-seal.md). Partly mended. An operator's state in an object, a nested table or an installed package is still unseen.
 
 ## Impossible
 
@@ -498,7 +500,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z202: A job that waits for a replacement welcomes any process at PyTorch's store](Z202-pytorchs-store-welcomes-anyone.md).
 - [Z203: Ordinary set-ups in which Gloo starts, and Graywire did not](Z203-set-ups-in-which-gloo-starts.md).
 - [Z204: Two programs that one task runs are taken for one job](Z204-two-programs-of-one-task.md).
-- [Z301: `train` did not see some state, and ended with other bits](Z301-holes-in-the-seal.md).
 - [Z302: a step that caught a subgroup's failure was committed](Z302-a-step-swallows-a-failure.md).
 - [Z303: a later call of `train` resumed one that the script had given up](Z303-a-later-call-resumes-an-earlier-one.md).
 - [Z401: On a mesh, errors name healthy ranks](Z401-a-mesh-blames-healthy-ranks.md).

@@ -1,6 +1,6 @@
 # Z301: `train` did not see some state, and ended with other bits
 
-**State:** mended.
+**State:** partly mended. An operator's state in an object, a nested table or an installed package is still unseen.
 
 Each of these ended with other bits and no error, most of them with no fault, since the rehearsal is a recovery.
 

@@ -24,7 +24,7 @@ fn bad_input_is_named_and_starts_nothing() {
         ("run s.toml --set fabric.nic_rate=0", "fabric.nic_rate"),
         ("run s.toml --set event=[] --report nowhere/r.json", "--report"),
         ("run s.toml --set event=[] --history s.toml", "--history"),
-        ("run s.toml --set event=[] --store etcd://nowhere", "--store"),
+        ("run s.toml --set event=[] --store etcd://127.0.0.1:port", "--store"),
         ("run s.toml --set event.0.target=s0 --set event.0.pattern=['500us']", "at least 1ms"),
         ("sim s.toml --set event.0.target=s0 --set event.0.pattern=['1ns']", "at least 100"),
         ("perf -b 8 -e 8 --root 4", "root"),
