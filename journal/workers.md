@@ -68,8 +68,8 @@ no design can give back memory that is being read. Pieces are copies, so no NIC 
 
 ## The driver's side
 
-- **How many.** `GRAYWIRE_WORKERS` counts the engine's thread too. Without it, each rank says how many cores it may use. The job's count of threads is the least, over its ranks, of those cores divided by the ranks that have the same ones. It goes in the roster,
-  since all must deal alike, and a replacement keeps to it.
+- **How many.** `GRAYWIRE_WORKERS` says, and counts the engine's thread too. The least that any rank gives goes in the roster, since all must deal alike, and a replacement keeps to it.
+  The default is 1, [for now](#why-they-are-off-by-default).
 - **Sockets.** A worker has a socket on every rail, whose ports its rank's contact names. One port for all threads, steered by `SO_REUSEPORT` and a filter, would spare the roster.
   But a NIC's receive offload merges datagrams that have the same ports, and would hand two workers' to one.
 - **One window for each NIC.** The threads' carriers on a NIC share the coupled window's controller. It takes all their acknowledgements, and each busy thread may use an equal part. No thread waits for its lock.
@@ -99,12 +99,34 @@ Workers alone, with no [trains](trains.md), on 4 hosts of 3 cores:
 
 The throw-away gained 2.2 to 2.4 from three threads, which it pinned to cores. These are not pinned.
 
-Together with trains, 25 MiB takes 25.8 ms where it took 61.6. Gloo and Open MPI were not run beside it. They were 2.2 times as fast as the old code, which would put this about level with them, and the aim is twice their speed.
+Workers and trains together, through PyTorch, with three threads and the rivals in turn. The machine was noisier, and the earlier code slower than above:
+
+| | Before | After | Gloo | Open MPI's ring | Speed over the better rival's |
+|---|--:|--:|--:|--:|--:|
+| 25 MiB | 88 (78 to 99) | 30.7 (28.9 to 32.2) | 44.1 (40.5 to 46.1) | 27.3 (24.4 to 28.0) | 0.87, from 0.29 |
+| 256 MiB | 796 (776 to 863) | 290 (283 to 308) | 365 (360 to 378) | 260 (254 to 274) | 0.87, from 0.33 |
+| Processor seconds for each GB, at 25 MiB | 3.4 | 3.2 | 1.3 | 1.0 | |
+
+The aim is 2.0, and 0.6 of the processor time.
+
+## Why they are off by default
+
+The first default was each rank's cores, divided by the ranks that had the same ones, up to 8. It was measured on a full link only afterwards, by `benchmarks/direct-links/beside_tcp.py --where switch`, with 8 threads:
+
+| Link and queue | TCP's Mbit/s, before | With workers | % of a core, before | With workers |
+|---|--:|--:|--:|--:|
+| 200 Mbit/s, 256 KB | 88 (77 to 89) | 42 (38 to 46) | 43 | 275 |
+| 1 Gbit/s, 1.5 MB | 435 (410 to 445) | 175 (130 to 191) | 89 | 637 |
+
+So sharing the window's controller is not enough, though a test in virtual time (`transport/tests/threads.rs`) had passed. The causes have not been traced. From the code, there are two suspects:
+
+- A thread's part is the window divided by the threads that are busy *at that moment*. One that starts alone takes all of it, the next half, and so on. The test has them take turns frame by frame, which hides that.
+  The threads should count what they all await, and send only while that total is under the window.
+- A worker polls for 400 µs after any input unless it sees a standing queue. It should earn its polling by work, as the engine's driver does.
 
 ## What comes next
 
-1. Measure what has not been: PyTorch's path beside the rivals, 256 MiB, processor time, loss and a dead NIC with links not the limit, and `benchmarks/direct-links/beside_tcp.py` with several workers.
-   That workers share a window has been tested only in virtual time (`transport/tests/threads.rs`).
+1. Mend those two, show it with `beside_tcp.py` and links of limited rate, and bring back the default that follows the cores. Measure loss and a dead NIC with several workers, which has not been done on real sockets.
 2. Lower the cost of one thread, which is still twice the throw-away's. [trains.md](trains.md) has the profile and five steps.
 3. Find why three threads gain 1.9. Try pinning them, and look at the engine's thread, which has a full share beside its probes and votes.
 4. Give workers to ranks that share a server, and to sends.
