@@ -36,6 +36,9 @@ A flow sends trains only while its NIC's window is 512 KiB or more, and twice th
 
 **The guess was 1.9, and it was wrong.** The throw-away's two gains also came from things that trains do not bring: it received a piece straight into its block, sent half as many packets, and had no probes.
 
+Through PyTorch, with one thread, 25 MiB took 88 ms (78 to 99) before trains, and 73 (59 to 78) with them and the quicker sums. Those were separate runs on a noisy machine.
+[workers.md](workers.md#what-each-step-gained) has old against new with three threads, with processor time.
+
 ## What is left
 
 One rank of 4 x 1, on one core, 25 MiB at MTU 9,000, on a busy machine. The call took 58 ms. These are the calling thread's samples, less the benchmark's checking. They include the polling in its barriers.

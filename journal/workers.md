@@ -118,6 +118,8 @@ The first default was each rank's cores, divided by the ranks that had the same 
 | 200 Mbit/s, 256 KB | 88 (77 to 89) | 42 (38 to 46) | 43 | 275 |
 | 1 Gbit/s, 1.5 MB | 435 (410 to 445) | 175 (130 to 191) | 89 | 637 |
 
+With one worker, and trains, TCP kept 79 (78 to 82) and 381 (304 to 411) Mbit/s in a later run beside other races. That is 41% and 46% of what the link carried, against 45% and 49% before.
+
 So sharing the window's controller is not enough, though a test in virtual time (`transport/tests/threads.rs`) had passed. The causes have not been traced. From the code, there are two suspects:
 
 - A thread's part is the window divided by the threads that are busy *at that moment*. One that starts alone takes all of it, the next half, and so on. The test has them take turns frame by frame, which hides that.

@@ -16,7 +16,7 @@ sys.path.insert(0, str(ROOT / "benchmarks" / "race"))
 import race  # noqa: E402
 
 GRAYWIRE = str(Path(sys.executable).with_name("graywire"))
-LIMITED = "bf16:8M --mbits 1000 1000 --patience 45 --loss"
+LIMITED = "bf16:8M --mbits 1000 1000 --patience 20 --loss"
 #: The arguments of each race, and a title for each of its cases.
 RACES = {
     "bf16:25M bf16:256M f32:4K": ["25 MiB", "256 MiB", "4 KiB"],
