@@ -55,7 +55,7 @@ What went wrong on the way:
 - **A quarter of the silence, whatever the job's size.** Six ranks then missed the last 150 ms before a deadline after a cut had healed, and a healthy rank was named. The limits now grow with the job.
 - **An answer freed all the searches that had waited.** A server that had just woken was sent 64 rounds at once. Now every round takes a turn, and the others check only the path that was found.
 - **A search that had borrowed one path kept all its payload on that path** until its turn came. Steps took 1.3 to 1.9 times as long after a partition. It now checks the rails out of turn.
-- **A borrower's own answer replaced a better one on the board.** In the 375 seeds where links fail one at a time, payload entered a link that was out in over twenty, against 6 before. Now it is 9.
+- **A borrower's own answer replaced a better one on the board.** In the 375 seeds where links fail one at a time, payload entered a link that was out in over twenty, against 6 before. A mend brought it to 9, but two fault tests then failed, and [it was taken out](bugs/Z902-a-shared-search-keeps-a-worse-answer.md).
 - **To end a search when its stuck message at last arrived** gained nothing, and is not kept.
 - **To probe at once whenever the peer was heard** let two hosts that were behind keep each other probing.
 

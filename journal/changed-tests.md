@@ -1563,3 +1563,8 @@ Each upgrade step is the changelog's. Z406's test, the tests that were brought b
 
 `tools/cli/tests/run.rs`, `bad_input_is_named_and_starts_nothing`, gave `etcd://nowhere` as a bad store. An etcd address may now lack its port, so that one is
 well formed. The case now gives `etcd://127.0.0.1:port`, with the same status and message required. No second reader has checked this.
+
+### The slower links' test is a plain test again
+
+With `ffaeabff` reverted ([Z902](bugs/Z902-a-shared-search-keeps-a-worse-answer.md)), at most 4 of its 36 onsets are late. So the expected failure that allowed 12 is gone, and the test is
+the replacement that the second reader accepted.

@@ -22,6 +22,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
+- [Z902: A shared search may keep a worse answer, so payload enters a link that is out](Z902-a-shared-search-keeps-a-worse-answer.md). Open. It is a regression from `c8ec037e`.
 - [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md).
 - [Z1002: On busy cores, `train` spends all its retries on one fault](Z1002-train-spends-its-retries-on-busy-cores.md).
 - [Z1204: A loop that retries a whole step over several communicators adds up different steps](Z1204-a-whole-step-is-retried-over-several-communicators.md).

@@ -171,12 +171,8 @@ static LATE_ON_SLOWER_LINKS: LazyLock<Vec<(u32, &str, u64)>> = LazyLock::new(|| 
 });
 
 #[test]
-#[should_panic(expected = "over one in nine")]
-fn known_issue_over_one_onset_in_nine_is_late_on_slower_links() {
-    let late = &*LATE_ON_SLOWER_LINKS;
-    // This failure is not the expected one, so a much worse detector fails the test.
-    assert!(late.len() <= 12, "over a third are late: {late:?}");
-    assert!(late.len() <= 4, "over one in nine is late: {late:?}");
+fn a_job_that_never_pauses_is_mostly_in_time_on_slower_links() {
+    assert!(LATE_ON_SLOWER_LINKS.len() <= 4, "late: {:?}", *LATE_ON_SLOWER_LINKS);
 }
 
 #[test]
