@@ -6,6 +6,7 @@ It needs root, and times the Graywire that is installed in the Python that runs 
 slowest rank's time for a call, or its mean over a batch of small calls. A figure is the median of the
 rounds' medians. "speed" is the best rival's time over the entrant's, so above 1 the entrant is faster.
 "CPU s/GB" is a rank's processor time. "wire" is what a host sent over the least that it must send.
+Buckets are also given as a share of a training step of 1.2 s.
 """
 
 import argparse
@@ -25,6 +26,7 @@ Entrant = Callable[[list[Case]], dict[Case, Result]]
 #: Each case's results for each entrant, one a round.
 Runs = dict[Case, dict[str, list[Result]]]
 RIVALS = ("gloo", "mpi")
+STEP_MS = 1200
 
 
 def options() -> argparse.ArgumentParser:
@@ -98,9 +100,10 @@ def report(args: argparse.Namespace, runs: Runs) -> None:
         return f"{statistics.median(known) / unit:10.2f}" if known else f"{'-':>10}"
 
     loss = "" if args.loss is None else f", one losing {args.loss}%"
+    rates = f" of {'/'.join(map(str, args.mbits))} Mbit/s" if args.mbits else ""
     print(
-        f"{args.shape} on {args.cores} cores a host, {args.nics} NICs{loss}, MTU {args.mtu},"
-        f" load {os.getloadavg()[0]:.0f}"
+        f"{args.shape} on {args.cores} cores a host, {args.nics} NICs{rates}{loss},"
+        f" MTU {args.mtu}, load {os.getloadavg()[0]:.0f}"
     )
     for case, table in runs.items():
         print(f"{case.name:26}{'ms':>9}{'best':>9}{'worst':>9}{'speed':>7}  CPU s/GB      wire")
@@ -110,7 +113,9 @@ def report(args: argparse.Namespace, runs: Runs) -> None:
             speed = min(rivals, default=math.nan) / ms
             cpu = column([it.cpu_ms for it in results], case.size_bytes / 1e6)
             wire = column([it.wire_bytes for it in results], case.least_bytes(*shape(args)))
-            print(f"  {name:24}{ms:9.4g}{min(each):9.4g}{max(each):9.4g}{speed:7.2f}{cpu}{wire}")
+            times = f"{ms:9.4g}{min(each):9.4g}{max(each):9.4g}"
+            share = f"  {ms / STEP_MS:.0%} of a step" if case.operation == "buckets" else ""
+            print(f"  {name:24}{times}{speed:7.2f}{cpu}{wire}{share}")
 
 
 def main() -> None:
