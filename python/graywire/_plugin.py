@@ -13,6 +13,8 @@ OLDEST_TORCH = (2, 8)
 def register() -> None:
     import torch.distributed as dist
 
+    import graywire._kernels  # noqa: F401
+
     if dist.is_available() and NAME not in dist.Backend.backend_list:
         dist.Backend.register_backend(NAME, _create, extended_api=True, devices=devices())
 

@@ -17,8 +17,8 @@ import torch.distributed as dist
 
 from graywire import Fenced, GraywireError, TimedOut, _lease
 from graywire.torch import _job
-from graywire.torch._train import state
-from graywire.torch._train.agreement import Refused, gather, refuse_if_any
+from graywire.torch._train import callbacks, state
+from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
 from graywire.torch._train.pieces import Stream, pack, unpack
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.snapshots import Snapshots
@@ -133,6 +133,8 @@ class _Training:
         self.outer: Seal | None = None
         #: The undeclared values that the last ``build`` made.
         self.constants: dict[str, str] = {}
+        #: Whether the libraries' globals may hold others' code. A search takes 0.3 s.
+        self.is_patched = True
         self.furthest, self.failures = -1, 0
 
     def run(self, most_retries: int) -> Run:
@@ -213,8 +215,10 @@ class _Training:
         self.origin = [it.copy() for it in saved[0]] if saved else self.origin
         run, complaint = self.rebuild()
         declared = state.State(run.state)
+        patches = callbacks.held_by_libraries() if self.is_patched else []
+        self.is_patched = bool(patches)
         # The seal comes first, since neither `start` nor a load may change what is not declared.
-        seal = Seal({"step": run.step}, run.ignore, declared, self.outer)
+        seal = Seal({"step": run.step}, run.ignore, declared, self.outer, patches)
         complaint = complaint or seal.remade(self.constants)
         if known := self.snapshots.record:
             at, complaint = known.step, complaint or _load(declared, seal, saved[1:])
@@ -222,6 +226,7 @@ class _Training:
         elif not isinstance(at := run.start(), int) or at < 0:
             raise TypeError(f"`start` must return the first step's number, and not {at!r}")
         _raise_if_failed()
+        catch_up()
         rows = gather((complaint, at))
         refuse_if_any([it[0] for it in rows], at)
         if len(firsts := {it[1] for it in rows}) > 1:
@@ -233,10 +238,11 @@ class _Training:
             # Modules are full of cycles, and two models may not fit.
             gc.collect()
         state.set_generators(unpack(self.origin))
-        run = self.build()
+        catch_up()
+        earlier, run = callbacks.kernels(), self.build()
         if not isinstance(run, Run):
             raise TypeError(f"`build` must return a graywire.torch.Run, and not {run!r}")
-        self.outer = self.outer or Seal({"build": self.build}, run.ignore)
+        self.outer = self.outer or Seal({"build": self.build}, run.ignore, held=earlier)
         # PyTorch names groups by a count, in which survivors would be ahead of a replacement.
         has_more = len(_job._live()) != self.groups
         return run, has_more * "`build` made a process group. Make groups and meshes before `train`"

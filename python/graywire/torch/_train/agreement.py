@@ -6,6 +6,7 @@ from typing import Any
 import torch.distributed as dist
 
 from graywire import GraywireError
+from graywire.torch import _job
 
 
 class Refused(GraywireError):
@@ -16,6 +17,14 @@ def gather(value: Any) -> list[Any]:
     rows = [None] * dist.get_world_size()
     dist.all_gather_object(rows, value)
     return rows
+
+
+def catch_up() -> None:
+    """Waits for ranks that are slower at ``train``'s own work, which no step's deadline allows for."""
+    for group in _job._live():
+        group.stream.drain()
+    world = _job.communicator()
+    world.start.within(world._native.join_timeout.total_seconds()).barrier().wait()
 
 
 def refuse_if_any(complaints: Sequence[str], step: int | None = None) -> None:

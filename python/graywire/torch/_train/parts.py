@@ -10,7 +10,6 @@ import logging
 import os
 import pathlib
 import sys
-import sysconfig
 import threading
 import types
 import weakref
@@ -24,26 +23,24 @@ from torch.nn import Module
 from torch.optim import Optimizer
 
 from graywire import Communicator
+from graywire.torch._train.callbacks import Operators, kernels
 from graywire.torch._train.pieces import local, name_of, pack
 from graywire.torch._train.state import State, is_loader, numpys_state
+from graywire.torch._train.trust import is_trusted
 
 #: The key that says that an object has state which cannot be listed.
 OPAQUE = object()
-_EXTENSIONS = sysconfig.get_config_var("DESTSHARED")
 #: Stands for a module that some code imports by a computed name.
 _ANY = "*"
-#: Their globals and classes, like the standard library's, are not looked into. Their instances are.
-_PACKAGES = {"graywire", "numpy", "torch", "torchdata", "transformers"}
-_PACKAGES |= {"tqdm"}
 _VALUES = {type(None), bool, int, float, complex, str, bytes, range, pathlib.PosixPath}
 _VALUES |= {torch.dtype, torch.device, torch.Size, *np.ScalarType} - {memoryview, np.void}
-_DATA = {list, dict, set, collections.Counter, collections.defaultdict, torch.Tensor, np.ndarray}
 #: These hold nothing of the training's from one step to the next.
 _MACHINERY = (
     *(dist.ProcessGroup, dist.DeviceMesh, dist.Store, dist.Reducer, dist.Logger, Communicator),
     *(logging.Logger, type(threading.Lock()), type(threading.RLock()), types.CodeType),
     *(types.GetSetDescriptorType, types.MemberDescriptorType, types.WrapperDescriptorType),
     *(types.MethodDescriptorType, types.ClassMethodDescriptorType, torch.Stream),
+    *(torch.library.Library, torch._ops.OperatorBase, torch._ops.OpOverloadPacket),
 )
 _MACHINERY_IN = (
     "torch._dynamo",
@@ -63,16 +60,7 @@ _NOISE |= {"_module_parameters", "_dynamo_static_input_type"}
 
 
 class Settings:
-    """Stands for the process's environment, PyTorch's settings and the script's data."""
-
-    def __init__(self, ignored: set[str]) -> None:
-        # PyTorch may hold a function of the script's, or of its modules', out of sight, as it does
-        # an operator's. So the data that any of their functions names is sealed.
-        self._named: list[tuple[dict[str, Any], frozenset[str]]] = []
-        for name in ("__main__", *_own_modules()):
-            package, namespace = name.partition(".")[0], vars(sys.modules[name])
-            if package not in _PACKAGES | ignored and not _is_standard(package):
-                self._named.append((namespace, _named_by_functions(namespace)))
+    """Stands for the process's environment, and PyTorch's settings and global hooks."""
 
     def parts(self, ignored: set[str]) -> dict[Any, Any]:
         # `torch.compile` notes where its caches are.
@@ -92,18 +80,13 @@ class Settings:
             parts |= {
                 f"${k}": v for k, v in items if k.startswith("_global_") and k.endswith("hooks")
             }
-        for namespace, named in self._named:
-            items = _globals(namespace, named).items()
-            # A module's tables of functions and objects could lead through the whole program.
-            is_script = namespace["__name__"] == "__main__"
-            parts |= {k: v for k, v in items if _is_plain(v) or (is_script and type(v) in _DATA)}
         return parts
 
 
 class Inspector:
     def __init__(self, ignored: set[str], state: State, is_inside: bool = False) -> None:
         """One that ``is_inside`` looks at objects that save themselves."""
-        self.ignored, self.packages = ignored, _PACKAGES | ignored
+        self.ignored = ignored
         self.saved, self.is_inside = state.saved, is_inside
         self.tensors = set(map(id, state.tensors))
         self.loaders = {name: it for name, it in state.selves.items() if is_loader(it)}
@@ -123,8 +106,7 @@ class Inspector:
         return not is_data and self._is_trusted(type(it).__module__)
 
     def _is_trusted(self, module: Any) -> bool:
-        package = str(module).partition(".")[0]
-        return package in self.packages or _is_standard(package)
+        return is_trusted(module, self.ignored)
 
     def _parts(self, it: Any) -> dict[Any, Any]:
         kind: Any = type(it)
@@ -132,15 +114,25 @@ class Inspector:
             return _members(it) if it else {}
         if kind is Settings:
             return dict(it.parts(self.ignored))
+        if kind is Operators:
+            unseen = (x for x in it.called() if self.ignored.isdisjoint((x, x.partition(":")[0])))
+            others = (x for module, x in kernels() if not self._is_trusted(module))
+            calls: dict[Any, Any] = {OPAQUE: f"`{x}` is an operator" for x in unseen}  # noqa: B035
+            return calls | {f"$<kernel {at} of torch.library>": x for at, x in enumerate(others)}
         if issubclass(kind, types.ModuleType):
             return {} if self._is_trusted(it.__name__) else _globals(vars(it), None)
         if issubclass(kind, type):
             own = {k: v for k, v in vars(it).items() if k not in _NOISE}
             parts = {f"${it.__name__}.{k}": own[k] for k in own} | {"__class__": kind}
-            # PyTorch derives classes of its own from a script's.
-            return {"__bases__": it.__bases__} | ({} if self._is_trusted(it.__module__) else parts)
+            # PyTorch derives classes of its own from a script's, and makes one for an operator.
+            is_shut = (
+                self._is_trusted(it.__module__) and torch.autograd.Function not in it.__bases__
+            )
+            return {"__bases__": it.__bases__} | ({} if is_shut else parts)
         if kind is types.FunctionType:
             return self._variables(it)
+        if kind is types.BuiltinFunctionType and not self._is_trusted(it.__module__ or "builtins"):
+            return {OPAQUE: f"`{it.__module__.partition('.')[0]}` has a native function"}
         if issubclass(kind, weakref.ref):
             return {"<target>": it()}
         if kind in (io.TextIOWrapper, io.BufferedWriter, io.FileIO) and (
@@ -240,35 +232,6 @@ def _globals(namespace: dict[str, Any], names: frozenset[str] | None) -> dict[An
     prefix = "$" if module == "__main__" else f"${module}."
     wanted = [it for it in namespace if not it.startswith("__")] if names is None else names
     return {prefix + it: namespace[it] for it in sorted(wanted) if it in namespace}
-
-
-def _is_plain(it: Any) -> bool:
-    """Whether this is a value, an array, a tensor, or a container of those."""
-    leaves = _VALUES | {torch.Tensor, np.ndarray}
-    if type(it) in leaves or type(it) not in _DATA:
-        return type(it) in leaves
-    return leaves.issuperset(map(type, it.values() if isinstance(it, dict) else it))
-
-
-def _named_by_functions(namespace: dict[str, Any]) -> frozenset[str]:
-    """Those of a module's globals whose names occur in its functions."""
-    codes = []
-    for it in list(namespace.values()):
-        it = it._init_fn if type(it) is torch.library.CustomOpDef else it
-        if type(it) is types.FunctionType and it.__globals__ is namespace:
-            codes.append(it.__code__)
-    for code in codes:
-        codes += [it for it in code.co_consts if isinstance(it, types.CodeType)]
-    names = {name for code in codes for name in code.co_names}
-    return frozenset(it for it in names & namespace.keys() if not it.startswith("__"))
-
-
-def _is_standard(package: str) -> bool:
-    """A script's own module may have the name of one of Python's."""
-    if package not in sys.stdlib_module_names:
-        return False
-    file = getattr(sys.modules.get(package), "__file__", None)
-    return not file or file.startswith((os.path.dirname(os.__file__), _EXTENSIONS))
 
 
 def _own_modules() -> list[str]:

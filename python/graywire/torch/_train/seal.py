@@ -13,9 +13,11 @@ import numpy as np
 import torch
 from torch.nn import Module
 
+from graywire.torch._train.callbacks import Operators
 from graywire.torch._train.parts import OPAQUE, Inspector, Settings, is_machinery, is_value
 from graywire.torch._train.pieces import local
 from graywire.torch._train.state import State
+from graywire.torch._train.trust import is_trusted
 
 _REMEDY = "or name it in `ignore` if no weight depends on it"
 _ABSENT = object()
@@ -30,8 +32,12 @@ class Seal:
         ignore: Sequence[Any],
         state: State | None = None,
         outer: "Seal | None" = None,
+        held: Sequence[tuple[str, Any]] = (),
     ) -> None:
-        """The seal of a step has a ``state``, and includes the ``outer`` one, which is ``build``'s."""
+        """The seal of a step has a ``state``, and includes the ``outer`` one, which is ``build``'s.
+
+        ``held`` is the code that libraries hold, by module. Some may be left from an earlier build.
+        """
         self.state, self.outer = state or State({}), outer
         self.names = {it for it in ignore if isinstance(it, str)}
         self.inspector = Inspector(self.names, self.state)
@@ -43,8 +49,11 @@ class Seal:
         self.seen: dict[int, Any] = (
             self.ignored | {id(it): it for it in declared} | (outer.seen if outer else {})
         )
-        roots = self.state.objects | roots | ({} if outer else {"": Settings(self.names)})
-        self.views = self.walk(roots, self.seen, self.inspector)
+        roots = self.state.objects | roots | {"": Operators() if outer else Settings()}
+        self.made = self.walk(roots, self.seen, self.inspector)
+        others = (it for module, it in held if not is_trusted(module, self.names))
+        roots = {f"<a library's {type(it).__name__} {at}>": it for at, it in enumerate(others)}
+        self.views = self.made + self.walk(roots, self.seen, self.inspector)
         self.arrays = list(filter(_address, self.seen.values()))
 
     def walk(self, roots: dict[str, Any], seen: dict[int, Any], inspector: Inspector) -> Views:
@@ -69,7 +78,7 @@ class Seal:
         for path, it, then in self.views:
             now = self.inspector.parts(it)
             if OPAQUE in now:
-                return _unseen(path, it)
+                return _unseen(path, it, now[OPAQUE])
             if list(now) == list(then) and all(map(operator.is_, now.values(), then.values())):
                 continue
             paths = [
@@ -88,7 +97,7 @@ class Seal:
 
     def remade(self, constants: dict[str, str]) -> str:
         """Says what `build` has made otherwise than the last time, and notes what it has made now."""
-        own = [it for it in self.views if not self.inspector.is_a_librarys(it[1])]
+        own = [it for it in self.made if not self.inspector.is_a_librarys(it[1])]
         for path, value in self.by_path(_values(own)).items():
             if constants.setdefault(path, value) != value:
                 return (
@@ -120,7 +129,7 @@ class Seal:
         owners = dict.fromkeys(map(_address, self.arrays + saved), "another's") | owners
         for path, it, parts in views:
             if OPAQUE in parts:
-                raise TypeError(_unseen(path, it))
+                raise TypeError(_unseen(path, it, parts[OPAQUE]))
             if address := _address(it):
                 found.append((f"{path}.<memory>", owners.setdefault(address, path)))
             for key, part in parts.items():
@@ -154,7 +163,9 @@ def _is_same(a: Any, b: Any) -> bool:
     return a is b or (type(a) is type(b) and is_value(a) and repr(a) == repr(b))
 
 
-def _unseen(path: str, it: Any) -> str:
+def _unseen(path: str, it: Any, code: str | None) -> str:
+    if code:
+        return f"{code} whose state cannot be seen. If it keeps none, put that name in `ignore`"
     return (
         f"`{path}` is a {type(it).__name__}, whose state cannot be seen. Use an object with a "
         f"`state_dict` in its place, {_REMEDY}"

@@ -1,0 +1,139 @@
+"""Finds the code that a step can run without holding it, because a library holds it."""
+
+import contextlib
+import functools
+import gc
+import inspect
+import io
+import logging
+import os
+import re
+import sys
+import types
+from typing import Any
+
+import torch
+
+from graywire import _kernels
+from graywire.torch._train.trust import PACKAGES, is_trusted
+
+#: In the dispatcher's account of an operator, the file that registered a kernel.
+_SITE = re.compile(r"^\S+(?: \(inactive\))?: registered (?:at )?(.*?)(?::\d+)? ::", re.MULTILINE)
+_TORCH = os.path.dirname(torch.__file__) + "/"
+#: These lead to the whole program, or to its output.
+_ENDS = types.ModuleType, types.FrameType, logging.Filterer, io.IOBase
+#: The compiler holds only what it has met in steps, those of earlier builds among them.
+_COMPILER = "torch._dynamo", "torch._inductor", "torch._functorch", "torch.fx", "torch._guards"
+
+
+def kernels() -> list[tuple[str, Any]]:
+    """What the dispatcher has been given through `torch.library`, with the module that gave it."""
+    return [it for library, its in list(_kernels.noted.items()) if library.m for it in its]
+
+
+def held_by_libraries() -> list[tuple[str, Any]]:
+    """Others' functions, classes and objects in trusted packages' globals, with their modules.
+
+    Patches and entries in registries are such.
+    """
+    modules = [it for it in list(sys.modules.items()) if issubclass(type(it[1]), types.ModuleType)]
+    level: list[Any] = [vars(it) for name, it in modules if _is_searched(name)]
+    seen, found = {id(sys.modules), *(id(vars(it)) for _, it in modules)}, []
+    libraries = level
+    while level:
+        parts, level = gc.get_referents(*level), []
+        for it in filter(gc.is_tracked, parts):
+            if id(it) in seen or issubclass(kind := type(it), _ENDS):
+                continue
+            seen.add(id(it))
+            if _is_foreign(module := _module_of(it)):
+                found.append((module, it))
+            elif kind is types.FunctionType:
+                level += it.__closure__ or ()
+            elif issubclass(kind, type):
+                level += gc.get_referents(vars(it)) if _is_searched(module) else ()
+            elif not module.startswith(_COMPILER):
+                level.append(it)
+    # What a library has imported for itself is as trusted as the library.
+    packages = {id(it): module.partition(".")[0] for module, it in found}
+    imported = {
+        packages[it]
+        for namespace in libraries
+        for it in packages.keys() & map(id, list(namespace.values()))
+        if _imports(namespace.get("__file__"), packages[it])
+    }
+    return [(module, it) for module, it in found if packages[id(it)] not in imported]
+
+
+class Operators:
+    """Watches the operators that have a kernel which cannot be looked into, as a native one is."""
+
+    def __init__(self) -> None:
+        self._known, self._called = set(torch._C._dispatch_get_all_op_names()), set[str]()
+        for name in filter(_is_unseen, self._known):
+            namespace, _, short = name.partition(".")[0].partition("::")
+            if namespace == "aten":
+                # PyTorch calls its own operators from C++.
+                self._called.add(name)
+                continue
+            packet = getattr(getattr(torch.ops, namespace), short)
+            for it in packet, *(getattr(packet, overload) for overload in packet.overloads()):
+                call = inspect.unwrap(it._op)
+                it._op = functools.wraps(call)(functools.partial(self._note, name, it, call))
+
+    def called(self) -> list[str]:
+        """Those that were loaded too late to be watched count too."""
+        late = filter(_is_unseen, set(torch._C._dispatch_get_all_op_names()) - self._known)
+        return sorted(it.partition(".")[0] for it in (*self._called, *late))
+
+    def _note(self, name: str, operator: Any, call: Any, /, *arguments: Any, **options: Any) -> Any:
+        self._called.add(name)
+        operator._op = call
+        return call(*arguments, **options)
+
+
+@functools.cache
+def _is_unseen(name: str) -> bool:
+    """Whether a kernel of this operator is neither PyTorch's own nor among the noted ones."""
+    is_missed = name in _kernels.missed
+    return any(
+        is_missed if site.endswith((".py", ">")) else not site.startswith(_sources())
+        for site in _SITE.findall(torch._C._dispatch_dump(name))
+        if not site.startswith(_TORCH) or site == torch.library.__file__
+    )
+
+
+@functools.cache
+def _sources() -> str:
+    """Where PyTorch was compiled."""
+    sites = _SITE.findall(torch._C._dispatch_dump("aten::relu"))
+    return str(next(it for it in sites if "VariableType" in it).rpartition("torch/csrc/")[0])
+
+
+def _module_of(it: Any) -> str:
+    """That of the code which this object runs."""
+    kind = type(it)
+    if kind is types.FunctionType:
+        return str(it.__globals__.get("__name__"))
+    if kind is types.MethodType:
+        return _module_of(it.__func__)
+    if kind is functools.partial or kind is functools.partialmethod:
+        return _module_of(it.func)
+    return str((it if issubclass(kind, type) else kind).__module__)
+
+
+def _is_searched(module: str) -> bool:
+    return module.partition(".")[0] in PACKAGES and not module.startswith(("graywire", *_COMPILER))
+
+
+@functools.cache
+def _is_foreign(module: str) -> bool:
+    """Code that a library has generated is of no module."""
+    return module in sys.modules and not is_trusted(module) and not module.startswith("_cython")
+
+
+@functools.cache
+def _imports(file: Any, package: str) -> bool:
+    with contextlib.suppress(OSError, TypeError), open(file, "rb") as source:
+        return bool(re.search(rf"(?m)^\s*(from|import) {package}\b".encode(), source.read()))
+    return False
