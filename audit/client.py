@@ -85,6 +85,7 @@ class Client:
     def run(self) -> None:
         out = json.loads(os.environ.get("AUDIT_WITHOUT_SERVERS", "[]"))
         self.comm = graywire.init(
+            retry_in_place=True,
             deadline=self.job["deadline_s"],
             sum=self.job["sum"],
             without_servers=out,

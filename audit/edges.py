@@ -101,7 +101,7 @@ def shared_memory(_: graywire.Communicator) -> Iterator[tuple[str, bool]]:
 
 
 def be_rank() -> int:
-    comm = graywire.init(deadline=DEADLINE_S)
+    comm = graywire.init(deadline=DEADLINE_S, retry_in_place=True)
     groups = (operations, messages, misuse, shared_memory, backlog)
     results = [result for group in groups for result in group(comm)]
     for promise, held in results:

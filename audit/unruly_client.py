@@ -171,7 +171,7 @@ def side(world: graywire.Communicator) -> None:
 
 if __name__ == "__main__":
     LOG.write("started", id=LIFE)
-    world = graywire.init()
+    world = graywire.init(retry_in_place=True)
     if RANK in JOB["side"]:
         threading.Thread(target=side, args=[world], daemon=True).start()
     Caller("world", world).run()

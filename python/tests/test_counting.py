@@ -133,6 +133,7 @@ def test_a_rank_that_was_behind_hears_of_the_next_failure_without_a_recovery(job
 
 
 def test_a_plain_retry_works_after_a_receive_has_failed_with_no_call_since_the_join(job):
+    job.variables["GRAYWIRE_RETRY_IN_PLACE"] = "true"
     ready = fork.Barrier(job.size, timeout=PATIENCE_S)
 
     def main():

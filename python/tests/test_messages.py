@@ -159,6 +159,7 @@ def test_it_breaks_the_stream_with_a_replacement_that_has_yet_to_come(job, kind,
 
 
 def test_a_wait_that_times_out_takes_its_receive_with_it(job):
+    job.variables["GRAYWIRE_RETRY_IN_PLACE"] = "true"
     job.size, given_up = 2, fork.Barrier(2)
 
     def main():

@@ -89,6 +89,7 @@ def test_a_posted_receive_holds_its_array_until_it_ends_even_in_an_error(job):
 @pytest.mark.parametrize("second", ["collective", "message"])
 def test_a_tensor_in_calls_of_two_groups_is_refused_and_keeps_its_place(job, ahead, second):
     """One group orders its own calls. The error comes at the wait, so no later call may take the place."""
+    job.variables["GRAYWIRE_RETRY_IN_PLACE"] = "true"
 
     def main():
         graywire.torch.init_process_group()

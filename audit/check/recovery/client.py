@@ -269,7 +269,7 @@ def join(start=graywire.init):
     while not os.path.exists(f"{folder}/go"):
         time.sleep(0.005)
     init = Act("init", join_timeout)
-    init.end(lambda: start(deadline=deadline, variables={"GRAYWIRE_JOIN_TIMEOUT": str(join_timeout)}))
+    init.end(lambda: start(deadline=deadline, variables={"GRAYWIRE_JOIN_TIMEOUT": str(join_timeout), "GRAYWIRE_RETRY_IN_PLACE": "true"}))
     note("joined", size=init.value.size, replacement=init.value.is_replacement)
     return init.value
 

@@ -295,8 +295,10 @@ pub enum Error {
     #[error(
         "a rank has been replaced or has joined anew after an error, or the ranks may be at \
          different steps, so their next calls might not match; every member, replacements \
-         included, must call `resync(step)` with the step that it will do next \
-         (`graywire.torch.recover(step)` under PyTorch, `resync_at` in Rust)"
+         included, must call `resync(step)` on each communicator, with the step that it will do \
+         next (`graywire.torch.recover(step)` under PyTorch, `resync_at` in Rust). A program with \
+         subgroups or messages needs that after any error, unless it repeats only the call that \
+         failed, and says so with GRAYWIRE_RETRY_IN_PLACE=true"
     )]
     ResyncNeeded,
     /// The members gave different steps in a resync. All of them are told the same.

@@ -134,7 +134,7 @@ impl Engine {
             relayed: BTreeSet::new(),
             effects,
             next_ticket: 0,
-            usage: usage::Usage::Nothing,
+            usage: usage::Usage::default(),
             has_work: false,
             has_opened: false,
             has_silenced_workers: false,
@@ -349,6 +349,7 @@ impl Engine {
     /// The next request that has ended.
     pub fn poll_completion(&mut self) -> Option<Completion> {
         let completion = self.effects.completions.pop_front()?;
+        self.note_completion(&completion);
         self.links
             .multipath
             .carriers_mut()

@@ -73,6 +73,13 @@ impl Groups {
         self.active.append(&mut self.idle);
     }
 
+    /// Has each that is `chosen` [need a step](Group::require_step), and wakes none.
+    pub fn require_step(&mut self, chosen: impl Fn(GroupId) -> bool) {
+        let awake = self.active.iter_mut().chain(&mut self.idle);
+        awake.filter(|it| chosen(*it.0)).for_each(|(_, it)| it.require_step());
+        self.dormant.iter_mut().filter(|it| chosen(*it.0)).for_each(|(_, it)| it.1.require_step());
+    }
+
     /// Whether a message of any communicator is on its way to this rank.
     pub fn is_in_transit(&self, to: Rank) -> bool {
         self.active.values().any(|it| it.is_in_transit(to))

@@ -324,8 +324,8 @@ impl Communicator {
         self.join(Request::ResyncAt(step))
     }
 
-    /// Whether collectives end as [`Error::ResyncNeeded`], as they do once a replacement has
-    /// joined, until every member has called [`resync_at`](Self::resync_at) with one step.
+    /// Whether no call succeeds until every member has called [`resync_at`](Self::resync_at) with
+    /// one step, as after a replacement, or an error in a program with subgroups or messages.
     pub fn must_resync(&self) -> Result<bool, Error> {
         self.driver().command(|engine, _| engine.must_resync(self.group))
     }

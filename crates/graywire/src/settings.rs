@@ -117,6 +117,9 @@ pub struct Settings {
     /// may both go on as the job. Turn it on for replacements once the old processes are known to have been stopped.
     /// See `journal/bugs/X2405-a-majority-goes-on-beside-its-replacements.md`.
     pub predecessors_stopped: bool,
+    /// The program's word that after an error it repeats or skips only the calls that failed, so
+    /// that subgroups and messages need no resync.
+    pub retry_in_place: bool,
     /// Where this rank plugs into the emulated fabric. `None` is direct mode.
     pub fabric: Option<Attachment>,
 }
@@ -182,6 +185,7 @@ impl Settings {
             policy: Policy::default(),
             trusts_network: false,
             predecessors_stopped: false,
+            retry_in_place: false,
             fabric: None,
         }
     }
@@ -244,6 +248,7 @@ impl Settings {
             policy,
             trusts_network: env.get("GRAYWIRE_AUTHENTICATE_DATA")? == Some(false),
             predecessors_stopped: env.get("GRAYWIRE_PREDECESSORS_STOPPED")? == Some(true),
+            retry_in_place: env.get("GRAYWIRE_RETRY_IN_PLACE")? == Some(true),
             fabric: env.get("GRAYWIRE_FABRIC")?,
             ..base
         };
@@ -288,6 +293,7 @@ impl Settings {
             ("GRAYWIRE_DETOUR", show(policy.detour)),
             ("GRAYWIRE_AUTHENTICATE_DATA", show(is_chosen.then_some(policy.authenticate_data))),
             ("GRAYWIRE_PREDECESSORS_STOPPED", show(self.predecessors_stopped.then_some(true))),
+            ("GRAYWIRE_RETRY_IN_PLACE", show(self.retry_in_place.then_some(true))),
             ("GRAYWIRE_FABRIC", show(self.fabric)),
         ];
         let set = variables.into_iter().filter_map(|(name, value)| Some((name.into(), value?)));

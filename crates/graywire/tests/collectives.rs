@@ -87,7 +87,7 @@ fn alone() {
 
 #[test]
 fn messages_go_round_a_ring() {
-    Job::of(&[2, 2]).run(|world| {
+    Job { adjust: |it| it.retry_in_place = true, ..Job::of(&[2, 2]) }.run(|world| {
         let (next, previous) = ((world.rank() + 1) % 4, (world.rank() + 3) % 4);
         for tag in 0..600 {
             world.send(&[world.rank() as i32, tag], next, tag as u32 % 2).unwrap();

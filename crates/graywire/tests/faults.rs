@@ -378,7 +378,7 @@ fn one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed() {
 /// If the call went on, rank 1's first would be OK, and rank 0's retry would be added to its second.
 #[test]
 fn a_wait_that_times_out_ends_the_call() {
-    Job::of(&[1, 1]).run(|world| {
+    Job { adjust: |it| it.retry_in_place = true, ..Job::of(&[1, 1]) }.run(|world| {
         let side = world.subgroup("side", &[0, 1]).unwrap();
         if world.rank() == 0 {
             let call = world.start_all_reduce(vec![1], graywire::Op::Sum);

@@ -204,6 +204,7 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
         ended_from: 0,
         unannounced: Vec::new(),
         predecessors_stopped: false,
+        retry_in_place: false,
         map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(
             TOPOLOGY.servers,
             TOPOLOGY.nics,

@@ -103,6 +103,8 @@ impl Setup {
             ended_from: 0,
             unannounced: Vec::new(),
             predecessors_stopped: false,
+            // A worker keeps its place among its messages.
+            retry_in_place: true,
             map: self.map.clone(),
             key: self.key,
             policy: self.scenario.policy(),

@@ -108,10 +108,11 @@ impl Engine {
             && let Err(error) = self.check_join(group)
         {
             self.release_messages(group);
+            self.note_error(group);
             self.effects.complete(ticket, Err(error), None);
             return ticket;
         }
-        self.note_request(group, &request);
+        self.note_request(ticket, group, &request);
         match (self.groups.get_mut(group), request) {
             (Some(_), Request::Shrink { origin, ranks }) => {
                 self.shrinks.add(Shrink::new(ticket, [origin, group], ranks, called_at, deadline));
@@ -177,9 +178,9 @@ impl Engine {
         self.groups.get(group).is_some_and(Group::has_joined)
     }
 
-    /// Whether the communicator's collectives end as [`Error::ResyncNeeded`].
+    /// Whether the communicator takes no calls until all have given a [step](Request::ResyncAt).
     pub fn must_resync(&self, group: GroupId) -> bool {
-        self.groups.get(group).is_some_and(Group::must_resync)
+        self.groups.get(group).is_some_and(|it| it.must_resync() || it.is_adrift())
     }
 
     /// A digest of the processes that took part in its latest join of the communicator.
@@ -199,6 +200,7 @@ impl Engine {
 
     /// Counts among the fenced calls one that has ended, but whose caller may not have heard how.
     pub fn fence(&mut self, group: GroupId, call: FencedCall) {
+        self.note_error(group);
         if let Some(group) = self.groups.get_mut(group) {
             group.fence(call);
         }
@@ -206,6 +208,7 @@ impl Engine {
 
     /// Fences a caller that may not have heard of its last resync, and breaks its streams, until the next.
     pub fn miss_resync(&mut self, group: GroupId) {
+        self.note_error(group);
         if let Some(group) = self.groups.get_mut(group) {
             group.miss_resync(&mut self.effects);
         }
@@ -220,6 +223,7 @@ impl Engine {
     /// Breaks a stream as a timeout would, since its caller cannot tell which of its messages comes next.
     pub fn break_stream(&mut self, now: Time, group: GroupId, stream: StreamEnd) {
         self.effects.now = now;
+        self.note_error(group);
         if let Some(group) = self.groups.get_mut(group) {
             group.break_stream(stream, &mut self.effects);
         }

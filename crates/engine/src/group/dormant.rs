@@ -64,6 +64,15 @@ impl Dormant {
         }))
     }
 
+    /// See [`Group::require_step`].
+    pub fn require_step(&mut self) {
+        match self {
+            Self::Whole(group) => group.require_step(),
+            Self::Counters(it) if it.membership.size() > 1 => it.participant.require_step(),
+            Self::Counters(_) => {}
+        }
+    }
+
     /// `sibling` is any other communicator of this rank.
     pub fn wake(self, sibling: &Group) -> Box<Group> {
         let results = match self {

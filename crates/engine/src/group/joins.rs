@@ -134,6 +134,11 @@ impl Group {
         self.participant.must_resync()
     }
 
+    /// Whether its caller may have left its place since the latest join, unknown to the others.
+    pub fn is_adrift(&self) -> bool {
+        self.participant.count().is_adrift && self.has_joined()
+    }
+
     /// Says whether its caller may be past its first call, unless there is a count already.
     pub fn set_adrift(&mut self, is_adrift: bool) {
         if self.participant.count().calls.is_none() {
@@ -141,8 +146,8 @@ impl Group {
         }
     }
 
-    /// Has its next join find the callers' places in doubt, unless all give one step. A lone
-    /// member has nobody to differ from.
+    /// Fails its calls, and has its next join find the callers' places in doubt, unless all give
+    /// one step. A lone member has nobody to differ from.
     pub fn require_step(&mut self) {
         if self.membership.size() > 1 {
             self.participant.require_step();

@@ -197,6 +197,11 @@ impl Group {
                 self.follow_outcome(effects);
                 Err(fenced)
             }
+            // The call fails for all, and their next join tells them that they need a step.
+            Admission::Admitted if self.is_adrift() => {
+                self.freeze(FaultReport::Abandoned, effects);
+                Ok(())
+            }
             Admission::Admitted => Ok(()),
             Admission::OutOfStep => {
                 // One that has quit is ending the epoch already, for an earlier reason.

@@ -163,7 +163,7 @@ fn a_call_that_does_not_fit_its_buffers_is_refused() {
 #[test]
 fn a_sender_waits_for_a_receiver_that_is_far_behind() {
     const ELEMENTS: usize = 8 << 20;
-    let mut job = Job::new(1, 2);
+    let mut job = Job::retrying_in_place(1, 2);
     let send = |job: &mut Job, tag| {
         let buffers = buffers(&vec![7; ELEMENTS], 0);
         job.submit(0, GroupId::WORLD, Request::Send { to: 1, tag, buffers })

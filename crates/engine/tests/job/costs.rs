@@ -104,7 +104,7 @@ fn calls_that_are_planned_in_parts_survive_a_change_of_plan() {
 
 #[test]
 fn a_paused_receiver_holds_up_no_other_and_a_send_that_timed_out_sent_nothing() {
-    let (mut job, data) = (Job::new(3, 1), counting(4 << 20));
+    let (mut job, data) = (Job::retrying_in_place(3, 1), counting(4 << 20));
     let send = |to, data: &[i32]| Request::Send { to, tag: 0, buffers: buffers(data, 0) };
     let receive = || Request::Receive { from: None, tag: 0, buffers: buffers(&[], data.len()) };
     job.set_paused(1, true);

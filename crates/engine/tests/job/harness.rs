@@ -145,6 +145,11 @@ impl Job {
         Self::with(servers, nics, |_| {})
     }
 
+    /// The same, of callers that repeat only the calls that failed.
+    pub fn retrying_in_place(servers: u32, nics: u32) -> Self {
+        Self::adjusted(servers, nics, |job| job.config.retry_in_place = true)
+    }
+
     /// The same on another network.
     pub fn with(servers: u32, nics: u32, change: impl FnOnce(&mut Network)) -> Self {
         Self::adjusted(servers, nics, |job| change(&mut job.config.network))
@@ -158,6 +163,7 @@ impl Job {
             ended_from: 0,
             unannounced: Vec::new(),
             predecessors_stopped: false,
+            retry_in_place: false,
             map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(servers, nics, 32)))),
             key: Key([7; 16]),
             policy: Policy { detection: Detection::Off, ..Policy::default() },

@@ -320,6 +320,7 @@ fn run(seed: u64, varies: bool) -> u64 {
     println!("seed {seed}");
     let mut rng = Rng::with_seed(seed);
     let job = Job::adjusted(rng.u32(2..=4), rng.u32(1..=2), |job| {
+        job.config.retry_in_place = true;
         job.store_instance.take_if(|_| varies && rng.bool());
     });
     let joined = |_| Caller { is_joined: true, has_joined: true, ..Caller::default() };

@@ -108,7 +108,7 @@ fn messages_come_through_a_failed_collective_whether_or_not_they_had_arrived() {
 
 #[test]
 fn a_receive_that_a_failure_has_ended_leaves_its_message_to_the_retry() {
-    let mut job = Job::new(3, 1);
+    let mut job = Job::retrying_in_place(3, 1);
     job.deaf.insert(1);
     job.send_all(0, 1, 0..2);
     let (first, now) = (job.post(1, Some(0), 0), job.now);
@@ -123,7 +123,7 @@ fn a_receive_that_a_failure_has_ended_leaves_its_message_to_the_retry() {
 
 #[test]
 fn a_receive_that_times_out_breaks_its_stream_until_a_resync_discards_the_old_messages() {
-    let mut job = Job::new(3, 1);
+    let mut job = Job::retrying_in_place(3, 1);
     let first = job.post(1, Some(0), 0);
     job.run_for(DEADLINE / 2);
     let behind = [job.post(1, Some(0), 0), job.post(1, None, 0)];
@@ -187,7 +187,7 @@ fn a_receive_of_the_wrong_size_leaves_its_message() {
 #[test]
 fn a_refused_receives_message_can_be_received_after_a_shrink() {
     for ranks in [&[0, 1][..], &[0]] {
-        let mut job = Job::new(3, 1);
+        let mut job = Job::retrying_in_place(3, 1);
         job.deaf.insert(1);
         let refused = job.post(1, Some(0), 0);
         job.send_all(0, 1, 0..2);
@@ -207,7 +207,7 @@ fn a_refused_receives_message_can_be_received_after_a_shrink() {
 #[test]
 fn whole_messages_outlive_their_sender_and_its_replacements_wait_for_the_step() {
     for is_read_before_recovery in [false, true] {
-        let mut job = Job::new(3, 1);
+        let mut job = Job::retrying_in_place(3, 1);
         job.send_all(0, 1, 0..2);
         job.send(0, 1, 1, 50).unwrap();
         job.send_all(1, 0, [-1]);
@@ -290,7 +290,7 @@ fn a_replacement_on_a_store_that_is_behind_gets_none_of_its_predecessors_message
 
 #[test]
 fn an_orderly_exit_fails_only_the_transfers_with_that_member() {
-    let mut job = Job::new(4, 1);
+    let mut job = Job::retrying_in_place(4, 1);
     let waiting = [job.post(2, Some(1), 0), job.post(2, None, 1), job.post(2, Some(0), 2)];
     job.close(0);
     assert!(has_failed_for(job.value(waiting[2]), 0));
@@ -308,7 +308,7 @@ fn an_orderly_exit_fails_only_the_transfers_with_that_member() {
 /// Rank 1 is told of the close by another decider, and is slow to read of the exit.
 #[test]
 fn nor_does_it_fail_others_where_the_close_comes_first() {
-    let mut job = Job::new(4, 1);
+    let mut job = Job::retrying_in_place(4, 1);
     job.lagging.insert(1, DEADLINE / 2);
     let waiting = job.post(1, Some(0), 0);
     job.close(2);

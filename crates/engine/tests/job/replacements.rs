@@ -153,7 +153,7 @@ fn a_job_whose_processes_are_all_new_needs_none() {
 
 #[test]
 fn each_subgroup_that_has_a_replacement_needs_its_own() {
-    let mut job = Job::new(4, 1);
+    let mut job = Job::retrying_in_place(4, 1);
     let [kept, mixed, lost] = [[0, 1], [1, 2], [2, 3]].map(|it| open(&mut job, WORLD, "old", &it));
     restart(&mut job, &[2, 3]);
     job.join(WORLD, &[0, 1, 2, 3]);

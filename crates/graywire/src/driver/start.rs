@@ -423,6 +423,7 @@ impl Registration {
             ended_from: ended.first,
             unannounced: ended.unannounced,
             predecessors_stopped: settings.predecessors_stopped,
+            retry_in_place: settings.retry_in_place,
             map: nics.clone(),
             key: run_key,
             policy: settings.policy,

@@ -33,6 +33,10 @@ impl Group {
             return effects.complete(ticket, Err(error), request.into_buffers());
         }
         self.follow_state(effects);
+        if self.is_adrift() && !self.is_broken(&request) {
+            let error = self.refuse_adrift(peer_of(&request), effects);
+            return effects.complete(ticket, Err(error), request.into_buffers());
+        }
         let confirms = matches!(request, Request::Deliver { .. });
         let PointToPoint { outbox, streams, mailbox, has_missed_resync, .. } =
             &mut self.point_to_point;
@@ -63,11 +67,35 @@ impl Group {
         self.follow_state(effects);
     }
 
+    /// Whether this send or receive ends at once as [`Error::StreamBroken`].
+    fn is_broken(&self, request: &Request) -> bool {
+        let PointToPoint { outbox, mailbox, has_missed_resync, .. } = &self.point_to_point;
+        match *request {
+            _ if *has_missed_resync => true,
+            Request::Send { to, tag, .. } | Request::Deliver { to, tag, .. } => {
+                outbox.is_broken((to, tag))
+            }
+            Request::Receive { from, tag, .. } => mailbox.is_broken(from, tag),
+            _ => false,
+        }
+    }
+
+    /// The error for a caller that may have left its place. Its peers may be waiting, so the epoch
+    /// ends.
+    fn refuse_adrift(&mut self, peer: Option<Member>, effects: &mut Effects) -> Error {
+        let unagreed = self.must_resync().then_some(Error::ResyncNeeded);
+        self.refusals()(peer).or(unagreed).unwrap_or_else(|| {
+            self.freeze(FaultReport::Abandoned, effects);
+            let me = self.membership.culprit(self.membership.rank_of(self.membership.me));
+            self.failure()(effects.first_cause.failure().cloned().unwrap_or(Cause::Abandoned(me)))
+        })
+    }
+
     /// Whether a send or a receive would fail for want of a recovery.
     pub fn needs_recovery(&self, request: &Request) -> bool {
         let mailbox = &self.point_to_point.mailbox;
         let has_message = matches!(*request, Request::Receive { from, tag, .. } if mailbox.has_message(from, tag));
-        !has_message && self.refusals()(peer_of(request)).is_some()
+        self.is_adrift() || !has_message && self.refusals()(peer_of(request)).is_some()
     }
 
     /// The ranks that may lack a message from this one, each with that message's deadline.

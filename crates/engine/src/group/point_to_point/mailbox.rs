@@ -39,6 +39,10 @@ pub(super) struct Mailbox {
 }
 
 impl Mailbox {
+    pub fn is_broken(&self, peer: Option<Member>, tag: u32) -> bool {
+        self.broken.overlaps(peer, tag)
+    }
+
     pub fn receive(
         &mut self,
         receiver: Receiver,
@@ -46,7 +50,7 @@ impl Mailbox {
         context: &mut SendContext<'_>,
     ) {
         let Receiver { peer, tag, .. } = receiver;
-        if self.broken.overlaps(peer, tag) {
+        if self.is_broken(peer, tag) {
             return receiver.fail(Error::StreamBroken { tag }, context.effects);
         }
         let Some((index, unread)) =

@@ -85,9 +85,13 @@ impl Outbox {
         Self { piece_bytes, copying, confirming, broken, rendezvous }
     }
 
+    pub fn is_broken(&self, stream: StreamId) -> bool {
+        self.broken.contains(&stream)
+    }
+
     pub fn send(&mut self, sender: Sender, confirms: bool, effects: &mut Effects) {
         let (peer, tag) = sender.stream();
-        match self.broken.contains(&(peer, tag)) {
+        match self.is_broken((peer, tag)) {
             true => sender.fail(Error::StreamBroken { tag }, effects),
             false => self.copying.push_back(Copying {
                 sender,
