@@ -40,6 +40,22 @@ def shape(network: namespaces.Network, args: argparse.Namespace, where: str, que
     return places
 
 
+def keep_order(network: namespaces.Network) -> None:
+    """Has one core take each host's packets.
+
+    A veth leaves a packet with the core that drained the queue before it. So busy cores reorder a
+    flow, which no switch does, and TCP takes that for loss.
+    """
+    cores = sorted(os.sched_getaffinity(0))
+    for index, host in enumerate(network.hosts):
+        words, bit = divmod(cores[index % len(cores)], 32)
+        mask = f"{1 << bit:x}" + ",00000000" * words
+        steer = (
+            f"mount -t sysfs sysfs /sys && echo {mask} >/sys/class/net/nic0/queues/rx-0/rps_cpus"
+        )
+        host.run("unshare", "--mount", "sh", "-c", steer)
+
+
 def totals(places: list, ranks: list[subprocess.Popen], host: namespaces.Namespace) -> list[float]:
     """Packets passed and dropped by the queues, the ranks' processor seconds, and bytes to `host`."""
     shown = (ns.run("tc", "-s", "-j", "qdisc", "show", "dev", name) for ns, name in places)
@@ -58,6 +74,8 @@ def totals(places: list, ranks: list[subprocess.Popen], host: namespaces.Namespa
 def measure(args: argparse.Namespace, where: str, queue: str, has_flow: bool) -> str:
     with namespaces.Network(args.servers, 1) as network:
         places, size = shape(network, args, where, queue), args.servers * args.ranks
+        if args.in_order:
+            keep_order(network)
         if args.loss:
             network.lose(1, 0, args.loss)
         shared = os.environ | {
@@ -114,6 +132,7 @@ def main() -> None:
     parser.add_argument("--where", nargs="+", default=["switch", "host", "both"])
     parser.add_argument("--queues", nargs="+", default=["64k", "256k", "1500k"])
     parser.add_argument("--alone", action="store_true", help="with no TCP flow")
+    parser.add_argument("--in-order", action="store_true", help="links that reorder nothing")
     args = parser.parse_args()
     print("capped  queue  TCP Mb/s  job Mb/s job lost %  % of a core")
     for where in args.where:

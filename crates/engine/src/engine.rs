@@ -387,15 +387,8 @@ impl Engine {
     /// that then takes input in batches saves most of its wake-ups, as a NIC's does by moderating
     /// interrupts.
     pub fn coalesce_interval(&self) -> Duration {
-        let sizes = self.config.network.sizes();
-        let has_much_to_come =
-            |group: &Group| group.awaited_pieces() * sizes.piece_bytes > sizes.window_bytes;
-        let is_busy = self.links.multipath.exceeds(2 * sizes.piece_bytes)
-            || sizes.processor_bound && self.groups.active.values().any(|it| has_much_to_come(it));
-        let homes = self.config.map.homes_of(self.config.rank);
-        let carriers = self.links.multipath.carriers().iter().enumerate();
-        let in_use = carriers.filter(|&(index, _)| is_busy && homes.contains(&self.link_of(index)));
-        in_use.map(|(_, carrier)| carrier.batch_interval()).min().unwrap_or_default()
+        let awaited_pieces = self.groups.active.values().map(|it| it.awaited_pieces());
+        self.links.coalesce_interval(&self.config, awaited_pieces)
     }
 
     /// Whether this rank may stop without delaying anyone or leaving half a result in a buffer.

@@ -8,16 +8,18 @@
 //! On a fabric that was declared it covers only the flows that cross oversubscribed uplinks, and its size is known.
 //!
 //! A rank's threads each have an endpoint on the NIC. Those share one controller, and each that is busy
-//! may use an equal part of its window.
+//! may use an equal part of its window. Their flows to one peer also share one window.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use graywire_wire::Time;
+use graywire_wire::{Rank, Time};
+use rustc_hash::FxHashMap;
 
 use crate::TransportConfig;
+use crate::common::{Common, Term};
 use crate::pace::{TokenBucket, burst_bytes};
 use crate::throttle::{Feedback, Throttle};
 use crate::tuning::PRESUMED_SENDERS;
@@ -32,14 +34,22 @@ struct Controller {
     /// What the throttle last gave.
     bytes: AtomicUsize,
     queueing_ns: AtomicU64,
-    /// How many endpoints await anything.
-    busy: AtomicUsize,
+    /// It is locked only to open a flow.
+    paths: Mutex<FxHashMap<Rank, PathShare>>,
+}
+
+/// What one flow shares with the other threads' flows to the same peer.
+pub(crate) struct PathShare {
+    pub throttle: Common<Throttle>,
+    pub flying_bytes: Term,
 }
 
 pub(crate) struct CoupledWindow {
     controller: Arc<Controller>,
     /// What the flows have in flight and have asked to have acknowledged. A peer that is silent counts for nothing.
-    awaited_bytes: usize,
+    awaited_bytes: Term,
+    /// One if that is anything.
+    busy: Term,
     was_limited: bool,
     pace: TokenBucket,
     /// The window that the pace was set for.
@@ -51,22 +61,24 @@ impl CoupledWindow {
         let initial_bytes = config.initial_bytes() * usize::from(PRESUMED_SENDERS);
         let part = config.uplink_share_bytes().unwrap_or(initial_bytes) as f32 / MOST_BYTES;
         let throttle = Throttle::new(part, config.has_marks());
-        Self::under(Arc::new(Controller {
-            bytes: ((throttle.part * MOST_BYTES) as usize).into(),
+        let paced_bytes = (throttle.part * MOST_BYTES) as usize;
+        let controller = Controller {
+            bytes: paced_bytes.into(),
             throttle: Mutex::new(throttle),
             queueing_ns: 0.into(),
-            busy: 0.into(),
-        }))
+            paths: Mutex::default(),
+        };
+        Self::under(Arc::new(controller), Term::first(), Term::first())
     }
 
     /// One for another endpoint on the same NIC.
     pub fn sibling(&self) -> Self {
-        Self::under(Arc::clone(&self.controller))
+        Self::under(Arc::clone(&self.controller), self.awaited_bytes.sibling(), self.busy.sibling())
     }
 
-    fn under(controller: Arc<Controller>) -> Self {
+    fn under(controller: Arc<Controller>, awaited_bytes: Term, busy: Term) -> Self {
         let (paced_bytes, pace) = (controller.bytes.load(Relaxed), TokenBucket::default());
-        Self { controller, awaited_bytes: 0, was_limited: false, pace, paced_bytes }
+        Self { controller, awaited_bytes, busy, was_limited: false, pace, paced_bytes }
     }
 
     /// The NIC's window.
@@ -76,19 +88,26 @@ impl CoupledWindow {
 
     /// This endpoint's part of it.
     pub fn bytes(&self) -> usize {
-        let sharers = self.controller.busy.load(Relaxed) + usize::from(self.awaited_bytes == 0);
-        if sharers > 1 { self.whole_bytes() / sharers } else { self.whole_bytes() }
+        self.whole_bytes() / (self.busy.sum() + 1 - self.busy.own()).max(1)
+    }
+
+    /// How many endpoints the NIC has.
+    pub fn threads(&self) -> usize {
+        Arc::strong_count(&self.controller)
+    }
+
+    /// A place among the bulk flows to `peer`, whose throttle is `first` if there are none yet.
+    pub fn share_path(&self, peer: Rank, first: Throttle) -> PathShare {
+        let mut paths = self.controller.paths.lock().unwrap_or_else(PoisonError::into_inner);
+        let new = || PathShare { throttle: Common::shared(first), flying_bytes: Term::first() };
+        let path = paths.entry(peer).or_insert_with(new);
+        PathShare { throttle: path.throttle.clone(), flying_bytes: path.flying_bytes.sibling() }
     }
 
     /// Learns that a flow, which awaited so many bytes `before`, now awaits so many.
     pub fn recount(&mut self, before: usize, after: usize) {
-        let was_busy = self.awaited_bytes > 0;
-        self.awaited_bytes = self.awaited_bytes + after - before;
-        match (was_busy, self.awaited_bytes > 0) {
-            (false, true) => _ = self.controller.busy.fetch_add(1, Relaxed),
-            (true, false) => _ = self.controller.busy.fetch_sub(1, Relaxed),
-            _ => {}
-        }
+        self.awaited_bytes.set(self.awaited_bytes.own() + after - before);
+        self.busy.set((self.awaited_bytes.own() > 0).into());
     }
 
     /// The queue that every flow met throughout the last round trip.
@@ -98,7 +117,9 @@ impl CoupledWindow {
 
     /// When a bulk frame may next be sent, unless an acknowledgement comes first.
     pub fn opens_at(&self) -> Time {
-        match self.awaited_bytes < self.bytes() {
+        let (own_bytes, all_bytes) = (self.awaited_bytes.own(), self.awaited_bytes.sum());
+        // No acknowledgement would wake an endpoint that awaits none, so that one may always send.
+        match own_bytes == 0 || own_bytes < self.bytes() && all_bytes < self.whole_bytes() {
             true => self.pace.resumes_at().unwrap_or(Time::ZERO),
             false => Time::NEVER,
         }
@@ -107,7 +128,7 @@ impl CoupledWindow {
     pub fn handle_sent(&mut self, now: Time, bytes: usize) {
         self.pace.resume();
         self.pace.charge(now, bytes);
-        self.was_limited |= 2 * (self.awaited_bytes + bytes) > self.bytes();
+        self.was_limited |= 2 * (self.awaited_bytes.sum() + bytes) > self.whole_bytes();
     }
 
     /// Takes what an acknowledgement has shown one flow, which spreads its window over `period`.
@@ -128,6 +149,17 @@ impl CoupledWindow {
             throttle.update(now, &Feedback { is_limited, ..feedback }, feedback.target, frame)
                 || feedback.lost > 0;
         if has_changed {
+            if config.rank == 2 && std::env::var("DBG").is_ok() {
+                eprintln!(
+                    "{} {} {} {} {} {}",
+                    now.0 / 1000000 % 10000,
+                    self.whole_bytes() >> 10,
+                    self.awaited_bytes.sum() >> 10,
+                    self.threads(),
+                    throttle.queueing.as_micros(),
+                    period.as_micros()
+                );
+            } //DBG
             throttle.part = throttle.part.max(4.0 * config.grain_bytes() as f32 / MOST_BYTES);
             self.controller.bytes.store((throttle.part * MOST_BYTES) as usize, Relaxed);
             self.controller.queueing_ns.store(throttle.queueing.as_nanos() as u64, Relaxed);

@@ -59,6 +59,7 @@ impl Scheduler {
         context
             .coupled
             .recount(std::mem::replace(&mut flow.awaited_bytes, awaited_bytes), awaited_bytes);
+        flow.sender.publish();
         let turn = flow.sender.turn(config);
         let deadline = if turn.is_none() { flow.sender.deadline(config) } else { None };
         relist(&mut self.ready, id, &mut flow.turn, turn);

@@ -10,7 +10,7 @@ const THRESHOLD: f32 = 0.015;
 /// A sample ends with this many losses, or once it could no longer exceed the threshold.
 const SAMPLE_LOSSES: u32 = 8;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct HeavyLoss {
     frames: u32,
     lost: u32,

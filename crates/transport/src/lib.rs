@@ -22,6 +22,7 @@
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
 //! | `throttle`, `heavy_loss`, `queue_target` | How a window answers to delay and loss |
 //! | `coupled` | One more window, over all of a NIC's flows |
+//! | `common` | What a NIC's threads share |
 //! | `pace` | Spreads a window over its round trip |
 //! | `held` | Lets acknowledgements share a datagram with payload |
 //! | `mtu` | Finds the largest frame that a path carries |
@@ -35,6 +36,7 @@
 mod ack;
 mod backoff;
 mod base_rtt;
+mod common;
 mod context;
 mod coupled;
 mod detour;

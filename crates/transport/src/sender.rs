@@ -100,7 +100,7 @@ impl Sender {
             is_coupled: !id.urgent && context.config.is_coupled(id.peer),
             outbox: Outbox::default(),
             progress: StreamState::new(context, id.peer),
-            window: CongestionWindow::new(&context.config),
+            window: CongestionWindow::new(context, id),
             rtt: RttEstimator::new(&context.config),
             path: PathSelector::default(),
             active_at: Time::ZERO,
@@ -127,6 +127,11 @@ impl Sender {
         let StreamState { flight, unasked_bytes, unanswered_probes, .. } = &self.progress;
         let counts = self.is_coupled && *unanswered_probes == 0;
         if counts { flight.flying_bytes().saturating_sub(*unasked_bytes) } else { 0 }
+    }
+
+    /// Tells the other threads what is in flight.
+    pub fn publish(&mut self) {
+        self.window.publish(self.progress.flight.flying_bytes());
     }
 
     /// If a timeout has passed with no answer, or the answers bring no progress, since when one has been owed.
@@ -192,7 +197,7 @@ impl Sender {
         let StreamState { flight, unasked_bytes, .. } = &self.progress;
         // A window that has just shrunk must not strand frames that nobody was asked to acknowledge.
         let flying = flight.flying_bytes();
-        if flying + segment_bytes(config, self.window.bytes()) > self.window.bytes()
+        if !self.window.admits(flying + segment_bytes(config, self.window.bytes()))
             && flying > *unasked_bytes
         {
             return None;

@@ -33,7 +33,7 @@ pub(crate) struct Feedback {
 }
 
 /// The signals of one round trip.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Round {
     began: Time,
     frames: u32,
@@ -53,6 +53,7 @@ enum Phase {
     Competing,
 }
 
+#[derive(Clone)]
 pub(crate) struct Throttle {
     /// How much of some larger allowance may be used, from 0 to 1.
     pub part: f32,

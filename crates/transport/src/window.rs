@@ -3,6 +3,10 @@
 //! The grant protects the last queue, and the throttle finds what the receiver cannot count, such as a slow link or
 //! another tenant. What is added to the throttle is thus weighted by the flow's share, so the many flows into one
 //! receiver grow like one (compare RFC 6356). Congestion marks cut it in proportion, as in DCTCP (RFC 8257).
+//!
+//! Each of a rank's threads has a flow to the peer, and a grant from the same thread there. Those flows
+//! share the throttle, and count what they all have in flight. So they grow like one flow, and a loss
+//! that any of them has cuts them all.
 
 use std::time::Duration;
 
@@ -10,12 +14,15 @@ use graywire_wire::Time;
 
 use crate::ack::{Ack, Grant};
 use crate::base_rtt::BaseRtt;
+use crate::common::{Common, Term};
+use crate::context::FlowContext;
+use crate::coupled::PathShare;
 use crate::flight::AckSummary;
 use crate::pace::{self, TokenBucket};
 use crate::rtt::RttEstimator;
 use crate::throttle::{Feedback, Throttle};
 use crate::tuning::PRESUMED_SENDERS;
-use crate::{Recovery, TransportConfig};
+use crate::{FlowId, Recovery, TransportConfig};
 
 /// What the throttle loses in a round trip in which every frame is marked. It is small because most marks come
 /// from the last hop, whose queue the grants already bound.
@@ -35,7 +42,12 @@ pub(crate) struct CongestionWindow {
     bytes: usize,
     even_bytes: usize,
     senders: u16,
-    throttle: Throttle,
+    throttle: Common<Throttle>,
+    flying_bytes: Term,
+    /// What they may be, over all the flows that share the throttle.
+    whole_bytes: usize,
+    /// How many flows do.
+    threads: usize,
     marks: Marks,
     marked_at: Option<Time>,
     base_rtt: BaseRtt,
@@ -47,17 +59,24 @@ pub(crate) struct CongestionWindow {
 }
 
 impl CongestionWindow {
-    pub fn new(config: &TransportConfig) -> Self {
+    pub fn new(FlowContext { config, coupled, .. }: &FlowContext, id: FlowId) -> Self {
         let capacity_bytes = config.queue_allowance_bytes().max(1);
-        let initial_bytes = config.initial_bytes() * usize::from(PRESUMED_SENDERS);
+        let threads = if id.urgent { 1 } else { coupled.threads() };
+        let initial_bytes = config.initial_bytes() * usize::from(PRESUMED_SENDERS) / threads;
+        let throttle =
+            Throttle::new(initial_bytes as f32 / capacity_bytes as f32, config.has_marks());
+        let PathShare { throttle, flying_bytes } = match threads {
+            1 => PathShare { throttle: Common::private(throttle), flying_bytes: Term::default() },
+            _ => coupled.share_path(id.peer, throttle),
+        };
         let mut window = Self {
             bytes: 0,
             even_bytes: 0,
             senders: PRESUMED_SENDERS,
-            throttle: Throttle::new(
-                initial_bytes as f32 / capacity_bytes as f32,
-                config.has_marks(),
-            ),
+            throttle,
+            flying_bytes,
+            whole_bytes: 0,
+            threads,
             marks: Marks::default(),
             marked_at: None,
             base_rtt: BaseRtt::default(),
@@ -73,6 +92,20 @@ impl CongestionWindow {
         self.bytes
     }
 
+    /// Whether this flow may have so much in flight, beside what other threads have.
+    pub fn admits(&self, bytes: usize) -> bool {
+        bytes <= self.bytes && bytes + self.others_bytes() <= self.whole_bytes
+    }
+
+    fn others_bytes(&self) -> usize {
+        self.flying_bytes.sum().saturating_sub(self.flying_bytes.own())
+    }
+
+    /// Tells the other threads what this flow has in flight.
+    pub fn publish(&mut self, flying_bytes: usize) {
+        self.flying_bytes.set(flying_bytes);
+    }
+
     /// What this flow may have without asking for more.
     pub fn even_bytes(&self) -> usize {
         self.even_bytes
@@ -81,7 +114,8 @@ impl CongestionWindow {
     /// Starts a burst after a pause. All senders may do so in the same instant, so each begins with an even share.
     /// The throttle outlasts the pause, as in RFC 7661.
     pub fn reopen(&mut self, config: &TransportConfig) {
-        self.throttle.part = self.throttle.part.max(self.assured_part(config));
+        let assured = self.assured_part(config);
+        self.throttle.change(|it| it.part = it.part.max(assured));
         let even_bytes = self.capacity_bytes / usize::from(self.senders.max(1));
         self.resize(config, even_bytes, even_bytes);
     }
@@ -99,10 +133,13 @@ impl CongestionWindow {
             true => lossless_bytes.max(2 * config.grain_bytes()),
             false => 2 * config.grain_bytes(),
         };
-        let part = &mut self.throttle.part;
-        *part = part.max(least_bytes as f32 / granted_bytes as f32).min(1.0);
-        self.bytes = ((granted_bytes as f32 * *part) as usize).max(least_bytes);
-        self.even_bytes = (even_bytes as f32 * part.max(config.assured_part())) as usize;
+        let all_bytes = (granted_bytes * self.threads) as f32;
+        self.throttle.change(|it| it.part = it.part.max(least_bytes as f32 / all_bytes).min(1.0));
+        let part = self.throttle.part;
+        self.whole_bytes = ((all_bytes * part) as usize).max(least_bytes);
+        self.bytes = self.whole_bytes.min(granted_bytes.max(least_bytes));
+        let own_part = (part * self.threads as f32).clamp(config.assured_part(), 1.0);
+        self.even_bytes = (even_bytes as f32 * own_part) as usize;
         // With no acknowledgements to space it out, what is not paced must fit the queue alone.
         let burst_bytes = config.queue_allowance_bytes() / usize::from(self.senders.max(1));
         let burst_bytes =
@@ -129,25 +166,31 @@ impl CongestionWindow {
             target,
             frames: news.retired,
             lost: news.lost,
-            is_limited: 2 * flying_bytes >= self.bytes,
+            is_limited: 2 * (flying_bytes + self.others_bytes()) >= self.whole_bytes,
         };
         // A sender's own link marks nothing, so a wait far longer than any marking queue allows counts as a mark.
         let is_long = config.has_marks() && feedback.queueing > 2 * config.queue_time();
         self.marked_at = (ack.marked > 0 || is_long).then_some(now).or(self.marked_at);
         self.marks.acks += 1;
         self.marks.marked += u32::from(ack.marked);
-        let frame = config.increase_bytes() as f32 / self.capacity_bytes.max(1) as f32;
+        let frame =
+            config.increase_bytes() as f32 / (self.capacity_bytes.max(1) * self.threads) as f32;
         // The NIC's coupled window sees to the queue that all flows meet.
-        let limit = 4 * target;
-        if self.throttle.update(now, &feedback, limit, frame) {
+        static L: std::sync::LazyLock<u32> =
+            std::sync::LazyLock::new(|| std::env::var("LIM").map_or(4, |it| it.parse().unwrap()));
+        let limit = *L * target;
+        if self.throttle.change(|it| it.update(now, &feedback, limit, frame)) {
             let Marks { acks, marked, .. } = std::mem::take(&mut self.marks);
-            self.throttle.scale(1.0 - MARK_PENALTY * marked as f32 / (255.0 * acks as f32));
-            self.throttle.part += self.assured_part(config) / 16.0;
+            let assured = self.assured_part(config);
+            self.throttle.change(|it| {
+                it.scale(1.0 - MARK_PENALTY * marked as f32 / (255.0 * acks as f32));
+                it.part += assured / 16.0;
+            });
         }
         if news.lost > 0 && self.is_congested(now, rtt) && !self.marks.is_paid {
             // A full queue drops runs of frames. Only selective repeat can see that a loss was alone.
             let is_alone = config.recovery == Recovery::Selective && news.lost == 1;
-            self.throttle.scale(if is_alone { 0.875 } else { 0.5 });
+            self.throttle.change(|it| it.scale(if is_alone { 0.875 } else { 0.5 }));
             self.marks.is_paid = true;
         }
 

@@ -62,7 +62,8 @@ impl Cubic {
 
 /// A host that may also be the source of a CUBIC flow to host 0, or its sink.
 struct Node {
-    peer: Peer,
+    /// One for each of its threads. Each has a key of its own, and so takes only its own frames.
+    peers: VecDeque<Peer>,
     source: Option<Cubic>,
     answers: VecDeque<(Rank, u64)>,
     flow_frames: usize,
@@ -71,7 +72,7 @@ struct Node {
 impl Host for Node {
     fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
         if frame.kind != FrameKind::HostProbe {
-            return self.peer.handle_frame(now, frame);
+            return self.peers.iter_mut().for_each(|it| it.handle_frame(now, frame));
         }
         let number = u64::from_le_bytes(*frame.body.first_chunk().unwrap());
         self.flow_frames += 1;
@@ -88,27 +89,45 @@ impl Host for Node {
                 (cubic.sent, cubic.heard_at) = (cubic.sent + 1, now);
                 (0, cubic.sent - 1, SLOW.frame_bytes)
             }
-            _ => return self.peer.poll_frame(now, spare, out),
+            _ => {
+                return (0..self.peers.len()).find_map(|_| {
+                    self.peers.rotate_left(1);
+                    self.peers[0].poll_frame(now, spare, out)
+                });
+            }
         };
         out[HEADER_BYTES..][..8].copy_from_slice(&number.to_le_bytes());
-        Some((to, seal_on_path(out, FrameKind::HostProbe, 0, self.peer.config.rank, to, bytes)))
+        Some((to, seal_on_path(out, FrameKind::HostProbe, 0, self.peers[0].config.rank, to, bytes)))
     }
 
     fn next_wake(&self, spare: bool) -> Time {
         let source = self.source.as_ref().filter(|_| spare).map_or(Time::NEVER, Cubic::next_wake);
-        if self.answers.is_empty() { source.min(self.peer.next_wake(spare)) } else { Time::ZERO }
+        let wake = self.peers.iter().map(|it| it.next_wake(spare)).fold(source, Time::min);
+        if self.answers.is_empty() { wake } else { Time::ZERO }
     }
 }
 
 /// Runs all-to-all exchanges among `hosts` for five seconds. Returns the shares of host 0's link that the job and
 /// a CUBIC flow had, and the share of the job's frames that were repeats.
 fn exchange(links: Links, hosts: Rank, has_flow: bool, loss: f64) -> [f64; 3] {
+    exchange_on(1, links, hosts, has_flow, loss)
+}
+
+/// The same, with each host's messages dealt to so many `threads`.
+fn exchange_on(threads: u8, links: Links, hosts: Rank, has_flow: bool, loss: f64) -> [f64; 3] {
     let nodes = (0..=hosts).map(|rank| {
         let mut config = links.config(rank, Recovery::Selective);
         config.queue_bytes = SOCKET_BYTES;
         let source =
             (has_flow && rank == hosts).then(|| Cubic { window: 10.0, ..Cubic::default() });
-        Node { peer: Peer::new(config), source, answers: VecDeque::new(), flow_frames: 0 }
+        let mut peers = VecDeque::from([Peer::new(config)]);
+        for _ in 1..threads {
+            config.key.0[0] += 1;
+            let mut peer = Peer::new(config);
+            peer.endpoint.share_window_with(&peers[0].endpoint);
+            peers.push_back(peer);
+        }
+        Node { peers, source, answers: VecDeque::new(), flow_frames: 0 }
     });
     let (mut star, mut token) = (Star::new(links, nodes.collect(), 1), 0);
     star.faults.iter_mut().for_each(|fault| fault.loss_down = loss);
@@ -118,22 +137,26 @@ fn exchange(links: Links, hosts: Rank, has_flow: bool, loss: f64) -> [f64; 3] {
             for from in 0..hosts {
                 token += 1;
                 let (to, message) = ((from + step) % hosts, message(token, MESSAGE_BYTES));
-                star.hosts[from as usize].peer.endpoint.send(star.now, to, token, message, false);
+                let peers = &mut star.hosts[from as usize].peers;
+                peers.rotate_left(1);
+                peers[0].endpoint.send(star.now, to, token, message, false);
             }
         }
-        let is_done =
-            |star: &mut Star<Node>| star.hosts.iter().all(|it| it.peer.endpoint.is_drained());
+        let is_done = |star: &mut Star<Node>| {
+            star.hosts.iter().flat_map(|it| &it.peers).all(|it| it.endpoint.is_drained())
+        };
         assert!(
             star.run_until(span, is_done),
             "{hosts} hosts, {links:?}, {:?}",
-            star.hosts[1].peer.endpoint.counters()
+            star.hosts[1].peers[0].endpoint.counters()
         );
     }
     let link_bytes = links.rate.bytes_in(star.now - Time::ZERO) as f64;
     let all: graywire_transport::Counters =
-        star.hosts.iter().map(|it| it.peer.endpoint.counters()).sum();
+        star.hosts.iter().flat_map(|it| &it.peers).map(|it| it.endpoint.counters()).sum();
+    let received: usize = star.hosts[0].peers.iter().map(|it| it.received.len()).sum();
     [
-        (star.hosts[0].peer.received.len() * MESSAGE_BYTES) as f64 / link_bytes,
+        (received * MESSAGE_BYTES) as f64 / link_bytes,
         (star.hosts[0].flow_frames * links.frame_bytes) as f64 / link_bytes,
         all.frames_resent as f64 / all.frames_sent as f64,
     ]
@@ -145,6 +168,14 @@ fn a_cubic_flow_gets_a_third_of_the_link_and_the_job_is_not_starved() {
     let results: Vec<_> = cases
         .map(|(hosts, queue_frames)| exchange(Links { queue_frames, ..SLOW }, hosts, true, 0.0))
         .collect();
+    let is_fair = |&[job, flow, resent]: &[f64; 3]| flow > 1.0 / 3.0 && job > 0.15 && resent < 0.02;
+    assert!(results.iter().all(is_fair), "{results:.3?}");
+}
+
+#[test]
+fn eight_threads_leave_a_cubic_flow_its_third_too() {
+    let results =
+        [64, 256].map(|queue_frames| exchange_on(8, Links { queue_frames, ..SLOW }, 4, true, 0.0));
     let is_fair = |&[job, flow, resent]: &[f64; 3]| flow > 1.0 / 3.0 && job > 0.15 && resent < 0.02;
     assert!(results.iter().all(is_fair), "{results:.3?}");
 }

@@ -119,6 +119,11 @@ impl Dataflow {
         self.index_of(number).map(|index| &*self.runs[index].1)
     }
 
+    /// How many pieces of the oldest call's result are still to come from other members.
+    pub fn awaited_pieces(&self) -> usize {
+        self.runs.front().map_or(0, |it| it.1.awaited_pieces())
+    }
+
     /// Takes a call out, whether or not it has finished. Its pieces are duplicates from now on.
     pub fn remove(&mut self, number: u64) -> Option<Box<Run>> {
         self.skip_to(number + 1);

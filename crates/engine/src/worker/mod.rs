@@ -10,6 +10,7 @@ mod orders;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use graywire_multipath::{Packet, PrivateBoard};
 use graywire_nic::FrameCarrier;
@@ -167,9 +168,10 @@ impl Worker {
         (!self.is_silenced).then(|| self.carrier(index).poll_frame(now, out))?
     }
 
-    /// Whether a link, and not the processor, is what holds its pieces back.
-    pub fn is_link_bound(&self) -> bool {
-        self.links.is_link_bound()
+    /// As [`Engine::coalesce_interval`](crate::Engine::coalesce_interval).
+    pub fn coalesce_interval(&self) -> Duration {
+        let awaited_pieces = self.groups.values().map(|it| it.1.awaited_pieces());
+        self.links.coalesce_interval(&self.config, awaited_pieces)
     }
 
     /// When to run the loop again if no input comes; in the past if there is work now.

@@ -16,6 +16,7 @@ use graywire_wire::{Rank, Time};
 
 use super::inbox::{DriverInbox, DriverInput, new_eventfd};
 use super::panics;
+use super::polling::Polling;
 use super::sleep::{self, Poller, SocketInterest};
 use crate::join::Contact;
 use crate::net::SocketSet;
@@ -24,7 +25,7 @@ use crate::shm::heap::SharedHeap;
 use crate::shm::peers::ring;
 use crate::tuning::{SEND_RETRY, SWEEP_INTERVAL};
 
-/// How long a worker polls after its last input: longer than the gaps between a share's pieces, and
+/// The longest that a worker polls: longer than the gaps between a share's pieces, and
 /// than the commit that follows them.
 const SPIN: Duration = Duration::from_micros(400);
 
@@ -132,18 +133,24 @@ struct Hand {
 
 impl Hand {
     fn serve(&mut self) {
-        let (mut wake, mut polls_until, mut sweep_at) = (Time::ZERO, Time::ZERO, Time::ZERO);
+        let (mut wake, mut sweep_at, mut polling) =
+            (Time::ZERO, Time::ZERO, Polling::new(self.spin));
         while let Some(had_mail) = self.read_mail() {
+            let began = now();
             let (at, had_frames) = self.sockets.receive(&mut self.worker, Time::NEVER);
             if had_mail || had_frames || at >= wake {
                 wake = self.turn(at, &mut sweep_at);
-            }
-            // While the link is the limit, no poll would end a share any sooner.
-            if (had_mail || had_frames) && !self.worker.is_link_bound() {
-                polls_until = now() + self.spin;
+                let interval = self.worker.coalesce_interval();
+                if wake > at && !interval.is_zero() {
+                    // The link is the limit, so no poll would end a share any sooner.
+                    std::thread::sleep(wake.min(at + interval) - now());
+                    polling = Polling::new(self.spin);
+                    continue;
+                }
+                polling.handle_work(began, now());
             }
             let time = now();
-            if time < polls_until {
+            if time < polling.until() {
                 self.interest.close(&self.sockets);
                 if time < wake && !had_frames {
                     std::thread::yield_now();
