@@ -77,12 +77,9 @@ pub struct Settings {
     /// The largest packet to send in direct mode, if less than the interface's.
     pub mtu: Option<usize>,
     /// How many threads share a large collective, the engine's own included: 1 to 16, where each
-    /// server has one rank. The job has the least that any rank gives.
-    ///
-    /// Three make a large all-reduce twice as fast where processors are the limit. The default is
-    /// 1, because on a link that is the limit several take more than a fair share from TCP, and
-    /// keep their cores busy. Give one for each core where the links are faster than one thread
-    /// and carry nothing else. See `journal/workers.md`.
+    /// server has one rank. The job has the least that any rank gives. By default that is the
+    /// rank's share of its cores, up to 8, but 1 on the loopback interface or with a range of
+    /// `ports`. Links of under about 3 Gbit/s are left to one thread.
     pub workers: Option<usize>,
     /// The ports on which a rank may listen in direct mode. By default the kernel chooses.
     pub ports: Option<RangeInclusive<u16>>,

@@ -149,17 +149,6 @@ impl CoupledWindow {
             throttle.update(now, &Feedback { is_limited, ..feedback }, feedback.target, frame)
                 || feedback.lost > 0;
         if has_changed {
-            if config.rank == 2 && std::env::var("DBG").is_ok() {
-                eprintln!(
-                    "{} {} {} {} {} {}",
-                    now.0 / 1000000 % 10000,
-                    self.whole_bytes() >> 10,
-                    self.awaited_bytes.sum() >> 10,
-                    self.threads(),
-                    throttle.queueing.as_micros(),
-                    period.as_micros()
-                );
-            } //DBG
             throttle.part = throttle.part.max(4.0 * config.grain_bytes() as f32 / MOST_BYTES);
             self.controller.bytes.store((throttle.part * MOST_BYTES) as usize, Relaxed);
             self.controller.queueing_ns.store(throttle.queueing.as_nanos() as u64, Relaxed);

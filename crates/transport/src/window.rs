@@ -176,9 +176,7 @@ impl CongestionWindow {
         let frame =
             config.increase_bytes() as f32 / (self.capacity_bytes.max(1) * self.threads) as f32;
         // The NIC's coupled window sees to the queue that all flows meet.
-        static L: std::sync::LazyLock<u32> =
-            std::sync::LazyLock::new(|| std::env::var("LIM").map_or(4, |it| it.parse().unwrap()));
-        let limit = *L * target;
+        let limit = 4 * target;
         if self.throttle.change(|it| it.update(now, &feedback, limit, frame)) {
             let Marks { acks, marked, .. } = std::mem::take(&mut self.marks);
             let assured = self.assured_part(config);

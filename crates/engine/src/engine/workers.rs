@@ -8,7 +8,7 @@ use graywire_wire::Time;
 use super::Engine;
 use crate::Snapshot;
 use crate::compute::Compute;
-use crate::worker::{Command, Order, Report, Worker};
+use crate::worker::{Command, Demand, Order, Report, Worker};
 
 /// The most workers that an engine can have.
 pub const MOST_WORKERS: usize = graywire_plan::MOST_SHARES - 1;
@@ -36,6 +36,12 @@ impl Engine {
         Some(worker)
     }
 
+    /// Leaves the workers idle until the links have proved fast enough to need them. That must come
+    /// before any other input, and every rank of the job must do the same.
+    pub fn reserve_workers(&mut self, now: Time) {
+        self.effects.orders.demand = Demand::Unproven(now, 0);
+    }
+
     /// The next order, and the worker that it is for, counted in the order in which they were made.
     pub fn poll_order(&mut self) -> Option<(usize, Order)> {
         self.effects.orders.pop()
@@ -55,7 +61,10 @@ impl Engine {
 
     /// Takes the jobs that have finished, and ends the requests whose buffers nothing touches any more.
     pub(super) fn collect_work(&mut self) {
-        let Self { groups, effects, .. } = self;
+        let Self { links, groups, effects, .. } = self;
+        let sent_bytes =
+            || links.multipath.carriers().iter().map(|it| it.counters().bytes_sent).sum();
+        effects.orders.demand.measure(effects.now, || (!links.is_link_bound()).then(sent_bytes));
         while let Some(finished) = effects.compute.poll(effects.now) {
             if let Some(group) = groups.get_mut(finished.id.group) {
                 group.handle_finished(finished, effects);

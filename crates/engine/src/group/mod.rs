@@ -404,11 +404,11 @@ impl Group {
         let mut shares = Vec::new();
         if has_planned {
             // The call counts as started, so no re-plan applies to it.
-            shares = executor.plan(replan.planner(), budget, context);
+            shares = executor.plan(replan.planner(&context.effects.orders), budget, context);
         }
         while executor.wants_plan()
             && !self.participant.has_quit()
-            && let Some((planner, news)) = replan.planner_for(executor.next_unplanned())
+            && let Some(news) = replan.move_to(executor.next_unplanned())
         {
             if let Some(degraded) = news {
                 let seq = *first_seq + executor.next_unplanned() - 1;
@@ -422,7 +422,7 @@ impl Group {
                     degraded,
                 });
             }
-            shares.extend(executor.plan(planner, budget, context));
+            shares.extend(executor.plan(replan.planner(&context.effects.orders), budget, context));
             has_planned = true;
         }
         self.deal(shares, effects);

@@ -6,6 +6,7 @@
 //! ranks. So one thread receives, verifies, sums, tags and sends a piece while it is in cache, and
 //! sends it again by another rail without asking anyone. See `journal/workers.md`.
 
+mod demand;
 mod orders;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +18,7 @@ use graywire_nic::FrameCarrier;
 use graywire_transport::{Heap, Outbound};
 use graywire_wire::{Key, Rank, Time};
 
+pub(crate) use self::demand::Demand;
 use self::orders::Totals;
 pub(crate) use self::orders::{Command, Epoch, Orders, Share};
 pub use self::orders::{Order, Report};

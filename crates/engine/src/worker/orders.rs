@@ -8,6 +8,7 @@ use graywire_topology::EndpointId;
 use graywire_transport::Counters;
 use graywire_wire::{Rank, Time};
 
+use super::Demand;
 use crate::GroupId;
 use crate::group::{Bandwidths, Membership, Terms};
 use crate::loan::{Claim, Pieces};
@@ -75,6 +76,7 @@ pub(crate) struct Totals {
 pub(crate) struct Orders {
     /// One for each worker.
     pub totals: Vec<Totals>,
+    pub demand: Demand,
     queue: VecDeque<(usize, Order)>,
 }
 

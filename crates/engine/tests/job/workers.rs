@@ -367,3 +367,26 @@ fn messages_keep_their_order_when_copies_finish_late_and_time_out_when_they_neve
     let ticket = send(&mut job, N);
     assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
 }
+
+/// Calls are queued and under way at every rank when the dealing begins.
+#[test]
+fn workers_in_reserve_get_shares_only_once_the_links_have_proved_fast() {
+    let reserved = || {
+        let mut job = crewed(3, 1);
+        let now = job.now;
+        (0..3).for_each(|rank| job.engine(rank).reserve_workers(now));
+        job
+    };
+    let needs_workers = |job: &mut Job| {
+        let never = Late::new(1_000_000 * DEADLINE, 1, Arc::default());
+        job.worker(1, 0).set_compute(Box::new(never));
+        let tickets = all_reduce(job);
+        wait(job, tickets).iter().all(|it| it.result.is_err())
+    };
+    assert!(!needs_workers(&mut reserved()));
+    let mut job = reserved();
+    for tickets in Vec::from_iter((0..40).map(|_| all_reduce(&mut job))) {
+        assert_sums(&mut job, tickets);
+    }
+    assert!(needs_workers(&mut job));
+}

@@ -30,7 +30,7 @@ use crate::error::During;
 use crate::flight::Recorder;
 use crate::fork::{ProcessLocal, Unshared};
 use crate::join::bootstrap::Bootstrap;
-use crate::join::cores::Cores;
+use crate::join::cores::{Cores, USUAL_THREADS};
 use crate::join::membership::{self, JobMembership, RankInfo};
 use crate::join::place::{self, Ended, Place};
 use crate::join::presence::{Presence, Task};
@@ -221,7 +221,9 @@ impl Ports {
         }
         let is_plain =
             settings.fabric.is_none() && provider.is_none() && policy.carrier == CarrierKind::Udp;
-        let threads = if is_plain { settings.workers.unwrap_or(1) } else { 1 };
+        // A range has no ports to spare, and on the loopback interface ranks would rather share memory.
+        let usual = if is_exposed && range.is_none() { USUAL_THREADS } else { 1 };
+        let threads = if is_plain { settings.workers.unwrap_or(usual) } else { 1 };
         let open = |_| {
             let bind = |it: &Interface| ports::bind_one(it.address, range, DatagramSocket::bind);
             let sockets = interfaces.iter().map(bind).collect::<std::io::Result<Vec<_>>>()?;
@@ -256,7 +258,8 @@ impl Ports {
             control: control_socket.address(),
             task: Task::own(&nonce),
             machine: join::host::machine(),
-            cores: Cores::own().set,
+            cores: Cores::own(),
+            threads: settings.workers,
             network: join::host::network_namespace(),
             server: membership::server(settings),
             rail_bits: prefix_bits.filter(|_| settings.interfaces.len() > 1),
@@ -446,6 +449,9 @@ impl Registration {
             }
             crew.add(&mut engine, (sockets, heap), inbox.clone(), !spin.is_zero())
                 .during("starting a worker's thread")?;
+        }
+        if workers > 0 && network.has_wires {
+            engine.reserve_workers(now());
         }
         let (log, size) = (Log::new(rank, nics.clone()), settings.size);
         let recorder = Recorder::new(&settings, key, own, &nics);

@@ -1,11 +1,16 @@
-//! How many cores a rank may really use, and which ranks compete for them.
+//! How many cores a rank may really use, and so how many threads a job's ranks have.
 
 use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
+use serde::{Deserialize, Serialize};
 
 use super::host::{digest, machine};
 
+/// The most threads that a rank has unless it is told otherwise.
+pub const USUAL_THREADS: usize = 8;
+
 /// What a process may run on.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Cores {
     /// How many, by its affinity and its control group's quota.
     pub count: usize,

@@ -15,6 +15,7 @@ use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
 use super::absence::{self, Absence};
+use super::cores::Cores;
 use super::host::{digest, neighbourhood};
 use super::presence::Task;
 use super::{Countdown, decode, encode};
@@ -41,8 +42,9 @@ pub struct RankInfo {
     pub control: SocketAddr,
     pub task: Task,
     pub machine: u64,
-    /// Its [set of cores](super::cores::Cores::set).
-    pub cores: u64,
+    pub cores: Cores,
+    /// How many threads it was told to have.
+    pub threads: Option<usize>,
     /// Its [network namespace](super::host::network_namespace).
     pub network: u64,
     pub server: u64,
@@ -78,7 +80,7 @@ struct RankSlot {
     /// Of its first process's nonce.
     mark: u32,
     contact: Contact,
-    /// The number of its set of cores.
+    /// The number of its [set of cores](Cores::set).
     cores: u32,
     server: u32,
 }
@@ -169,14 +171,19 @@ impl JobMembership {
         let slots = rank_infos.iter().map(|rank_info| RankSlot {
             mark: rank_info.mark(),
             contact: rank_info.contact.clone(),
-            cores: number(&mut sets, rank_info.cores),
+            cores: number(&mut sets, rank_info.cores.set),
             server: number(&mut servers, rank_info.server),
         });
         let mut slots = Vec::from_iter(slots);
+        let mut sharers = vec![0; sets.len()];
+        slots.iter().for_each(|slot| sharers[slot.cores as usize] += 1);
+        let workers = |(it, slot): (&RankInfo, &RankSlot)| {
+            let threads = it.threads.unwrap_or(it.cores.count / sharers[slot.cores as usize]);
+            threads.saturating_sub(1).min(it.contact.workers.len())
+        };
         // Workers cannot reach a neighbour's memory, and such ranks share a call's work already.
         let is_each_alone = servers.len() == slots.len() && slots.len() > 1;
-        let workers =
-            slots.iter().map(|it| it.contact.workers.len()).min().filter(|_| is_each_alone);
+        let workers = rank_infos.iter().zip(&slots).map(workers).min().filter(|_| is_each_alone);
         slots.iter_mut().for_each(|slot| slot.contact.workers.truncate(workers.unwrap_or(0)));
         let least =
             |of: fn(&RankInfo) -> usize| rank_infos.iter().map(of).min().unwrap_or_default();
@@ -348,7 +355,8 @@ mod tests {
             control: address,
             task: Task::own(&[nonce]),
             machine: 0,
-            cores: 0,
+            cores: Cores::default(),
+            threads: None,
             network: 0,
             server: nonce.into(),
             rail_bits: Some(24),
@@ -366,14 +374,19 @@ mod tests {
     }
 
     #[test]
-    fn the_job_has_the_fewest_workers_that_any_rank_has() {
-        let rank = |nonce, workers| {
-            let mut it = rank_info(nonce);
-            it.contact.workers = vec![vec![9]; workers];
+    fn the_job_has_the_threads_that_its_poorest_rank_has_cores_for() {
+        let rank = |nonce, count, set| {
+            let mut it = RankInfo { cores: Cores { count, set }, ..rank_info(nonce) };
+            it.contact.workers = vec![vec![9]; 7];
             it
         };
-        let job = JobMembership::of(&[rank(0, 7), rank(1, 2)]).unwrap();
-        assert!(job.contacts().all(|it| it.workers.len() == 2));
+        let workers = |ranks: &[RankInfo]| JobMembership::of(ranks).unwrap().workers();
+        assert_eq!(workers(&[rank(0, 64, 0), rank(1, 3, 1)]), 2);
+        assert_eq!(workers(&[rank(0, 64, 0), rank(1, 64, 1)]), 7);
+        assert_eq!(workers(&[rank(0, 4, 0), rank(1, 4, 0)]), 1, "they compete for those cores");
+        assert_eq!(workers(&[rank(0, 1, 0), rank(1, 1, 0)]), 0);
+        assert_eq!(workers(&[rank(0, 8, 0), RankInfo { threads: Some(1), ..rank(1, 8, 1) }]), 0);
+        let job = JobMembership::of(&[rank(0, 3, 0), rank(1, 3, 1)]).unwrap();
         assert!(job.admit(1, &rank_info(1)).is_err_and(|it| it.contains("GRAYWIRE_WORKERS=3")));
     }
 

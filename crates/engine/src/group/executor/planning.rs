@@ -54,11 +54,11 @@ impl Executor {
     /// turn. Otherwise it returns the shares that are for workers, each with its worker.
     pub fn plan(
         &mut self,
-        planner: &mut Planner,
+        (planner, workers): (&mut Planner, usize),
         budget: &mut Budget,
         context: &mut SendContext<'_>,
     ) -> Vec<(usize, Share)> {
-        let (number, workers) = (self.dataflow.planned(), context.effects.orders.workers());
+        let number = self.dataflow.planned();
         let (draft, me) = (self.draft.take(), context.membership.me);
         let Some(pending) = self.get(number) else { return Vec::new() };
         let call = if pending.call.is_rendezvous() { &Call::RENDEZVOUS } else { &pending.call };
