@@ -100,3 +100,44 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: "The exporter is down, or finds no job" }
+
+  - name: an agent's lasting verdict is one alert, and its brief ones are another
+    interval: 1m
+    input_series:
+      - { series: 'graywire_agent_link_sick{instance="a", interface="e0"}', values: 0 1x10 }
+      - { series: 'graywire_agent_verdicts_total{instance="a", interface="e0"}', values: 0 1x10 }
+      - { series: 'graywire_agent_link_sick{instance="a", interface="e1"}', values: 0 1 0 1 0 1 0 1 }
+      - { series: 'graywire_agent_verdicts_total{instance="a", interface="e1"}', values: 0 1 1 2 2 3 3 4 }
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: GraywireAgentLinkSick
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a, interface: e0 }
+            exp_annotations: { summary: The link of e0 on a is faulty }
+      - eval_time: 7m
+        alertname: GraywireAgentLinkFlaps
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a, interface: e1 }
+            exp_annotations: { summary: The link of e1 on a keeps failing }
+
+  - name: a lost neighbour is an alert, unless there never was one or the link is dead
+    interval: 1m
+    input_series:
+      - { series: 'graywire_agent_neighbour{instance="a", interface="lost"}', values: 1 0x15 }
+      - { series: 'graywire_agent_link_sick{instance="a", interface="lost"}', values: 0x16 }
+      - { series: 'graywire_agent_neighbour{instance="a", interface="alone"}', values: 0x16 }
+      - { series: 'graywire_agent_link_sick{instance="a", interface="alone"}', values: 0x16 }
+      - { series: 'graywire_agent_neighbour{instance="a", interface="dead"}', values: 1 0x15 }
+      - { series: 'graywire_agent_link_sick{instance="a", interface="dead"}', values: 0 1x15 }
+      - { series: 'up{job="graywire-agent", instance="b"}', values: 1 0x15 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: GraywireAgentLostNeighbour
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: a, interface: lost }
+            exp_annotations: { summary: No agent answers lost on a any more }
+      - eval_time: 15m
+        alertname: GraywireAgentDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: graywire-agent, instance: b }
+            exp_annotations: { summary: The agent on b is down }

@@ -65,3 +65,36 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The exporter is down, or finds no job"
+
+  - name: graywire-agent
+    rules:
+      - alert: GraywireAgentLinkSick
+        expr: graywire_agent_link_sick == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The link of {{ $labels.interface }} on {{ $labels.instance }} is faulty"
+
+      - alert: GraywireAgentLinkFlaps
+        expr: increase(graywire_agent_verdicts_total[1h]) >= 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "The link of {{ $labels.interface }} on {{ $labels.instance }} keeps failing"
+
+      - alert: GraywireAgentLostNeighbour
+        # A port that never had an agent at its other end does not match, and nor does a dead link.
+        expr: >
+          graywire_agent_neighbour == 0
+          and max_over_time(graywire_agent_neighbour[1d]) == 1
+          and graywire_agent_link_sick == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No agent answers {{ $labels.interface }} on {{ $labels.instance }} any more"
+
+      - alert: GraywireAgentDown
+        expr: up{job="graywire-agent"} == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The agent on {{ $labels.instance }} is down"
