@@ -17,6 +17,7 @@ communicator too. A grid of 2 by 2 got 110 for 20, with no error ([Z1204](bugs/Z
 | **After an error, every communicator of the process needs a step,** but for one whose collectives are all that it has used | Chosen |
 
 If that one is the whole job's, nothing needs a step: every possible peer was stopped by the same call, and a peer that has used more refuses for itself.
+The first version granted that as the call failed. But a caller may send a message before it waits for that call, and so before it hears. It is now granted at the next join.
 
 A program that retries each call by itself is right, and cannot be told from the others. It also gains by not resyncing: one row's failure stops no other row, and no message
 is lost. So it may say what it does, with `GRAYWIRE_RETRY_IN_PLACE`.

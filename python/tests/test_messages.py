@@ -77,6 +77,8 @@ def test_close_raises_if_a_message_has_not_arrived_by_its_deadline(job):
 
 
 def test_a_blocking_transfer_recovers_only_if_it_must(job):
+    job.variables["GRAYWIRE_RETRY_IN_PLACE"] = "true"
+
     def main():
         comm, out = graywire.init(), np.zeros(1)
         if comm.rank == 0:

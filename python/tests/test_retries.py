@@ -5,6 +5,7 @@ from functools import partial
 
 import numpy as np
 import pytest
+from conftest import PATIENCE_S
 
 import graywire
 
@@ -120,6 +121,22 @@ def test_a_step_given_to_the_failed_communicator_does_not_free_the_others(job):
                 loop(partial(add, each))
             each.resync(0)
             add(each, 0)
+
+    job.run(main)
+
+
+def test_a_message_between_a_failure_and_the_wait_that_raises_it_is_not_repeated(job):
+    job.size = 2
+
+    def main():
+        comm = graywire.init()
+        pair = comm.subgroup("pair", [0, 1])
+        handle = comm.start.all_reduce(np.zeros(1 + comm.rank))
+        assert handle.done(PATIENCE_S)
+        with pytest.raises(graywire.StepFailed):
+            pair.send(np.zeros(1), 1 - comm.rank), handle.wait()
+        with pytest.raises(graywire.ResyncNeeded):
+            loop(lambda _: pair.send(np.zeros(1), 1 - comm.rank))
 
     job.run(main)
 

@@ -16,6 +16,9 @@ pub(super) struct Usage {
     used: Used,
     /// The communicator of each request that has not ended.
     open: FxHashMap<Ticket, GroupId>,
+    /// The whole job's communicator, from an error that needed no step until its next join. The
+    /// caller may hear of that error only after it has used more.
+    spared: Option<GroupId>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -52,7 +55,10 @@ impl Engine {
                 self.groups.get_mut(id).into_iter().for_each(|it| it.require_step())
             }
             (Request::Collective(..), true) => self.usage.used = Used::Only(origin),
-            _ => self.usage.used = Used::More,
+            _ => {
+                self.usage.used = Used::More;
+                self.usage.spared.take().into_iter().for_each(|it| self.note_error(it));
+            }
         }
     }
 
@@ -75,14 +81,20 @@ impl Engine {
         let origin = self.shrinks.origin_of(id);
         let spared = Some(origin).filter(|&it| self.usage.used.is_within(it));
         // Every peer that the caller may come to have is stopped by the same call of the whole job.
-        if spared != Some(GroupId::WORLD) {
+        if spared == Some(GroupId::WORLD) {
+            self.usage.spared = Some(id);
+        } else {
             self.groups.require_step(|it| Some(self.shrinks.origin_of(it)) != spared);
         }
     }
 
-    /// Follows a resync of which the caller has been told.
-    pub(super) fn note_resync(&mut self, id: GroupId) {
-        if self.shrinks.origin_of(id) == GroupId::WORLD && !self.must_resync(id) {
+    /// Follows a join of which the caller has been told.
+    pub(super) fn note_join(&mut self, id: GroupId, is_resync: bool) {
+        if self.shrinks.origin_of(id) != GroupId::WORLD {
+            return;
+        }
+        self.usage.spared = None;
+        if is_resync && !self.must_resync(id) {
             self.usage.used = Used::Nothing;
         }
     }

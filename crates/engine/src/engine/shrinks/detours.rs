@@ -47,9 +47,7 @@ impl Engine {
     pub(in crate::engine) fn follow_joins(&mut self) {
         for (id, is_resync) in std::mem::take(&mut self.effects.answered_joins) {
             self.follow_join(id);
-            if is_resync {
-                self.note_resync(id);
-            }
+            self.note_join(id, is_resync);
             match is_resync {
                 true => self.arrive_by_resync(id),
                 false => self.arrive(id, true),
