@@ -75,19 +75,23 @@ fault_killed() {
     await_calls "$CYCLE"
 }
 
-# endure FAULT...: a job of rdma-rank meets each fault while RDMA is flowing on the rail that it hits.
+# meet FAULT...: the job meets each fault while RDMA is flowing on the rail that it hits.
 # A fault is a name, a host and a rail. RDMA must flow there again afterwards.
-endure() {
-    local fault name host rail may_fail=()
-    start_job rdma-rank "${ELEMENTS:-100003}"
-    await_calls 1
+meet() {
+    local fault name host rail
     for fault; do
         read -r name host rail <<<"$fault"
         await_rdma "$rail"
         "fault_$name" "$host" "$rail"
-        [ "$name" != killed ] || may_fail=(after a kill)
     done
     await_rdma "$rail"
     await_calls "$CYCLE"
-    finish_job "${may_fail[@]}"
+}
+
+# endure FAULT...: a job of rdma-rank meets them.
+endure() {
+    start_job rdma-rank "${ELEMENTS:-100003}"
+    await_calls 1
+    meet "$@"
+    if [[ $* == *killed* ]]; then finish_job after a kill; else finish_job; fi
 }

@@ -10,10 +10,12 @@ PATIENCE=600
 ROCE='udp dport 4791'
 # Folders that guests see too, read-only and at the same paths.
 SHARES=(/usr "$RUN/programs")
+# One that they can all write, and do not cache.
+COMMON=$RUN/common
 
 mount -t tmpfs rig "$RUN"
-mkdir "$RUN/programs"
-cp "$RIG_PROGRAMS"/{graywire,rdma-rank} "$RUN/programs"
+mkdir "$RUN/programs" "$COMMON"
+cp "$RIG_PROGRAMS"/{graywire,rdma-rank,ring,libnccl_net_graywire.so} "$RUN/programs"
 
 fail() {
     echo "$*" >&2
@@ -68,6 +70,7 @@ start_guest() {
         options+=(-virtfs
             "local,path=$folder,mount_tag=share$((index++)),security_model=none,readonly=on,multidevs=remap")
     done
+    options+=(-virtfs "local,path=$COMMON,mount_tag=common,security_model=none")
     shares=$(IFS=: && echo "${SHARES[*]}")
     # QEMU 7.2 may leave rubbish in the flags after a `cmpxchg16b`, so the kernel is told to use none.
     LD_LIBRARY_PATH=$tools/usr/lib/x86_64-linux-gnu:$tools/lib/x86_64-linux-gnu \
@@ -78,7 +81,8 @@ start_guest() {
         -kernel "$RIG/image/vmlinuz" -initrd "$RUN/initrd" "${options[@]}" -append \
         "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable no_timer_check init_on_alloc=0
         cryptomgr.notests clearcpuid=cx16
-        rig_host=$host rig_rails=$RAILS rig_shares=$shares rig_programs=$RUN/programs"
+        rig_host=$host rig_rails=$RAILS rig_shares=$shares rig_programs=$RUN/programs
+        rig_common=$COMMON"
 }
 
 is_up() {

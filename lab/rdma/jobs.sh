@@ -5,6 +5,8 @@ SETTINGS="GRAYWIRE_CARRIER=verbs GRAYWIRE_REGISTERED_MIB=32"
 RANKS_A_HOST=1
 # rdma-rank makes every kind of call in so many.
 CYCLE=12
+# What rank 0 prints for each.
+PROGRESS='^call .* ok'
 
 ranks() { seq 0 $((HOSTS * RANKS_A_HOST - 1)); }
 host_of() { echo $(($1 / RANKS_A_HOST)); }
@@ -59,6 +61,9 @@ await_job() {
 # count_lines RANK PATTERN
 count_lines() { grep -cE "$2" "$JOB/$1" || true; }
 
+# printed RANK PATTERN
+printed() { (($(count_lines "$1" "$2") > 0)) || fail "rank $1 did not print '$2'"; }
+
 check_running() {
     ! compgen -G "$JOB/*.status" >/dev/null || fail "a rank has ended too soon"
 }
@@ -70,8 +75,8 @@ has_printed() {
 # await_line RANK PATTERN [COUNT]: no rank may end meanwhile.
 await_line() { await "rank $1 to print '$2'" has_printed "$1" "$2" "${3:-1}"; }
 
-# await_calls COUNT: waits until rank 0 of rdma-rank has checked so many more results.
-await_calls() { await_line 0 '^call .* ok' $(($(count_lines 0 '^call .* ok') + $1)); }
+# await_calls COUNT: waits until rank 0 has checked so many more results.
+await_calls() { await_line 0 "$PROGRESS" $(($(count_lines 0 "$PROGRESS") + $1)); }
 
 # Stops a job of rdma-rank, whose ranks have checked their own results. No call may be OK on one
 # rank and failed on another. No call may have ended badly at all, unless an argument allows that.

@@ -3,7 +3,7 @@
 use std::io::{ErrorKind, Result};
 use std::time::{Duration, Instant};
 
-use graywire::connections::{HANDLE_BYTES, Node, Receiver, Sender};
+use graywire::connections::{Buffer, HANDLE_BYTES, MemoryKind, Node, Receiver, Sender};
 use graywire::{Key, Settings};
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{ForkResult, fork};
@@ -139,4 +139,24 @@ fn a_forked_child_is_refused_and_harms_nothing() {
         }
     }
     pass(&mut ends, 100_000);
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn with_no_rdma_lent_buffers_are_copied_and_a_gpus_are_refused() {
+    let [a, b] = [(); 2].map(|()| node(60_000, None));
+    let (mut sender, mut receiver) = connect(&a, &b);
+    let mut memory = [vec![7_u8; 100_000], vec![0; 100_000]];
+    let [from, to] = memory.each_mut().map(|it| Buffer::new(it.as_mut_ptr(), it.len(), None));
+    let mut filled = 0;
+    // SAFETY: the memory is not used until the message has arrived.
+    unsafe {
+        let mark = sender.lend(&from, &mut 0).unwrap().unwrap();
+        until(|| receiver.lend(&to, &mut filled)?.map_or(Ok(false), |it| receiver.has_arrived(it)))
+            .unwrap();
+        until(|| sender.has_arrived(mark)).unwrap();
+    }
+    assert!(filled == 100_000 && memory[0] == memory[1]);
+    let refusal = a.register(memory[0].as_mut_ptr(), 1, MemoryKind::Gpu).err().unwrap();
+    assert!(refusal.to_string().contains("GRAYWIRE_GPU_DIRECT"));
 }

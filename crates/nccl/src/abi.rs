@@ -8,13 +8,17 @@
 use std::ffi::{CStr, CString, c_char, c_int, c_ulong, c_void};
 use std::io::{Error, ErrorKind, Result, Write};
 use std::mem::MaybeUninit;
+use std::os::fd::BorrowedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use graywire::connections::{MemoryKind, Region};
+
 use crate::comm::{Comm, End, MOST_BYTES, Ticket};
+use crate::gpu;
 use crate::plugin::{ContextId, Handle, Listener, Plugin, traffic_class};
 
 // The values of `ncclResult_t`.
@@ -28,6 +32,10 @@ const LOG_WARN: c_int = 2;
 const LOG_INFO: c_int = 3;
 const SUBSYSTEMS_INIT_AND_NET: c_ulong = 1 | 16;
 const POINTER_HOST: c_int = 1;
+const POINTER_CUDA: c_int = 2;
+const POINTER_DMA_BUF: c_int = 4;
+/// What NCCL leaves in place of a request if a GPU will poll its buffer, and not await its completion.
+const OPTIONAL_RECV_COMPLETION: usize = 1;
 const NAME: &CStr = c"graywire";
 
 type Logger = unsafe extern "C" fn(c_int, c_ulong, *const c_char, c_int, *const c_char, ...);
@@ -68,7 +76,7 @@ macro_rules! table {
             $($first as _,)*
             accept as _,
             register as _,
-            ptr::null(), // regMrDmaBuf
+            register_dma_buf as _,
             deregister as _,
             isend as _,
             irecv as _,
@@ -243,11 +251,13 @@ extern "C" fn properties<const MERGED: usize, T: Tail>(
     out: Out<Properties<MERGED, T>>,
 ) -> c_int {
     guard(|| {
+        let gpus =
+            if plugin()?.node.takes_gpu_memory() { POINTER_CUDA | POINTER_DMA_BUF } else { 0 };
         out.write(Properties {
             name: NAME.as_ptr(),
             pci_path: ptr::null(),
             guid: 0,
-            pointer_support: POINTER_HOST,
+            pointer_support: POINTER_HOST | gpus,
             registration_is_global: 0,
             force_flush: 0,
             mbits: plugin()?.mbits(),
@@ -329,19 +339,52 @@ extern "C" fn accept(listener: &mut Listener, out: Out<Option<Box<Comm>>>, _: Un
     open(out, |plugin| Ok(plugin.accept(listener)?.map(End::Receiver)))
 }
 
-extern "C" fn register(
-    _comm: Unused,
-    _data: Unused,
-    _bytes: usize,
-    kind: c_int,
-    out: Out<Unused>,
+fn make_region(
+    data: *mut u8,
+    bytes: usize,
+    kind: Result<MemoryKind>,
+    out: Out<Option<Box<Region>>>,
 ) -> c_int {
-    out.write(ptr::null_mut());
-    if kind == POINTER_HOST { SUCCESS } else { INTERNAL_ERROR }
+    let out = out.write(None);
+    guard(|| {
+        *out = Some(Box::new(plugin()?.node.register(data, bytes, kind?).map_err(Error::other)?));
+        Ok(())
+    })
 }
 
-extern "C" fn deregister(_comm: Unused, _registration: Unused) -> c_int {
-    SUCCESS
+extern "C" fn register(
+    _comm: Unused,
+    data: *mut u8,
+    bytes: usize,
+    kind: c_int,
+    out: Out<Option<Box<Region>>>,
+) -> c_int {
+    let kind = if kind == POINTER_HOST { MemoryKind::Host } else { MemoryKind::Gpu };
+    make_region(data, bytes, Ok(kind), out)
+}
+
+extern "C" fn register_dma_buf(
+    comm: Unused,
+    data: *mut u8,
+    bytes: usize,
+    kind: c_int,
+    offset: u64,
+    file: Option<BorrowedFd<'_>>,
+    out: Out<Option<Box<Region>>>,
+) -> c_int {
+    match file.filter(|_| kind != POINTER_HOST).map(|it| it.try_clone_to_owned()) {
+        Some(file) => make_region(data, bytes, file.map(|it| MemoryKind::DmaBuf(it, offset)), out),
+        None => register(comm, data, bytes, kind, out),
+    }
+}
+
+extern "C" fn deregister(comm: Option<&Comm>, region: Option<Box<Region>>) -> c_int {
+    guard(|| {
+        if let (Some(comm), Some(region)) = (comm, region) {
+            comm.recall(&region);
+        }
+        Ok(())
+    })
 }
 
 unsafe extern "C" fn isend(
@@ -349,13 +392,13 @@ unsafe extern "C" fn isend(
     data: *mut u8,
     bytes: usize,
     _tag: c_int,
-    _registration: Unused,
+    region: Option<&Region>,
     _profiler: Unused,
     out: Out<*const Ticket>,
 ) -> c_int {
     guard(|| {
         // SAFETY: NCCL lends the buffer until the request is done.
-        out.write(unsafe { comm.post(data, bytes) }?);
+        out.write(unsafe { comm.post((data, bytes), region, false) }?);
         Ok(())
     })
 }
@@ -366,20 +409,32 @@ unsafe extern "C" fn irecv(
     data: &*mut u8,
     bytes: &usize,
     _tags: Unused,
-    _registrations: Unused,
+    regions: Option<&Option<&Region>>,
     _profilers: Unused,
-    out: Out<*const Ticket>,
+    request: &mut *const Ticket,
 ) -> c_int {
     if count != 1 {
         return INTERNAL_ERROR;
     }
-    // SAFETY: the same promise is made for this buffer, and the connection knows which way to copy.
-    unsafe { isend(comm, *data, *bytes, 0, ptr::null_mut(), ptr::null_mut(), out) }
+    guard(|| {
+        let is_polled = request.addr() == OPTIONAL_RECV_COMPLETION || !plugin()?.is_told_of_polling;
+        // SAFETY: the same promise is made for this buffer.
+        *request = unsafe { comm.post((*data, *bytes), regions.copied().flatten(), is_polled) }?;
+        Ok(())
+    })
 }
 
-/// Only a receive into a GPU's memory needs one.
-extern "C" fn iflush(_: Unused, _: c_int, _: Unused, _: Unused, _: Unused, _: Unused) -> c_int {
-    INTERNAL_ERROR
+/// Only a receive into a GPU's memory needs one. It is done when this returns, so there is no request.
+extern "C" fn iflush(
+    _: Unused,
+    _: c_int,
+    _: Unused,
+    _: Unused,
+    _: Unused,
+    out: Out<Unused>,
+) -> c_int {
+    out.write(ptr::null_mut());
+    guard(gpu::flush_writes)
 }
 
 unsafe extern "C" fn test(
@@ -437,7 +492,7 @@ mod tests {
         let (mut message, none) = (vec![0; MOST_BYTES + 1], ptr::null_mut());
         // SAFETY: the message outlives every use of the connection.
         let mut send = |bytes| unsafe {
-            isend(&comm, message.as_mut_ptr(), bytes, 0, none, none, &mut MaybeUninit::uninit())
+            isend(&comm, message.as_mut_ptr(), bytes, 0, None, none, &mut MaybeUninit::uninit())
         };
         assert_eq!([MOST_BYTES + 1, MOST_BYTES].map(&mut send), [INVALID_USAGE, SUCCESS]);
     }

@@ -1,4 +1,4 @@
-//! A connection's queue of requests. NCCL's buffers are touched only here, inside its own calls.
+//! A connection's queue of requests. Each buffer is lent until its request is done, or it is recalled.
 
 #![allow(unsafe_code)]
 
@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::io::{Error, ErrorKind, Result};
 use std::sync::{Arc, Weak};
 
-use graywire::connections::{ProcessLocal, Receiver, Sender};
+use graywire::connections::{Buffer, ProcessLocal, Receiver, Region, Sender};
 use parking_lot::{Mutex, MutexGuard};
 
 /// The longest message, since `test` gives a size as an `int`.
@@ -15,6 +15,8 @@ pub const MOST_BYTES: usize = 1 << 30;
 pub enum End {
     Sender(Sender),
     Receiver(Receiver),
+    /// NCCL has taken back a buffer whose request was not done.
+    Recalled,
 }
 
 /// What NCCL calls a `sendComm` or a `recvComm`.
@@ -30,10 +32,11 @@ struct Queue {
 
 struct Request {
     ticket: Arc<Ticket>,
-    address: usize,
-    bytes: usize,
+    buffer: Buffer,
+    /// The address of the buffer's region, which is its name.
+    region: usize,
     copied_bytes: usize,
-    /// Set when all has been copied. A sender's is the message's mark.
+    /// The message's mark, once all has been copied or lent.
     mark: Option<u64>,
 }
 
@@ -48,16 +51,24 @@ impl Comm {
     }
 
     /// # Safety
-    /// The `bytes` at `data` must be this connection's to read or to write until the request is done, or it is closed.
-    pub unsafe fn post(&self, data: *mut u8, bytes: usize) -> Result<*const Ticket> {
+    /// The `bytes` at `data` must be this connection's to read or to write until the request is done, or the
+    /// region is recalled, or the connection is closed. The region must last as long.
+    pub unsafe fn post(
+        &self,
+        (data, bytes): (*mut u8, usize),
+        region: Option<&Region>,
+        is_polled: bool,
+    ) -> Result<*const Ticket> {
         let ticket = Arc::new(Ticket(Arc::downgrade(&self.0)));
         let (name, mut queue) = (Arc::as_ptr(&ticket), self.queue()?);
         if bytes > MOST_BYTES && matches!(queue.end, End::Sender(_)) {
             let problem = format!("a message of {bytes} bytes is longer than {MOST_BYTES}");
             return Err(Error::new(ErrorKind::InvalidInput, problem));
         }
-        let (address, bytes) = (data.expose_provenance(), bytes.min(MOST_BYTES));
-        queue.requests.push_back(Request { ticket, address, bytes, copied_bytes: 0, mark: None });
+        let mut buffer = Buffer::new(data, bytes.min(MOST_BYTES), region);
+        buffer.is_polled = is_polled;
+        let region = region.map_or(0, name_of);
+        queue.requests.push_back(Request { ticket, buffer, region, copied_bytes: 0, mark: None });
         // An error is met again by the test of the request that it holds up.
         let _ = queue.copy();
         Ok(name)
@@ -69,12 +80,23 @@ impl Comm {
         let copied = queue.copy();
         let index = queue.requests.iter().position(|it| Arc::as_ptr(&it.ticket) == ticket);
         let index = index.ok_or(ErrorKind::InvalidInput)?;
-        let is_done = match (queue.requests[index].mark, &queue.end) {
+        let is_done = match (queue.requests[index].mark, &mut queue.end) {
             (None, _) => copied.map(|()| false)?,
             (Some(mark), End::Sender(sender)) => sender.has_arrived(mark)?,
-            (Some(_), End::Receiver(_)) => true,
+            (Some(mark), End::Receiver(receiver)) => receiver.has_arrived(mark)?,
+            (Some(_), End::Recalled) => return Err(recalled()),
         };
         Ok(is_done.then(|| queue.requests.remove(index)).flatten().map(|it| it.copied_bytes))
+    }
+
+    /// Makes sure that no NIC or thread touches a region again. NCCL frees it next, and when it aborts,
+    /// requests may be open. The connection then ends.
+    pub fn recall(&self, region: &Region) {
+        if let Ok(mut queue) = self.queue()
+            && queue.requests.iter().any(|it| it.region == name_of(region))
+        {
+            queue.end = End::Recalled;
+        }
     }
 
     /// A forked child may find the lock held for good.
@@ -99,20 +121,13 @@ impl Queue {
     /// Takes the requests in order, as far as they will go.
     fn copy(&mut self) -> Result<()> {
         for request in self.requests.iter_mut().filter(|it| it.mark.is_none()) {
-            let Request { address, bytes, copied_bytes, mark, .. } = request;
-            // An empty message may have no address.
-            let data = std::ptr::with_exposed_provenance_mut((*address).max(1));
+            let Request { buffer, copied_bytes, mark, .. } = request;
             *mark = match &mut self.end {
-                End::Sender(sender) => {
-                    // SAFETY: `post` was promised this memory.
-                    let message = unsafe { std::slice::from_raw_parts(data, *bytes) };
-                    sender.write(message, copied_bytes)?
-                }
-                End::Receiver(receiver) => {
-                    // SAFETY: likewise.
-                    let buffer = unsafe { std::slice::from_raw_parts_mut(data, *bytes) };
-                    receiver.read(buffer, copied_bytes)?.then_some(0)
-                }
+                // SAFETY: `post` was promised this memory.
+                End::Sender(sender) => unsafe { sender.lend(buffer, copied_bytes) }?,
+                // SAFETY: likewise.
+                End::Receiver(receiver) => unsafe { receiver.lend(buffer, copied_bytes) }?,
+                End::Recalled => return Err(recalled()),
             };
             if mark.is_none() {
                 break;
@@ -120,4 +135,12 @@ impl Queue {
         }
         Ok(())
     }
+}
+
+fn name_of(region: &Region) -> usize {
+    std::ptr::from_ref(region).addr()
+}
+
+fn recalled() -> Error {
+    Error::new(ErrorKind::InvalidInput, "a buffer was deregistered before its request was done")
 }

@@ -16,6 +16,8 @@ pub type Handle = [u8; HANDLE_BYTES];
 pub struct Plugin {
     pub node: Node,
     pub interfaces: Vec<String>,
+    /// Whether NCCL says which receives a GPU polls. If not, any may be.
+    pub is_told_of_polling: bool,
     /// NCCL calls again with the same handle until it is given a connection.
     connecting: Mutex<BTreeMap<(ContextId, Handle), Sender>>,
 }
@@ -40,7 +42,9 @@ impl Plugin {
         let mut settings = Settings::from_lookup(|name| match name {
             "RANK" => Some("0".into()),
             "WORLD_SIZE" => Some("1".into()),
-            "MASTER_PORT" | "SLURM_JOB_ID" => variable(name),
+            "MASTER_PORT" | "SLURM_JOB_ID" | "NCCL_IB_TC" | "NCCL_IB_SL" | "NCCL_IB_PKEY" => {
+                variable(name)
+            }
             _ => variable(name).filter(|_| name.starts_with("GRAYWIRE_")),
         })
         .map_err(Error::other)?;
@@ -55,7 +59,14 @@ impl Plugin {
 
     fn with(settings: Settings) -> Result<Self> {
         let node = Node::start(&settings).map_err(Error::other)?;
-        Ok(Self { node, interfaces: settings.interfaces, connecting: Mutex::default() })
+        let is_told_of_polling =
+            std::env::var_os("NCCL_NET_OPTIONAL_RECV_COMPLETION").is_none_or(|it| it == "1");
+        Ok(Self {
+            node,
+            interfaces: settings.interfaces,
+            is_told_of_polling,
+            connecting: Mutex::default(),
+        })
     }
 
     /// The speed of all the interfaces together, from which NCCL decides how many channels to use.

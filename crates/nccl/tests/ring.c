@@ -9,6 +9,10 @@
 // buffers are checked for late writes and overwritten after use. Handles are exchanged through FOLDER, and the ring
 // ends a few steps after a file called `stop` appears there. It prints when each step ended.
 // While there is one called `hold`, the plugin is started but makes no connection.
+// When one called `abort` appears, rank 0 takes its buffers back with requests open, and checks them once it has gone.
+//
+// RING_CLASS is the communicator's traffic class. RING_POLLED marks each receive as one that a GPU polls. RING_GPU
+// registers the buffers as a GPU's, at addresses that the processor then cannot touch; it needs a BYTES of 0.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <link.h>
@@ -48,7 +52,8 @@ typedef struct {
 
 typedef struct {
   void *comm, *mr, *requests[SLOTS];
-  char *buffer;
+  // The same memory, as this program and as the plugin know it.
+  char *buffer, *lent;
   size_t used[SLOTS];
   uint64_t posted, done;
 } Side;
@@ -57,6 +62,7 @@ static const Net *net;
 static const char *folder;
 static char *pool;
 static size_t slice;
+static void *hint;
 
 #define FAIL(code, ...) (fprintf(stderr, __VA_ARGS__), fputc('\n', stderr), exit(code))
 #define CALL(call) do { int result = (call); if (result) FAIL(3, "error %d from %s", result, #call); } while (0)
@@ -100,21 +106,25 @@ static void expect_poison(const char *at, size_t size, const char *problem) {
   if (size && (*at != (char)POISON || memcmp(at, at + 1, size - 1))) FAIL(1, "WRONG: %s", problem);
 }
 
+static size_t buffer_bytes(void) { return SLOTS * ((slice ? slice : LARGEST) + GUARD); }
+
 // Posts at most one request and tests the oldest. Says whether anything happened.
 static int progress(Side *side, int sends, uint64_t limit, int sender, int channel) {
   size_t size, stride = (slice ? slice : LARGEST) + GUARD;
   uint64_t before = side->posted + side->done;
   int slot = side->posted % SLOTS, tag = 0, done = 0, got = -1;
-  char *at = side->buffer + slot * stride;
+  char *at = side->buffer + slot * stride, *lent = side->lent + slot * stride;
   if (side->posted < limit && side->posted < side->done + (slice ? SLOTS / 2 : SLOTS)) {
     const char *data = message(sender, channel, side->posted, &size);
     void *event = NULL, **request = &side->requests[slot];
     size_t room = stride - GUARD;
     if (sends) {
-      CALL(net->is.isend(side->comm, slice ? (void *)data : memcpy(at, data, size), size, tag, side->mr, NULL, request));
+      if (!slice) memcpy(at, data, size);
+      CALL(net->is.isend(side->comm, slice ? (void *)data : lent, size, tag, side->mr, NULL, request));
     } else {
       expect_poison(at, side->used[slot], "a buffer was written after its receive was done");
-      CALL(net->is.irecv(side->comm, 1, (void **)&at, &room, &tag, &side->mr, &event, request));
+      *request = hint;
+      CALL(net->is.irecv(side->comm, 1, (void **)&lent, &room, &tag, &side->mr, &event, request));
     }
     side->posted += *request != NULL;
   }
@@ -129,6 +139,37 @@ static int progress(Side *side, int sends, uint64_t limit, int sender, int chann
     side->done++;
   }
   return side->posted + side->done != before;
+}
+
+static void make_buffer(Side *side, int is_gpus) {
+  size_t bytes = buffer_bytes();
+  if (is_gpus) {
+    int file = memfd_create("gpu", 0);
+    CALL(ftruncate(file, bytes));
+    side->buffer = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    side->lent = mmap(NULL, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  } else {
+    side->buffer = side->lent = malloc(bytes);
+  }
+  memset(side->buffer, POISON, bytes);
+  CALL(net->is.regMr(side->comm, side->lent, bytes, is_gpus ? 2 : 1, &side->mr));
+  if (is_gpus) CALL(mprotect(side->lent, bytes, PROT_NONE));
+}
+
+static void abort_ring(Side (*sides)[2], int channels) {
+  for (int channel = 0; channel < channels; channel++) {
+    Side *in = &sides[channel][0];
+    CALL(net->is.deregMr(in->comm, in->mr));
+    memset(in->buffer, POISON, buffer_bytes());
+    // NCCL's next buffer may be at the same address, and have the same key.
+    CALL(net->is.regMr(in->comm, in->lent, buffer_bytes(), 1, &in->mr));
+    CALL(net->is.closeSend(sides[channel][1].comm));
+  }
+  fprintf(stderr, "the buffers have been taken back\n");
+  while (fetch("abort", pool, 0)) usleep(10000);
+  for (int channel = 0; channel < channels; channel++)
+    expect_poison(sides[channel][0].buffer, buffer_bytes(), "a buffer was written after it was deregistered");
+  exit(0);
 }
 
 int main(int count, char **words) {
@@ -146,7 +187,9 @@ int main(int count, char **words) {
   }
   folder = words[3];
   int rank = atoi(words[4]), size = atoi(words[5]), channels = atoi(words[6]), previous = (rank + size - 1) % size;
-  int is_v10 = strstr(words[2], "v10") != NULL, config = -1, devices;
+  int is_v10 = strstr(words[2], "v10") != NULL, config = atoi(getenv("RING_CLASS") ?: "-1"), devices;
+  hint = (void *)(uintptr_t)(getenv("RING_POLLED") != NULL);
+  time_t looked_at = 0;
 
   // As in NCCL, a chunk is two slices, and a rank passes each on when it has come.
   size_t share = strtoul(words[7], NULL, 10) / channels / size / 2, loops = (share + SLICE - 1) / SLICE;
@@ -179,11 +222,7 @@ int main(int count, char **words) {
       if (!*in) CALL(net->is.accept(listener, in, &device));
     }
     CALL(net->is.closeListen(listener));
-    for (Side *side = sides[channel]; side < sides[channel] + 2; side++) {
-      size_t bytes = SLOTS * ((slice ? slice : LARGEST) + GUARD);
-      side->buffer = memset(malloc(bytes), POISON, bytes);
-      CALL(net->is.regMr(side->comm, side->buffer, bytes, 1, &side->mr));
-    }
+    for (Side *side = sides[channel]; side < sides[channel] + 2; side++) make_buffer(side, getenv("RING_GPU") != NULL);
   }
 
   for (uint64_t step = 0, last = -1; step <= last; step++) {
@@ -197,6 +236,7 @@ int main(int count, char **words) {
         finished += in->done == end && out->done == end;
       }
       if (!moved) sched_yield();
+      if (rank == 0 && time(NULL) != looked_at && time(&looked_at) && fetch("abort", pool, 0)) abort_ring(sides, channels);
     }
     struct timespec now;
     clock_gettime(CLOCK_MONOTONIC, &now);

@@ -15,26 +15,17 @@ use graywire_wire::{Time, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::arena::LEAST_BODY_BYTES;
-use crate::context::{Cause, Context, PATIENCE, RdmaConfig};
+use crate::context::{Cause, Context, RdmaConfig};
 use crate::control::{Control, Name, Says};
 use crate::inlet::Inlet;
 use crate::outlet::Outlet;
+use crate::stall::Backoff;
 use crate::{Address, Arena, DEPTH, Nic, NicEvent, QueuePairId};
 
 /// A queue pair that has been idle for this long, which is many steps, gives way to a new one.
 const IDLE: Duration = Duration::from_secs(10);
-/// After so many queue pairs in a row have failed to open, the operator is told.
-const FAILURES_TOLD: u32 = 3;
 /// One service takes no more events, so that checking their tags cannot hold up a deadline.
 const MOST_EVENTS: usize = 4 * DEPTH;
-
-/// When a peer may next be offered a queue pair.
-#[derive(Default)]
-struct Backoff {
-    /// How many have been given up since one was proved.
-    failures: u32,
-    until: Time,
-}
 
 /// One endpoint's carrier. Its driver connects [`RailCarrier::frames_mut`] to a socket, and calls
 /// [`service`](Self::service) after each reading of that socket, before the multipath layer's.
@@ -118,15 +109,12 @@ impl<N: Nic> RdmaCarrier<N> {
     }
 
     fn handle_nic(&mut self, now: Time, event: NicEvent) {
-        let id @ QueuePairId { peer, .. } = match event {
+        match event {
             NicEvent::Destroyed(id) => return drop(self.cx.fences.remove(&id)),
-            NicEvent::Loss(direction) => return self.cx.frames.handle_hidden_loss(now, direction),
-            NicEvent::Created(id, _)
-            | NicEvent::Connected(id)
-            | NicEvent::Sent(id)
-            | NicEvent::Received(id, _)
-            | NicEvent::Failed(id, _) => id,
-        };
+            NicEvent::Loss(direction) => self.cx.frames.handle_hidden_loss(now, direction),
+            _ => {}
+        }
+        let Some(id @ QueuePairId { peer, .. }) = event.queue_pair() else { return };
         if self.outlets.get(&peer).is_some_and(|it| it.queue_pair.id == id) {
             self.with_outlet(now, peer, |outlet, cx| outlet.handle_nic(now, event, cx));
         } else if let Some(inlet) = self.inlets.get_mut(&peer).filter(|it| it.queue_pair.id == id)
@@ -173,15 +161,8 @@ impl<N: Nic> RdmaCarrier<N> {
         }
     }
 
-    /// The wait doubles with each failure, from an eighth of the patience to eight times that.
     fn back_off(&mut self, now: Time, peer: EndpointId, cause: Cause) {
-        let backoff = self.backoffs.entry(peer).or_default();
-        backoff.until = now + PATIENCE / 8 * (1 << backoff.failures.min(6));
-        backoff.failures = backoff.failures.saturating_add(1);
-        // A silent peer is for the links' monitors to explain, and the cap is no fault.
-        if backoff.failures == FAILURES_TOLD
-            && !matches!(cause, Cause::Unanswered | Cause::Displaced)
-        {
+        if self.backoffs.entry(peer).or_default().fail(now, &cause) {
             self.troubles.push_back((peer, cause));
         }
     }
@@ -195,7 +176,9 @@ impl<N: Nic> RdmaCarrier<N> {
             Ok(outlet) => drop(self.outlets.insert(peer, outlet)),
             Err(cause) => {
                 let idle = self.outlets.iter().filter(|(_, it)| it.is_idle());
-                if let Some(peer) = longest_idle(now, idle.map(|(&peer, it)| (it.moved_at, peer))) {
+                if let Some(peer) =
+                    longest_idle(now, idle.map(|(&peer, it)| (it.watch.moved_at, peer)))
+                {
                     self.with_outlet(now, peer, |_, _| Err(Cause::Displaced));
                 }
                 self.back_off(now, peer, cause);

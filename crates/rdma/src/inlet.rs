@@ -14,10 +14,9 @@ use zerocopy::FromBytes;
 
 use crate::context::{Cause, Context, QueuePair};
 use crate::control::{Name, Says};
+use crate::nic::PSN_BITS;
 use crate::segment::{HEADER_BYTES, Header};
 use crate::{Address, DEPTH, Nic, NicEvent, Priority, Slot};
-
-const PSN_BITS: u32 = 24;
 
 pub(crate) struct Inlet {
     pub queue_pair: QueuePair,

@@ -19,11 +19,14 @@
 //!    fence discards what the receiver had not read.
 //! 6. A segment's tag is checked after its completion, when no packet can change the slot any more.
 //!
+//! NCCL's buffers cannot be swapped for slots, so its plugin uses [`rendezvous`], which has its own rules.
+//!
 //! | Module | Mechanism |
 //! |---|---|
 //! | `carrier` | The entry points, and which queue pairs are open. Start here |
 //! | `outlet`, `inlet` | The sending and the receiving end of a queue pair |
 //! | `context` | What those share, and the fence |
+//! | `stall` | When a queue pair is given up, and when another is tried |
 //! | `control`, `segment` | The messages in frames, and those on a queue pair |
 //! | `arena` | Registered memory |
 //! | `nic` | What is asked of a NIC |
@@ -35,9 +38,11 @@ mod control;
 mod inlet;
 mod nic;
 mod outlet;
+pub mod rendezvous;
 mod segment;
+mod stall;
 
 pub use arena::{Arena, LEAST_ARENA_BYTES, Priority, SLOT_BYTES, Slot};
 pub use carrier::RdmaCarrier;
 pub use context::{Cause, RdmaConfig};
-pub use nic::{Address, DEPTH, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId};
+pub use nic::{Address, DEPTH, LendingNic, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId, Span};

@@ -17,6 +17,8 @@ pub const MOST_QUEUE_PAIRS: usize = 64;
 
 /// The payload of a packet at the largest MTU.
 pub(crate) const PACKET_BYTES: usize = 4096;
+/// The width of a packet sequence number.
+pub(crate) const PSN_BITS: u32 = 24;
 
 /// The carrier's own name for a queue pair. Unlike the NIC's number, it is not soon used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,6 +61,21 @@ pub enum NicEvent {
     Loss(Direction),
 }
 
+impl NicEvent {
+    /// The queue pair that it concerns, if any.
+    pub(crate) fn queue_pair(&self) -> Option<QueuePairId> {
+        match *self {
+            Self::Created(id, _)
+            | Self::Connected(id)
+            | Self::Sent(id)
+            | Self::Received(id, _)
+            | Self::Failed(id, _)
+            | Self::Destroyed(id) => Some(id),
+            Self::Loss(_) => None,
+        }
+    }
+}
+
 /// One port of an RDMA NIC, with which an [`Arena`](crate::Arena) is registered. Ranges are offsets
 /// in that arena, which the NIC must keep until it has destroyed all its queue pairs.
 pub trait Nic: Send + 'static {
@@ -88,4 +105,29 @@ pub trait Nic: Send + 'static {
 
     /// The next thing that it has done.
     fn poll(&mut self) -> Option<NicEvent>;
+}
+
+/// A part of a caller's memory that is registered with a NIC.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Span {
+    /// Where it begins.
+    pub address: usize,
+    /// Its length.
+    pub bytes: usize,
+    /// The local key of its registration.
+    pub key: u32,
+}
+
+/// A NIC that can also use callers' memory.
+pub trait LendingNic: Nic {
+    /// As [`Nic::connect`], for a queue pair whose packets have this traffic class.
+    fn connect_in_class(&mut self, id: QueuePairId, far: Address, psn: u32, class: u8);
+
+    /// # Safety
+    /// As for [`Nic::post_send`].
+    unsafe fn send_from(&mut self, id: QueuePairId, span: Span);
+
+    /// # Safety
+    /// As for [`Nic::post_receive`].
+    unsafe fn receive_into(&mut self, id: QueuePairId, span: Span);
 }

@@ -1,14 +1,8 @@
-//! The sending end of a queue pair.
-//!
-//! A NIC that recovers by go-back-N can stall for as long as its timer runs. So when receipts stop,
-//! the outlet asks in a frame what has arrived, as TCP's tail loss probe does (RFC 8985). A peer
-//! that is only slow or paused does not answer. One that keeps answering that nothing has come is
-//! behind a stalled queue pair, which is then abandoned.
+//! The sending end of a queue pair. When receipts stop, it asks in a frame what has arrived.
 
 #![allow(unsafe_code)]
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_multipath::{Carrier, CarrierEvent, Packet};
@@ -20,14 +14,8 @@ use crate::context::{Cause, Context, PATIENCE, QueuePair};
 use crate::control::Says;
 use crate::nic::PACKET_BYTES;
 use crate::segment::{HEADER_BYTES, Header, MOST_PAYLOAD_BYTES};
+use crate::stall::StallWatch;
 use crate::{DEPTH, Nic, NicEvent, Priority};
-
-/// Timers are no finer than this, as `kGranularity` in RFC 9002 says.
-const GRANULARITY: Duration = Duration::from_millis(1);
-/// The most that one wait for a receipt can teach, so that a pause leaves the outlet alert.
-const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(50);
-/// So many fruitless queries, each after twice the last one's wait, show a stall.
-const MOST_QUERIES: u32 = 3;
 
 /// The padding of a check, which fills a packet.
 static CHECK: [u8; PACKET_BYTES] = [0; _];
@@ -50,12 +38,7 @@ pub(crate) struct Outlet {
     unreceipted: VecDeque<Option<(u64, Packet)>>,
     /// How many segments have been posted. The first is the check.
     posted: u64,
-    /// When a segment was last settled, or was posted with none before it unsettled.
-    pub moved_at: Time,
-    /// The longest of the recent waits for a segment to be settled.
-    usual_wait: Duration,
-    /// How many queries have been made since `moved_at`.
-    queries: u32,
+    pub watch: StallWatch,
     /// When the offer or the query was made whose answer has not come.
     asked_at: Option<Time>,
 }
@@ -71,9 +54,7 @@ impl Outlet {
             offset: 0,
             unreceipted: VecDeque::new(),
             posted: 0,
-            moved_at: now,
-            usual_wait: LONGEST_USUAL_WAIT,
-            queries: 0,
+            watch: StallWatch::new(now),
             asked_at: None,
         })
     }
@@ -149,11 +130,9 @@ impl Outlet {
                 let delivered = self.unreceipted.drain(..news as usize).flatten();
                 cx.events.extend(delivered.map(|(token, _)| CarrierEvent::Delivered(token)));
                 self.note_progress(now, settled, cx)?;
-                if answers == Some(self.settled()) && self.queries > 0 {
+                if answers == Some(self.settled()) && self.watch.queries > 0 {
                     self.asked_at = None;
-                    if self.queries >= MOST_QUERIES {
-                        return Err(Cause::Stalled);
-                    }
+                    self.watch.handle_answer()?;
                 }
             }
             Says::Closed => return Err(Cause::Closed),
@@ -168,8 +147,8 @@ impl Outlet {
         } else if self.asked_at.is_some() {
             return Err(Cause::Unanswered);
         }
-        cx.counters.timeouts += u64::from(self.queries == 0);
-        self.queries += 1;
+        cx.counters.timeouts += u64::from(self.watch.queries == 0);
+        self.watch.queries += 1;
         self.ask(now, Says::Query(self.settled()), cx);
         Ok(())
     }
@@ -178,13 +157,13 @@ impl Outlet {
         match self.asked_at {
             Some(at) => at + PATIENCE,
             None if self.settled() == self.posted => Time::NEVER,
-            None => self.moved_at + (2 * self.usual_wait + GRANULARITY) * (1 << self.queries),
+            None => self.watch.query_at(),
         }
     }
 
     /// Only an outlet that carries payload can hold up the path.
     pub fn silent_since(&self) -> Option<Time> {
-        (self.queries > 0 && self.is_proven()).then_some(self.moved_at)
+        (self.watch.queries > 0 && self.is_proven()).then_some(self.watch.moved_at)
     }
 
     pub fn backlog_bytes(&self) -> usize {
@@ -224,12 +203,8 @@ impl Outlet {
         if self.settled() == settled_before {
             return Ok(());
         }
-        let wait = now - std::mem::replace(&mut self.moved_at, now);
-        // The check's wait replaces the first guess.
-        let remembered =
-            if settled_before > 0 { self.usual_wait * 31 / 32 } else { Duration::ZERO };
-        self.usual_wait = remembered.max(wait).min(LONGEST_USUAL_WAIT);
-        (self.queries, self.asked_at) = (0, None);
+        self.watch.note_progress(now);
+        self.asked_at = None;
         self.post_queued(now, cx)
     }
 
@@ -274,7 +249,7 @@ impl Outlet {
             }
         };
         if self.settled() == self.posted {
-            self.moved_at = now;
+            self.watch.moved_at = now;
         }
         let QueuePair { id, name, slots, sends } = &mut self.queue_pair;
         header.tag = cx.tagger.tag(*name, self.posted, &header, &payload);

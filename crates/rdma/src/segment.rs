@@ -7,7 +7,7 @@ use graywire_multipath::HEAD_BYTES;
 use graywire_wire::Key;
 use highway::{HighwayHash, HighwayHasher};
 use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
 use crate::SLOT_BYTES;
 use crate::control::Name;
@@ -43,6 +43,11 @@ impl Tagger {
     pub fn new(key: Key, covers_payload: bool) -> Self {
         let word = |index| key.tag("rdma payload key", &[&[index]]);
         Self { key, payload_key: covers_payload.then(|| [0, 1, 2, 3].map(word)) }
+    }
+
+    /// The tag of a payload whose place is told by an authentic message.
+    pub fn tag_alone(&self, payload: &[u8]) -> u64 {
+        self.tag(0, 0, &Header::new_zeroed(), payload).get()
     }
 
     /// The tag that belongs in `header`, whichever it has.

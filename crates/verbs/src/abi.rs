@@ -185,6 +185,8 @@ macro_rules! functions {
     ($($name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
         pub struct Functions {
             $(pub $name: unsafe extern "C" fn($($argument),*) $(-> $result)?,)*
+            /// Only rdma-core 34 and later have it.
+            pub ibv_reg_dmabuf_mr: Option<RegisterDmaBuf>,
             _library: Library,
         }
 
@@ -196,12 +198,17 @@ macro_rules! functions {
                 let library = Library::new(name)?;
                 Ok(Functions {
                     $($name: *library.get(stringify!($name).as_bytes())?,)*
+                    ibv_reg_dmabuf_mr: library.get(b"ibv_reg_dmabuf_mr").ok().map(|it| *it),
                     _library: library,
                 })
             }
         }
     };
 }
+
+/// Takes a domain, an offset in the dma-buf, a length, the address that requests will use, the
+/// dma-buf's descriptor, and the rights.
+pub type RegisterDmaBuf = unsafe extern "C" fn(Handle, u64, usize, u64, c_int, c_int) -> *mut Mr;
 
 functions! {
     ibv_fork_init() -> c_int;

@@ -26,7 +26,8 @@ const READ_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) enum Command {
     Create(QueuePairId),
-    Connect(QueuePairId, Address, u32),
+    /// With its own traffic class, or else the rail's.
+    Connect(QueuePairId, Address, u32, Option<u8>),
     Destroy(QueuePairId),
     /// The interface has this address from now on.
     Renumber(IpAddr),
@@ -98,8 +99,9 @@ impl Helper {
     fn obey(&mut self, command: Command) {
         let (id, outcome) = match command {
             Command::Create(id) => (id, self.create(id)),
-            Command::Connect(id, far, psn) => {
-                let Some(queue_pair) = self.queue_pairs.get(&id) else { return };
+            Command::Connect(id, far, psn, class) => {
+                let Some(queue_pair) = self.queue_pairs.get_mut(&id) else { return };
+                queue_pair.set_class(class.unwrap_or(self.rail.options.traffic_class));
                 (id, queue_pair.connect(far, psn).map(|()| (NicEvent::Connected(id), None)))
             }
             Command::Destroy(id) => {

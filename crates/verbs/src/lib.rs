@@ -8,6 +8,7 @@
 //! | `nic`, `helper` | The carrier's NIC, and the thread that makes its blocking calls. Start here |
 //! | `port` | Which port and GID an interface's address is |
 //! | `device`, `queue_pair` | The objects of libibverbs, each destroyed when it is dropped |
+//! | `region` | A caller's memory, registered with every NIC |
 //! | `counters` | The losses that a port has counted |
 //! | `trial` | The doctor's tests of a rail, and of the fence |
 //! | `abi` | The library's functions and structures |
@@ -21,7 +22,9 @@ mod helper;
 mod nic;
 mod port;
 mod queue_pair;
+mod region;
 pub mod trial;
 
 pub use nic::VerbsNic;
 pub use port::{Options, Rail};
+pub use region::{Kind, Region, Registrar};

@@ -8,11 +8,11 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
-use graywire_rdma::{Address, Arena, DEPTH, Nic, NicEvent, QueuePairId};
+use graywire_rdma::{Address, Arena, DEPTH, LendingNic, Nic, NicEvent, QueuePairId, Span};
 use nix::sys::epoll::{EpollEvent, EpollTimeout};
 use rustc_hash::FxHashMap;
 
-use crate::abi::{WC_RECV, Wc};
+use crate::abi::{Sge, WC_RECV, Wc};
 use crate::device::Device;
 use crate::helper::{Command, Helper, Reply, Shared};
 use crate::port::Rail;
@@ -21,7 +21,7 @@ use crate::queue_pair::Poster;
 /// One interface's RDMA port. Its descriptor becomes readable when there may be events.
 pub struct VerbsNic {
     /// Dropped before `commands`, so that the helper is the last to hold the device.
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     commands: mpsc::Sender<Command>,
     replies: mpsc::Receiver<Reply>,
     /// Each queue pair that has been asked for, until its destruction is.
@@ -123,7 +123,7 @@ impl Nic for VerbsNic {
     }
 
     fn connect(&mut self, id: QueuePairId, far: Address, psn: u32) {
-        self.command(Command::Connect(id, far, psn));
+        self.command(Command::Connect(id, far, psn, None));
     }
 
     fn destroy(&mut self, id: QueuePairId) {
@@ -134,12 +134,16 @@ impl Nic for VerbsNic {
     unsafe fn post_send(&mut self, id: QueuePairId, ranges: [Range<usize>; 2]) {
         // SAFETY: a poster is forgotten before its queue pair is destroyed. The caller vouches for
         // the memory.
-        self.post(id, |poster, device, id| unsafe { poster.send(device, id, ranges) });
+        self.post(id, |poster, device, id| unsafe {
+            poster.send(device, id, &ranges.map(|it| device.span(it)))
+        });
     }
 
     unsafe fn post_receive(&mut self, id: QueuePairId, range: Range<usize>) {
         // SAFETY: as above.
-        self.post(id, |poster, device, id| unsafe { poster.receive(device, id, range) });
+        self.post(id, |poster, device, id| unsafe {
+            poster.receive(device, id, device.span(range))
+        });
     }
 
     fn counts_losses(&self) -> bool {
@@ -152,6 +156,26 @@ impl Nic for VerbsNic {
         }
         self.events.pop_front()
     }
+}
+
+impl LendingNic for VerbsNic {
+    fn connect_in_class(&mut self, id: QueuePairId, far: Address, psn: u32, class: u8) {
+        self.command(Command::Connect(id, far, psn, Some(class)));
+    }
+
+    unsafe fn send_from(&mut self, id: QueuePairId, span: Span) {
+        // SAFETY: as for `post_send`.
+        self.post(id, |poster, device, id| unsafe { poster.send(device, id, &[entry(span)]) });
+    }
+
+    unsafe fn receive_into(&mut self, id: QueuePairId, span: Span) {
+        // SAFETY: as for `post_send`.
+        self.post(id, |poster, device, id| unsafe { poster.receive(device, id, entry(span)) });
+    }
+}
+
+fn entry(Span { address, bytes, key }: Span) -> Sge {
+    Sge { addr: address as u64, length: bytes as u32, lkey: key }
 }
 
 impl AsFd for VerbsNic {

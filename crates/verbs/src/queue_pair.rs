@@ -1,13 +1,12 @@
 //! A reliable (RC) queue pair. To make, connect or destroy one may block for a second or more.
 
 use std::io;
-use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::Arc;
 
 use graywire_rdma::Address;
 
-use crate::abi::{self, AhAttr, Owned, Qp, QpAttr, QpInitAttr, RecvWr, SendWr, check};
+use crate::abi::{self, AhAttr, Owned, Qp, QpAttr, QpInitAttr, RecvWr, SendWr, Sge, check};
 use crate::device::Device;
 use crate::port::{Options, Place, Rail};
 
@@ -67,6 +66,11 @@ impl QueuePair {
 
     pub fn address(&self) -> Address {
         self.place.address
+    }
+
+    /// Gives its packets this traffic class, if it has yet to be connected.
+    pub fn set_class(&mut self, class: u8) {
+        self.options.traffic_class = class;
     }
 
     pub fn poster(&self) -> Poster {
@@ -136,15 +140,9 @@ impl Drop for QueuePair {
 impl Poster {
     /// # Safety
     /// The queue pair must exist, on `device`. See also [`graywire_rdma::Nic::post_send`].
-    pub unsafe fn send(
-        self,
-        device: &Device,
-        id: u64,
-        ranges: [Range<usize>; 2],
-    ) -> io::Result<()> {
-        let spans = ranges.map(|range| device.span(range));
-        let (sg_list, opcode) = (spans.as_ptr(), abi::WR_SEND);
-        let request = SendWr { wr_id: id, next: 0, sg_list, num_sge: 2, opcode, rest: [0; _] };
+    pub unsafe fn send(self, device: &Device, id: u64, spans: &[Sge]) -> io::Result<()> {
+        let (sg_list, num_sge, opcode) = (spans.as_ptr(), spans.len() as _, abi::WR_SEND);
+        let request = SendWr { wr_id: id, next: 0, sg_list, num_sge, opcode, rest: [0; _] };
         // SAFETY: the caller vouches for it.
         check("sending", unsafe {
             (device.operations().post_send)(self.0, &request, &mut null_mut())
@@ -153,8 +151,7 @@ impl Poster {
 
     /// # Safety
     /// The queue pair must exist, on `device`. See also [`graywire_rdma::Nic::post_receive`].
-    pub unsafe fn receive(self, device: &Device, id: u64, range: Range<usize>) -> io::Result<()> {
-        let span = device.span(range);
+    pub unsafe fn receive(self, device: &Device, id: u64, span: Sge) -> io::Result<()> {
         let request = RecvWr { wr_id: id, next: 0, sg_list: &span, num_sge: 1 };
         // SAFETY: the caller vouches for it.
         check("granting", unsafe {

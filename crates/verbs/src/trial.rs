@@ -77,7 +77,9 @@ impl Trial {
         self.inlet.connect(last, psn)?;
         self.counters.read();
         // SAFETY: the queue pair exists, and each range is read only after its completion.
-        let grant = |index| unsafe { self.inlet.poster().receive(&self.device, 0, target(index)) };
+        let grant = |index| unsafe {
+            self.inlet.poster().receive(&self.device, 0, self.device.span(target(index)))
+        };
         (0..MESSAGES).try_for_each(grant)
     }
 
@@ -85,7 +87,9 @@ impl Trial {
     pub fn send(&self) {
         for _ in (0..MESSAGES).filter(|_| self.can_send) {
             // SAFETY: the queue pair exists, and the source is never written again.
-            let _ = unsafe { self.outlet.poster().send(&self.device, 1, SOURCE) };
+            let _ = unsafe {
+                self.outlet.poster().send(&self.device, 1, &SOURCE.map(|it| self.device.span(it)))
+            };
         }
     }
 
@@ -122,8 +126,11 @@ impl Trial {
         // SAFETY: both queue pairs exist. The NIC writes the target, and only `holds` reads it.
         unsafe {
             let (device, mut each) = (&self.device, 0..STREAM_MESSAGES);
-            each.clone().try_for_each(|_| receiver.poster().receive(device, id, target(0)))?;
-            each.try_for_each(|_| sender.poster().send(device, id + 1, SOURCE))?;
+            each.clone()
+                .try_for_each(|_| receiver.poster().receive(device, id, device.span(target(0))))?;
+            each.try_for_each(|_| {
+                sender.poster().send(device, id + 1, &SOURCE.map(|it| device.span(it)))
+            })?;
         }
         self.await_receive(id)?;
         if !self.holds(target(0), pattern) {
@@ -136,7 +143,7 @@ impl Trial {
         let successor = create()?;
         successor.connect(sender.address(), later_psn)?;
         // SAFETY: as above.
-        unsafe { successor.poster().receive(&self.device, id + 1, target(0))? };
+        unsafe { successor.poster().receive(&self.device, id + 1, self.device.span(target(0)))? };
         sleep(WATCH);
         let has_held = self.holds(target(0), |_| MARK);
         drop((sender, successor));

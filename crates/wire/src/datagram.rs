@@ -73,7 +73,7 @@ pub enum Addressee {
 pub struct Envelope {
     /// To a switch, the port that the frames enter by. To a host, the sender's rank in direct mode.
     pub link: u32,
-    /// Changes whenever the sending process restarts.
+    /// Changes whenever the sending process restarts. Under NCCL's plugin, the session's number.
     pub boot: u32,
     /// Frames in all earlier datagrams of this link and boot, wrapping.
     pub frames_before: u32,

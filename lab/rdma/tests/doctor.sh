@@ -2,9 +2,6 @@
 
 SHORT+=(the_doctor_passes_sound_rails too_little_locked_memory_is_explained)
 
-# printed RANK PATTERN
-printed() { (($(count_lines "$1" "$2") > 0)) || fail "rank $1 did not print '$2'"; }
-
 # Its status is left out: a busy machine may make the doctor find a rail slow.
 test_the_doctor_passes_sound_rails() {
     local rail

@@ -5,9 +5,11 @@ use std::net::IpAddr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_engine::Snapshot;
+use graywire_rdma::rendezvous::{Announcement, Loan};
 use parking_lot::Mutex;
 
 use super::connection::{Connection, Connections, Message};
@@ -18,6 +20,8 @@ use crate::shm::peers::ring;
 pub enum Command {
     Connect(Target, Arc<Connection>),
     Send(Arc<Connection>, Message, Bytes),
+    /// Lends the buffer of the piece of this number. A receiver adds what was announced.
+    Lend(Arc<Connection>, u64, Arc<Loan>, Option<Announcement>),
     /// Drops the sender once all has been delivered, after ending every session if so asked.
     Flush(bool, mpsc::Sender<()>),
     Inspect(mpsc::Sender<Snapshot>),
@@ -34,6 +38,7 @@ pub struct DriverState {
     pub listeners: Mutex<Connections>,
     /// Where peers can greet this process now.
     pub addresses: Mutex<Vec<IpAddr>>,
+    pub deadline: Duration,
     pub eventfd: File,
     pub is_asleep: AtomicBool,
     pub has_stopped: AtomicBool,

@@ -7,6 +7,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use graywire_rdma::rendezvous::{Note, PeerId};
+use graywire_wire::Key;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -24,8 +26,10 @@ pub(super) enum Message {
     Open,
     Piece {
         number: u64,
-        is_last: bool,
+        part: Part,
     },
+    /// It concerns lent messages, and no one connection.
+    Note(Note),
     /// So many pieces have been read.
     Read(u64),
     /// The same, since it may overtake that, and no more will be.
@@ -34,6 +38,16 @@ pub(super) enum Message {
     Goodbye,
     /// The body lists where the sender's sockets are, after so many moves.
     Moved(u32),
+}
+
+/// What the body of a piece is.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Part {
+    /// Some of a message, and the rest of one.
+    Inner,
+    Last,
+    /// The description of a whole message that has been lent.
+    Announcement,
 }
 
 /// A listener's number, and its sender's. A handle may be used twice, and only the first sender to be heard gets the
@@ -53,14 +67,16 @@ pub(super) struct Connection {
     pub read: AtomicU64,
     /// Whether the other end has gone.
     pub is_closed: AtomicBool,
-    /// Each unread piece, and whether it ends a message.
-    pub arrived: Mutex<BTreeMap<u64, (Bytes, bool)>>,
+    /// Each unread piece.
+    pub arrived: Mutex<BTreeMap<u64, (Bytes, Part)>>,
 }
 
 /// What a connection knows of its session.
 #[derive(Clone)]
 pub(super) struct Route {
-    pub session: u64,
+    pub session: PeerId,
+    /// The key of lent messages' tags, unless the fabric is trusted.
+    pub key: Option<Key>,
     pub piece_bytes: usize,
     pub peer: Arc<str>,
     /// Whether the peer has been silent for the whole deadline. That ends if it answers.
@@ -76,9 +92,9 @@ impl Connection {
         (self.listener, self.sender.load(Relaxed))
     }
 
-    pub fn handle_piece(&self, number: u64, body: Bytes, is_last: bool) {
+    pub fn handle_piece(&self, number: u64, body: Bytes, part: Part) {
         if number.wrapping_sub(self.read.load(Relaxed)) < WINDOW_PIECES {
-            self.arrived.lock().insert(number, (body, is_last));
+            self.arrived.lock().insert(number, (body, part));
         }
     }
 }

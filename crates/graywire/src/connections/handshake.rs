@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use graywire_engine::{Config, Detection, Interfaces, Network, NicMap, Policy};
 use graywire_plan::Layout;
+use graywire_rdma::rendezvous::PeerId;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +87,8 @@ fn derive(key: Key, label: &[u8]) -> Key {
 pub(super) struct Greeting {
     /// Names the session. Its lowest bit is the rank that speaks.
     pub token: u64,
+    /// What the session's datagrams to this side are to bear.
+    pub number: PeerId,
     pub nics: Vec<SocketAddr>,
     /// The length of its subnets' prefix.
     pub prefix_bits: u32,

@@ -2,14 +2,16 @@
 //! of them.
 //!
 //! All the connections from one process to another share a *session*, which is a job of two ranks as far as the
-//! multipath layer knows: it has a key, a socket on each NIC, and its own scheduler. So there is failover between NICs,
+//! multipath layer knows: it has a key and its own scheduler, and shares a socket on each NIC. So there is failover between NICs,
 //! but no relaying by a third process. Nor does it probe: verdicts come only from the agent.
 //!
-//! A thread runs the sessions. It never sees a caller's buffer: [`Sender::write`] and [`Receiver::read`] do the copying.
+//! A thread runs the sessions. [`Sender::write`] and [`Receiver::read`] copy on their callers' threads.
+//! With the verbs carrier, buffers can instead be lent, and RDMA NICs then read and write them.
 //!
 //! | Module | Mechanism |
 //! |---|---|
 //! | `stream` | Cutting messages into pieces, ordering them again, and flow control |
+//! | `lending` | Registered buffers, and their return |
 //! | `connection`, `commands` | What callers share with the thread |
 //! | `handshake` | The handle, and the two datagrams that start a session |
 //! | `session` | Sharing the multipath layer among connections, and giving up on a peer |
@@ -20,6 +22,7 @@ mod commands;
 mod connection;
 mod driver;
 mod handshake;
+mod lending;
 mod rails;
 mod session;
 mod status;
@@ -29,6 +32,9 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
+use graywire_rdma::SLOT_BYTES;
+pub use graywire_verbs::Kind as MemoryKind;
+use graywire_verbs::Registrar;
 use parking_lot::Mutex;
 
 use crate::driver::new_eventfd;
@@ -36,15 +42,21 @@ use crate::error::During;
 #[doc(hidden)]
 pub use crate::fork::ProcessLocal;
 use crate::net::interface;
+use crate::net::rdma;
 use crate::shm::heap::SharedHeap;
-use crate::{CarrierKind, Error, Settings, fresh_key};
+use crate::{CarrierKind, Error, RdmaSettings, Settings, fresh_key};
 use commands::{Command, Commands, DriverState};
 use connection::{Connection, INHERITED, LINGER};
 pub use handshake::HANDLE_BYTES;
 use handshake::{Handle, Target};
+use lending::Rendezvous;
+pub use lending::{Buffer, Region};
 #[doc(hidden)]
 pub use session::exercise;
 pub use stream::{Receiver, Sender};
+
+/// A shorter message is copied, which takes less than the round trip that a grant does.
+const LEAST_LENT_BYTES: usize = 16 << 10;
 
 /// One process's end of all its connections. Its thread runs until the process ends.
 pub struct Node {
@@ -54,18 +66,25 @@ pub struct Node {
     handle: Handle,
     /// How many senders it has made.
     senders: AtomicU32,
-    traffic_class: u8,
+    rdma: RdmaSettings,
+    registrar: ProcessLocal<Registrar>,
 }
 
 impl Node {
-    /// Of the `settings`, it uses the interfaces, MTU, ports, traffic class, key, deadline and policy.
+    /// Of the `settings`, it uses the interfaces, MTU, ports, RDMA's settings, key, deadline and policy.
     pub fn start(settings: &Settings) -> Result<Self, Error> {
-        if settings.policy.carrier != CarrierKind::Udp {
-            let problem = "these connections go only by UDP: unset GRAYWIRE_CARRIER";
+        let is_verbs = settings.policy.carrier == CarrierKind::Verbs;
+        if settings.rdma.gpu_direct && (!is_verbs || settings.policy_for(true).authenticate_data) {
+            let problem = "GRAYWIRE_GPU_DIRECT needs GRAYWIRE_CARRIER=verbs, and also \
+                GRAYWIRE_AUTHENTICATE_DATA=false, since the processor cannot check a GPU's memory";
             return Err(Error::Settings(problem.into()));
         }
         let (interfaces, _) = interface::choose_with_dead(settings)?;
         let (heap, _) = SharedHeap::create(1).during("reserving memory")?;
+        // The arena holds only the checks of new queue pairs.
+        let opened = is_verbs.then(|| rdma::open(settings, &interfaces, &heap, SLOT_BYTES));
+        let nics = opened.transpose()?.map(|(nics, _)| nics).unwrap_or_default();
+        let registrar = ProcessLocal::new(Registrar::new(&nics));
         let (queue, inbox) = mpsc::channel();
         let (eventfd, is_asleep, has_stopped) =
             (new_eventfd().during("making an eventfd")?, false.into(), false.into());
@@ -74,19 +93,21 @@ impl Node {
             shared: Arc::new(ProcessLocal::new(DriverState {
                 listeners: Mutex::default(),
                 addresses: Mutex::default(),
+                deadline: settings.deadline,
                 eventfd,
                 is_asleep,
                 has_stopped,
             })),
         };
-        let handle = driver::start(settings, interfaces, heap.clone(), &commands, inbox)?;
-        let traffic_class = settings.rdma.traffic_class;
+        let lent = Rendezvous::new(nics, fresh_key()?);
+        let handle = driver::start(settings, interfaces, (heap.clone(), lent), &commands, inbox)?;
         Ok(Self {
             commands,
             heap: ProcessLocal::new(heap),
             handle,
             senders: 0.into(),
-            traffic_class,
+            rdma: settings.rdma,
+            registrar,
         })
     }
 
@@ -126,11 +147,29 @@ impl Node {
     ) -> Result<Sender, Error> {
         self.check_process()?;
         let handle = Handle::decode(handle)?;
-        let class = if self.traffic_class == 0 { class } else { self.traffic_class };
+        let class = if self.rdma.traffic_class == 0 { class } else { self.rdma.traffic_class };
         let sender = self.senders.fetch_add(1, Relaxed).wrapping_add(1);
         let connection = Connection::new((handle.connection, sender));
         self.commands.post(Command::Connect(Target { handle, class }, connection.clone()));
-        Ok(Sender::new(connection, self.commands.clone(), (*self.heap).clone()))
+        // Any receiver's buffer may be a GPU's, which only a NIC can fill.
+        let least_lent_bytes = if self.rdma.gpu_direct { 1 } else { LEAST_LENT_BYTES };
+        Ok(Sender::new(connection, self.commands.clone(), (*self.heap).clone(), least_lent_bytes))
+    }
+
+    /// Lets the RDMA NICs, if there are any, use so many `bytes` at `data`. It blocks while the kernel
+    /// pins them. No peer gets the right to read or write them.
+    pub fn register(&self, data: *mut u8, bytes: usize, kind: MemoryKind) -> Result<Region, Error> {
+        self.check_process()?;
+        if !self.takes_gpu_memory() && !matches!(kind, MemoryKind::Host) {
+            return Err(Error::Settings("a GPU's memory needs GRAYWIRE_GPU_DIRECT=true".into()));
+        }
+        let region = self.registrar.register(data.addr()..data.addr().saturating_add(bytes), kind);
+        Ok(Region(ProcessLocal::new(region.during("registering a buffer")?)))
+    }
+
+    /// Whether a GPU's memory may be registered.
+    pub fn takes_gpu_memory(&self) -> bool {
+        self.rdma.gpu_direct
     }
 
     /// Waits, for a second at most, until peers have all that they were told. No kernel sends it after an exit.

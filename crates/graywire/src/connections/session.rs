@@ -10,11 +10,15 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_engine::{FrameCarrier, Heap, NicMap, Outbound, PrivateBoard, PrivateHeap};
+use graywire_engine::{
+    EndpointId, FrameCarrier, Heap, NicMap, Outbound, PrivateBoard, PrivateHeap,
+};
 use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage};
+use graywire_rdma::rendezvous::{Announcement, Note, PeerConfig, PeerId};
 use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
 use parking_lot::Mutex;
 
+use super::Rendezvous;
 use super::connection::{Connection, Connections, LINGER, Message, Name, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
 use super::rails::Rail;
@@ -31,7 +35,7 @@ pub(super) struct Session {
     pub connections: Connections,
     pub rails: Vec<Rail>,
     map: Arc<NicMap>,
-    route: Route,
+    pub route: Route,
     peer: Rank,
     window_bytes: usize,
     /// Pieces that wait for the window, so that their paths are chosen as late as can be.
@@ -49,13 +53,13 @@ pub(super) struct Session {
     ends_at: Time,
     /// How often this side's sockets have moved, and how often the peer's are known to have.
     moves: (u32, u32),
-    /// The peer, and where its sockets now are, if that has changed and the driver has yet to take it.
-    pub peer_addresses: Option<(Rank, Vec<SocketAddr>)>,
+    /// Where the peer's sockets now are, if that has changed and the driver has yet to take it.
+    pub peer_addresses: Vec<(EndpointId, SocketAddr)>,
 }
 
 impl Session {
     pub fn new(
-        (token, terms): (u64, &Terms),
+        (number, terms): (PeerId, &Terms),
         names: impl Iterator<Item = String>,
         deadline: Duration,
         heap: Arc<dyn Heap>,
@@ -64,7 +68,8 @@ impl Session {
         let (config, peer) = (&terms.config, 1 - terms.config.rank);
         let board = PrivateBoard::new(config.rank);
         let route = Route {
-            session: token,
+            session: number,
+            key: config.policy.authenticate_data.then_some(config.key),
             // A GPU may be polling the buffer for flags, so none of its lines is written in two parts.
             piece_bytes: config.network.piece_bytes() / 128 * 128,
             peer: terms.addresses[config.map.homes_of(peer)[0] as usize].ip().to_string().into(),
@@ -94,7 +99,7 @@ impl Session {
             leaves_by: Time::NEVER,
             ends_at: Time::NEVER,
             moves: (0, 0),
-            peer_addresses: None,
+            peer_addresses: Vec::new(),
         }
     }
 
@@ -115,13 +120,15 @@ impl Session {
         let _ = postcard::to_slice(&(id, message), &mut header);
         let packed = PeerMessage { peer: self.peer, header, body };
         match message {
-            Message::Piece { .. } => return self.queue.push_back(packed),
+            Message::Piece { .. } | Message::Note(Note::Payload(_)) => {
+                return self.queue.push_back(packed);
+            }
             Message::KeepAlive => {
                 return self.multipath.send(now, Class::Urgent(KEEP_ALIVE), packed);
             }
             Message::Close(_) => drop(self.connections.remove(&id)),
             Message::Goodbye => self.ends_at = now + LINGER,
-            Message::Open | Message::Read(_) | Message::Moved(_) => {}
+            Message::Open | Message::Read(_) | Message::Moved(_) | Message::Note(_) => {}
         }
         self.multipath.send(now, Class::Urgent(CONTROL), packed);
     }
@@ -146,11 +153,11 @@ impl Session {
         self.multipath.handle_verdict(now, verdict);
     }
 
-    /// Acts on all that has arrived, which may take connections from `listeners`, and sends what the window allows.
-    pub fn advance(&mut self, now: Time, listeners: &Mutex<Connections>) {
+    /// Acts on all that has arrived, which may take connections from `listeners`.
+    pub fn receive(&mut self, now: Time, listeners: &Mutex<Connections>, lent: &mut Rendezvous) {
         self.multipath.service(now);
         while let Some(message) = self.multipath.poll_received(now) {
-            self.handle(now, message, listeners);
+            self.handle(now, message, listeners, lent);
         }
         self.multipath.take_change();
         while let Some(event) = self.multipath.poll_event() {
@@ -158,6 +165,15 @@ impl Session {
                 self.log(verdict);
             }
         }
+        let (health, far) = (self.multipath.health(), self.map.endpoints_of(self.peer));
+        for (index, (own, &far)) in self.rails.iter().zip(far).enumerate() {
+            let is_in_service = health.is_in_service(own.nic) && health.is_in_service(far);
+            lent.set_excluded(self.route.session, index, !is_in_service);
+        }
+    }
+
+    /// Sends what is due, and what the window allows.
+    pub fn advance(&mut self, now: Time) {
         if now >= self.review_at {
             self.keep_alive(now);
         }
@@ -183,7 +199,13 @@ impl Session {
         }
     }
 
-    fn handle(&mut self, now: Time, packed: PeerMessage, listeners: &Mutex<Connections>) {
+    fn handle(
+        &mut self,
+        now: Time,
+        packed: PeerMessage,
+        listeners: &Mutex<Connections>,
+        lent: &mut Rendezvous,
+    ) {
         let Ok((id, message)) = postcard::from_bytes::<(Name, Message)>(&packed.header) else {
             return;
         };
@@ -196,7 +218,7 @@ impl Session {
         }
         match (message, self.connections.get(&id)) {
             (Message::Goodbye, _) => {
-                self.close_all();
+                self.close_all(now, lent);
                 self.ends_at = self.ends_at.min(now + LINGER);
                 self.queue.clear();
                 for stream in [PIECES, CONTROL, KEEP_ALIVE] {
@@ -205,18 +227,24 @@ impl Session {
             }
             (Message::Moved(count), _) if count > self.moves.1 => {
                 self.moves.1 = count;
-                self.peer_addresses =
-                    postcard::from_bytes(&packed.body).ok().map(|it| (self.peer, it));
+                let addresses: Vec<_> = postcard::from_bytes(&packed.body).unwrap_or_default();
+                let endpoints = self.map.endpoints_of(self.peer).iter().copied();
+                self.peer_addresses = endpoints.zip(addresses).collect();
             }
+            (Message::Note(note), _) => lent.handle_note(self.route.session, note, packed.body),
             (Message::Open, None) => self.send(now, id, Message::Close(0), Bytes::new()),
-            (Message::Piece { number, is_last }, Some(it)) if self.peer == SENDER => {
-                it.handle_piece(number, packed.body, is_last);
+            (Message::Piece { number, part }, Some(it)) if self.peer == SENDER => {
+                it.handle_piece(number, packed.body, part);
             }
             (Message::Read(count) | Message::Close(count), Some(it)) => {
                 if self.peer != SENDER {
                     it.read.fetch_max(count, Release);
+                    lent.handle_receipt(self.route.session, (id.1, count));
                 }
-                it.is_closed.fetch_or(matches!(message, Message::Close(_)), Release);
+                if matches!(message, Message::Close(_)) {
+                    lent.withdraw(now, self.route.session, id.1);
+                    it.is_closed.store(true, Release);
+                }
             }
             _ => {}
         }
@@ -260,7 +288,8 @@ impl Session {
         self.leaves_by = self.leaves_by.min(latest);
     }
 
-    pub fn close_all(&self) {
+    pub fn close_all(&self, now: Time, lent: &mut Rendezvous) {
+        lent.remove_peer(now, self.route.session);
         self.connections.values().for_each(|it| it.is_closed.store(true, Release));
     }
 
@@ -321,14 +350,19 @@ pub fn exercise(input: &[u8]) {
     let (mut now, mut out) = (Time::ZERO, vec![0; 1 << 17]);
     let mut session = Session::new((0, &terms), [].into_iter(), LINGER, Arc::new(PrivateHeap), now);
     let listeners = Mutex::new(Connections::from_iter([((1, 0), Connection::new((1, 0)))]));
+    let mut lent = Rendezvous::new(Vec::new(), key);
+    lent.add_peer(0, PeerConfig { rails: other.nics.len(), key: Some(key), class: 0 });
+    let _ = Announcement::decode(headers, true);
     session.open(now, Connection::new((2, 1)));
     assert!(session.route.piece_bytes > 0);
     for bytes in headers.chunks(12) {
         let header = std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0));
         let message = PeerMessage { peer: other.rank(), header, body: bytes.to_vec().into() };
-        session.handle(now, message, &listeners);
+        session.handle(now, message, &listeners, &mut lent);
         now = now + LINGER / 16;
-        session.advance(now, &listeners);
+        session.receive(now, &listeners, &mut lent);
+        lent.service(now);
+        session.advance(now);
         (0..2).for_each(|index| drop(session.poll_outbound(now, index, &mut out)));
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! A message is cut into numbered pieces, which take any NIC and arrive in any order. The receiver says how many it has
 //! read. That one count is both flow control, like QUIC's `MAX_STREAM_DATA`, and the sign that a message has arrived.
+//! A message that is lent is one piece, its announcement, which counts as read once the buffer is filled.
+
+#![allow(unsafe_code)]
 
 use std::io::{Error, ErrorKind, Result};
 use std::sync::Arc;
@@ -9,9 +12,12 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use bytes::Bytes;
 use graywire_engine::Heap;
+use graywire_rdma::rendezvous::{Announcement, Loan, Memory};
+use parking_lot::Mutex;
 
 use super::commands::{Command, Commands};
-use super::connection::{Connection, INHERITED, Message, Route, WINDOW_PIECES};
+use super::connection::{Connection, INHERITED, Message, Part, Route, WINDOW_PIECES};
+use super::lending::{Buffer, Loans};
 use crate::fork::ProcessLocal;
 use crate::shm::heap::SharedHeap;
 
@@ -46,21 +52,31 @@ impl Connection {
     }
 }
 
-/// The sending end. No method blocks.
+/// The sending end. No method blocks. A drop waits until NICs have let go of what was lent.
 pub struct Sender {
     connection: ProcessLocal<Arc<Connection>>,
     commands: Commands,
     heap: ProcessLocal<SharedHeap>,
     written: u64,
+    /// The length from which a registered message is lent, and not copied.
+    least_lent_bytes: usize,
+    loans: Mutex<Loans>,
 }
 
 impl Sender {
-    pub(super) fn new(connection: Arc<Connection>, commands: Commands, heap: SharedHeap) -> Self {
+    pub(super) fn new(
+        connection: Arc<Connection>,
+        commands: Commands,
+        heap: SharedHeap,
+        least_lent_bytes: usize,
+    ) -> Self {
         Self {
             connection: ProcessLocal::new(connection),
             commands,
             heap: ProcessLocal::new(heap),
             written: 0,
+            least_lent_bytes,
+            loans: Mutex::default(),
         }
     }
 
@@ -73,16 +89,15 @@ impl Sender {
     /// until it returns the message's mark, for [`has_arrived`](Self::has_arrived).
     pub fn write(&mut self, message: &[u8], offset: &mut usize) -> Result<Option<u64>> {
         self.connection.trouble(&self.commands)?;
-        let Some(route) = self.connection.route.get() else { return Ok(None) };
-        while self.written.saturating_sub(self.connection.read.load(Acquire)) < WINDOW_PIECES {
+        let Some(&Route { piece_bytes, .. }) = self.connection.route.get() else { return Ok(None) };
+        while self.has_room() {
             let rest = message.get(*offset..).unwrap_or_default();
-            let (piece, rest) = rest.split_at(rest.len().min(route.piece_bytes));
+            let (piece, rest) = rest.split_at(rest.len().min(piece_bytes));
             let mut block = self.heap.allocate(piece.len());
             (*block).as_mut().copy_from_slice(piece);
-            let header = Message::Piece { number: self.written, is_last: rest.is_empty() };
-            let body = block.freeze(piece.len());
-            self.commands.post(Command::Send(Arc::clone(&self.connection), header, body));
-            (self.written, *offset) = (self.written + 1, *offset + piece.len());
+            let part = if rest.is_empty() { Part::Last } else { Part::Inner };
+            self.send_piece(part, block.freeze(piece.len()));
+            *offset += piece.len();
             if rest.is_empty() {
                 return Ok(Some(self.written));
             }
@@ -90,24 +105,69 @@ impl Sender {
         Ok(None)
     }
 
-    /// Whether the message with this mark is in the receiver's buffer.
+    /// As [`write`](Self::write), but NICs read a long message where it lies, if it is registered.
+    ///
+    /// # Safety
+    /// `message` must stay valid, registered and unchanged until it has arrived, or this is dropped.
+    pub unsafe fn lend(&mut self, message: &Buffer, offset: &mut usize) -> Result<Option<u64>> {
+        let memory = &message.memory;
+        let is_registered = !memory.is_host || memory.keys.iter().any(Option::is_some);
+        if memory.bytes < self.least_lent_bytes || !is_registered {
+            // SAFETY: the caller vouches for it.
+            return self.write(unsafe { &*message.reachable() }, offset);
+        }
+        self.connection.trouble(&self.commands)?;
+        let Some(route) = self.connection.route.get().filter(|_| self.has_room()) else {
+            return Ok(None);
+        };
+        // SAFETY: likewise, and neither `has_arrived` nor a drop passes before the loan's return.
+        let loan = unsafe { Loan::new(memory.clone()) };
+        let (announcement, connection) =
+            (Announcement::of(&loan, route.key), Arc::clone(&self.connection));
+        self.commands.post(Command::Lend(connection, self.written, loan.clone(), None));
+        self.send_piece(Part::Announcement, announcement.encode());
+        self.loans.get_mut().add(self.written, loan);
+        *offset = memory.bytes;
+        Ok(Some(self.written))
+    }
+
+    /// Whether the message with this mark is in the receiver's buffer, and no NIC can read it any more.
     pub fn has_arrived(&self, mark: u64) -> Result<bool> {
         let trouble = self.connection.trouble(&self.commands);
-        if self.connection.read.load(Acquire) >= mark { Ok(true) } else { trouble.map(|()| false) }
+        match self.connection.read.load(Acquire) >= mark {
+            true => self.loans.lock().settle(mark, false, self.commands.shared.deadline),
+            false => trouble.map(|()| false),
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        self.written.saturating_sub(self.connection.read.load(Acquire)) < WINDOW_PIECES
+    }
+
+    fn send_piece(&mut self, part: Part, body: Bytes) {
+        let header = Message::Piece { number: self.written, part };
+        self.commands.post(Command::Send(Arc::clone(&self.connection), header, body));
+        self.written += 1;
     }
 }
 
-/// The receiving end. No method blocks.
+/// The receiving end. No method blocks. A drop waits until NICs have let go of what was lent.
 pub struct Receiver {
     connection: ProcessLocal<Arc<Connection>>,
     commands: Commands,
     /// How many pieces the sender has been told were read.
     reported: u64,
+    loans: Loans,
 }
 
 impl Receiver {
     pub(super) fn new(connection: Arc<Connection>, commands: Commands) -> Self {
-        Self { connection: ProcessLocal::new(connection), commands, reported: 0 }
+        Self {
+            connection: ProcessLocal::new(connection),
+            commands,
+            reported: 0,
+            loans: Loans::default(),
+        }
     }
 
     /// Whether another process has connected yet.
@@ -118,49 +178,133 @@ impl Receiver {
     /// Copies what has come of the next message into `buffer`, from `filled` on, and advances that. It must be called
     /// again until it says that the message is whole.
     pub fn read(&mut self, buffer: &mut [u8], filled: &mut usize) -> Result<bool> {
-        let (connection, room) = (&self.connection, buffer.len());
-        let trouble = connection.trouble(&self.commands);
-        if self.commands.is_inherited() {
+        match self.copy(buffer, filled)? {
+            Some(Part::Announcement) => {
+                Err(invalid("a message that was lent needs a buffer that is lent"))
+            }
+            end => Ok(end.is_some()),
+        }
+    }
+
+    /// As [`read`](Self::read), but a message that was lent goes straight into `buffer`. It must be
+    /// called again until it returns the message's mark, for [`has_arrived`](Self::has_arrived).
+    ///
+    /// # Safety
+    /// `buffer` must stay valid, registered and this connection's until the message has arrived, or
+    /// this is dropped.
+    pub unsafe fn lend(&mut self, buffer: &Buffer, filled: &mut usize) -> Result<Option<u64>> {
+        // SAFETY: the caller vouches for it.
+        let end = self.copy(unsafe { &mut *buffer.reachable() }, filled).map_err(|error| {
+            match error.kind() == ErrorKind::InvalidData && !buffer.memory.is_host {
+                true => invalid("a GPU's buffer needs GRAYWIRE_GPU_DIRECT at the sender too"),
+                false => error,
+            }
+        })?;
+        let (connection, number) =
+            (Arc::clone(&self.connection), self.connection.read.load(Relaxed));
+        if end != Some(Part::Announcement) {
+            return Ok(end.map(|_| number));
+        }
+        let needs_tags = connection.route.get().is_some_and(|it| it.key.is_some());
+        let decode = |(body, _): &(Bytes, _)| Announcement::decode(body, needs_tags);
+        let announcement = (connection.arrived.lock().get(&number).and_then(decode))
+            .filter(|_| buffer.memory.is_host || !needs_tags)
+            .ok_or_else(|| {
+                invalid("a GPU's memory needs GRAYWIRE_AUTHENTICATE_DATA=false at both ends")
+            })?;
+        if announcement.bytes > buffer.memory.bytes {
+            return Err(too_long(buffer.memory.bytes));
+        }
+        let mut memory = Memory { bytes: announcement.bytes, ..buffer.memory.clone() };
+        if buffer.is_polled && needs_tags {
+            memory.keys.clear();
+        }
+        *filled = memory.bytes;
+        // SAFETY: likewise, and neither `has_arrived` nor a drop passes before the loan's return.
+        let loan = unsafe { Loan::new(memory) };
+        connection.arrived.lock().remove(&number);
+        connection.read.store(number + 1, Relaxed);
+        self.loans.add(number + 1, loan.clone());
+        self.commands.post(Command::Lend(connection, number, loan, Some(announcement)));
+        Ok(Some(number + 1))
+    }
+
+    /// Whether the message with this mark is in its buffer, and no NIC can write there any more.
+    pub fn has_arrived(&mut self, mark: u64) -> Result<bool> {
+        let (trouble, first) = (self.connection.trouble(&self.commands), self.loans.first_mark());
+        if !self.loans.settle(mark, true, self.commands.shared.deadline)? {
             return trouble.map(|()| false);
         }
+        if first == Some(mark) {
+            self.report(1);
+        }
+        Ok(true)
+    }
+
+    /// Copies pieces until a message's last, or until an announcement, which is left unread. Returns
+    /// which of those it was.
+    fn copy(&mut self, buffer: &mut [u8], filled: &mut usize) -> Result<Option<Part>> {
+        let trouble = self.connection.trouble(&self.commands);
+        if self.commands.is_inherited() {
+            return trouble.map(|()| None);
+        }
         loop {
-            let number = connection.read.load(Relaxed);
-            let piece = connection.arrived.lock().remove(&number);
-            let Some((body, is_last)) = piece else { return trouble.map(|()| false) };
-            let Some(place) = buffer.get_mut(*filled..*filled + body.len()) else {
-                connection.handle_piece(number, body, is_last);
-                let problem = format!("a message is longer than the {room} bytes posted for it");
-                return Err(Error::new(ErrorKind::InvalidData, problem));
+            let number = self.connection.read.load(Relaxed);
+            let piece = self.connection.arrived.lock().remove(&number);
+            let Some((body, part)) = piece else { return trouble.map(|()| None) };
+            let place = buffer.get_mut(*filled..*filled + body.len());
+            let Some(place) = place.filter(|_| part != Part::Announcement) else {
+                self.connection.handle_piece(number, body, part);
+                let is_announcement = part == Part::Announcement;
+                return if is_announcement { Ok(Some(part)) } else { Err(too_long(buffer.len())) };
             };
             place.copy_from_slice(&body);
             *filled += body.len();
-            let read = number + 1;
-            connection.read.store(read, Relaxed);
-            if is_last || read - self.reported >= WINDOW_PIECES / 4 {
-                self.reported = read;
-                let message = Message::Read(read);
-                self.commands.post(Command::Send(Arc::clone(connection), message, Bytes::new()));
+            self.connection.read.store(number + 1, Relaxed);
+            if part == Part::Last {
+                self.report(1);
+                return Ok(Some(part));
             }
-            if is_last {
-                return Ok(true);
-            }
+            self.report(WINDOW_PIECES / 4);
         }
+    }
+
+    /// Tells the sender how many pieces have been read, if that has grown by so many.
+    fn report(&mut self, least_news: u64) {
+        let taken = self.connection.read.load(Relaxed);
+        let read = self.loans.first_mark().map_or(taken, |mark| mark - 1);
+        if read - self.reported >= least_news {
+            self.reported = read;
+            let connection = Arc::clone(&self.connection);
+            self.commands.post(Command::Send(connection, Message::Read(read), Bytes::new()));
+        }
+    }
+}
+
+fn invalid(problem: &str) -> Error {
+    Error::new(ErrorKind::InvalidData, problem)
+}
+
+fn too_long(room: usize) -> Error {
+    invalid(&format!("a message is longer than the {room} bytes posted for it"))
+}
+
+/// Closes one end, which has read so many pieces.
+fn close(connection: &Arc<Connection>, commands: &Commands, read: u64, loans: &mut Loans) {
+    if !commands.is_inherited() {
+        commands.post(Command::Send(connection.clone(), Message::Close(read), Bytes::new()));
+        loans.recall(commands.shared.deadline);
     }
 }
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        self.commands.post(Command::Send(
-            Arc::clone(&self.connection),
-            Message::Close(0),
-            Bytes::new(),
-        ));
+        close(&self.connection, &self.commands, 0, self.loans.get_mut());
     }
 }
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        let close = Message::Close(self.reported);
-        self.commands.post(Command::Send(Arc::clone(&self.connection), close, Bytes::new()));
+        close(&self.connection, &self.commands, self.reported, &mut self.loans);
     }
 }

@@ -190,9 +190,16 @@ impl Log {
 pub fn write_verdict(interface: &str, peer: &str, verdict: Verdict) {
     let fields = [describe(interface, verdict), vec![("peer", json!(peer))]].concat();
     let level = verdict.fault.map_or(Level::INFO, |_| Level::WARN);
-    thread_local!(static SINK: Sink = Sink::from_env());
     SINK.with(|sink| sink.say(level, "verdict", fields));
 }
+
+/// The same for a rail on which queue pairs keep failing.
+pub fn write_no_rdma(interface: &str, peer: &str, cause: &str) {
+    let fields = vec![("link", json!(interface)), ("peer", json!(peer)), ("cause", json!(cause))];
+    SINK.with(|sink| sink.say(Level::WARN, "no-rdma", fields));
+}
+
+thread_local!(static SINK: Sink = Sink::from_env());
 
 fn describe(name: &str, Verdict { judge, fault, .. }: Verdict) -> Fields {
     let mut fields = vec![("link", json!(name)), ("judge", json!(judge))];

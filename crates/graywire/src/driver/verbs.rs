@@ -11,13 +11,10 @@ use graywire_wire::{Key, Time};
 
 use super::log::Log;
 use super::sleep::Poller;
-use crate::error::During;
 use crate::net::interface::Interface;
 use crate::net::rdma;
 use crate::shm::heap::SharedHeap;
 use crate::{Error, Settings, fresh_key, now};
-
-const OPENING: &str = "opening the RDMA NICs that GRAYWIRE_CARRIER=verbs asks for";
 
 type VerbsCarrier = RdmaCarrier<VerbsNic>;
 
@@ -46,12 +43,8 @@ impl VerbsNics {
         if settings.policy.carrier != CarrierKind::Verbs || map.ranks().servers() == 1 {
             return Ok(None);
         }
-        let memory = rdma::memory(heap, settings.rdma.registered_bytes()).during(OPENING)?;
-        let arena = Arena::new(memory, Arc::new(heap.clone()));
-        let open = |it: &Interface| {
-            VerbsNic::open(rdma::rail(it, settings), arena.clone(), it.has_carrier)
-        };
-        let nics = interfaces.iter().map(open).collect::<io::Result<_>>().during(OPENING)?;
+        let (nics, arena) =
+            rdma::open(settings, interfaces, heap, settings.rdma.registered_bytes())?;
         Ok(Some(Self { nics, arena, seed: fresh_key()? }))
     }
 

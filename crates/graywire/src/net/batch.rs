@@ -101,6 +101,11 @@ impl Batch {
         self.envelope.receipt = receipt;
     }
 
+    /// Later datagrams are for the session of this number, and of at most this size.
+    pub fn address_session(&mut self, number: u32, datagram_bytes: usize) {
+        (self.envelope.boot, self.datagram_bytes) = (number, datagram_bytes);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.trains.is_empty()
     }

@@ -9,6 +9,7 @@ mod batch;
 pub mod interface;
 mod ofi;
 pub mod rdma;
+pub mod shared;
 pub mod socket;
 mod sockets;
 mod source_ports;

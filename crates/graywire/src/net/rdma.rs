@@ -1,13 +1,30 @@
-//! What a job and the doctor both give an RDMA NIC: its rail, and the memory to register.
+//! What a job, the plugin and the doctor give an RDMA NIC: its rail, and the memory to register.
 
 use std::io;
+use std::sync::Arc;
 
 use graywire_engine::Block;
-use graywire_verbs::{Options, Rail};
+use graywire_rdma::Arena;
+use graywire_verbs::{Options, Rail, VerbsNic};
 
 use super::interface::Interface;
+use crate::error::During;
 use crate::shm::heap::SharedHeap;
-use crate::{RdmaSettings, Settings};
+use crate::{Error, RdmaSettings, Settings};
+
+const OPENING: &str = "opening the RDMA NICs that GRAYWIRE_CARRIER=verbs asks for";
+
+/// A NIC for each interface, and the arena of so many `bytes` that is registered with them all.
+pub fn open(
+    settings: &Settings,
+    interfaces: &[Interface],
+    heap: &SharedHeap,
+    bytes: usize,
+) -> Result<(Vec<VerbsNic>, Arena), Error> {
+    let arena = Arena::new(memory(heap, bytes).during(OPENING)?, Arc::new(heap.clone()));
+    let open = |it: &Interface| VerbsNic::open(rail(it, settings), arena.clone(), it.has_carrier);
+    Ok((interfaces.iter().map(open).collect::<io::Result<_>>().during(OPENING)?, arena))
+}
 
 /// The RDMA port of `interface`, as these `settings` would use it.
 pub fn rail(interface: &Interface, settings: &Settings) -> Rail {

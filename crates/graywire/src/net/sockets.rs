@@ -106,15 +106,10 @@ impl SocketSet {
 
     /// Learns where a rank listens on its interface of this `index`.
     pub fn readdress_one(&mut self, rank: Rank, index: usize, address: SocketAddr) {
-        if let Destination::Direct(addresses) = &mut self.route
-            && rank < self.map.ranks().size()
+        if rank < self.map.ranks().size()
             && let Some(&endpoint) = self.map.endpoints_of(rank).get(index)
         {
-            // A process that began while a NIC had no address takes whatever comes to its port.
-            match address.ip().is_unspecified() {
-                true => addresses[endpoint as usize].set_port(address.port()),
-                false => addresses[endpoint as usize] = address,
-            }
+            self.route.readdress(endpoint, address);
         }
     }
 

@@ -22,11 +22,21 @@ pub struct RdmaSettings {
     pub pkey_index: u16,
     /// How much of its heap a rank registers with its NICs. Payload beyond that costs a copy.
     pub registered_mib: u32,
+    /// Lets NCCL's plugin move messages between GPUs' memories, which spares each a trip through the
+    /// host's. It is off because it has met no hardware. Turn it on to try it on a trusted fabric,
+    /// once `graywire doctor` has passed. See `journal/plugin-over-verbs.md`.
+    pub gpu_direct: bool,
 }
 
 impl Default for RdmaSettings {
     fn default() -> Self {
-        Self { traffic_class: 0, service_level: 0, pkey_index: 0, registered_mib: 256 }
+        Self {
+            traffic_class: 0,
+            service_level: 0,
+            pkey_index: 0,
+            registered_mib: 256,
+            gpu_direct: false,
+        }
     }
 }
 
@@ -47,17 +57,19 @@ impl RdmaSettings {
             pkey_index: number("GRAYWIRE_PKEY_INDEX", "NCCL_IB_PKEY", u16::MAX)?,
             registered_mib: (env.get("GRAYWIRE_REGISTERED_MIB")?)
                 .unwrap_or(Self::default().registered_mib),
+            gpu_direct: env.get("GRAYWIRE_GPU_DIRECT")?.unwrap_or_default(),
         })
     }
 
-    pub(super) fn to_env(self) -> [(String, String); 4] {
+    pub(super) fn to_env(self) -> [(String, String); 5] {
         [
-            ("GRAYWIRE_TRAFFIC_CLASS", self.traffic_class.into()),
-            ("GRAYWIRE_SERVICE_LEVEL", self.service_level.into()),
-            ("GRAYWIRE_PKEY_INDEX", self.pkey_index.into()),
-            ("GRAYWIRE_REGISTERED_MIB", self.registered_mib),
+            ("GRAYWIRE_TRAFFIC_CLASS", self.traffic_class.to_string()),
+            ("GRAYWIRE_SERVICE_LEVEL", self.service_level.to_string()),
+            ("GRAYWIRE_PKEY_INDEX", self.pkey_index.to_string()),
+            ("GRAYWIRE_REGISTERED_MIB", self.registered_mib.to_string()),
+            ("GRAYWIRE_GPU_DIRECT", self.gpu_direct.to_string()),
         ]
-        .map(|(name, value)| (name.into(), value.to_string()))
+        .map(|(name, value)| (name.into(), value))
     }
 
     /// What is wrong with them, if anything.

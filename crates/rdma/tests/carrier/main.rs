@@ -2,6 +2,7 @@
 
 mod network;
 mod nic;
+mod rendezvous;
 mod seeds;
 mod traffic;
 mod wire;

@@ -12,7 +12,7 @@ use graywire_topology::{EndpointId, Layout, NicMap};
 use graywire_transport::{Heap, PrivateHeap, Recovery, TransportConfig};
 use graywire_wire::{Key, Time};
 
-use crate::nic::{Contents, RocePacket, SimulatedNic};
+use crate::nic::{RocePacket, SimulatedNic};
 use crate::wire::{DELAY, Weather, Wire};
 
 const KEY: Key = Key([3; 16]);
@@ -103,12 +103,7 @@ impl Network {
         next = next.min(self.frames.next_arrival()).min(self.roce.next_arrival());
         self.now = next.max(self.now + DELAY);
         while let Some(mut packet) = self.roce.receive(self.now) {
-            if let Contents::Data(bytes, _) = &mut packet.contents
-                && self.random.f32() < self.tampering
-            {
-                let at = self.random.usize(..bytes.len());
-                bytes[at] ^= 1;
-            }
+            packet.tamper(self.tampering, &mut self.random);
             self.ends[usize::from(packet.to.lid)].carrier.nic().handle_packet(packet);
         }
         while let Some((to, frame)) = self.frames.receive(self.now) {

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use graywire_rdma::{
-    Address, Arena, DEPTH, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId, SLOT_BYTES,
+    Address, Arena, DEPTH, LendingNic, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId, SLOT_BYTES,
+    Span,
 };
 use graywire_wire::Time;
 
@@ -35,6 +36,18 @@ pub enum Contents {
     Data(Vec<u8>, bool),
     /// All before the PSN has come. If it is negative, something later has come too.
     Ack { is_negative: bool },
+}
+
+impl RocePacket {
+    /// By this `chance` a stranger changes one of its bits, and mends the checksum.
+    pub fn tamper(&mut self, chance: f32, random: &mut Rng) {
+        if let Contents::Data(bytes, _) = &mut self.contents
+            && random.f32() < chance
+        {
+            let at = random.usize(..bytes.len());
+            bytes[at] ^= 1;
+        }
+    }
 }
 
 /// One packet of a posted send: where it lies, and what it was when it was posted.
@@ -278,4 +291,26 @@ impl Nic for SimulatedNic {
     fn poll(&mut self) -> Option<NicEvent> {
         self.events.pop_front()
     }
+}
+
+/// Callers' buffers lie in the arena too.
+impl LendingNic for SimulatedNic {
+    fn connect_in_class(&mut self, id: QueuePairId, far: Address, psn: u32, _: u8) {
+        self.connect(id, far, psn);
+    }
+
+    unsafe fn send_from(&mut self, id: QueuePairId, span: Span) {
+        // SAFETY: the promise is the same.
+        unsafe { self.post_send(id, [range_of(&self.arena, span), 0..0]) }
+    }
+
+    unsafe fn receive_into(&mut self, id: QueuePairId, span: Span) {
+        // SAFETY: likewise.
+        unsafe { self.post_receive(id, range_of(&self.arena, span)) }
+    }
+}
+
+fn range_of(arena: &Arena, span: Span) -> Range<usize> {
+    let start = span.address - arena.memory().addr();
+    start..start + span.bytes
 }

@@ -344,6 +344,25 @@ fn a_connection_waits_for_the_ports_of_one_that_has_ended() {
 }
 
 #[test]
+fn a_nodes_sockets_do_not_grow_with_its_peers() {
+    if !can_run(&["ss"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let (mut pair, mut open) = (nodes(&site, |it| it), Vec::new());
+    for _ in 0..12 {
+        pair[1] = node(&site, 1, "nic0,nic1", |it| it);
+        for _ in 0..2 {
+            open.push(connect(&pair));
+            pair.reverse();
+        }
+    }
+    open.iter_mut().for_each(pass);
+    // Each NIC has one for greetings, and one for the sessions.
+    assert_eq!(site.hosts[0].shell("ss -Huan").matches(" 10.").count(), 4);
+}
+
+#[test]
 fn a_departure_is_told_though_much_is_undelivered() {
     if !can_run(&["nft"]) {
         return;

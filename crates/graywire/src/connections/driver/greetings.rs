@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_rdma::rendezvous::PeerConfig;
 use graywire_wire::{Key, Time};
 
 use super::greeter::Greeter;
@@ -13,19 +14,17 @@ use super::{Driver, GREETINGS, Peer};
 use crate::connections::connection::Connections;
 use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Target, Terms};
 use crate::connections::session::Session;
-use crate::net::interface::{self, Interface};
-use crate::net::socket::DatagramSocket;
-use crate::net::{self, Destination, NicConfig, SocketSet};
-use crate::tuning::UNSENT_BYTES;
-use crate::{fresh_key, now, ports};
+use crate::net::shared::FarEnd;
+use crate::net::{Destination, interface};
+use crate::{fresh_key, now};
 
-pub(super) const GREETING_INTERVAL: Duration = Duration::from_millis(50);
+const GREETING_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A session that has been proposed and not yet answered.
 pub(super) struct Proposal {
     handle: Handle,
     greeting: Greeting,
-    sockets: Vec<DatagramSocket>,
+    pool: usize,
     pub connections: Connections,
     greet_at: Time,
     /// Greetings are counted, not timed, so that a pause of this process is no failure.
@@ -45,18 +44,12 @@ impl Driver {
             None => {
                 let token = fresh_key().map_err(io::Error::other)?.tag("token", &[]) << 1
                     | u64::from(SENDER);
-                let (sockets, greeting) = self.open_sockets(token, class)?;
+                let pool = self.pool_for(class, &handle.addresses)?;
+                let greeting = self.greeting(token, pool);
                 let (connections, greet_at) = (Connections::default(), now());
                 let hopes = handle.addresses.clone();
-                let proposal = Proposal {
-                    handle,
-                    greeting,
-                    sockets,
-                    connections,
-                    greet_at,
-                    greetings: 0,
-                    hopes,
-                };
+                let proposal =
+                    Proposal { handle, greeting, pool, connections, greet_at, greetings: 0, hopes };
                 self.proposals.insert(token, proposal);
                 token
             }
@@ -138,122 +131,71 @@ impl Driver {
         };
         let other = Greeting::open(datagram, key_of)?;
         let (token, key) = (other.token ^ 1, key_of(other.token)?);
-        if let Some(Proposal { handle, greeting, sockets, connections, .. }) =
+        if let Some(Proposal { handle, greeting, pool, connections, .. }) =
             self.proposals.remove(&token)
         {
-            match self.add_peer(sockets, greeting, &other, key) {
-                Ok(peer) => {
-                    peer.secret = Some(handle.secret);
-                    connections.into_values().for_each(|it| peer.session.open(now(), it));
-                }
-                Err(error) => {
-                    connections.values().for_each(|it| drop(it.refusal.set(error.to_string())))
-                }
-            }
+            let peer = self.add_peer(pool, greeting, &other, key);
+            peer.secret = Some(handle.secret);
+            connections.into_values().for_each(|it| peer.session.open(now(), it));
             return Some(());
         }
-        if !self.peers.contains_key(&token) {
-            let added = (self.open_sockets(token, other.traffic_class))
-                .and_then(|(sockets, own)| self.add_peer(sockets, own, &other, key).map(drop));
-            // The peer greets again, and by then a port may be free.
-            let may_wait = |error: &io::Error| {
-                error.kind() == io::ErrorKind::AddrInUse && self.may_free_ports()
-            };
-            if let Some(error) = added.err().filter(|error| !may_wait(error)) {
-                // Nobody knows which listener the peer wants, and none of them can be served.
-                let refusal = format!("opening sockets: {error}");
-                self.state
-                    .listeners
-                    .lock()
-                    .drain()
-                    .for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
+        let answer = match self.peers.values().find(|it| it.greeting.token == token) {
+            Some(peer) => peer.greeting.seal(key),
+            None => {
+                let addresses = Vec::from_iter(other.nics.iter().map(SocketAddr::ip));
+                let pool = self.pool_for(other.traffic_class, &addresses);
+                let pool = pool.inspect_err(|error| self.refuse_listeners(error)).ok()?;
+                let greeting = self.greeting(token, pool);
+                self.add_peer(pool, greeting, &other, key).greeting.seal(key)
             }
-        }
-        let answer = self.peers.get(&token)?.greeting.seal(key);
+        };
         self.greeters[index].send(&answer, from, &interface::all());
         Some(())
     }
 
-    fn open_sockets(
-        &self,
-        token: u64,
-        traffic_class: u8,
-    ) -> io::Result<(Vec<DatagramSocket>, Greeting)> {
-        let (mut sockets, mut nics) = (Vec::new(), Vec::new());
-        let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, u32::MAX as usize);
-        for Interface { name, address, .. } in &self.interfaces {
-            let socket = ports::bind_one(
-                *address,
-                self.settings.ports.as_ref(),
-                DatagramSocket::bind_freely,
-            )?;
-            socket.limit_unsent(UNSENT_BYTES)?;
-            socket.mark(traffic_class);
-            // An interface that has gone is a dead rail, and keeps its place.
-            let mtu = socket
-                .mtu_of(name)
-                .ok()
-                .into_iter()
-                .chain(self.settings.mtu)
-                .min()
-                .unwrap_or(usize::MAX);
-            datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, socket.address()?));
-            queue_bytes = queue_bytes.min(socket.queue_bytes()?);
-            nics.push(socket.address()?);
-            sockets.push(socket);
+    /// Nobody knows which listener the peer wants, and none of them can be served.
+    fn refuse_listeners(&self, error: &io::Error) {
+        for (_, listener) in self.state.listeners.lock().drain() {
+            listener.refusal.get_or_init(|| format!("opening sockets: {error}"));
         }
-        let greeting = Greeting {
+    }
+
+    fn greeting(&mut self, token: u64, pool: usize) -> Greeting {
+        self.sessions = self.sessions.wrapping_add(1);
+        let pool = &self.pools[pool];
+        Greeting {
             token,
-            nics,
+            number: self.sessions,
+            nics: pool.addresses.clone(),
             prefix_bits: self.interfaces.iter().map(|it| it.prefix_bits).max().unwrap_or(0),
-            datagram_bytes: datagram_bytes as u16,
-            queue_bytes: queue_bytes as u32,
+            datagram_bytes: pool.datagram_bytes as u16,
+            queue_bytes: pool.queue_bytes as u32,
             policy: self.settings.policy_for(true),
-            traffic_class,
-        };
-        Ok((sockets, greeting))
+            traffic_class: pool.class,
+        }
     }
 
     fn add_peer(
         &mut self,
-        sockets: Vec<DatagramSocket>,
+        pool: usize,
         greeting: Greeting,
         other: &Greeting,
         key: Key,
-    ) -> io::Result<&mut Peer> {
-        let (token, terms) = (greeting.token, Terms::agree(&greeting, other, key));
-        // Traffic to this machine must be free to loop back.
-        if sockets.len() > 1
-            && !interface::all()
-                .iter()
-                .any(|it| other.nics.iter().any(|nic| nic.ip() == it.address))
-        {
-            sockets
-                .iter()
-                .zip(&self.interfaces)
-                .for_each(|(socket, interface)| socket.leave_by(Some(&interface.name)));
-        }
+    ) -> &mut Peer {
+        let (number, terms) = (greeting.number, Terms::agree(&greeting, other, key));
         let (names, heap) =
             (self.interfaces.iter().map(|it| it.name.clone()), Arc::new(self.heap.clone()));
-        let mut session = Session::new((token, &terms), names, self.settings.deadline, heap, now());
+        let mut session =
+            Session::new((number, &terms), names, self.settings.deadline, heap, now());
         for (&index, &(fault, version)) in &self.verdicts {
             session.handle_agent(now(), index, fault, version);
         }
-        let Terms { config, datagram_bytes, addresses } = terms;
-        let (key, endpoint, frame_bytes) =
-            (config.key, session.rails[0].nic, config.network.frame_bytes);
-        let wiring = NicConfig { key, endpoint, incarnation: 0, datagram_bytes, frame_bytes };
-        let sockets = SocketSet::new(
-            sockets,
-            config.map,
-            Destination::Direct(addresses),
-            wiring,
-            &self.heap,
-        )?;
-        self.watch(sockets.as_fd(), token)?;
-        self.watch(sockets.others(), token)?;
-        let peer = Peer { session, sockets, greeting, secret: None, wake: Time::ZERO };
-        Ok(self.peers.entry(token).or_insert(peer))
+        let (rails, key, class) = (other.nics.len(), session.route.key, greeting.traffic_class);
+        self.lent.add_peer(number, PeerConfig { rails, key, class });
+        let (route, datagram_bytes) = (Destination::Direct(terms.addresses), terms.datagram_bytes);
+        let far = FarEnd { route, number: other.number, datagram_bytes };
+        let peer = Peer { session, pool, far, greeting, secret: None, wake: Time::ZERO };
+        self.peers.entry(number).or_insert(peer)
     }
 }
 
@@ -262,8 +204,8 @@ mod tests {
     use std::net::UdpSocket;
 
     use super::*;
-    use crate::Settings;
     use crate::connections::Node;
+    use crate::{Settings, ports};
 
     /// Connects to a peer whose port is closed on the first so many of its two addresses, and silent on any other.
     fn refusal(closed: usize, deadline: Duration) -> String {

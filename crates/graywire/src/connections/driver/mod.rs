@@ -2,6 +2,7 @@
 
 mod greeter;
 mod greetings;
+mod pools;
 
 use std::io;
 use std::net::IpAddr;
@@ -11,6 +12,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use graywire_rdma::rendezvous::{Output, PeerId};
 use graywire_sum::with_default_floats;
 use graywire_wire::{Key, LinkFault, Time};
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -18,32 +20,36 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use rustc_hash::FxHashMap;
 
 use super::commands::{Command, Commands, DriverState};
-use super::connection::{Connection, LINGER, Message};
-use super::handshake::{Greeting, Handle, Target};
+use super::connection::{LINGER, Message};
+use super::handshake::{Greeting, Handle};
 use super::session::Session;
-use super::status;
-use crate::driver::{DriverInbox, DriverInput};
+use super::{Rendezvous, status};
+use crate::driver::{DriverInbox, DriverInput, log};
 use crate::error::During;
 use crate::fork::ProcessLocal;
-use crate::net::SocketSet;
 use crate::net::interface::Interface;
+use crate::net::shared::FarEnd;
 use crate::shm::heap::SharedHeap;
 use crate::tuning::{SEND_RETRY, SWEEP_INTERVAL};
 use crate::watch::{Agent, CarrierMonitor};
 use crate::{Error, Settings, fresh_key, now, ports};
 use greeter::Greeter;
-use greetings::{GREETING_INTERVAL, Proposal};
+use greetings::Proposal;
+use pools::Pool;
 
 /// How long the thread polls after its last input, which spares the next small message a wake-up.
 const SPIN: Duration = Duration::from_micros(200);
-/// What the poller calls the descriptors that are no session's. A session's token is random.
+/// What the poller calls its descriptors.
 const GREETINGS: u64 = 0;
 const COMMANDS: u64 = 1;
 const ADDRESSES: u64 = 2;
+const NICS: u64 = 3;
+const FIRST_SOCKET: u64 = 4;
 
 struct Peer {
     session: Session,
-    sockets: SocketSet,
+    pool: usize,
+    far: FarEnd,
     /// This side's, which is sent again if the other's comes again.
     greeting: Greeting,
     /// The other process's, if this one is the sender.
@@ -62,12 +68,13 @@ struct Driver {
     greeters: Vec<Greeter>,
     /// The one that they all have.
     port: u16,
-    /// Connections that wait for a session to end and free its ports.
-    deferred: Vec<(Target, Arc<Connection>)>,
-    /// When a session last ended.
-    ended_at: Time,
+    pools: Vec<Pool>,
+    lent: Rendezvous,
+    /// How many sessions have been proposed or answered, and how many turns there have been.
+    sessions: PeerId,
+    turns: usize,
     proposals: FxHashMap<u64, Proposal>,
-    peers: FxHashMap<u64, Peer>,
+    peers: FxHashMap<PeerId, Peer>,
     agent: Option<Agent>,
     carrier: Option<CarrierMonitor>,
     /// Where those two leave their news.
@@ -81,7 +88,7 @@ struct Driver {
 pub(super) fn start(
     settings: &Settings,
     interfaces: Vec<Interface>,
-    heap: SharedHeap,
+    (heap, lent): (SharedHeap, Rendezvous),
     commands: &Commands,
     inbox: mpsc::Receiver<Command>,
 ) -> Result<Handle, Error> {
@@ -92,7 +99,7 @@ pub(super) fn start(
         ports::bind_all(&addresses, settings.ports.as_ref(), bind).during("listening for peers")?;
     commands.shared.addresses.lock().clone_from(&addresses);
     let handle = Handle::new(fresh_key()?, port, addresses);
-    let driver = Driver {
+    let mut driver = Driver {
         settings: settings.clone(),
         key: handle.key(settings.key),
         heap,
@@ -100,8 +107,10 @@ pub(super) fn start(
         poller: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).during("setting up epoll")?,
         greeters,
         port,
-        deferred: Vec::new(),
-        ended_at: Time::ZERO,
+        pools: Vec::new(),
+        lent,
+        sessions: 0,
+        turns: 0,
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
         agent: Agent::of(&interfaces),
@@ -116,6 +125,12 @@ pub(super) fn start(
         .chain(driver.carrier.iter().map(|it| (it.as_fd(), ADDRESSES)));
     for (source, token) in sources {
         driver.watch(source, token).during("setting up epoll")?;
+    }
+    for nic in driver.lent.nics() {
+        driver
+            .poller
+            .add(&*nic, EpollEvent::new(EpollFlags::EPOLLIN, NICS))
+            .during("setting up epoll")?;
     }
     // The job must not fail for want of a temporary folder.
     let control = status::serve(settings, &driver.interfaces, commands.clone()).ok();
@@ -134,6 +149,8 @@ impl Driver {
         let (mut busy_at, mut sweep_at, mut agent_at) = (now(), now(), Time::ZERO);
         let mut events = [EpollEvent::empty(); 64];
         loop {
+            // Timers run by a time before which all that arrived has been read.
+            let began = now();
             let ready = self.poller.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
             for event in &events[..ready] {
                 match event.data() {
@@ -143,7 +160,8 @@ impl Driver {
                         self.carrier.iter_mut().for_each(|it| it.serve(&self.news));
                         self.read_news();
                     }
-                    token => self.peers.get_mut(&token).into_iter().for_each(Peer::hasten),
+                    NICS => {}
+                    token => self.read_socket(token),
                 }
             }
             if let Some(agent) = self.agent.as_mut().filter(|_| now() >= agent_at) {
@@ -155,7 +173,11 @@ impl Driver {
             if inbox.try_iter().map(|command| self.obey(command)).count() > 0 {
                 busy_at = now();
             }
-            let wake = self.advance().min(self.retry_deferred()).min(self.greet()).min(sweep_at);
+            if self.receive(began) {
+                busy_at = now();
+            }
+            let wake =
+                self.transmit(began).min(self.lent.next_wake()).min(self.greet()).min(sweep_at);
             if now() >= sweep_at && self.heap.sweep() {
                 sweep_at = now() + SWEEP_INTERVAL;
             }
@@ -164,6 +186,9 @@ impl Driver {
             }
             if now() - busy_at < SPIN {
                 std::thread::yield_now();
+                continue;
+            }
+            if !self.lent.nics().all(|nic| nic.may_sleep()) {
                 continue;
             }
             self.state.is_asleep.swap(true, SeqCst);
@@ -190,54 +215,59 @@ impl Driver {
         Ok(self.poller.add(source, EpollEvent::new(EpollFlags::EPOLLIN, token))?)
     }
 
-    /// Gives a turn to each session that is due one, and returns when the next is.
-    fn advance(&mut self) -> Time {
-        let (start, mut wake) = (now(), Time::NEVER);
-        self.peers.retain(|_, peer| {
-            let Peer { session, sockets, .. } = peer;
-            if peer.wake <= start {
-                let (at, _) = sockets.receive(session, Time::NEVER);
-                session.advance(at, &self.state.listeners);
-                if let Some((rank, addresses)) = session.peer_addresses.take() {
-                    sockets.readdress(rank, &addresses);
-                }
-                peer.wake = match sockets.transmit(session, at, Time::NEVER) {
-                    true => at,
-                    false if sockets.is_blocked() => at + SEND_RETRY,
-                    false => session.next_wake(),
-                };
-                if session.has_ended(at) {
-                    // A forked child may hold the sockets open, and they would then stay in the poller.
-                    let _ = [sockets.as_fd(), sockets.others()].map(|it| self.poller.delete(it));
-                    session.close_all();
-                    self.ended_at = at;
-                    return false;
-                }
+    /// Has each session that is due a turn, and then the NICs, act on their input. Says whether the
+    /// NICs had any.
+    fn receive(&mut self, began: Time) -> bool {
+        for peer in self.peers.values_mut().filter(|it| it.wake <= began) {
+            peer.session.receive(began, &self.state.listeners, &mut self.lent);
+            for (endpoint, address) in peer.session.peer_addresses.drain(..) {
+                peer.far.route.readdress(endpoint, address);
             }
-            wake = wake.min(peer.wake);
-            true
-        });
+        }
+        let had_events = self.lent.service(now());
+        while let Some((number, output)) = self.lent.poll_output() {
+            let Some(peer) = self.peers.get_mut(&number) else { continue };
+            let session = &mut peer.session;
+            match output {
+                Output::Note(note, body) => session.send(now(), (0, 0), Message::Note(note), body),
+                Output::Trouble(rail, cause) => log::write_no_rdma(
+                    &session.rails[rail].name,
+                    &session.route.peer,
+                    &cause.to_string(),
+                ),
+            }
+            peer.hasten();
+        }
+        had_events
+    }
+
+    /// Has those sessions send, and returns when the next turn is due.
+    fn transmit(&mut self, began: Time) -> Time {
+        let due = self.peers.iter().filter(|(_, it)| it.wake <= began);
+        let mut due = Vec::from_iter(due.map(|(&number, _)| number));
+        // The first may fill the sockets, so each must be first in its turn.
+        self.turns = self.turns.wrapping_add(1);
+        let first = self.turns % due.len().max(1);
+        due.rotate_left(first);
+        for number in due {
+            let Some(peer) = self.peers.get_mut(&number) else { continue };
+            let (session, sockets) = (&mut peer.session, &mut self.pools[peer.pool].sockets);
+            let (was_blocked, at) = (sockets.is_blocked(), now());
+            session.advance(began);
+            peer.wake = match sockets.transmit(&peer.far, session, at) {
+                true => at,
+                false if was_blocked || sockets.is_blocked() => at + SEND_RETRY,
+                false => session.next_wake(),
+            };
+            if session.has_ended(began) {
+                session.close_all(at, &mut self.lent);
+                self.peers.remove(&number);
+            }
+        }
         if !self.flushes.is_empty() && self.peers.values().all(|it| it.session.is_flushed()) {
             self.flushes.clear();
         }
-        wake
-    }
-
-    /// Whether some session is of no more use, and so will end by itself, or has just ended. A child that is being
-    /// spawned holds its ports for a moment longer.
-    fn may_free_ports(&self) -> bool {
-        now() < self.ended_at + LINGER || self.peers.values().any(|it| !it.session.is_in_use())
-    }
-
-    /// Returns when that is next due.
-    fn retry_deferred(&mut self) -> Time {
-        if self.deferred.is_empty() {
-            return Time::NEVER;
-        }
-        for (target, connection) in std::mem::take(&mut self.deferred) {
-            self.obey(Command::Connect(target, connection));
-        }
-        now() + GREETING_INTERVAL
+        self.peers.values().map(|it| it.wake).min().unwrap_or(Time::NEVER)
     }
 
     fn read_news(&mut self) {
@@ -256,20 +286,12 @@ impl Driver {
         }
     }
 
-    /// Moves the greeter and every session's socket on the interface of this `index` to its new address.
+    /// Moves the greeter and the sessions' sockets on the interface of this `index` to its new address.
     fn renumber(&mut self, index: usize, ip: IpAddr) {
         self.interfaces[index].address = ip;
         // If its port is taken at that address, the other NICs must do.
         let _ = self.move_greeter(index);
-        for (&token, peer) in &mut self.peers {
-            let _ = self.poller.delete(&peer.sockets);
-            if let Ok(address) = peer.sockets.rebind(index, ip) {
-                peer.greeting.nics[index] = address;
-                peer.session.announce_move(now(), &peer.greeting.nics);
-            }
-            let _ = self.poller.add(&peer.sockets, EpollEvent::new(EpollFlags::EPOLLIN, token));
-            peer.hasten();
-        }
+        self.move_sockets(index);
     }
 
     fn obey(&mut self, command: Command) {
@@ -284,26 +306,32 @@ impl Driver {
                     peer.session.open(now(), connection);
                     return peer.hasten();
                 }
-                let may_wait = self.may_free_ports();
-                match self.propose(target.clone()) {
+                match self.propose(target) {
                     Ok(proposal) => {
                         drop(proposal.connections.insert(connection.name(), connection))
-                    }
-                    Err(error) if may_wait && error.kind() == io::ErrorKind::AddrInUse => {
-                        self.deferred.push((target, connection))
                     }
                     Err(error) => drop(connection.refusal.set(format!("opening sockets: {error}"))),
                 }
             }
+            Command::Lend(connection, number, loan, announcement) => {
+                let Some(route) = connection.route.get() else { return };
+                let transfer = (connection.name().1, number);
+                match announcement {
+                    Some(it) => self.lent.receive(route.session, transfer, loan, it),
+                    None => self.lent.send(route.session, transfer, loan),
+                }
+            }
             Command::Send(connection, message, body) => match connection.route.get() {
                 Some(route) => {
+                    if matches!(message, Message::Close(_)) {
+                        self.lent.withdraw(now(), route.session, connection.name().1);
+                    }
                     if let Some(peer) = self.peers.get_mut(&route.session) {
                         peer.session.send(now(), connection.name(), message, body);
                         peer.hasten();
                     }
                 }
                 None if matches!(message, Message::Close(_)) => {
-                    self.deferred.retain(|(_, it)| !Arc::ptr_eq(it, &connection));
                     let proposed = self.proposals.values_mut().map(|it| &mut it.connections);
                     for waiting in proposed.chain([&mut *self.state.listeners.lock()]) {
                         waiting.retain(|_, it| !Arc::ptr_eq(it, &connection));
@@ -323,7 +351,9 @@ impl Driver {
             }
             Command::Inspect(answer) => {
                 let sessions = self.peers.values().map(|it| &it.session);
-                let _ = answer.send(status::snapshot(sessions, self.interfaces.len()));
+                let mut snapshot = status::snapshot(sessions, self.interfaces.len());
+                snapshot.transport = [snapshot.transport, self.lent.counters()].into_iter().sum();
+                let _ = answer.send(snapshot);
             }
         }
     }

@@ -1,0 +1,89 @@
+//! The sockets that sessions share. Their number does not grow with the peers.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
+
+use super::{Driver, FIRST_SOCKET};
+use crate::net::interface::{self, Interface};
+use crate::net::shared::SharedSockets;
+use crate::net::socket::DatagramSocket;
+use crate::net::{self, Carriers};
+use crate::tuning::UNSENT_BYTES;
+use crate::{now, ports};
+
+/// A socket on each interface, for all sessions whose datagrams are marked and routed alike.
+pub(super) struct Pool {
+    pub class: u8,
+    /// Whether the peers are on this machine, so that datagrams must be free to loop back.
+    is_local: bool,
+    pub sockets: SharedSockets,
+    pub addresses: Vec<SocketAddr>,
+    pub datagram_bytes: usize,
+    pub queue_bytes: usize,
+}
+
+impl Driver {
+    /// The index of the pool for a peer that has these `addresses`, which is opened if need be.
+    pub(super) fn pool_for(&mut self, class: u8, addresses: &[IpAddr]) -> io::Result<usize> {
+        let is_local = interface::all().iter().any(|it| addresses.contains(&it.address));
+        if let Some(known) =
+            self.pools.iter().position(|it| (it.class, it.is_local) == (class, is_local))
+        {
+            return Ok(known);
+        }
+        let (mut sockets, mut addresses, pool) = (Vec::new(), Vec::new(), self.pools.len());
+        let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, u32::MAX as usize);
+        for (index, Interface { name, address, .. }) in self.interfaces.iter().enumerate() {
+            let range = self.settings.ports.as_ref();
+            let socket = ports::bind_one(*address, range, DatagramSocket::bind_freely)?;
+            socket.limit_unsent(UNSENT_BYTES)?;
+            socket.mark(class);
+            socket.leave_by((self.interfaces.len() > 1 && !is_local).then_some(name));
+            // An interface that has gone is a dead rail, and keeps its place.
+            let mtus = socket.mtu_of(name).into_iter().chain(self.settings.mtu);
+            let mtu = mtus.min().unwrap_or(usize::MAX);
+            datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, socket.address()?));
+            queue_bytes = queue_bytes.min(socket.queue_bytes()?);
+            self.watch(socket.as_fd(), self.token_of(pool, index))?;
+            addresses.push(socket.address()?);
+            sockets.push(socket);
+        }
+        let sockets = SharedSockets::new(sockets, datagram_bytes, &self.heap);
+        self.pools.push(Pool { class, is_local, sockets, addresses, datagram_bytes, queue_bytes });
+        Ok(pool)
+    }
+
+    /// Gives the sessions what has come to the socket that the poller knows by this `token`.
+    pub(super) fn read_socket(&mut self, token: u64) {
+        let (place, rails) = ((token - FIRST_SOCKET) as usize, self.interfaces.len());
+        self.pools[place / rails].sockets.receive(place % rails, |arrival| {
+            if let Some(peer) = self.peers.get_mut(&arrival.number) {
+                arrival.give_to(peer.session.carrier(place % rails));
+                peer.hasten();
+            }
+        });
+    }
+
+    /// Moves the sockets on the interface of this `index` to its new address, and tells the peers.
+    pub(super) fn move_sockets(&mut self, index: usize) {
+        for at in 0..self.pools.len() {
+            let pool = &mut self.pools[at];
+            let _ = self.poller.delete(pool.sockets.socket(index));
+            if let Ok(address) = pool.sockets.rebind(index, self.interfaces[index].address) {
+                pool.addresses[index] = address;
+                for peer in self.peers.values_mut().filter(|it| it.pool == at) {
+                    peer.greeting.nics[index] = address;
+                    peer.session.announce_move(now(), &pool.addresses);
+                    peer.hasten();
+                }
+            }
+            let socket = self.pools[at].sockets.socket(index);
+            let _ = self.watch(socket.as_fd(), self.token_of(at, index));
+        }
+    }
+
+    fn token_of(&self, pool: usize, index: usize) -> u64 {
+        FIRST_SOCKET + (pool * self.interfaces.len() + index) as u64
+    }
+}

@@ -1,0 +1,90 @@
+//! Buffers that callers lend, so that NICs can move messages with no copy.
+
+use std::collections::BTreeMap;
+use std::io::{Error, ErrorKind, Result};
+use std::sync::Arc;
+use std::time::Duration;
+
+use graywire_rdma::rendezvous::{Loan, Memory};
+use graywire_verbs::VerbsNic;
+use graywire_wire::Time;
+
+use crate::fork::ProcessLocal;
+use crate::now;
+use crate::tuning::SEND_RETRY;
+
+/// The thread's side of all loans.
+pub(super) type Rendezvous = graywire_rdma::rendezvous::Rendezvous<VerbsNic>;
+
+/// Memory that is [registered](super::Node::register) with a node's RDMA NICs until this is dropped.
+pub struct Region(pub(super) ProcessLocal<graywire_verbs::Region>);
+
+/// A message, or the room for one.
+#[derive(Clone, Debug)]
+pub struct Buffer {
+    pub(super) memory: Memory,
+    /// Whether its reader acts on bytes as they land, as a GPU does under NCCL's protocols LL and
+    /// LL128. Unless the fabric is trusted, such a buffer is given only bytes that have been checked.
+    pub is_polled: bool,
+}
+
+impl Buffer {
+    /// So many `bytes` at `data`. Outside a `region` they must be the host's, and are copied.
+    pub fn new(data: *mut u8, bytes: usize, region: Option<&Region>) -> Self {
+        // An empty message may have no address.
+        let address = data.expose_provenance().max(1);
+        let memory = match region.filter(|it| !it.0.is_inherited()) {
+            Some(region) => region.0.memory(address, bytes),
+            None => Memory { address, bytes, keys: Vec::new(), is_host: true },
+        };
+        Self { memory, is_polled: false }
+    }
+
+    /// As much of it as the processor can reach, which is all or none.
+    pub(super) fn reachable(&self) -> *mut [u8] {
+        let Memory { address, bytes, is_host, .. } = self.memory;
+        let start = std::ptr::with_exposed_provenance_mut(address);
+        std::ptr::slice_from_raw_parts_mut(start, if is_host { bytes } else { 0 })
+    }
+}
+
+/// The loans that one end of a connection has made, by their messages' marks. Each has the time from
+/// which its return has been awaited.
+#[derive(Default)]
+pub(super) struct Loans(BTreeMap<u64, (Arc<Loan>, Option<Time>)>);
+
+impl Loans {
+    pub fn add(&mut self, mark: u64, loan: Arc<Loan>) {
+        self.0.insert(mark, (loan, None));
+    }
+
+    pub fn first_mark(&self) -> Option<u64> {
+        self.0.keys().next().copied()
+    }
+
+    /// Whether the loan of this mark, if there is one, has been returned. One that `needs_filling`
+    /// counts only if it has been filled.
+    pub fn settle(&mut self, mark: u64, needs_filling: bool, deadline: Duration) -> Result<bool> {
+        let Some((loan, since)) = self.0.get_mut(&mark) else { return Ok(true) };
+        if Loan::outcome(loan).is_some_and(|is_filled| is_filled || !needs_filling) {
+            self.0.remove(&mark);
+            return Ok(true);
+        }
+        let problem = "the NICs have not finished with a message within the deadline";
+        match now() - *since.get_or_insert_with(now) > deadline {
+            true => Err(Error::new(ErrorKind::TimedOut, problem)),
+            false => Ok(false),
+        }
+    }
+
+    /// Follows a close. Waits for the fences, which only a broken NIC keeps until the `deadline`.
+    pub fn recall(&mut self, deadline: Duration) {
+        let until = now() + deadline;
+        for (loan, _) in self.0.values_mut() {
+            while Loan::outcome(loan).is_none() && now() < until {
+                std::thread::sleep(SEND_RETRY);
+            }
+            loan.recall();
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! What the driver gives each peer, and what all peers share.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use graywire_transport::Counters;
+use graywire_wire::Key;
+
+use super::lane::Port;
+use super::notes::{Note, PeerId};
+use crate::{Cause, LendingNic};
+
+/// What is agreed with a peer.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerConfig {
+    /// How many NICs the peer has. Each is paired with the NIC of the same index here.
+    pub rails: usize,
+    /// The key of segments' tags, or `None` on a trusted fabric.
+    pub key: Option<Key>,
+    /// The traffic class of its queue pairs.
+    pub class: u8,
+}
+
+/// Something for the driver to do about a peer.
+#[derive(Debug)]
+pub enum Output {
+    /// Bring this note and its body to the peer's [`Rendezvous::handle_note`].
+    Note(Note, Bytes),
+    /// Tell the operator that queue pairs keep failing on this rail.
+    Trouble(usize, Cause),
+}
+
+/// What all peers share.
+pub(super) struct Shared<N> {
+    pub ports: Vec<Port<N>>,
+    pub outputs: VecDeque<(PeerId, Output)>,
+    pub counters: Counters,
+    seed: Key,
+    draws: u64,
+}
+
+impl<N: LendingNic> Shared<N> {
+    pub fn new(nics: Vec<N>, seed: Key) -> Self {
+        let ports = nics.into_iter().take(u64::BITS as usize).enumerate().map(Port::new).collect();
+        Self { ports, outputs: VecDeque::new(), counters: Counters::default(), seed, draws: 0 }
+    }
+
+    pub fn random(&mut self) -> u64 {
+        self.draws += 1;
+        self.seed.tag("rendezvous", &[&self.draws.to_le_bytes()])
+    }
+}

@@ -1,0 +1,146 @@
+//! The buffers that one peer is filling, and which of their segments have yet to come.
+//!
+//! Each segment is in one place: missing, granted to one lane, behind one fence, fetched, or here.
+
+#![allow(unsafe_code)]
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use graywire_wire::Key;
+
+use super::Loan;
+use super::notes::{Announcement, Segment, Transfer};
+use crate::segment::Tagger;
+use crate::{Cause, DEPTH};
+
+/// So many segments may be on their way in frames, which is what NCCL has in flight by default.
+const MOST_FETCHED: usize = 2 * DEPTH;
+
+struct Filling {
+    loan: Arc<Loan>,
+    announcement: Announcement,
+    missing: VecDeque<u32>,
+    /// How many segments are not here.
+    left: u32,
+}
+
+/// How a segment is to come.
+pub(super) enum Way {
+    Rail(usize, Arc<Loan>),
+    Frames,
+}
+
+pub(super) struct Incoming {
+    buffers: BTreeMap<Transfer, Filling>,
+    /// The transfers that may have missing segments, oldest first, so that no stream is starved.
+    turns: VecDeque<Transfer>,
+    fetched: BTreeSet<Segment>,
+    tagger: Option<Tagger>,
+}
+
+impl Incoming {
+    pub fn new(key: Option<Key>) -> Self {
+        let (buffers, turns, fetched) = Default::default();
+        Self { buffers, turns, fetched, tagger: key.map(|key| Tagger::new(key, true)) }
+    }
+
+    pub fn add(&mut self, transfer: Transfer, loan: Arc<Loan>, announcement: Announcement) {
+        let (left, missing) = (loan.segments(), (0..loan.segments()).collect());
+        self.buffers.insert(transfer, Filling { loan, announcement, missing, left });
+        self.turns.push_back(transfer);
+    }
+
+    pub fn withdraw(&mut self, stream: u32) {
+        self.buffers.retain(|transfer, _| transfer.0 != stream);
+        self.fetched.retain(|(transfer, _)| transfer.0 != stream);
+    }
+
+    /// A bit for each rail by which some buffer could be filled.
+    pub fn wanted_rails(&self) -> u64 {
+        self.buffers.values().fold(0, |all, it| all | it.rails())
+    }
+
+    /// The next missing segment that has a way to come. `load` counts the requests on each rail's
+    /// lane, if that may be used. A segment goes in frames only if no lane could take it.
+    pub fn assign(
+        &mut self,
+        count: usize,
+        load: impl Fn(usize) -> Option<usize>,
+    ) -> Option<(Segment, Way)> {
+        self.turns.retain(|it| self.buffers.get(it).is_some_and(|it| !it.missing.is_empty()));
+        self.turns.iter().find_map(|&transfer| {
+            let filling = self.buffers.get_mut(&transfer)?;
+            let (index, rails) = (*filling.missing.front()?, filling.rails());
+            // Ties go round the rails, so that short messages use them all.
+            let first = (transfer.1 as usize).wrapping_add(index as usize);
+            let order = (0..count).map(|step| first.wrapping_add(step) % count);
+            let lanes = order.filter(|rail| rails >> rail & 1 == 1);
+            let best = lanes.filter_map(|rail| Some((rail, load(rail)?))).min_by_key(|it| it.1);
+            let may_fetch = filling.announcement.is_host && filling.loan.memory.is_host;
+            let way = match best {
+                Some((rail, load)) if load < DEPTH => Way::Rail(rail, filling.loan.clone()),
+                None if may_fetch && self.fetched.len() < MOST_FETCHED => {
+                    self.fetched.insert((transfer, index));
+                    Way::Frames
+                }
+                _ => return None,
+            };
+            filling.missing.pop_front();
+            Some(((transfer, index), way))
+        })
+    }
+
+    /// Takes a segment of so many `bytes` whose receive has completed.
+    pub fn handle_completion(&mut self, segment: Segment, bytes: usize) -> Result<(), Cause> {
+        let (transfer, index) = segment;
+        let Some(Filling { loan, announcement, .. }) = self.buffers.get(&transfer) else {
+            return Ok(());
+        };
+        let is_authentic = |tagger: &Tagger| {
+            // SAFETY: the segment's one receive has completed.
+            let tag = unsafe { loan.read(index, |it| tagger.tag_alone(it)) };
+            tag.is_some_and(|tag| announcement.tags.get(index as usize) == Some(&tag))
+        };
+        let is_whole = loan.range(index).is_some_and(|it| it.len() == bytes);
+        if is_whole && self.tagger.as_ref().is_none_or(is_authentic) {
+            self.settle(transfer);
+            return Ok(());
+        }
+        self.put_back(segment);
+        Err(Cause::Rejected)
+    }
+
+    /// Takes a segment that has come in frames.
+    pub fn handle_payload(&mut self, segment @ (transfer, index): Segment, payload: &[u8]) {
+        let filling = self.buffers.get(&transfer).filter(|_| self.fetched.remove(&segment));
+        // SAFETY: a segment that is being fetched is granted to no lane.
+        if filling.and_then(|it| unsafe { it.loan.write(index, payload) }).is_some() {
+            self.settle(transfer);
+        }
+    }
+
+    /// Takes back a segment that has not come, once no NIC can write it.
+    pub fn put_back(&mut self, (transfer, index): Segment) {
+        if let Some(filling) = self.buffers.get_mut(&transfer) {
+            filling.missing.push_back(index);
+            self.turns.push_front(transfer);
+        }
+    }
+
+    fn settle(&mut self, transfer: Transfer) {
+        if let Some(filling) = self.buffers.get_mut(&transfer) {
+            filling.left -= 1;
+            if filling.left == 0 {
+                filling.loan.note_filled();
+                self.buffers.remove(&transfer);
+            }
+        }
+    }
+}
+
+impl Filling {
+    fn rails(&self) -> u64 {
+        self.loan.rails() & self.announcement.rails
+    }
+}

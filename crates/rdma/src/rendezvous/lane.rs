@@ -1,0 +1,214 @@
+//! A lane is one queue pair, which carries segments one way to one peer on one rail. Its two ends
+//! differ only in who speaks first, and in whether they post sends or receives.
+
+#![allow(unsafe_code)]
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use graywire_wire::Time;
+
+use super::notes::{Remark, Says, Segment};
+use super::{Loan, PeerId};
+use crate::nic::PACKET_BYTES;
+use crate::stall::StallWatch;
+use crate::{Address, Cause, DEPTH, LendingNic, MOST_QUEUE_PAIRS, NicEvent, QueuePairId};
+
+/// What a request is for. The check, which proves a lane, is for nothing.
+pub(super) type Request = Option<(Segment, Arc<Loan>)>;
+
+/// One NIC, and the fences that it has yet to finish.
+pub(super) struct Port<N> {
+    pub nic: N,
+    rail: usize,
+    /// What was posted to each queue pair that is being destroyed.
+    fences: BTreeMap<QueuePairId, VecDeque<Request>>,
+    /// How many queue pairs there are, with those, and how many there have been.
+    queue_pairs: usize,
+    serial: u32,
+}
+
+impl<N: LendingNic> Port<N> {
+    pub fn new((rail, nic): (usize, N)) -> Self {
+        Self { nic, rail, fences: BTreeMap::new(), queue_pairs: 0, serial: 0 }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.queue_pairs >= 2 * MOST_QUEUE_PAIRS
+    }
+
+    pub fn handle_destroyed(&mut self, id: QueuePairId) -> VecDeque<Request> {
+        self.fences.remove(&id).inspect(|_| self.queue_pairs -= 1).unwrap_or_default()
+    }
+}
+
+pub(super) struct Lane {
+    pub id: QueuePairId,
+    /// The serial of the receiver's queue pair, by which both ends know the lane.
+    pub name: u32,
+    pub opened_at: Time,
+    pub watch: StallWatch,
+    /// The receiver's address, if this is the sender.
+    offered: Option<Address>,
+    own: Address,
+    psn: u32,
+    /// The requests that have not completed, oldest first, and those that wait for room behind them.
+    posted: VecDeque<Request>,
+    waiting: VecDeque<Request>,
+    completed: u64,
+    is_connected: bool,
+    is_asking: bool,
+}
+
+impl Lane {
+    /// The receiving end, or with the name and address in an `offer`, the sending end.
+    pub fn open<N: LendingNic>(
+        now: Time,
+        (peer, psn): (PeerId, u32),
+        offer: Option<(u32, Address)>,
+        port: &mut Port<N>,
+    ) -> Self {
+        let id = QueuePairId { peer, serial: port.serial };
+        (port.serial, port.queue_pairs) = (port.serial.wrapping_add(1), port.queue_pairs + 1);
+        port.nic.create(id);
+        Self {
+            id,
+            name: offer.map_or(id.serial, |(name, _)| name),
+            opened_at: now,
+            watch: StallWatch::new(now),
+            offered: offer.map(|(_, address)| address),
+            own: Address::default(),
+            psn,
+            posted: VecDeque::new(),
+            waiting: VecDeque::new(),
+            completed: 0,
+            is_connected: false,
+            is_asking: false,
+        }
+    }
+
+    /// Whether its check has arrived, so that it may be given payload.
+    pub fn is_proven(&self) -> bool {
+        self.completed > 0
+    }
+
+    /// How many requests have not completed.
+    pub fn load(&self) -> usize {
+        self.posted.len()
+    }
+
+    pub fn segments(&self) -> impl Iterator<Item = Segment> {
+        self.posted.iter().chain(&self.waiting).flatten().map(|(segment, _)| *segment)
+    }
+
+    /// Posts a request as soon as there is room. A receiver also grants it.
+    pub fn post<N: LendingNic>(
+        &mut self,
+        now: Time,
+        request: Request,
+        port: &mut Port<N>,
+    ) -> Result<Option<Says>, Cause> {
+        let grant = Says::Grant(request.as_ref().map(|(segment, _)| *segment));
+        self.waiting.push_back(request);
+        self.post_waiting(now, port)?;
+        Ok(self.offered.is_none().then_some(grant))
+    }
+
+    /// Returns what the peer is to be told. `take` is given a request that has completed, with the
+    /// bytes that have come, and judges them.
+    pub fn handle_nic<N: LendingNic>(
+        &mut self,
+        (now, class): (Time, u8),
+        event: NicEvent,
+        port: &mut Port<N>,
+        take: impl FnOnce(Segment, usize) -> Result<(), Cause>,
+    ) -> Result<Option<Says>, Cause> {
+        match event {
+            NicEvent::Created(_, own) => match self.offered {
+                Some(far) => {
+                    self.own = own;
+                    self.connect(far, class, port);
+                }
+                None => return Ok(Some(Says::Offer(own, self.psn))),
+            },
+            NicEvent::Connected(_) => {
+                self.is_connected = true;
+                return match self.offered {
+                    Some(_) => Ok(Some(Says::Accept(self.own))),
+                    None => self.post(now, None, port),
+                };
+            }
+            NicEvent::Sent(_) | NicEvent::Received(..) => {
+                (self.completed, self.is_asking) = (self.completed + 1, false);
+                self.watch.note_progress(now);
+                if let (Some((segment, _)), NicEvent::Received(_, bytes)) =
+                    (self.posted.pop_front().flatten(), event)
+                {
+                    take(segment, bytes)?;
+                }
+                self.post_waiting(now, port)?;
+            }
+            NicEvent::Failed(_, error) => return Err(Cause::Nic(error)),
+            NicEvent::Destroyed(_) | NicEvent::Loss(_) => {}
+        }
+        Ok(None)
+    }
+
+    pub fn connect<N: LendingNic>(&self, far: Address, class: u8, port: &mut Port<N>) {
+        port.nic.connect_in_class(self.id, far, self.psn, class);
+    }
+
+    pub fn handle_answer(&mut self, number: u64) -> Result<(), Cause> {
+        match number == self.completed && std::mem::take(&mut self.is_asking) {
+            true => self.watch.handle_answer(),
+            false => Ok(()),
+        }
+    }
+
+    /// The query to make, if one is due.
+    pub fn poll_query(&mut self, now: Time) -> Option<Says> {
+        (now >= self.next_wake()).then(|| {
+            (self.is_asking, self.watch.queries) = (true, self.watch.queries + 1);
+            Says::Query(self.completed)
+        })
+    }
+
+    pub fn next_wake(&self) -> Time {
+        if self.is_asking || self.posted.is_empty() { Time::NEVER } else { self.watch.query_at() }
+    }
+
+    /// Has the NIC destroy the queue pair, and keeps what was posted until that is done.
+    pub fn fence<N: LendingNic>(self, port: &mut Port<N>) -> Remark {
+        port.nic.destroy(self.id);
+        port.fences.insert(self.id, self.posted);
+        Remark::Lane(port.rail, self.name, Says::Closed)
+    }
+
+    fn post_waiting<N: LendingNic>(&mut self, now: Time, port: &mut Port<N>) -> Result<(), Cause> {
+        let (id, sends, nic) = (self.id, self.offered.is_some(), &mut port.nic);
+        while self.is_connected
+            && self.posted.len() < DEPTH
+            && let Some(request) = self.waiting.pop_front()
+        {
+            // SAFETY: the lane keeps the loan until the request's completion or the fence, and a
+            // segment is granted to one lane at a time. Nobody reads what a check brings.
+            unsafe {
+                match &request {
+                    Some(((_, index), loan)) => loan
+                        .post(port.rail, *index, |span| match sends {
+                            true => nic.send_from(id, span),
+                            false => nic.receive_into(id, span),
+                        })
+                        .ok_or(Cause::Displaced)?,
+                    None if sends => nic.post_send(id, [0..1, 1..PACKET_BYTES]),
+                    None => nic.post_receive(id, PACKET_BYTES..2 * PACKET_BYTES),
+                }
+            }
+            if self.posted.is_empty() {
+                self.watch.moved_at = now;
+            }
+            self.posted.push_back(request);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,237 @@
+//! All the transfers to or from one peer, and their lanes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use graywire_wire::Time;
+
+use super::incoming::{Incoming, Way};
+use super::lane::{Lane, Port};
+use super::notes::{Note, Remark, Says, Segment, Transfer};
+use super::{Loan, Output, PeerConfig, PeerId, Shared};
+use crate::context::PATIENCE;
+use crate::nic::PSN_BITS;
+use crate::stall::{Backoff, LONGEST_BACKOFF};
+use crate::{Cause, LendingNic, NicEvent, QueuePairId};
+
+#[derive(Default)]
+pub(super) struct Rail {
+    lane: Option<Lane>,
+    backoff: Backoff,
+    pub is_excluded: bool,
+}
+
+pub(super) struct Peer {
+    id: PeerId,
+    config: PeerConfig,
+    pub rails: Vec<Rail>,
+    pub outgoing: BTreeMap<Transfer, Arc<Loan>>,
+    pub incoming: Incoming,
+    /// What is to be said at the end of this turn, and how many lists have been sent.
+    remarks: Vec<Remark>,
+    sent: u64,
+    /// The peer's lists that have not been read, and how many have.
+    unread: BTreeMap<u64, Bytes>,
+    read: u64,
+}
+
+impl Peer {
+    pub fn new(id: PeerId, config: PeerConfig) -> Self {
+        let (outgoing, remarks, sent, unread, read) = Default::default();
+        let rails = (0..config.rails).map(|_| Rail::default()).collect();
+        let incoming = Incoming::new(config.key);
+        Self { id, config, rails, outgoing, incoming, remarks, sent, unread, read }
+    }
+
+    pub fn handle_remarks(&mut self, number: u64, list: Bytes) {
+        if number >= self.read {
+            self.unread.insert(number, list);
+        }
+    }
+
+    pub fn handle_nic<N: LendingNic>(
+        &mut self,
+        now: Time,
+        (rail, id): (usize, QueuePairId),
+        event: NicEvent,
+        cx: &mut Shared<N>,
+    ) {
+        let lane = self.rails.get_mut(rail).and_then(|it| it.lane.as_mut());
+        let Some(lane) = lane.filter(|it| it.id == id) else { return };
+        let take = |segment, bytes| {
+            cx.counters.bytes_received += bytes as u64;
+            self.incoming.handle_completion(segment, bytes)
+        };
+        let outcome = lane.handle_nic((now, self.config.class), event, &mut cx.ports[rail], take);
+        self.follow(now, rail, outcome, cx);
+    }
+
+    /// Ends a stream's transfers, and fences the lanes that hold any of their segments.
+    pub fn withdraw<N: LendingNic>(&mut self, now: Time, stream: u32, cx: &mut Shared<N>) {
+        self.outgoing.retain(|transfer, _| transfer.0 != stream);
+        self.incoming.withdraw(stream);
+        let is_held = |lane: &Lane, _: &_| lane.segments().any(|(it, _)| it.0 == stream);
+        self.close_lanes(now, is_held, cx);
+    }
+
+    pub fn close_lanes<N: LendingNic>(
+        &mut self,
+        now: Time,
+        pick: impl Fn(&Lane, &Port<N>) -> bool,
+        cx: &mut Shared<N>,
+    ) {
+        for rail in 0..self.rails.len() {
+            if self.rails[rail].lane.as_ref().is_some_and(|it| pick(it, &cx.ports[rail])) {
+                self.follow(now, rail, Err(Cause::Displaced), cx);
+            }
+        }
+    }
+
+    /// Follows the NICs' events, so that a completion which has not been read is never a stall.
+    pub fn service<N: LendingNic>(&mut self, now: Time, cx: &mut Shared<N>) {
+        while let Some(list) = self.unread.remove(&self.read) {
+            self.read += 1;
+            for remark in postcard::from_bytes::<Vec<Remark>>(&list).unwrap_or_default() {
+                match remark {
+                    Remark::Fetch(segment) => self.serve(segment, cx),
+                    Remark::Lane(rail, name, says) => self.handle_says(now, (rail, name), says, cx),
+                }
+            }
+        }
+        let is_idle = |lane: &Lane| lane.load() == 0 && now - lane.watch.moved_at > PATIENCE;
+        self.close_lanes(now, |lane, port| port.is_full() && is_idle(lane), cx);
+        self.open_lanes(now, cx);
+        self.grant(now, cx);
+        for rail in 0..self.rails.len() {
+            let query = self.rails[rail].lane.as_mut().and_then(|it| it.poll_query(now));
+            self.follow(now, rail, Ok(query), cx);
+        }
+        if !self.remarks.is_empty() {
+            let list = postcard::to_allocvec(&self.remarks).unwrap_or_default();
+            cx.outputs.push_back((self.id, Output::Note(Note::Remarks(self.sent), list.into())));
+            self.remarks.clear();
+            self.sent += 1;
+        }
+    }
+
+    pub fn next_wake(&self) -> Time {
+        let queries = self.rails.iter().filter_map(|it| it.lane.as_ref()).map(Lane::next_wake);
+        let openings = self.lacking_rails().map(|rail| self.rails[rail].backoff.until);
+        queries.chain(openings).min().unwrap_or(Time::NEVER)
+    }
+
+    /// The rails on which a lane is wanted, and there is none.
+    fn lacking_rails(&self) -> impl Iterator<Item = usize> {
+        let (wanted, rails) = (self.incoming.wanted_rails(), self.rails.iter().enumerate());
+        let lacking = rails.filter(|(_, it)| it.lane.is_none() && !it.is_excluded);
+        lacking.map(|(rail, _)| rail).filter(move |rail| wanted >> rail & 1 == 1)
+    }
+
+    fn open_lanes<N: LendingNic>(&mut self, now: Time, cx: &mut Shared<N>) {
+        let due = self.lacking_rails().filter(|&rail| now >= self.rails[rail].backoff.until);
+        for rail in Vec::from_iter(due) {
+            let psn = (cx.random() >> (u64::BITS - PSN_BITS)) as u32;
+            let (Rail { lane, backoff, .. }, port) = (&mut self.rails[rail], &mut cx.ports[rail]);
+            match port.is_full() {
+                true => _ = backoff.fail(now, &Cause::Displaced),
+                false => *lane = Some(Lane::open(now, (self.id, psn), None, port)),
+            }
+        }
+    }
+
+    fn grant<N: LendingNic>(&mut self, now: Time, cx: &mut Shared<N>) {
+        let load = |rail: &Rail| {
+            rail.lane.as_ref().filter(|it| it.is_proven() && !rail.is_excluded).map(Lane::load)
+        };
+        while let Some((segment, way)) =
+            self.incoming.assign(self.rails.len(), |rail| load(&self.rails[rail]))
+        {
+            match way {
+                Way::Frames => self.remarks.push(Remark::Fetch(segment)),
+                Way::Rail(rail, loan) => {
+                    let Some(lane) = &mut self.rails[rail].lane else { continue };
+                    let outcome = lane.post(now, Some((segment, loan)), &mut cx.ports[rail]);
+                    self.follow(now, rail, outcome, cx);
+                }
+            }
+        }
+    }
+
+    #[allow(unsafe_code)]
+    fn serve<N: LendingNic>(&self, segment @ (transfer, index): Segment, cx: &mut Shared<N>) {
+        // SAFETY: a NIC only reads a loan that is sent.
+        let copy = |loan: &Arc<Loan>| unsafe { loan.read(index, Bytes::copy_from_slice) };
+        if let Some(payload) = self.outgoing.get(&transfer).and_then(copy) {
+            cx.outputs.push_back((self.id, Output::Note(Note::Payload(segment), payload)));
+        }
+    }
+
+    fn handle_says<N: LendingNic>(
+        &mut self,
+        now: Time,
+        (rail, name): (usize, u32),
+        says: Says,
+        cx: &mut Shared<N>,
+    ) {
+        let Some((Rail { lane, .. }, port)) = self.rails.get_mut(rail).zip(cx.ports.get_mut(rail))
+        else {
+            return;
+        };
+        if let (Says::Offer(far, psn), None) = (says, &lane) {
+            return match port.is_full() {
+                true => self.remarks.push(Remark::Lane(rail, name, Says::Closed)),
+                false => *lane = Some(Lane::open(now, (self.id, psn), Some((name, far)), port)),
+            };
+        }
+        let Some(lane) = lane.as_mut().filter(|it| it.name == name) else { return };
+        let outcome = match says {
+            Says::Accept(far) => {
+                lane.connect(far, self.config.class, port);
+                Ok(None)
+            }
+            Says::Grant(None) => lane.post(now, None, port),
+            Says::Grant(Some(segment)) => match self.outgoing.get(&segment.0) {
+                Some(loan) => {
+                    cx.counters.rdma_bytes_sent +=
+                        loan.range(segment.1).map_or(0, |it| it.len() as u64);
+                    lane.post(now, Some((segment, loan.clone())), port)
+                }
+                // Receives are filled in order, so a grant cannot be passed over.
+                None => Err(Cause::Displaced),
+            },
+            Says::Query(number) => Ok(Some(Says::Answer(number))),
+            Says::Answer(number) => lane.handle_answer(number).map(|()| None),
+            Says::Offer(..) | Says::Closed => Err(Cause::Closed),
+        };
+        self.follow(now, rail, outcome, cx);
+    }
+
+    /// Tells the peer what the lane on `rail` has to say, or fences that lane if it has failed.
+    fn follow<N: LendingNic>(
+        &mut self,
+        now: Time,
+        rail: usize,
+        outcome: Result<Option<Says>, Cause>,
+        cx: &mut Shared<N>,
+    ) {
+        let Rail { lane, backoff, .. } = &mut self.rails[rail];
+        if let (Ok(Some(says)), Some(lane)) = (&outcome, &lane) {
+            self.remarks.push(Remark::Lane(rail, lane.name, *says));
+        } else if let Err(cause) = outcome
+            && let Some(lane) = lane.take()
+        {
+            // A gray rail passes its checks, so only a long life clears its record.
+            if now - lane.opened_at > LONGEST_BACKOFF {
+                *backoff = Backoff::default();
+            }
+            cx.counters.frames_rejected += u64::from(cause == Cause::Rejected);
+            cx.counters.queue_pairs_abandoned +=
+                u64::from(lane.is_proven() && cause != Cause::Displaced);
+            self.remarks.push(lane.fence(&mut cx.ports[rail]));
+            if backoff.fail(now, &cause) {
+                cx.outputs.push_back((self.id, Output::Trouble(rail, cause)));
+            }
+        }
+    }
+}
