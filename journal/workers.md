@@ -69,7 +69,7 @@ no design can give back memory that is being read. Pieces are copies, so no NIC 
 ## The driver's side
 
 - **How many.** `GRAYWIRE_WORKERS` says, and counts the engine's thread too. The least that any rank gives goes in the roster, since all must deal alike, and a replacement keeps to it.
-  The default is 1, [for now](#why-they-are-off-by-default).
+  The default is a rank's cores, divided by the ranks that have the same ones, up to 8.
 - **Sockets.** A worker has a socket on every rail, whose ports its rank's contact names. One port for all threads, steered by `SO_REUSEPORT` and a filter, would spare the roster.
   But a NIC's receive offload merges datagrams that have the same ports, and would hand two workers' to one.
 - **One window for each NIC.** The threads' carriers on a NIC share the coupled window's controller. It takes all their acknowledgements, and each busy thread may use an equal part. No thread waits for its lock.
@@ -109,7 +109,7 @@ Workers and trains together, through PyTorch, with three threads and the rivals 
 
 The aim is 2.0, and 0.6 of the processor time.
 
-## Why they are off by default
+## Workers on a full link
 
 The first default was each rank's cores, divided by the ranks that had the same ones, up to 8. It was measured on a full link only afterwards, by `benchmarks/direct-links/beside_tcp.py --where switch`, with 8 threads:
 
@@ -120,11 +120,29 @@ The first default was each rank's cores, divided by the ranks that had the same 
 
 With one worker, and trains, TCP kept 79 (78 to 82) and 381 (304 to 411) Mbit/s in a later run beside other races. That is 41% and 46% of what the link carried, against 45% and 49% before.
 
-So sharing the window's controller is not enough, though a test in virtual time (`transport/tests/threads.rs`) had passed. The causes have not been traced. From the code, there are two suspects:
+So sharing the window's controller is not enough, though a test in virtual time (`transport/tests/threads.rs`) had passed. Four things were tried. The machine was crowded, with
+a third to a half of its processor time stolen, so each row gives one thread's figure from the same minutes. All are at 200 Mbit/s with a queue of 256 KB, and 8 threads.
 
-- A thread's part is the window divided by the threads that are busy *at that moment*. One that starts alone takes all of it, the next half, and so on. The test has them take turns frame by frame, which hides that.
-  The threads should count what they all await, and send only while that total is under the window.
-- A worker polls for 400 µs after any input unless it sees a standing queue. It should earn its polling by work, as the engine's driver does.
+| Step | TCP's Mbit/s | With one thread | % of a core | With one thread | Runs |
+|---|--:|--:|--:|--:|--:|
+| As it was | 27 | 93 | 101 | 43 | 1 |
+| One throttle for each path, whose growth and floors are divided. Workers earn their polling, and batch input | 36 | 93 | 90 | 43 | 1 |
+| The NIC's window bounds what all threads await | 40 | 85 | 94 | 40 | 1 |
+| So does each path's, in place of the division | 57, 28, 14 (as it was: 34, 21, 19) | 86, 64, 54 | 113, 91, 76 | 42, 29, 19 | 3 |
+| Workers stay in reserve on a slow link | 68 | 67 | 28 | 25 | 1 |
+
+**The first guess was wrong.** It was that threads overshoot the NIC's window as they start. A trace showed that window itself at 300 KB, against 40 KB with one thread. It answers to the least queueing of a round trip.
+One thread often sends a whole round to one port, and eight never do.
+
+**Sharing windows is right, and not enough.** In virtual time it took TCP's share of a short queue from 29% to over a third. But 24 flows into one port must each be allowed a few frames, or no
+acknowledgement would wake their threads, and that is more than such a link's whole window. They also send smaller packets and wake eight times as often.
+
+**So a slow link gets one thread.** Ranks must deal alike, so the root decides, and a re-plan tells the others. It does so once it has sent 4 MiB in 10 ms with no standing queue, and never goes back.
+So a job's first large call has one thread, and a job that never sends so much at once has no use for its workers. Two other designs were not built. If threads took turns at a NIC, the scheduler would take the waits for a slow rail.
+If workers handed their pieces to the engine's sockets, no agreement would be needed, but a second kind of flow control would.
+
+Some of TCP's losses in this benchmark are not the job's doing. A veth leaves a packet with the core that drained the queue before it, so busy cores reorder a flow: `ss` showed 347 of 386 repeats to have been needless,
+with no drop. `--in-order` ends that. It changed none of the conclusions, and the table is without it.
 
 ## What comes next
 

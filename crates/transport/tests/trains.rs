@@ -103,3 +103,35 @@ fn replayed_trains_deliver_nothing_twice_and_cost_nothing() {
     });
     assert_eq!(sent, honest);
 }
+
+/// Whole trains of any shape, with the right stream and number, so that only the tag refuses them.
+#[test]
+fn trains_of_absurd_shapes_change_nothing() {
+    // Where a first frame has its index, its three sizes and its payload.
+    let (index_at, sizes_at, payload_at) = (14, 27, 99);
+    let (mut random, mut forged_trains) = (fastrand::Rng::with_seed(1), 0);
+    let (honest, _) = transfer(1000, |frame| vec![frame]);
+    let (sent, _) = transfer(1000, |frame| {
+        if FrameKind::of(&frame) != Some(FrameKind::Train) || frame[index_at..][..2] != [0, 0] {
+            return vec![frame];
+        }
+        let mut size =
+            || random.choice([0, 1, 2, 63, 1326, 4000, 65_535, 1 << 18, u32::MAX]).unwrap();
+        let (body, first, each) = (size(), size() as u16, size() as u16);
+        let mut header = frame[..payload_at].to_vec();
+        let sizes = [&body.to_le_bytes()[..], &first.to_le_bytes(), &each.to_le_bytes()];
+        header[sizes_at..][..8].copy_from_slice(&sizes.concat());
+        let (mut frames, mut left) = (Vec::new(), body as usize);
+        for index in 0..70_u16 {
+            let bytes = left.min(if index == 0 { first } else { each }.into());
+            left -= bytes;
+            header[index_at..][..2].copy_from_slice(&index.to_le_bytes());
+            frames.push([&header[..], &vec![0; bytes], &frame[frame.len() - 4..]].concat());
+            header.truncate(index_at + 2);
+        }
+        forged_trains += 1;
+        frames.push(frame);
+        frames
+    });
+    assert!(sent == honest && forged_trains > 900);
+}
