@@ -21,8 +21,8 @@ Of 13 such scripts in `test_train_callbacks.py`, none was refused.
 | | Scripts of the 13 | Cost |
 |---|---|---|
 | `Library.impl` and `Library.fallback`, through which all of `torch.library` goes, note each kernel. The dispatcher cannot list them | 9 | Two methods are wrapped when PyTorch is imported |
-| A search of the trusted packages' globals, which stops at the first object of anybody else's | 2 | About one garbage collection: 0.25 s, or 0.45 s with Transformers. It is repeated in recoveries only if it found something |
-| An operator with a native kernel that is not PyTorch's is refused once it is called, and a native function if it is reached | 2 | 0.3 s once in a process, to read the dispatcher's account of 3,700 operators |
+| A search of the trusted packages' globals, which stops at the first object of anybody else's | 2 | About one garbage collection: 0.25 s, or 0.45 s with Transformers. A recovery repeats it only if the snapshot says that it found something |
+| An operator with a native kernel that is not PyTorch's is refused once it is called, and a native function if it is reached | 2 | 0.3 s once in a run, to read the dispatcher's account of 3,700 operators |
 
 A native operator is not refused merely for being loaded, since Transformers imports torchvision wherever that is installed.
 
@@ -30,5 +30,6 @@ A native operator is not refused merely for being loaded, since Transformers imp
 
 - The first search followed every reference. It met 334,000 objects in 1.6 s, and `typing`'s registry led it to packages that no step uses.
   It now enters only the trusted packages' own classes, and of a function only the closure.
+- Each replacement made both searches at first, which added a second to each recovery.
 - A library's logger holds the standard error, which may be an object of anybody's. Streams and log handlers end the search.
 - `register_autograd` keeps its function in a class that PyTorch generates, which passed for PyTorch's own.

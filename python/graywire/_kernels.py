@@ -16,8 +16,10 @@ _AGENTS = ("torch.library", "torch._library", "torch._custom_op", "functools", _
 
 #: For each live library: its kernels, each with the name of the module that registered it.
 noted: weakref.WeakKeyDictionary[Any, list[tuple[str, Any]]] = weakref.WeakKeyDictionary()
-#: The operators that had a Python kernel before the notes began.
-missed = {"::".join(it.split("/")[:2]) for it in torch.library._impls}
+#: As it is under TORCH_DEVICE_BACKEND_AUTOLOAD=0.
+_is_late = not getattr(torch.__spec__, "_initializing", False)
+#: The operators that may have a Python kernel which is neither noted nor PyTorch's own.
+missed = {"::".join(it.split("/")[:2]) for it in torch.library._impls if _is_late}
 
 
 def _noting(register: Any) -> Any:

@@ -133,8 +133,9 @@ class _Training:
         self.outer: Seal | None = None
         #: The undeclared values that the last ``build`` made.
         self.constants: dict[str, str] = {}
-        #: Whether the libraries' globals may hold others' code. A search takes 0.3 s.
-        self.is_patched = True
+        #: Whether the libraries' globals hold others' code, and the operators that cannot be looked
+        #: into. To find out takes most of a second, so snapshots tell a replacement.
+        self.survey: Stream = []
         self.furthest, self.failures = -1, 0
 
     def run(self, most_retries: int) -> Run:
@@ -179,7 +180,7 @@ class _Training:
                 _raise_if_failed()
                 try:
                     complaint = "" if at == check != due and at < self.steps else seal.broken()
-                    streams = [self.origin, *declared.save(seal)]
+                    streams = [self.origin, self.survey, *declared.save(seal)]
                 except state.Unsaved as error:
                     complaint = complaint or str(error)
                 table, costs = snapshots.meet(at, streams, complaint, (paused, stepped, count))
@@ -215,13 +216,15 @@ class _Training:
         self.origin = [it.copy() for it in saved[0]] if saved else self.origin
         run, complaint = self.rebuild()
         declared = state.State(run.state)
-        patches = callbacks.held_by_libraries() if self.is_patched else []
-        self.is_patched = bool(patches)
+        is_patched, unseen = unpack(saved[1]) if saved else (True, callbacks.unseen_operators())
+        patches = callbacks.held_by_libraries() if is_patched else []
+        self.survey = pack((bool(patches), unseen))
+        roots = {"step": run.step, "": callbacks.Operators(unseen)}
         # The seal comes first, since neither `start` nor a load may change what is not declared.
-        seal = Seal({"step": run.step}, run.ignore, declared, self.outer, patches)
+        seal = Seal(roots, run.ignore, declared, self.outer, patches)
         complaint = complaint or seal.remade(self.constants)
         if known := self.snapshots.record:
-            at, complaint = known.step, complaint or _load(declared, seal, saved[1:])
+            at, complaint = known.step, complaint or _load(declared, seal, saved[2:])
             _log.info("replaying from step %d", at)
         elif not isinstance(at := run.start(), int) or at < 0:
             raise TypeError(f"`start` must return the first step's number, and not {at!r}")

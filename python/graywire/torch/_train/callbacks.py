@@ -65,12 +65,16 @@ def held_by_libraries() -> list[tuple[str, Any]]:
     return [(module, it) for module, it in found if packages[id(it)] not in imported]
 
 
+def unseen_operators() -> list[str]:
+    return sorted(filter(_is_unseen, torch._C._dispatch_get_all_op_names()))
+
+
 class Operators:
     """Watches the operators that have a kernel which cannot be looked into, as a native one is."""
 
-    def __init__(self) -> None:
+    def __init__(self, unseen: list[str]) -> None:
         self._known, self._called = set(torch._C._dispatch_get_all_op_names()), set[str]()
-        for name in filter(_is_unseen, self._known):
+        for name in unseen:
             namespace, _, short = name.partition(".")[0].partition("::")
             if namespace == "aten":
                 # PyTorch calls its own operators from C++.

@@ -13,7 +13,6 @@ import numpy as np
 import torch
 from torch.nn import Module
 
-from graywire.torch._train.callbacks import Operators
 from graywire.torch._train.parts import OPAQUE, Inspector, Settings, is_machinery, is_value
 from graywire.torch._train.pieces import local
 from graywire.torch._train.state import State
@@ -49,7 +48,7 @@ class Seal:
         self.seen: dict[int, Any] = (
             self.ignored | {id(it): it for it in declared} | (outer.seen if outer else {})
         )
-        roots = self.state.objects | roots | {"": Operators() if outer else Settings()}
+        roots = self.state.objects | roots | ({} if outer else {"": Settings()})
         self.made = self.walk(roots, self.seen, self.inspector)
         others = (it for module, it in held if not is_trusted(module, self.names))
         roots = {f"<a library's {type(it).__name__} {at}>": it for at, it in enumerate(others)}
