@@ -1,6 +1,6 @@
 # Z1002: On busy cores, `train` spends all its retries on one fault
 
-**State:** open.
+**State:** partly mended. Its likely cause is gone, but the trial has not been repeated.
 
 **Found by.** The outside check's `torch-trains`, with seed 1010802. Four ranks shared two cores of a virtual machine that was short of processor time, and the deadline was 1 s.
 
@@ -9,8 +9,8 @@ With the failures before the loss, that spent `most_retries`, and `train` raised
 
 **Cause.** Not traced. Each rank runs `gc.collect()` just before `build`, and nothing brings the ranks together again before `build`'s first collective. So a difference in that work counts against the caller's deadline, which [may have been halved](Z1001-a-halved-deadline-blames-a-healthy-rank.md).
 
-**Fix.** None yet. Use a longer `timeout`. `train` could have the ranks meet after its own work, with the join timeout.
+**Fix.** The ranks meet, with the join timeout, before `build` and again after the seal and the load.
 
-**Test.** `audit/check/run --only torch-trains` on two busy cores. The check reports it as new.
+**Test.** `test_a_rank_that_is_slow_at_trains_own_work_fails_no_call` in `python/tests/test_train.py`, and `audit/check/run --only torch-trains` on two busy cores. The check reports it as new.
 
 **Cost.** The job ends with an error. No weight is wrong.

@@ -1,6 +1,8 @@
 """`graywire.torch.train` through faults, under DDP, FSDP2 and HSDP."""
 
 import contextlib
+import functools
+import gc
 import importlib
 import sys
 import time
@@ -420,3 +422,19 @@ def test_retries_outlast_deadlines_that_a_wait_for_a_core_has_shortened(job, tmp
             return "gave up"
 
     assert job.run(main) == ["gave up" if is_endless else 42] * 2
+
+
+def test_a_rank_that_is_slow_at_trains_own_work_fails_no_call(job, tmp_path):
+    job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "4"
+
+    def main():
+        if init() == 1:
+            gc.collect = functools.partial(time.sleep, 6)
+
+        def build():
+            dist.barrier()
+            return Run(abs, {})
+
+        train(build, 4, memory=tmp_path, most_retries=1)
+
+    job.run(main)

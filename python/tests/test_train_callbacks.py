@@ -14,8 +14,9 @@ from graywire.torch import Run
 
 #: Each case is an installed package, whose operator or patch a step first uses at step 9.
 HEAD = """
-import functools, torch
+import builtins, contextlib, functools, torch
 from torch import library
+from unittest import mock
 NAME, SCHEMA = __name__ + "::gain", "(Tensor x) -> Tensor"
 class Meter:
     def __init__(self): self.calls = 0
@@ -23,6 +24,8 @@ class Meter:
         self.calls += 1
         return x * self.calls
 meter, table = Meter(), {"gain": {"calls": 0}}
+undo = contextlib.ExitStack()
+def patch(owner, name, it): undo.enter_context(mock.patch.object(owner, name, it))
 def count(table, x):
     table["gain"]["calls"] += 1
     return x * table["gain"]["calls"]
@@ -53,8 +56,23 @@ REFUSED = {
         "it = library.Library(__name__, 'DEF'); it.define('gain' + SCHEMA); it.impl('gain', meter)",
         CHANGED,
     ),
-    "a_patched_function": ("pure(); torch.nn.functional.softsign = lambda x: meter(x)", CHANGED),
-    "a_patched_class": ("pure(); torch.nn.Softsign.forward = lambda _, x: meter(x)", CHANGED),
+    "a_patched_function": ("pure(); patch(torch.nn.functional, 'softsign', meter)", CHANGED),
+    "a_patched_class": (
+        "pure(); patch(torch.nn.Softsign, 'forward', lambda _, x: meter(x))",
+        CHANGED,
+    ),
+    "a_patched_builtin": ("pure(); patch(builtins, 'ascii', meter)", CHANGED),
+    "a_hook_on_saved_tensors": (
+        "pure(); undo.enter_context(torch.autograd.graph.saved_tensors_hooks(meter, torch.clone))",
+        CHANGED,
+    ),
+    "a_mode": (
+        "class Mode(torch.overrides.TorchFunctionMode):\n"
+        " def __torch_function__(_, f, t, a=(), k={}):\n"
+        "  return meter(*a) if f is torch.nn.functional.softsign else f(*a, **k)\n"
+        "pure(); undo.enter_context(Mode())",
+        CHANGED,
+    ),
     "native": ("torch.ops.load_library(__file__[:-9] + 'counting.so')", "`native::gain` is an op"),
     "a_native_function": (
         "from counting import tick; impl(lambda x: x * tick())",
@@ -83,18 +101,16 @@ PyMODINIT_FUNC PyInit_counting() { return PyModule_Create(&counting); }
 
 
 def script_of(name, ignore):
-    softsign, forward = torch.nn.functional.softsign, torch.nn.Softsign.forward
-
     def script(trip):
-        if name not in sys.modules:
-            torch.nn.functional.softsign, torch.nn.Softsign.forward = softsign, forward
+        for other in sys.modules.keys() & REFUSED.keys():
+            sys.modules[other].undo.close()
         importlib.import_module(name)
 
         def build():
             def step(n):
                 x = getattr(torch.ops, name).gain(weight) if n >= 9 else weight
                 (torch.nn.Softsign()(x) if n >= 9 else x).sum().backward()
-                trip("end", n)
+                ascii(n), trip("end", n)
 
             weight = torch.ones(2, 1, requires_grad=True)
             return Run(step, {"weight": weight}, ignore=ignore)

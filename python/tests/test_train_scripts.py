@@ -8,10 +8,12 @@ import dataclasses
 import functools
 import io
 import itertools
+import logging
 import os
 import random
+import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -47,6 +49,14 @@ class Applying(nn.Module):
 @dataclasses.dataclass
 class Progress:
     seen: int = 0
+
+
+class Base:
+    pass
+
+
+class Derived(Base):
+    count = 0
 
 
 def make_model():
@@ -364,6 +374,82 @@ def declared_state_holds_a_view_of_a_gradient(run, model):
     return at(0, lambda: notes.update(last=it.grad.detach()))
 
 
+@refused("the gradients' memory")
+def gradients_are_views_of_a_declared_tensor(run, model):
+    run.state |= {"flat": (flat := torch.zeros(2)), "it": (it := torch.ones(1, requires_grad=True))}
+    it.grad = flat[1:]
+    return lambda n: None
+
+
+@refused("part.<memory>` is not brought back")
+def an_optimizer_keeps_a_view(run, model):
+    state = run.state["optimizer"].state
+    return at(1, lambda: state[model[0].bias].update(flat=(it := torch.ones(2)), part=it[1:]))
+
+
+@refused("momentum_buffer.age` is not brought back")
+def a_momentum_has_an_attribute(run, model):
+    state = run.state["optimizer"].state
+    return at(1, lambda: setattr(state[model[0].bias]["momentum_buffer"], "age", 1))
+
+
+@refused("optimizers' settings")
+def an_optimizers_group_shares_a_list(run, model):
+    run.state["notes"] = {"stages": run.state["optimizer"].param_groups[0].setdefault("stages", [])}
+    return lambda n: None
+
+
+@refused("`it.stride()` has changed")
+def a_declared_tensor_is_transposed(run, model):
+    run.state["it"] = it = torch.ones(2, 2)
+    return at(5, lambda: it.t_() is None)
+
+
+@refused("`calls.0` has changed")
+def only_an_autograd_node_holds_a_hook(run, model):
+    calls, edge = [], torch.autograd.graph.get_gradient_edge(model[0].bias)
+    edge.node.register_prehook(lambda _: calls.append(0))
+    return lambda n: None
+
+
+@refused("`log.best` has changed")
+def a_logger_has_an_attribute(run, model):
+    log = logging.getLogger("a_logger_has_an_attribute")
+    return at(5, lambda: setattr(log, "best", 1))
+
+
+@refused("`validate.best` has changed")
+def a_decorated_function_has_an_attribute(run, model):
+    validate = torch.no_grad()(lambda: setattr(validate, "best", 1))
+    return lambda n: n == 5 and validate()
+
+
+@refused("`calls.0` has changed")
+def a_dictionarys_factory_counts(run, model):
+    calls = []
+    table = defaultdict(lambda: calls.append(0))
+    return lambda n: table[0] or table.clear()
+
+
+@refused("`Derived.count` has changed")
+def a_class_is_found_as_a_subclass(run, model):
+    return at(5, lambda: setattr(Base.__subclasses__()[0], "count", 1))
+
+
+@refused("the thread `feeder`")
+def a_thread_fills_a_list(run, model):
+    box, has_begun = [], threading.Event()
+    feed = lambda: has_begun.set() or threading.Event().wait() or box  # noqa: E731
+    threading.Thread(target=feed, name="feeder", daemon=True).start()
+    has_begun.wait()
+    return lambda n: len(box)
+
+
+@refused("cudnn_benchmark()` has changed")
+def a_backends_flag(run, model):
+    return at(5, lambda: setattr(torch.backends.cudnn, "benchmark", True))
+
+
 @refused("`count` cannot be saved", "has no `state_dict`")
 def a_number_is_declared(run, model):
     run.state["count"] = 0
@@ -537,6 +623,14 @@ def a_variable_and_the_environment_are_ignored_by_name(run, model):
         began, os.environ["LAST_STEP"] = time.time(), str(n)
 
     return log
+
+
+@kept
+def an_optimizers_setting_is_a_list_from_a_configuration(run, model):
+    log, config = logging.getLogger("configured"), {"betas": [0.9, 0.95]}
+    run.state["head"] = head = nn.Linear(1, 1)
+    run.state["other"] = other = torch.optim.Adam([{"params": head.parameters(), **config}])
+    return lambda n: log.info("%s", config) or head(torch.ones(1)).backward() or other.step()
 
 
 @kept

@@ -223,6 +223,8 @@ class _Training:
         # The seal comes first, since neither `start` nor a load may change what is not declared.
         seal = Seal(roots, run.ignore, declared, self.outer, patches)
         complaint = complaint or seal.remade(self.constants)
+        # Later, a thread may be one that a step has started to write a checkpoint.
+        complaint = complaint or ("" if self.furthest >= 0 else seal.shared_with_a_thread())
         if known := self.snapshots.record:
             at, complaint = known.step, complaint or _load(declared, seal, saved[2:])
             _log.info("replaying from step %d", at)

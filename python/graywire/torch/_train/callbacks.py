@@ -10,9 +10,14 @@ import os
 import re
 import sys
 import types
+import weakref
+from collections.abc import Container
 from typing import Any
 
 import torch
+from torch.autograd.function import _HookMixin
+from torch.overrides import _get_current_function_mode_stack
+from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
 from graywire import _kernels
 from graywire.torch._train.trust import PACKAGES, is_trusted
@@ -24,6 +29,19 @@ _TORCH = os.path.dirname(torch.__file__) + "/"
 _ENDS = types.ModuleType, types.FrameType, logging.Filterer, io.IOBase
 #: The compiler holds only what it has met in steps, those of earlier builds among them.
 _COMPILER = "torch._dynamo", "torch._inductor", "torch._functorch", "torch.fx", "torch._guards"
+
+#: The tables of hooks of autograd's nodes, which a node does not show.
+_node_hooks: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
+
+
+def _note_hook(table: Any, hook: Any, register: Any = _HookMixin._register_hook) -> Any:
+    table, handle = register(table, hook)
+    if is_foreign(hook):
+        _node_hooks[id(table)] = table
+    return table, handle
+
+
+_HookMixin._register_hook = staticmethod(_note_hook)  # type: ignore[method-assign, assignment]
 
 
 def kernels() -> list[tuple[str, Any]]:
@@ -70,10 +88,14 @@ def unseen_operators() -> list[str]:
 
 
 class Operators:
-    """Watches the operators that have a kernel which cannot be looked into, as a native one is."""
+    """Watches the operators that have a kernel which cannot be looked into, as a native one is.
+
+    It also stands for the modes and hooks through which operators pass.
+    """
 
     def __init__(self, unseen: list[str]) -> None:
         self._known, self._called = set(torch._C._dispatch_get_all_op_names()), set[str]()
+        self._tables = dict(_node_hooks)
         for name in unseen:
             namespace, _, short = name.partition(".")[0].partition("::")
             if namespace == "aten":
@@ -89,6 +111,18 @@ class Operators:
         """Those that were loaded too late to be watched count too."""
         late = filter(_is_unseen, set(torch._C._dispatch_get_all_op_names()) - self._known)
         return sorted(it.partition(".")[0] for it in (*self._called, *late))
+
+    def hooks(self) -> dict[str, list[Any]]:
+        if len(_node_hooks) > len(self._tables):
+            # A past step's graph may be garbage.
+            gc.collect()
+        return {
+            "mode": _get_current_function_mode_stack() + _get_current_dispatch_mode_stack(),
+            "saved tensors' hook": [
+                *(torch._C._autograd._top_saved_tensors_default_hooks(True) or ())
+            ],
+            "autograd node's hooks": list(_node_hooks.values()),
+        }
 
     def _note(self, name: str, operator: Any, call: Any, /, *arguments: Any, **options: Any) -> Any:
         self._called.add(name)
@@ -112,6 +146,11 @@ def _sources() -> str:
     """Where PyTorch was compiled."""
     sites = _SITE.findall(torch._C._dispatch_dump("aten::relu"))
     return str(next(it for it in sites if "VariableType" in it).rpartition("torch/csrc/")[0])
+
+
+def is_foreign(it: Any, ignored: Container[str] = ()) -> bool:
+    module = _module_of(it)
+    return _is_foreign(module) and not (is_trusted(module, ignored) or issubclass(type(it), _ENDS))
 
 
 def _module_of(it: Any) -> str:

@@ -1,5 +1,6 @@
 """Lists the parts of any object, so that a change to one of them shows."""
 
+import builtins
 import collections
 import contextlib
 import dis
@@ -9,6 +10,7 @@ import io
 import logging
 import os
 import pathlib
+import re
 import sys
 import threading
 import types
@@ -23,7 +25,7 @@ from torch.nn import Module
 from torch.optim import Optimizer
 
 from graywire import Communicator
-from graywire.torch._train.callbacks import Operators, kernels
+from graywire.torch._train.callbacks import Operators, is_foreign, kernels
 from graywire.torch._train.pieces import local, name_of, pack
 from graywire.torch._train.state import State, is_loader, numpys_state
 from graywire.torch._train.trust import is_trusted
@@ -37,7 +39,7 @@ _VALUES |= {torch.dtype, torch.device, torch.Size, *np.ScalarType} - {memoryview
 #: These hold nothing of the training's from one step to the next.
 _MACHINERY = (
     *(dist.ProcessGroup, dist.DeviceMesh, dist.Store, dist.Reducer, dist.Logger, Communicator),
-    *(logging.Logger, type(threading.Lock()), type(threading.RLock()), types.CodeType),
+    *(type(threading.Lock()), type(threading.RLock()), types.CodeType),
     *(types.GetSetDescriptorType, types.MemberDescriptorType, types.WrapperDescriptorType),
     *(types.MethodDescriptorType, types.ClassMethodDescriptorType, torch.Stream),
     *(torch.library.Library, torch._ops.OperatorBase, torch._ops.OpOverloadPacket),
@@ -57,6 +59,17 @@ _NOISE = {"_abc_impl", "__slotnames__", "__annotations__", "_opt_called", "_has_
 _NOISE |= {"_lazy_init_ran", "_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}
 _NOISE |= {"modules_buffers", "named_module_buffers", "_static_graph_delay_allreduce_enqueued"}
 _NOISE |= {"_module_parameters", "_dynamo_static_input_type"}
+_LOGGING = {*vars(logging.Logger("")), "manager"}
+_FLAG = r"_get_(cudnn|cublas|mkldnn|\w+_sdp)_(enabled|benchmark|deterministic|allow_.*)"
+_SETTINGS = "get_default_dtype get_default_device is_grad_enabled get_num_threads"
+_SETTINGS += " are_deterministic_algorithms_enabled get_float32_matmul_precision"
+_GETTERS = {f"torch.{it}()": getattr(torch, it) for it in _SETTINGS.split()}
+_GETTERS |= {f"torch._C.{k}()": v for k, v in vars(torch._C).items() if re.fullmatch(_FLAG, k)}
+_GETTERS |= {"os.getcwd()": os.getcwd} | {
+    f"torch.{it}({device!r})": functools.partial(getattr(torch, it), device)
+    for it in ("is_autocast_enabled", "get_autocast_dtype")
+    for device in ("cpu", "cuda")
+}
 
 
 class Settings:
@@ -69,12 +82,10 @@ class Settings:
             for name, value in sorted(os.environ.items())
             if name not in ignored and not name.startswith(("TORCHINDUCTOR_", "TRITON_"))
         }
-        names = "get_default_dtype get_default_device is_grad_enabled get_num_threads"
-        names += " are_deterministic_algorithms_enabled get_float32_matmul_precision"
-        for name in names.split():
-            # PyTorch's newer settings of precision make the last one raise.
-            with contextlib.suppress(RuntimeError):
-                parts[f"$torch.{name}()"] = getattr(torch, name)()
+        for name, get in _GETTERS.items():
+            # PyTorch's newer settings of precision make the getters of the older ones raise.
+            with contextlib.suppress(RuntimeError, OSError):
+                parts[f"${name}"] = repr(get())
         for module in "torch.nn.modules.module", "torch.optim.optimizer":
             items = vars(sys.modules[module]).items()
             parts |= {
@@ -88,7 +99,8 @@ class Inspector:
         """One that ``is_inside`` looks at objects that save themselves."""
         self.ignored = ignored
         self.saved, self.is_inside = state.saved, is_inside
-        self.tensors = set(map(id, state.tensors))
+        if is_inside:
+            self.saved = self.saved | dict.fromkeys(map(id, state.moments()), ("_local_tensor",))
         self.loaders = {name: it for name, it in state.selves.items() if is_loader(it)}
 
     def parts(self, it: Any) -> dict[Any, Any]:
@@ -116,9 +128,9 @@ class Inspector:
             return dict(it.parts(self.ignored))
         if kind is Operators:
             unseen = (x for x in it.called() if self.ignored.isdisjoint((x, x.partition(":")[0])))
-            others = (x for module, x in kernels() if not self._is_trusted(module))
+            held = it.hooks() | {"kernel": [x for by, x in kernels() if not self._is_trusted(by)]}
             calls: dict[Any, Any] = {OPAQUE: f"`{x}` is an operator" for x in unseen}  # noqa: B035
-            return calls | {f"$<kernel {at} of torch.library>": x for at, x in enumerate(others)}
+            return calls | {f"$<{k} {at}>": x for k in held for at, x in enumerate(held[k])}
         if issubclass(kind, types.ModuleType):
             return {} if self._is_trusted(it.__name__) else _globals(vars(it), None)
         if issubclass(kind, type):
@@ -144,7 +156,7 @@ class Inspector:
         if self.is_inside and kind.__module__ == torch.amp.GradScaler.__module__:
             # It makes its tensors at its first use, from the numbers that were loaded.
             return dict(it.state_dict())
-        saved = self.saved.get(id(it), ())
+        saved = _LOGGING if issubclass(kind, logging.Logger) else self.saved.get(id(it), ())
         attributes = dict(vars(it)) if kind.__dictoffset__ else {}
         for name, slot in _slots(kind):
             with contextlib.suppress(AttributeError):
@@ -155,8 +167,9 @@ class Inspector:
     def _native_parts(self, it: Any, kind: Any) -> dict[Any, Any]:
         if isinstance(it, torch.Tensor):
             hooks = {"hooks": it._backward_hooks, "late_hooks": it._post_accumulate_grad_hooks}
-            if id(it) in self.tensors:
-                return hooks | {"shape": it.shape, "dtype": it.dtype}
+            if id(it) in self.saved:
+                strides = it.layout == torch.strided and not self.is_inside and repr(it.stride())
+                return hooks | {"shape": it.shape, "dtype": it.dtype, "stride()": strides}
             return (
                 hooks
                 | _digest(None if it.is_meta else local(it))
@@ -176,6 +189,8 @@ class Inspector:
             return {"params": repr(groups)} if id(it) in self.saved else {}
         if isinstance(it, FSDPModule):
             return _held_by_fsdp(it)
+        if isinstance(it, collections.defaultdict):
+            return _members(it) | {"<default_factory>": it.default_factory}
         if isinstance(it, dict | list | tuple | set | frozenset | collections.deque):
             return _members(it)
         if not (natives := _native_bases(kind)):
@@ -192,12 +207,18 @@ class Inspector:
             with contextlib.suppress(ValueError):
                 parts[f"${name}"] = cell.cell_contents
         if self._is_trusted(function.__globals__.get("__name__")):
-            return parts
+            # A library's decorator passes for the function that it wraps.
+            return parts | ({} if self._is_trusted(function.__module__) else vars(function))
         names, imports = _names_in(function.__code__)
+        parts |= _globals(function.__globals__, names)
+        for module in builtins, *(it for it in parts.values() if type(it) is types.ModuleType):
+            if is_trusted(module.__name__):
+                named = _globals(vars(module), words_in(function.__code__))
+                parts |= {k: v for k, v in named.items() if is_foreign(v, self.ignored)}
         for name in sorted({*imports, *(_own_modules() if _ANY in imports else ())} - {_ANY}):
             package = (name or function.__globals__["__package__"]).partition(".")[0]
             parts |= {} if self._is_trusted(package) else {f"${package}": sys.modules.get(package)}
-        return parts | _members(vars(function)) | _globals(function.__globals__, names)
+        return parts | _members(vars(function))
 
 
 def is_value(it: Any) -> bool:
@@ -264,6 +285,13 @@ def _held_by_fsdp(layer: FSDPModule) -> dict[Any, Any]:
 
 
 @functools.lru_cache(4096)
+def words_in(code: types.CodeType) -> frozenset[str]:
+    """The names of the globals and attributes that this code uses."""
+    inner = (words_in(it) for it in code.co_consts if isinstance(it, types.CodeType))
+    return frozenset(code.co_names).union(*inner)
+
+
+@functools.lru_cache(4096)
 def _names_in(code: types.CodeType) -> tuple[frozenset[str] | None, tuple[str, ...]]:
     """The globals that this code names, or ``None`` if it can reach any; and what it imports."""
     codes, names, imports = [code], set(), set()
@@ -276,8 +304,8 @@ def _names_in(code: types.CodeType) -> tuple[frozenset[str] | None, tuple[str, .
                 imports.add("" if is_relative else it.argval)
             elif it.opname.endswith(("_GLOBAL", "_NAME")):
                 names.add(it.argval)
-    is_any = names & {"globals", "eval", "exec"} or ("sys" in names and "modules" in code.co_names)
-    if {"import_module", "__import__"} & {it for each in codes for it in each.co_names}:
+    is_any = names & {"globals", "eval", "exec"} or ("sys" in names and "modules" in words_in(code))
+    if {"import_module", "__import__"} & words_in(code):
         imports.add(_ANY)
     return None if is_any else frozenset(names), tuple(sorted(imports))
 

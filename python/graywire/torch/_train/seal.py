@@ -4,8 +4,13 @@ Nothing is copied, rolled back or sent. What cannot be looked into is refused.
 """
 
 import collections
+import logging
 import operator
 import random
+import sys
+import threading
+import traceback
+import types
 from collections.abc import Sequence
 from typing import Any
 
@@ -13,13 +18,22 @@ import numpy as np
 import torch
 from torch.nn import Module
 
-from graywire.torch._train.parts import OPAQUE, Inspector, Settings, is_machinery, is_value
+from graywire.torch._train.callbacks import is_foreign
+from graywire.torch._train.parts import (
+    OPAQUE,
+    Inspector,
+    Settings,
+    is_machinery,
+    is_value,
+    words_in,
+)
 from graywire.torch._train.pieces import local
 from graywire.torch._train.state import State
 from graywire.torch._train.trust import is_trusted
 
 _REMEDY = "or name it in `ignore` if no weight depends on it"
 _ABSENT = object()
+_CODE = type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, logging.Logger
 #: Each object that has been reached: its path, itself and its parts.
 Views = list[tuple[str, Any, dict[Any, Any]]]
 
@@ -50,10 +64,45 @@ class Seal:
         )
         roots = self.state.objects | roots | ({} if outer else {"": Settings()})
         self.made = self.walk(roots, self.seen, self.inspector)
+        reached = list(self.seen.values())
+        codes = (it.__code__ for it in reached if type(it) is types.FunctionType and is_foreign(it))
+        if any("__subclasses__" in words_in(it) for it in codes):
+            kinds = [it for it in reached if issubclass(type(it), type) and is_foreign(it)]
+            for kind in kinds:
+                kinds += type.__subclasses__(kind)
+            held = [*held, *((it.__module__, it) for it in kinds)]
         others = (it for module, it in held if not is_trusted(module, self.names))
         roots = {f"<a library's {type(it).__name__} {at}>": it for at, it in enumerate(others)}
         self.views = self.made + self.walk(roots, self.seen, self.inspector)
         self.arrays = list(filter(_address, self.seen.values()))
+        # A load must not part an optimizer's setting from the constant that it is.
+        sealed = self.seen.keys() - self.ignored.keys()
+        self.state.known += [it for it in self.state.settings() if id(it) in sealed]
+
+    def shared_with_a_thread(self) -> str:
+        """A thread's variables cannot be seen, and whatever it shares may carry them to a step."""
+        frames = sys._current_frames()
+        shared = {k for k, it in self.seen.items() if not issubclass(type(it), _CODE)}
+        for thread in set(threading.enumerate()) - {
+            threading.current_thread(),
+            threading.main_thread(),
+        }:
+            if (
+                id(thread) in self.ignored
+                or thread.name in self.names
+                or thread.ident not in frames
+            ):
+                continue
+            for frame, _ in traceback.walk_stack(frames[thread.ident]):
+                if is_trusted(frame.f_globals.get("__name__"), self.names):
+                    continue
+                used = *frame.f_locals.values(), *map(frame.f_globals.get, words_in(frame.f_code))
+                if shared.intersection(map(id, used)) - self.ignored.keys():
+                    return (
+                        f"the thread `{thread.name}` shares an object with the steps, and its state "
+                        f"cannot be seen. Do its work in `step`, {_REMEDY}"
+                    )
+        return ""
 
     def walk(self, roots: dict[str, Any], seen: dict[int, Any], inspector: Inspector) -> Views:
         views, queue = [], collections.deque(roots.items())
@@ -113,6 +162,10 @@ class Seal:
             else it
             for name, it in self.state.selves.items()
         }
+        roots["<optimizers' settings>"] = self.state.settings()
+        roots["<optimizers' state>"] = [
+            x for it in self.state.optimizers for x in it.state.values()
+        ]
         seen = self.seen.copy()
         for it in roots.values():
             if id(it) not in self.ignored:
@@ -123,9 +176,10 @@ class Seal:
         owners: dict[int, str] = {}
         for at, address in enumerate(map(_address, self.state.tensors)):
             found.append(("<the tensors' memory>", owners.setdefault(address, f"tensor {at}")))
-        saved = [it.grad for it in self.state.tensors if it.is_leaf]
-        saved += [x for it in self.state.optimizers for s in it.state.values() for x in s.values()]
-        owners = dict.fromkeys(map(_address, self.arrays + saved), "another's") | owners
+        owners = dict.fromkeys(map(_address, self.arrays), "another's") | owners
+        gradients = [_address(it.grad) for it in self.state.tensors if it.is_leaf]
+        found += [("<the gradients' memory>", owners.get(it, "")) for it in gradients if it]
+        owners = dict.fromkeys(gradients, "a gradient's") | owners
         for path, it, parts in views:
             if OPAQUE in parts:
                 raise TypeError(_unseen(path, it, parts[OPAQUE]))

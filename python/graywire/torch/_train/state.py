@@ -98,6 +98,15 @@ class State:
         meshes = dict.fromkeys(it.device_mesh for it in self.tensors if isinstance(it, DTensor))
         self.known = [*self.tensors, *meshes, *objects.values()]
 
+    def moments(self) -> list[torch.Tensor]:
+        """The tensors that optimizers keep for their parameters."""
+        tables = (x for it in self.optimizers for x in it.state.values() if isinstance(x, dict))
+        return [it for table in tables for it in table.values() if isinstance(it, torch.Tensor)]
+
+    def settings(self) -> list[Any]:
+        groups = (group for it in self.optimizers for group in it.param_groups)
+        return [it for group in groups for key, it in group.items() if key != "params"]
+
     def settle(self) -> None:
         """A forward pass with no backward pass leaves FSDP2's whole parameters in the root module."""
         for layer in self.layers:
