@@ -2,7 +2,7 @@
 
 **State:** mended.
 
-**Found by.** 40 new scripts, each written to hide a count that is first read late. 19 ended with other bits and no error.
+**Found by.** 38 new scripts, each written to hide a count that is first read late. 19 ended with other bits and no error.
 
 | The state | The fix |
 |---|---|

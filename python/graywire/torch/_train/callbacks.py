@@ -5,6 +5,7 @@ import functools
 import gc
 import inspect
 import io
+import itertools
 import logging
 import os
 import re
@@ -27,6 +28,7 @@ _SITE = re.compile(r"^\S+(?: \(inactive\))?: registered (?:at )?(.*?)(?::\d+)? :
 _TORCH = os.path.dirname(torch.__file__) + "/"
 #: These lead to the whole program, or to its output.
 _ENDS = types.ModuleType, types.FrameType, logging.Filterer, io.IOBase
+_HOLDERS = dict, list, tuple, set, types.CellType
 #: The compiler holds only what it has met in steps, those of earlier builds among them.
 _COMPILER = "torch._dynamo", "torch._inductor", "torch._functorch", "torch.fx", "torch._guards"
 
@@ -41,7 +43,7 @@ def _note_hook(table: Any, hook: Any, register: Any = _HookMixin._register_hook)
     return table, handle
 
 
-_HookMixin._register_hook = staticmethod(_note_hook)  # type: ignore[method-assign, assignment]
+_HookMixin._register_hook = staticmethod(_note_hook)  # type: ignore[method-assign]
 
 
 def kernels() -> list[tuple[str, Any]]:
@@ -59,15 +61,19 @@ def held_by_libraries() -> list[tuple[str, Any]]:
     seen, found = {id(sys.modules), *(id(vars(it)) for _, it in modules)}, []
     libraries = level
     while level:
-        parts, level = gc.get_referents(*level), []
-        for it in filter(gc.is_tracked, parts):
-            if id(it) in seen or issubclass(kind := type(it), _ENDS):
-                continue
-            seen.add(id(it))
-            if _is_foreign(module := _module_of(it)):
-                found.append((module, it))
-            elif kind is types.FunctionType:
+        parts = list(filter(gc.is_tracked, gc.get_referents(*level)))
+        new = dict(zip(map(id, parts), parts, strict=True))
+        parts, level = list(map(new.get, itertools.filterfalse(seen.__contains__, new))), []
+        seen.update(new)
+        for it in parts:
+            if (kind := type(it)) in _HOLDERS:
+                level.append(it)
+            elif kind is types.FunctionType and not _is_foreign(it.__globals__.get("__name__")):
                 level += it.__closure__ or ()
+            elif issubclass(kind, _ENDS) or kind is types.BuiltinFunctionType:
+                continue
+            elif _is_foreign(module := _module_of(it)):
+                found.append((module, it))
             elif issubclass(kind, type):
                 level += gc.get_referents(vars(it)) if _is_searched(module) else ()
             elif not module.startswith(_COMPILER):

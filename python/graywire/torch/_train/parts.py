@@ -59,6 +59,7 @@ _NOISE = {"_abc_impl", "__slotnames__", "__annotations__", "_opt_called", "_has_
 _NOISE |= {"_lazy_init_ran", "_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}
 _NOISE |= {"modules_buffers", "named_module_buffers", "_static_graph_delay_allreduce_enqueued"}
 _NOISE |= {"_module_parameters", "_dynamo_static_input_type"}
+_DYNAMOS = "_torchdynamo", "get_compiler_config", "aot_compile"
 _LOGGING = {*vars(logging.Logger("")), "manager"}
 _FLAG = r"_get_(cudnn|cublas|mkldnn|\w+_sdp)_(enabled|benchmark|deterministic|allow_.*)"
 _SETTINGS = "get_default_dtype get_default_device is_grad_enabled get_num_threads"
@@ -208,7 +209,8 @@ class Inspector:
                 parts[f"${name}"] = cell.cell_contents
         if self._is_trusted(function.__globals__.get("__name__")):
             # A library's decorator passes for the function that it wraps.
-            return parts | ({} if self._is_trusted(function.__module__) else vars(function))
+            own = {} if self._is_trusted(function.__module__) else vars(function)
+            return parts | {k: v for k, v in own.items() if not k.startswith(_DYNAMOS)}
         names, imports = _names_in(function.__code__)
         parts |= _globals(function.__globals__, names)
         for module in builtins, *(it for it in parts.values() if type(it) is types.ModuleType):
