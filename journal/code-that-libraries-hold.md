@@ -21,7 +21,7 @@ Of 13 such scripts in `test_train_callbacks.py`, none was refused.
 | | Scripts of the 13 | Cost |
 |---|---|---|
 | `Library.impl` and `Library.fallback`, through which all of `torch.library` goes, note each kernel. The dispatcher cannot list them | 9 | Two methods are wrapped when PyTorch is imported |
-| A search of the trusted packages' globals, which stops at the first object of anybody else's | 2 | About one garbage collection: 0.25 s, or 0.45 s with Transformers. A recovery repeats it only if the snapshot says that it found something |
+| A search of the trusted packages' globals, which stops at the first object of anybody else's | 2 | 0.7 s on a busy machine, in each call of `train`. A prototype took 0.25 s on a quiet one. A recovery repeats it only if the snapshot says that it found something |
 | An operator with a native kernel that is not PyTorch's is refused once it is called, and a native function if it is reached | 2 | 0.3 s once in a run, to read the dispatcher's account of 3,700 operators |
 
 A native operator is not refused merely for being loaded, since Transformers imports torchvision wherever that is installed.
