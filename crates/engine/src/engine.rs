@@ -21,6 +21,7 @@ use self::shrinks::Shrinks;
 pub use self::shrinks::shrunk_name;
 pub use self::workers::MOST_WORKERS;
 use crate::agent_verdicts::AgentVerdicts;
+use crate::canvass::Canvasses;
 use crate::compute::Processor;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, Predecessors, encode};
@@ -54,6 +55,7 @@ pub struct Engine {
     /// Messages for communicators that other members have opened first.
     unopened: Vec<Message>,
     shrinks: Shrinks,
+    canvasses: Canvasses,
     processes: Processes,
     unconfirmed: Unconfirmed,
     recent: Recent,
@@ -120,6 +122,7 @@ impl Engine {
                 config.network.cross_rail,
             ),
             message_probe: MessageProbe::new(rank, Arc::clone(config.map.ranks())),
+            canvasses: Canvasses::new(rank, incarnation, job.size()),
             job,
             config,
             heap,
@@ -245,7 +248,7 @@ impl Engine {
         while let Some(message) = links.receive(effects) {
             match message.kind {
                 MessageKind::Entry(purpose) => told.push((message.from, purpose, message.body)),
-                MessageKind::Election => steps.push((message.from, message.body)),
+                MessageKind::Election | MessageKind::Canvass => steps.push(message),
                 MessageKind::Ping(deadline) => {
                     self_test.handle_ping(message.from, deadline, effects)
                 }
@@ -265,7 +268,7 @@ impl Engine {
             }
         }
         self.bypass_store(told);
-        steps.into_iter().for_each(|(from, body)| self.handle_election(from, &body));
+        steps.iter().for_each(|it| self.handle_election(it));
         let Self { links, self_test, groups, effects, .. } = self;
         while let Some(probe) = effects.probes.poll(self.config.rank, self.config.layout().size()) {
             groups.active.values_mut().for_each(|group| group.handle_probe(probe, effects));
@@ -379,6 +382,7 @@ impl Engine {
             [self.processes.next_wake(), self.unconfirmed.next_wake(), self.shrinks.next_wake()];
         groups
             .chain(timers)
+            .chain([self.canvasses.next_wake()])
             .chain([self.message_probe.next_wake(), compute.next_wake(), returns.next_wake(*now)])
             .fold(nic, Time::min)
     }

@@ -81,6 +81,11 @@ impl Runs {
     pub fn contains(&self, rank: Rank) -> bool {
         self.0.iter().any(|&(first, last)| (first..=last).contains(&rank))
     }
+
+    /// Whether a job of so many `ranks` has them all.
+    pub fn fits(&self, ranks: u32) -> bool {
+        self.0.iter().all(|&(_, last)| last < ranks)
+    }
 }
 
 impl Claim {
@@ -95,8 +100,8 @@ impl Claim {
 
     /// Whether it makes sense in a job of `ranks`.
     pub fn fits(&self, ranks: u32) -> bool {
-        let all = self.ancestors.iter().map(|it| &it.runs).chain([&self.runs]);
-        self.generation < u32::MAX && all.flat_map(|it| &it.0).all(|&(_, last)| last < ranks)
+        let mut all = self.ancestors.iter().map(|it| &it.runs).chain([&self.runs]);
+        self.generation < u32::MAX && all.all(|it| it.fits(ranks))
     }
 }
 

@@ -23,7 +23,7 @@ pub(crate) struct Message {
     pub epoch: u32,
     pub kind: MessageKind,
     pub body: Bytes,
-    /// How it is to be treated if it is a piece, an entry or a step of an election. This is not sent.
+    /// How it is to be treated if it is a piece or a step of an election. This is not sent.
     pub chosen_class: fn(u64) -> Class,
 }
 
@@ -54,6 +54,8 @@ pub(crate) enum MessageKind {
     Entry(Purpose),
     /// The body is a step in choosing one of several shrinks.
     Election,
+    /// The body is part of a [canvass](crate::canvass).
+    Canvass,
     /// The sender, or a member beyond it, has waited long for this call. The body says which, and how long.
     Ask {
         number: u64,
@@ -69,10 +71,13 @@ pub(crate) enum MessageKind {
         has_holdup: bool,
     },
     Replan(ReplanPhase),
-    /// The body says what keeps the sender's caller away, in place of any earlier version.
+    /// The body says what keeps that rank's caller away, in place of any earlier version.
     Excuse {
+        rank: Rank,
         version: u64,
     },
+    /// A decider wants this rank's excuse, from one that keeps it.
+    AskExcuse(Rank),
     /// It is about sends and receives. Its epoch is the last that its sender had joined, and may have ended.
     Stream(StreamMessage),
     /// Asks for a `Pong`, for the sake of a call with this deadline. It belongs to no communicator.
@@ -251,7 +256,9 @@ impl MessageKind {
             Self::Unreadable { number } => (0x49, 0, number, 0),
             Self::Splits { number } => (0x4a, 0, number, 0),
             Self::Election => (0x32, 0, 0, 0),
-            Self::Excuse { version } => (0x22, 0, version, 0),
+            Self::Canvass => (0x33, 0, 0, 0),
+            Self::Excuse { rank, version } => (0x22, rank, version, 0),
+            Self::AskExcuse(rank) => (0x25, rank, 0, 0),
             Self::Reader => (13, 0, 0, 0),
             Self::Offer { number, signature } => (14, 0, number, signature),
             Self::Piece(label) => {
@@ -294,7 +301,9 @@ impl MessageKind {
             0x49 => Self::Unreadable { number: first },
             0x4a => Self::Splits { number: first },
             0x32 => Self::Election,
-            0x22 => Self::Excuse { version: first },
+            0x33 => Self::Canvass,
+            0x22 => Self::Excuse { rank: small, version: first },
+            0x25 => Self::AskExcuse(small),
             13 => Self::Reader,
             14 => Self::Offer { number: first, signature: second },
             _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
@@ -312,10 +321,7 @@ impl MessageKind {
 impl Message {
     pub fn class(&self) -> Class {
         match self.kind {
-            MessageKind::Piece(_)
-            | MessageKind::Entry(_)
-            | MessageKind::Election
-            | MessageKind::Excuse { .. } => (self.chosen_class)(self.group.0),
+            MessageKind::Piece(_) | MessageKind::Election => (self.chosen_class)(self.group.0),
             MessageKind::Stream(StreamMessage::Fragment(it)) => {
                 let class =
                     if it.content.bytes() <= SMALL_SEND_BYTES { Class::Small } else { Class::Bulk };

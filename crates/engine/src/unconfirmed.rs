@@ -15,11 +15,11 @@ impl Unconfirmed {
         self.0.push((now + patience, entry.name(), entry));
     }
 
-    /// Notes a close that has come from a peer, who may be lost before the store has it.
-    pub fn hold(&mut self, close: &LogEntry) {
-        let name = close.name();
+    /// Notes a close or a claim that has come from a peer, who may be lost before the store has it.
+    pub fn hold(&mut self, entry: &LogEntry) {
+        let name = entry.name();
         if self.0.iter().all(|it| it.1 != name) {
-            self.0.push((Time::NEVER, name, close.clone()));
+            self.0.push((Time::NEVER, name, entry.clone()));
         }
     }
 

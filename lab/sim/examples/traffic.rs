@@ -1,23 +1,38 @@
 //! How each step of a scenario in direct mode ended, and what it asked of the busiest rank, the
-//! servers and the store: `traffic FILE LONGEST [KEY=VALUE...]`. See `docs/clusters.md`.
+//! servers and the store: `traffic FILE PART[,PART...] [KEY=VALUE...]`. Each part is counted by
+//! itself, and is the time at which it ends, or `shrink`. See `docs/clusters.md`.
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::time::Duration;
 
 use graywire_judge::{Act, check};
 use graywire_scenario::{Options, Scenario, Target, parse_duration};
+use graywire_sim::{Load, Traffic};
 use graywire_wire::Time;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut words = std::env::args().skip(1);
     let path = words.next().ok_or("which scenario file?")?;
-    let longest = parse_duration(&words.next().ok_or("for how long at most?")?)?;
+    let parts = words.next().ok_or("until when?")?;
     let scenario =
         Scenario::load(path.as_ref(), &Options { set: words.collect(), ..Options::default() })?;
-    let (recording, traffic) = graywire_sim::count_traffic(&scenario, longest)?;
+    let mut load = Load::new(&scenario)?;
+    for part in parts.split(',') {
+        if part == "shrink" {
+            let (shrunk, traffic) = load.shrink()?;
+            println!(
+                "{} of {} ranks shrank in {:.3?}",
+                shrunk.succeeded, shrunk.asked, shrunk.took
+            );
+            describe(&scenario, &traffic);
+        } else {
+            println!("until {part}");
+            describe(&scenario, &load.run_until(parse_duration(part)?)?);
+        }
+    }
+    let recording = load.finish();
     let since_start = |at: Time| at - recording.launched;
-    println!("{} ranks joined at {:.3?}", traffic.frames.len(), since_start(recording.started));
+    println!("the ranks joined at {:.3?}", since_start(recording.started));
 
     let mut outcomes = BTreeMap::<_, (u32, Time)>::new();
     for entry in &recording.entries {
@@ -35,20 +50,21 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let findings = check(&recording.history(&scenario), recording.slack);
     findings.inexact.iter().chain(&findings.disagreed).take(1).for_each(|it| println!("{it}"));
+    Ok(())
+}
 
+fn describe(scenario: &Scenario, traffic: &Traffic) {
     let (mut frames, (rank, most)) = (traffic.frames.clone(), traffic.busiest_rank());
     frames.sort_unstable();
-    println!("frames: {most} at rank {rank}, and {} at the median", frames[frames.len() / 2]);
+    println!("  frames: {most} at rank {rank}, and {} at the median", frames[frames.len() / 2]);
     println!(
-        "{} frames found a queue full; the store moved {} bytes",
+        "  {} frames found a queue full; the store moved {} bytes",
         traffic.dropped_frames, traffic.store_bytes
     );
-    for event in &scenario.events {
-        if let [Target::Server(server)] = event.targets[..] {
-            let most = traffic.most_packets_a_second(server, event.lasts.unwrap_or(Duration::MAX));
-            println!("s{server} was sent up to {most} packets a second");
-            println!("in each 100 ms: {:?}", traffic.packets_to(server));
-        }
+    if let Some(event) = scenario.events.first()
+        && let [Target::Server(server)] = event.targets[..]
+    {
+        let most = traffic.most_packets_a_second(server);
+        println!("  s{server} was sent up to {most} packets a second");
     }
-    Ok(())
 }

@@ -12,7 +12,7 @@
 //! | What it runs | `worker`, `workload`, `prelude`, and an unruly `caller` |
 //! | Scale models | `room` chooses one, `processor` charges for computing, and inputs are `deferred` |
 //! | Large runs | `twin` and `landmarks` spare them time and memory |
-//! | Checks | [`campaign`] draws faults at random, `losses` compares counters with the wire, and `traffic` counts the load |
+//! | Checks | [`campaign`] draws faults at random, `losses` compares counters with the wire, and `traffic` counts the `load` |
 
 mod attempts;
 mod batch;
@@ -26,6 +26,7 @@ mod host;
 mod inject;
 mod kernel;
 mod landmarks;
+mod load;
 mod losses;
 mod memory;
 mod prelude;
@@ -44,13 +45,11 @@ mod worker;
 mod workload;
 mod world;
 
-use std::time::Duration;
-
 use graywire_judge::{Recording, Report};
 use graywire_scenario::{Scale, Scenario, UNTIMED_STEPS};
-use graywire_wire::Time;
 
 pub use error::Error;
+pub use load::{Load, Shrunk};
 pub use losses::{Loss, audit_losses};
 pub use processor::Work;
 use room::check_memory;
@@ -69,39 +68,27 @@ pub fn run_watched(
     scenario: &Scenario,
     progress: &(dyn Fn(u64) + Sync),
 ) -> Result<Recording, Error> {
-    Ok(run_world(scenario, Time::NEVER, progress)?.finish().0)
+    let mut world = new_world(scenario)?;
+    run_on(&mut world, progress)?;
+    Ok(world.finish().0)
 }
 
-/// As [`run`], with counts of the load. A job that has collapsed is slow to simulate, so this ends
-/// after the `longest` time. Only a scenario with `shared_nics` or a `packet_time` has its frames
-/// and packets counted.
-pub fn count_traffic(
-    scenario: &Scenario,
-    longest: Duration,
-) -> Result<(Recording, Traffic), Error> {
-    let mut world = run_world(scenario, Time::ZERO + longest, &|_| {})?;
-    let traffic = world.take_traffic();
-    Ok((world.finish().0, traffic))
-}
-
-fn run_world(
-    scenario: &Scenario,
-    ends_by: Time,
-    progress: &(dyn Fn(u64) + Sync),
-) -> Result<World, Error> {
+fn new_world(scenario: &Scenario) -> Result<World, Error> {
     if scenario.fabric.direct.is_some()
         && (scenario.scale != Scale::FULL || scenario.charges_computing)
     {
         return Err(Error::NoModel);
     }
     check_memory(scenario, 1)?;
-    let mut world = World::new(Setup::new(scenario, &[]))?;
-    world.ends_by = ends_by;
+    Ok(World::new(Setup::new(scenario, &[]))?)
+}
+
+fn run_on(world: &mut World, progress: &(dyn Fn(u64) + Sync)) -> Result<(), Error> {
     match world.setup.is_large {
         true => crew::on_alert(|| world.run(progress))?,
         false => world.run(progress)?,
     }
-    Ok(world)
+    Ok(())
 }
 
 /// What the ranks do in a [`timed_model`] of `scenario` while they have calls open, and what the

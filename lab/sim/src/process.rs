@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_engine::outcome::Instance;
-use graywire_engine::{Append, Block, Completion, Engine, GroupId, Heap, Packet, Votes};
+use graywire_engine::{
+    Append, Block, Completion, Engine, GroupId, Heap, Packet, Request, Ticket, Votes,
+};
 use graywire_judge::Observation;
 use graywire_scenario::Milestone;
 use graywire_transport::Queue;
@@ -28,8 +30,13 @@ pub(crate) enum Input {
     Entry(Arc<[u8]>),
     StoreInstance(Instance),
     StoreSilence(Option<Time>),
-    Exit { process: (Rank, u32), votes: Option<Votes> },
+    Exit {
+        process: (Rank, u32),
+        votes: Option<Votes>,
+    },
     Carrier(bool),
+    /// Its caller shrinks the job to these ranks, and makes no more calls.
+    Shrink(Arc<[Rank]>),
 }
 
 /// What hosts have done that the rest of the simulation must hear of.
@@ -41,6 +48,8 @@ pub(crate) struct Output {
     pub progress: Vec<(Time, Milestone, u32)>,
     /// Those of the unruly callers, which stay here until the end.
     pub endings: Vec<Ending>,
+    /// Whether each [shrink](Input::Shrink) that has ended succeeded.
+    pub shrinks: Vec<bool>,
     /// For how long they have become busy in this round, in all.
     pub busy: Duration,
     /// All that they have been charged for while they had calls open.
@@ -70,6 +79,7 @@ pub(crate) struct Process {
     neighbours: Arc<View>,
     /// The end of a step, kept from the caller until the events aimed at that moment have struck.
     held: Option<Completion>,
+    shrink: Option<Ticket>,
     ran_at: Time,
     timer: Time,
     /// `None` if computing takes no time.
@@ -127,6 +137,7 @@ impl Process {
             home,
             neighbours: host.neighbours.clone(),
             held: None,
+            shrink: None,
             ran_at: now,
             timer: now,
             meter: setup.processors.as_ref().map(|_| Meter::new(&setup.scenario, host.rank)),
@@ -169,7 +180,7 @@ impl Process {
         for (index, socket) in sockets.iter_mut().enumerate() {
             self.take_frames(setup, now, index, &mut socket.inbound);
         }
-        self.take_input(now);
+        self.take_input(setup, now);
         let comes_to_rest = (0..MOST_TURNS).any(|_| !self.take_turn(setup, now, sockets, output));
         assert!(comes_to_rest, "rank {}'s engine spins at {now:?}", self.rank);
         if let Some(processors) = &setup.processors {
@@ -193,7 +204,7 @@ impl Process {
         }
     }
 
-    fn take_input(&mut self, now: Time) {
+    fn take_input(&mut self, setup: &Setup, now: Time) {
         while self.inputs.front().is_some_and(|&(at, _)| at <= now)
             && let Some((_, input)) = self.inputs.take_next()
         {
@@ -206,6 +217,11 @@ impl Process {
                     self.engine.handle_exit_with(now, process, false, votes)
                 }
                 Input::Carrier(up) => self.engine.carrier(self.home).handle_carrier(now, up),
+                Input::Shrink(ranks) => {
+                    let (origin, deadline) = (GroupId::WORLD, setup.scenario.job.deadline);
+                    let request = Request::Shrink { origin, ranks: ranks.to_vec() };
+                    self.shrink = Some(self.engine.submit(now, origin, request, deadline));
+                }
             }
         }
     }
@@ -267,6 +283,12 @@ impl Process {
                 return has_completed;
             };
             has_completed = true;
+            if let Some(shrink) = self.shrink {
+                output
+                    .shrinks
+                    .extend((shrink == completion.ticket).then_some(completion.result.is_ok()));
+                continue;
+            }
             if let Some(caller) = self.caller.as_mut().filter(|it| it.owns(completion.ticket)) {
                 output.endings.extend(caller.handle_completion(now, completion, context.engine));
                 continue;

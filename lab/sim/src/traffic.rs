@@ -10,7 +10,7 @@ use crate::server::Server;
 const INTERVAL: Duration = Duration::from_millis(100);
 const INTERVALS_A_SECOND: usize = 10;
 
-/// Counts from the onset of a run's first fault, or from its start if it has none.
+/// The counts of one part of a run.
 #[derive(Clone, Debug, Default)]
 pub struct Traffic {
     /// How many frames each rank sent and was sent, but for the detector's probes.
@@ -30,15 +30,9 @@ impl Traffic {
         (0..).zip(self.frames.iter().copied()).max_by_key(|it| it.1).unwrap_or_default()
     }
 
-    /// How many packets `server` was sent in each tenth of a second.
-    pub fn packets_to(&self, server: u32) -> Vec<u32> {
-        self.packets.iter().map(|it| it[server as usize]).collect()
-    }
-
-    /// The most packets that `server` was sent in any second of the first `span`.
-    pub fn most_packets_a_second(&self, server: u32, span: Duration) -> u32 {
-        let mut counts = self.packets_to(server);
-        counts.truncate(span.div_duration_f64(INTERVAL) as usize);
+    /// The most packets that `server` was sent in any second.
+    pub fn most_packets_a_second(&self, server: u32) -> u32 {
+        let counts = Vec::from_iter(self.packets.iter().map(|it| it[server as usize]));
         let seconds =
             (0..counts.len()).map(|it| counts[it..].iter().take(INTERVALS_A_SECOND).sum());
         seconds.max().unwrap_or(0)

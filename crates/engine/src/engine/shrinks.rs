@@ -15,6 +15,7 @@ mod election;
 mod enquiry;
 mod outlived;
 mod regrowths;
+mod steps;
 mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ use super::Engine;
 use crate::entry::{Ancestor, Claim, Runs};
 use crate::outcome::paxos::Acceptor;
 use crate::outcome::{Instance, Intent};
+use crate::relays::Relays;
 use crate::{Done, Error, GroupId, Ticket, Votes};
 
 const NO_MEMBER: &str = "timed out: only a running member can let a replacement into a shrunk job, and none has \
@@ -131,6 +133,9 @@ pub(super) struct Shrink {
     candidacy: Option<Candidacy>,
     /// When it next asks whether the last winner is still the job, if it waits to hear that.
     enquires_at: Option<Time>,
+    /// How often it has asked, and whether it has also asked all by a canvass.
+    enquiries: usize,
+    has_canvassed: bool,
     /// Whether it is waiting for any member of the last winner to answer that.
     lacks_member: bool,
 }
@@ -155,6 +160,8 @@ impl Shrink {
             generation,
             candidacy,
             enquires_at,
+            enquiries: 0,
+            has_canvassed: false,
             lacks_member,
         }
     }
@@ -268,6 +275,7 @@ impl Engine {
             self.end_shrink(shrink, result);
         }
         self.vote_for_stays();
+        self.advance_canvasses();
     }
 
     pub(super) fn abandon_shrinks(&mut self, parent: GroupId) {
@@ -430,6 +438,10 @@ impl Engine {
             self.release_messages(id);
         }
         self.stop_enquiring(&mut shrink);
+        if Relays::are_needed(shrink.ranks.len() as u32) {
+            // It may have passed on another's questions.
+            self.drop_questions(shrink.origin);
+        }
         self.drop_child(&mut shrink);
         self.effects.complete(shrink.ticket, result, None);
     }

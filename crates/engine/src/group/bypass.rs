@@ -75,7 +75,7 @@ impl Group {
                 {
                     self.ask_upward(self.knowledge(), effects)
                 }
-                _ => self.tell(self.deciders(), Purpose::Ask, entry, effects),
+                _ => self.send_upward(Purpose::Ask, entry, effects),
             }
             self.read(entry, false, effects);
         }
@@ -141,6 +141,13 @@ impl Group {
                 if is_news && purpose == Purpose::Ask && !self.is_decider() && !self.is_above(from)
                 {
                     self.ask_upward(self.knowledge(), effects);
+                }
+                let is_relay = self.membership.has_relays() && !self.is_decider();
+                if is_current
+                    && is_relay
+                    && self.epoch.diagnosis.quota.admits(entry, &self.membership)
+                {
+                    self.send_upward(Purpose::Tell, entry, effects);
                 }
             }
         }
@@ -324,7 +331,7 @@ impl Group {
         else {
             return Time::NEVER;
         };
-        let is_involved = termination.has_written || self.is_decider();
+        let is_involved = termination.has_written || termination.awaits_turn || self.is_decider();
         let patience = store_patience(termination.deadline);
         let from = match is_involved {
             true => at,

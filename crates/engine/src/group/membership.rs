@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::entry::{LogEntry, LogRecord};
 use crate::outcome::Tree;
+use crate::relays::Relays;
 use crate::{Cause, Config, FailedRank, GroupId};
 
 /// Who is in a communicator: the translation between its members and the job's ranks.
@@ -80,6 +81,11 @@ impl Membership {
 
     pub fn size(&self) -> u32 {
         self.layout.size()
+    }
+
+    /// Whether the members are too many for all to talk to one.
+    pub fn has_relays(&self) -> bool {
+        Relays::are_needed(self.size())
     }
 
     pub fn rank_of(&self, member: Member) -> Rank {

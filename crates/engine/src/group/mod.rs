@@ -36,7 +36,6 @@ mod offer;
 mod passing_on;
 mod point_to_point;
 mod predecessors;
-mod relays;
 mod replan;
 mod requests;
 mod resources;
@@ -251,9 +250,10 @@ impl Group {
             MessageKind::Answer { .. } => {
                 diagnosis.probe.handle_answer(from, message.kind, &message.body, context)
             }
-            MessageKind::Excuse { version } => {
-                diagnosis.excuses.handle(message.from, version, &message.body, &self.membership)
+            MessageKind::Excuse { rank, version } => {
+                diagnosis.excuses.handle(rank, version, &message.body, context)
             }
+            MessageKind::AskExcuse(rank) => diagnosis.excuses.handle_question(from, rank, context),
             MessageKind::Replan(round) => {
                 let (next, tree) = (executor.next_unplanned(), self.participant.tree());
                 replan.handle(from, round, message.body, next, tree, context);
@@ -271,6 +271,7 @@ impl Group {
             }
             MessageKind::Entry(_)
             | MessageKind::Election
+            | MessageKind::Canvass
             | MessageKind::Ping(_)
             | MessageKind::Pong(_)
             | MessageKind::AskWait(_)
@@ -323,8 +324,9 @@ impl Group {
             &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
         let Epoch { executor, diagnosis, .. } = &mut self.epoch;
         diagnosis.advance(deadline, slots, executor, self_test, context);
-        diagnosis.probe.advance(executor, self.participant.tree(), context);
+        diagnosis.probe.advance(executor, context);
         self.give_excuse(effects);
+        self.ask_for_excuse(effects);
         self.terminate(effects);
         self.follow_outcome(effects);
         self.bypass(effects);

@@ -2,21 +2,45 @@
 //! member's excuse, and to say when its own failure is one.
 
 use super::Group;
-use crate::GroupId;
+use super::timing::store_patience;
 use crate::effects::Effects;
+use crate::message::MessageKind;
 use crate::outcome::MemberState;
+use crate::{Cause, GroupId};
 
 impl Group {
-    /// Tells the deciders of this member's excuse, if that has changed and could still matter.
+    /// Tells its keepers of this member's excuse, if that has changed and could still matter.
     pub fn give_excuse(&mut self, effects: &mut Effects) {
         let (me, diagnosis) = (self.membership.me, &mut self.epoch.diagnosis);
         if self.participant.member_state() != MemberState::Joined || diagnosis.has_reason() {
             return;
         }
         let (rank, failure) = (self.membership.rank_of(me), effects.first_cause.failure());
-        let Some((kind, body)) = diagnosis.excuses.revise(rank, failure) else { return };
-        for to in self.participant.tree().deciders().filter(|&it| it != me) {
-            self.context(effects).send_as(to, kind, body.clone(), self.class_for_all());
+        if diagnosis.excuses.revise(rank, failure) {
+            let deciders = || self.participant.tree().deciders().collect();
+            let keepers = self.first_parents_of(me).unwrap_or_else(deciders);
+            self.epoch.diagnosis.excuses.tell(rank, keepers, &mut self.context(effects));
+        }
+    }
+
+    /// Has a decider of a large communicator ask for the excuse of the member that it would name.
+    pub(super) fn ask_for_excuse(&mut self, effects: &mut Effects) {
+        let (membership, termination) = (&self.membership, &self.epoch.termination);
+        if termination.troubled_at.is_none() || !membership.has_relays() || !self.is_decider() {
+            return;
+        }
+        let (Cause::Late(who) | Cause::Abandoned(who) | Cause::Exited(who) | Cause::Silent(who)) =
+            self.epoch.diagnosis.cause(membership)
+        else {
+            return;
+        };
+        let is_new = !self.epoch.diagnosis.excuses.awaited.contains_key(&who.rank);
+        let suspect = membership.member_of(who.rank).filter(|&it| is_new && it != membership.me);
+        let keepers = suspect.and_then(|it| self.first_parents_of(it)).unwrap_or_default();
+        let until = effects.now + store_patience(termination.deadline) / 2;
+        for to in keepers.into_iter().filter(|&it| it != membership.me) {
+            self.epoch.diagnosis.excuses.awaited.insert(who.rank, until);
+            self.context(effects).say(to, MessageKind::AskExcuse(who.rank));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Whom a member tells and asks when it goes [round the store](super::bypass).
 //!
 //! In a small communicator all talk to the deciders. In a large one, evidence is merged on its way up
-//! the [relays](super::relays), and closes and exits are flooded down them, so that no member hears
+//! the [relays](crate::relays), and closes and exits are flooded down them, so that no member hears
 //! from or speaks to more than about 64 others.
 
 use std::time::Duration;
@@ -11,14 +11,14 @@ use graywire_multipath::Class;
 use graywire_plan::Member;
 
 use super::Group;
-use super::relays::Relays;
 use super::timing::CROWD;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, LogRecord};
 use crate::message::{MessageKind, Purpose};
+use crate::relays::Relays;
 
-/// A member asks the deciders itself once so many sets of relays have not answered.
-const MOST_ATTEMPTS: u32 = 3;
+/// A member asks the deciders itself if so many sets of relays in a row are known to be gone.
+const MOST_ATTEMPTS: u32 = 8;
 /// The round trips that the deciders take to settle a call and to agree on its close.
 const DECIDING_ROUND_TRIPS: u32 = 3;
 
@@ -30,7 +30,7 @@ impl Group {
             return self.tell(members, Purpose::Tell, entry, effects);
         };
         let top = relays.top().filter(|&it| self.may_run(it) && !self.has_seat(it));
-        self.tell_as(self.deciders().chain(top), Purpose::Tell, entry, Class::Urgent, effects);
+        self.tell(self.deciders().chain(top), Purpose::Tell, entry, effects);
     }
 
     /// Passes on an entry that is for all. The members of its own server get it too, so that a
@@ -40,13 +40,7 @@ impl Group {
         let (layout, me) = (&self.membership.layout, self.membership.me);
         let remote = relays.children(me).filter(|&it| !self.membership.is_local(it));
         let members = remote.chain(layout.members_of(layout.server_of(me)).iter().copied());
-        self.tell_as(
-            members.filter(|&it| self.may_run(it)),
-            Purpose::Tell,
-            entry,
-            Class::Urgent,
-            effects,
-        );
+        self.tell(members.filter(|&it| self.may_run(it)), Purpose::Tell, entry, effects);
     }
 
     /// Whether its members are so many that what all send to one has to be paced.
@@ -68,18 +62,31 @@ impl Group {
 
     /// Sends what this member knows toward the deciders, and asks for what is known there.
     pub(super) fn ask_upward(&self, record: LogRecord, effects: &mut Effects) {
-        let entry = self.membership.entry(self.epoch.number, record);
-        match self.parents() {
-            Some(parents) => self.tell_as(parents, Purpose::Ask, &entry, Class::Urgent, effects),
-            None => self.tell(self.deciders(), Purpose::Ask, &entry, effects),
-        }
+        self.send_upward(Purpose::Ask, &self.membership.entry(self.epoch.number, record), effects);
+    }
+
+    /// Sends an entry one step toward the deciders.
+    pub(super) fn send_upward(&self, purpose: Purpose, entry: &LogEntry, effects: &mut Effects) {
+        let members = self.parents().unwrap_or_else(|| self.deciders().collect());
+        self.tell(members, purpose, entry, effects);
     }
 
     /// The relays that it asks, unless it asks the deciders.
-    pub(super) fn parents(&self) -> Option<impl Iterator<Item = Member>> {
-        let attempt = self.epoch.bypass.unanswered_questions;
-        let relays = self.relays().filter(|_| attempt < MOST_ATTEMPTS && !self.is_decider())?;
-        Some(relays.parents(self.membership.me, attempt)?.filter(|&it| self.may_run(it)))
+    pub(super) fn parents(&self) -> Option<Vec<Member>> {
+        let first = self.epoch.bypass.unanswered_questions;
+        let relays = self.relays().filter(|_| !self.is_decider())?;
+        let sets =
+            (first..first + MOST_ATTEMPTS).map_while(|it| relays.parents(self.membership.me, it));
+        sets.map(|set| self.running(set)).find(|it| !it.is_empty())
+    }
+
+    /// The relays that `member` asks first, and which keep its excuse. `None` if those are the deciders.
+    pub(super) fn first_parents_of(&self, member: Member) -> Option<Vec<Member>> {
+        Some(self.running(self.relays()?.parents(member, 0)?))
+    }
+
+    fn running(&self, members: impl Iterator<Item = Member>) -> Vec<Member> {
+        members.filter(|&it| self.may_run(it)).collect()
     }
 
     /// Whether `member` is one that it asks.
@@ -99,24 +106,9 @@ impl Group {
         entry: &LogEntry,
         effects: &mut Effects,
     ) {
-        // Only those with a stall to report, or with no relay that answers, make a crowd.
-        let is_among_many = self.parents().is_some() || self.epoch.bypass.unanswered_questions > 0;
-        let is_crowded = is_among_many && !self.is_decider() && purpose == Purpose::Ask;
-        let class = if is_crowded { self.class_for_all() } else { Class::Urgent };
-        self.tell_as(members, purpose, entry, class, effects);
-    }
-
-    fn tell_as(
-        &self,
-        members: impl IntoIterator<Item = Member>,
-        purpose: Purpose,
-        entry: &LogEntry,
-        class: fn(u64) -> Class,
-        effects: &mut Effects,
-    ) {
         let body = Bytes::from(entry.seal(&self.resources.key).value);
         for to in members.into_iter().filter(|&it| it != self.membership.me) {
-            self.context(effects).send_as(to, MessageKind::Entry(purpose), body.clone(), class);
+            self.context(effects).send(to, MessageKind::Entry(purpose), body.clone());
         }
     }
 

@@ -34,8 +34,8 @@ pub(super) struct Termination {
     pub has_written: bool,
     store_silent_since: Option<Time>,
     has_closed: bool,
-    /// Whether it has asked for a resync, and leaves it to others to say so first.
-    awaits_turn: bool,
+    /// Whether it has given the deciders its reason to end the epoch, and leaves it to them to write that.
+    pub awaits_turn: bool,
 }
 
 /// When each step is due.
@@ -116,11 +116,12 @@ impl Group {
     pub(super) fn freeze(&mut self, report: FaultReport, effects: &mut Effects) {
         if self.participant.freeze(u64::MAX).is_some() {
             let me = self.membership.rank_of(self.membership.me);
-            // All ask for a resync at once, and one entry is enough, so a crowd writes in turns.
-            self.epoch.termination.awaits_turn = report == FaultReport::Resync && self.is_crowd();
             self.epoch.diagnosis.note(me, report, &self.membership);
-            if !self.epoch.termination.awaits_turn {
-                self.write_evidence(effects);
+            // All may resync, time out or leave at once, and one entry is enough.
+            self.epoch.termination.awaits_turn = self.membership.has_relays();
+            match self.epoch.termination.awaits_turn {
+                true => self.ask_upward(self.knowledge(), effects),
+                false => self.write_evidence(effects),
             }
         }
         self.observe(effects.now);
@@ -192,6 +193,7 @@ impl Group {
         }
         let at = self.epoch.termination.settled_at.map_or(at, |it| it.max(at));
         let diagnosis = &self.epoch.diagnosis;
+        let at = at.max(diagnosis.excuses.awaited_until());
         if diagnosis.is_one_sided(&self.membership) {
             // It may be only just back, and the others have had no time to say that they ran.
             let patience = store_patience(self.epoch.termination.deadline);

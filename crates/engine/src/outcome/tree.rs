@@ -25,13 +25,18 @@ pub struct Tree {
 impl Tree {
     /// `member`'s place.
     pub fn new(layout: &Layout, member: Member) -> Self {
-        let speaker = |server: u32| layout.members_of(server)[0];
-        let server = layout.server_of(member);
         // Where two levels are needed, they share the messages evenly.
         let fan_out = match layout.servers() - 1 {
             ..=MOST_FAN_OUT => MOST_FAN_OUT,
             others => (others.isqrt() + 1).min(MOST_FAN_OUT),
         };
+        Self::with_fan_out(layout, member, fan_out)
+    }
+
+    /// `member`'s place, if a server has at most `fan_out` servers under it.
+    pub(crate) fn with_fan_out(layout: &Layout, member: Member, fan_out: u32) -> Self {
+        let speaker = |server: u32| layout.members_of(server)[0];
+        let server = layout.server_of(member);
         let witnesses = many_witnesses(layout)
             .or_else(|| two_witnesses(layout).map(Box::from))
             .unwrap_or_default();

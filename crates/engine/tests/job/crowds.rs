@@ -97,8 +97,7 @@ fn and_so_is_one_that_reaches_only_a_server_that_is_far_from_the_deciders() {
 }
 
 #[test]
-#[should_panic(expected = "told late")]
-fn known_issue_five_servers_that_reach_only_one_other_are_told_late_without_the_store() {
+fn five_servers_that_reach_only_one_other_are_told_in_time_without_the_store() {
     let (mut job, few) = (Job::new(SERVERS, 8), [10, 11, 12, 13, 15]);
     let others = (0..SERVERS).filter(|it| !few.contains(it) && *it != 33);
     cut_apart(&mut job, &ranks_of(few), &ranks_of(others));

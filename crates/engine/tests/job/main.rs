@@ -30,6 +30,7 @@ mod probes;
 mod rails;
 mod recoveries;
 mod regrowths;
+mod relays;
 mod replacements;
 mod replays;
 mod restarts;

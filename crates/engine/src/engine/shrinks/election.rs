@@ -7,19 +7,22 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use graywire_multipath::Class;
 use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
 
 use super::Shrink;
-use crate::entry::{Claim, LogEntry, encode};
-use crate::message::{Message, MessageKind};
+use crate::entry::{Claim, LogEntry};
 use crate::outcome::paxos::{Acceptor, Proposer, Question, Support};
+use crate::relays::Relays;
 use crate::votes::Contest;
 use crate::{Engine, GroupId};
 
 /// How long a member gives each before it to propose, unless the deadline is short.
 pub(super) const TURN: Duration = Duration::from_millis(100);
+/// An election has at most so many phases, each a round trip to all.
+const PHASES: u32 = 4;
+/// About so many of a large shrink's winners write its claim to the log.
+const WRITERS: usize = 32;
 
 /// A member's part in getting its shrink chosen.
 pub(super) struct Candidacy {
@@ -31,11 +34,11 @@ pub(super) struct Candidacy {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Body {
-    origin: GroupId,
+pub(super) struct Body {
+    pub origin: GroupId,
     /// The latest that the sender knows to have been chosen. The step is about the next.
-    latest: Option<Claim>,
-    step: Step,
+    pub latest: Option<Claim>,
+    pub step: Step,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,10 +66,11 @@ impl Engine {
         let (now, origin, me) = (self.effects.now, shrink.origin, self.config.rank);
         let contest = self.contest(origin);
         let new = Candidacy { since: now, proposer: None, is_logged: false, wake: now };
+        let turn = self.turn_among(shrink.ranks.len(), shrink.deadline);
         let candidacy = shrink.candidacy.get_or_insert(new);
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         let place = shrink.ranks.iter().position(|&it| it == me).unwrap_or(0) as u32;
-        let (since, turn) = (candidacy.since, TURN.min(shrink.deadline / 16));
+        let since = candidacy.since;
         // Rivals back off as time goes on, until one has long enough to finish.
         let next_turn = |asked_at: Option<Time>| match asked_at.filter(|&it| it >= since) {
             Some(at) => at + turn.max((at - since) / 2) * (place + 1),
@@ -84,11 +88,9 @@ impl Engine {
             if has_question {
                 self.drop_questions(origin);
                 let (question, depth) = (proposer.question(), self.depth_joined(origin));
-                for &to in BTreeSet::from_iter(electorates.iter().flatten()) {
-                    if to != me && !self.has_exited(to) {
-                        self.send_step(origin, to, Step::Ask(question.clone(), depth));
-                    }
-                }
+                let all = BTreeSet::from_iter(electorates.iter().flatten().copied());
+                let step = Step::Ask(question.clone(), depth);
+                self.ask_all(origin, &shrink.ranks, Vec::from_iter(all), step);
                 proposer.handle_answer(me, self.accept(origin, question), self.remembers(origin));
             }
             let has_exited = |rank| self.has_exited(rank);
@@ -118,6 +120,13 @@ impl Engine {
         }
     }
 
+    /// How long a member is left to deal with so many `ranks`, before the next one tries.
+    pub(super) fn turn_among(&self, ranks: usize, deadline: Duration) -> Duration {
+        let usual = TURN.min(deadline / 16);
+        let level = usual.max(2 * PHASES * self.effects.round_trip);
+        Relays::of(ranks as u32).map_or(usual, |it| (level * it.depth()).min(deadline / 4))
+    }
+
     pub(super) fn contest(&mut self, origin: GroupId) -> Contest {
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         let left_in = lineage.latest.as_ref().and_then(|it| Some(it.ancestors.first()?.since));
@@ -127,27 +136,26 @@ impl Engine {
         Contest { origin, generation: lineage.generation() + 1, regrown_in }
     }
 
-    /// Takes another rank's step in an election.
-    pub(in crate::engine) fn handle_election(&mut self, from: Rank, body: &[u8]) {
-        let Ok(Body { origin, latest, step }) = postcard::from_bytes(body) else { return };
+    /// Takes another rank's step in an election, and gives the answer, if any, with its origin.
+    pub(super) fn answer_step(&mut self, from: Rank, body: &[u8]) -> Option<(GroupId, Step)> {
+        let Body { origin, latest, step } = postcard::from_bytes(body).ok()?;
         if self.is_superseded() {
             // It has told the log of its last votes.
-            return;
+            return None;
         }
         self.effects.subgroups_shrink = true;
         let generation = latest.as_ref().map_or(0, |it| it.generation);
         let winner = latest.as_ref().map_or(origin, |it| it.child);
         match latest {
-            Some(claim) if !claim.fits(self.config.layout().size()) => return,
-            Some(claim) if self.set_aside(&claim) => return,
-            Some(claim) if matches!(step, Step::Learn) => self.pass_on(claim),
-            Some(claim) => _ = self.learn(claim),
+            Some(claim) if !claim.fits(self.config.layout().size()) => return None,
+            Some(claim) if self.set_aside(&claim) => return None,
+            Some(claim) => self.learn(claim),
             None => {}
         }
         let (stay, joined) = (self.depth_of_stay(origin), self.depth_joined(origin));
         let lineage = self.shrinks.lineages.entry(origin).or_default();
         if generation < lineage.generation() {
-            return self.send_step(origin, from, Step::Learn);
+            return Some((origin, Step::Learn));
         }
         match step {
             Step::Ask(_, depth) if depth < stay => {}
@@ -160,7 +168,7 @@ impl Engine {
                     lineage.asked_at = Some(self.effects.now);
                 }
                 let (state, remembers) = (self.accept(origin, question), self.remembers(origin));
-                self.send_step(origin, from, Step::Answer { state, remembers });
+                return Some((origin, Step::Answer { state, remembers }));
             }
             Step::Answer { state, remembers } => {
                 lineage.acceptor.follow(&state);
@@ -171,7 +179,9 @@ impl Engine {
             }
             // The sender goes by another winner of this generation.
             _ if winner != lineage.winner(origin) => {}
-            Step::Enquire(incarnation) => self.handle_enquiry(origin, from, incarnation),
+            Step::Enquire(incarnation) => {
+                return Some((origin, self.answer_enquiry(origin, from, incarnation)?));
+            }
             Step::Reply { vouches, is_in, awaited_in } => {
                 if self
                     .shrinks
@@ -190,17 +200,13 @@ impl Engine {
             }
             Step::Learn => {}
         }
+        None
     }
 
     pub(super) fn stand_down(&mut self, shrink: &mut Shrink) {
         if shrink.candidacy.take().is_some() {
             self.drop_questions(shrink.origin);
         }
-    }
-
-    /// Stops sending to ranks that may never answer.
-    pub(super) fn drop_questions(&mut self, origin: GroupId) {
-        self.links.cancel(stream_of(origin), 1, &mut self.effects);
     }
 
     fn accept(&mut self, origin: GroupId, question: Question<Claim>) -> Acceptor<Claim> {
@@ -223,57 +229,22 @@ impl Engine {
     fn announce(&mut self, claim: Claim) {
         let epoch = self.groups.get(claim.child).map_or(0, |it| it.epoch());
         self.learn(claim.clone());
-        self.tell_winners(&claim, epoch, claim.runs.ranks());
+        // As one of the winners' own messages, it is given up with their epoch.
+        self.tell_winners(claim.origin, (claim.child, epoch), claim.runs.ranks().collect());
     }
 
-    /// Takes a claim that has been announced. A crowded message is slow to go round a cut, so in a crowd each winner
-    /// tells two others far from it, one on each side.
-    fn pass_on(&mut self, claim: Claim) {
-        let epoch = self.groups.get(claim.child).map_or(0, |it| it.epoch());
-        let is_crowd = self.groups.get(claim.origin).is_some_and(|it| it.is_crowd());
-        if self.learn(claim.clone()) && is_crowd {
-            let ranks = Vec::from_iter(claim.runs.ranks());
-            let Some(me) = ranks.iter().position(|&it| it == self.config.rank) else { return };
-            let (size, stride) = (ranks.len(), ranks.len() / 3 + 1);
-            let others = [me + stride, me + size - stride].map(|it| ranks[it % size]);
-            self.tell_winners(&claim, epoch, others.into_iter());
+    /// Takes a chosen claim that the log may lack, and a replacement will need. Of thousands of winners
+    /// only a few write it at once, and the rest if it is still missing when a replacement comes.
+    fn learn(&mut self, claim: Claim) {
+        if !self.read_claim(claim.clone()) {
+            return;
         }
-    }
-
-    fn tell_winners(&mut self, claim: &Claim, epoch: u32, ranks: impl Iterator<Item = Rank>) {
-        let me = self.config.rank;
-        for to in ranks.filter(|&it| it != me) {
-            // As one of the winners' own messages, it is given up with their epoch.
-            let message = self.step(claim.origin, to, Step::Learn);
-            self.effects.messages.push_back(Message { group: claim.child, epoch, ..message });
-        }
-    }
-
-    /// Takes a chosen claim that the log may lack, and a replacement will need. Says whether it was news.
-    fn learn(&mut self, claim: Claim) -> bool {
-        let is_news = self.read_claim(claim.clone());
-        if is_news {
-            self.effects.entries.push_back(LogEntry::Shrunk(claim));
-        }
-        is_news
-    }
-
-    pub(super) fn send_step(&mut self, origin: GroupId, to: Rank, step: Step) {
-        let message = self.step(origin, to, step);
-        self.effects.messages.push_back(message);
-    }
-
-    fn step(&self, origin: GroupId, to: Rank, step: Step) -> Message {
-        let latest = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.clone());
-        Message {
-            from: self.config.rank,
-            incarnation: None,
-            to,
-            group: stream_of(origin),
-            epoch: 0,
-            kind: MessageKind::Election,
-            body: encode(&Body { origin, latest, step }).into(),
-            chosen_class: self.groups.get(origin).map_or(Class::Urgent, |it| it.class_for_all()),
+        let (size, me) = (claim.runs.ranks().count(), self.config.rank);
+        let stride = if Relays::are_needed(size as u32) { size / WRITERS } else { 1 };
+        let place = claim.runs.ranks().position(|it| it == me);
+        match place.is_none_or(|it| it % stride == 0) {
+            true => self.effects.entries.push_back(LogEntry::Shrunk(claim)),
+            false => self.unconfirmed.hold(&LogEntry::Shrunk(claim)),
         }
     }
 }
@@ -282,9 +253,4 @@ impl Shrink {
     fn proposer_for(&mut self, generation: u32) -> Option<&mut Proposer<Claim>> {
         self.candidacy.as_mut().filter(|_| self.generation == generation)?.proposer.as_mut()
     }
-}
-
-/// No communicator has it, as theirs are odd or 0.
-fn stream_of(origin: GroupId) -> GroupId {
-    GroupId((origin.0 & !1) | 2)
 }

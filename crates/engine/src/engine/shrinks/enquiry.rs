@@ -10,12 +10,18 @@
 //!
 //! The job may also have gone back to an earlier winner. A replacement enters that only if a founder waits for it there.
 
+use std::collections::BTreeSet;
+
 use graywire_wire::Rank;
 
 use super::election::{Step, TURN};
 use super::{Shrink, shrunk_name};
 use crate::entry::{Ancestor, Claim, Runs};
+use crate::relays::Relays;
 use crate::{Engine, GroupId};
+
+/// Of many ranks, an enquiry goes to so many at a time. One reply is mostly enough.
+const SAMPLE: usize = 16;
 
 impl Engine {
     /// Whether a request for the last winner's ranks may open it.
@@ -65,23 +71,31 @@ impl Engine {
         }
         awaited.extend(self.unwarned(shrink.origin));
         self.enquire(shrink, &awaited);
+        if is_known {
+            self.canvass(shrink, &awaited);
+        }
         is_known && awaited.is_empty()
     }
 
     /// Replies once it has read of that process, which ends any join that its predecessor may have voted for.
-    pub(super) fn handle_enquiry(&mut self, origin: GroupId, from: Rank, incarnation: u32) {
+    pub(super) fn answer_enquiry(
+        &mut self,
+        origin: GroupId,
+        from: Rank,
+        incarnation: u32,
+    ) -> Option<Step> {
         let winner = self.shrinks.lineages.get(&origin).and_then(|it| it.latest.clone());
         let has_read = self.processes.stage_of(from).incarnation >= incarnation;
-        if winner.is_none() {
-            let reply = Step::Reply { vouches: false, is_in: false, awaited_in: None };
-            self.send_step(origin, from, reply);
-        } else if let Some(winner) = winner.filter(|_| has_read) {
+        let Some(winner) = winner else {
+            return Some(Step::Reply { vouches: false, is_in: false, awaited_in: None });
+        };
+        has_read.then(|| {
             let is_job = self.is_still_the_job(&winner);
             let is_heeded = !winner.runs.contains(self.config.rank) || self.is_founder(origin);
             let (vouches, is_in) = (is_job && is_heeded, is_job && self.has_entered(winner.child));
             let awaited_in = self.awaited_in(&winner);
-            self.send_step(origin, from, Step::Reply { vouches, is_in, awaited_in });
-        }
+            Step::Reply { vouches, is_in, awaited_in }
+        })
     }
 
     /// The generation of the earlier winner that this request is to open, if a founder waits there. It goes on asking,
@@ -138,13 +152,36 @@ impl Engine {
         if ranks.is_empty() {
             self.stop_enquiring(shrink);
         } else if shrink.enquires_at.is_none_or(|it| it <= now) {
-            shrink.enquires_at = Some(now + TURN.min(shrink.deadline / 16));
-            self.drop_questions(shrink.origin);
-            for &to in ranks {
-                if to != self.config.rank && !self.has_exited(to) {
-                    self.send_step(shrink.origin, to, Step::Enquire(self.config.incarnation));
-                }
+            let (mut pause, mut stride) = (TURN.min(shrink.deadline / 16), 1);
+            if Relays::are_needed(ranks.len() as u32) {
+                pause = pause.max((now - shrink.called_at) / 4).min(shrink.deadline / 16);
+                stride = ranks.len() / SAMPLE;
             }
+            shrink.enquires_at = Some(now + pause);
+            shrink.enquiries += 1;
+            self.drop_questions(shrink.origin);
+            let first = (self.config.rank as usize + shrink.enquiries) % stride;
+            let sample = ranks.iter().copied().skip(first).step_by(stride).collect();
+            self.ask_all(shrink.origin, &[], sample, Step::Enquire(self.config.incarnation));
+        }
+    }
+
+    /// Asks all of many `ranks` once, in this member's turn, since a claim needs most of their replies.
+    fn canvass(&mut self, shrink: &mut Shrink, ranks: &[Rank]) {
+        if shrink.has_canvassed || !Relays::are_needed(ranks.len() as u32) {
+            return;
+        }
+        let place = shrink.ranks.iter().position(|&it| it == self.config.rank).unwrap_or(0);
+        let turn = self.turn_among(ranks.len(), shrink.deadline);
+        shrink.has_canvassed = shrink.called_at + turn * place as u32 <= self.effects.now;
+        if shrink.has_canvassed {
+            let ranks = Vec::from_iter(BTreeSet::from_iter(ranks.iter().copied()));
+            self.ask_all(
+                shrink.origin,
+                &ranks,
+                ranks.clone(),
+                Step::Enquire(self.config.incarnation),
+            );
         }
     }
 

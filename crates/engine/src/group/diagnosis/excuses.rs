@@ -2,16 +2,20 @@
 //!
 //! A member that is kept away by trouble elsewhere sends that trouble's cause to the deciders, as its
 //! *excuse*. Should the epoch then end because that member is late, abandons it or exits, the close
-//! gives the excuse as its cause. An excuse changes only the name: it ends and delays nothing.
+//! gives the excuse as its cause. An excuse changes only the name: it ends nothing.
+//!
+//! Thousands of members may have an excuse at once, and only one matters. So in a large communicator
+//! each leaves its own with three *keepers*, whom the deciders ask once they are about to name it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use graywire_wire::Rank;
+use graywire_plan::Member;
+use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::encode;
-use crate::group::membership::Membership;
+use crate::group::context::SendContext;
 use crate::message::MessageKind;
 use crate::{Cause, FailedRank};
 
@@ -27,6 +31,10 @@ pub(super) enum Excuse {
 pub(crate) struct Excuses {
     /// Each member's latest, this one's included, with its version. `None` takes an excuse back.
     given: BTreeMap<Rank, (u64, Option<Excuse>)>,
+    /// The ranks that this keeper has been asked about, each with the decider that asked.
+    askers: BTreeSet<(Rank, Member)>,
+    /// The ranks that this decider has asked about, each with when it stops waiting for an answer.
+    pub awaited: BTreeMap<Rank, Time>,
     /// This member's [`Excuse::Wait`], as of the last overdue call that it had not made.
     pub(super) own_wait: Option<Excuse>,
     /// The calls below this number have committed.
@@ -56,29 +64,61 @@ impl Excuses {
         }
     }
 
-    /// Takes this member's own excuse: the `failure`, or else its wait. If that has changed, gives
-    /// the message that says so.
-    pub fn revise(&mut self, me: Rank, failure: Option<&Cause>) -> Option<(MessageKind, Bytes)> {
+    /// Takes this member's own excuse: the `failure`, or else its wait. Says whether that has changed.
+    pub fn revise(&mut self, me: Rank, failure: Option<&Cause>) -> bool {
         let excuse = failure.cloned().map(Excuse::Failure).or_else(|| self.own_wait.clone());
         let (version, last) = self.given.get(&me).unwrap_or(&(0, None));
-        if excuse == *last {
-            return None;
+        let has_changed = excuse != *last;
+        if has_changed {
+            self.given.insert(me, (version + 1, excuse));
         }
-        let (version, body) = (version + 1, encode(&excuse).into());
-        self.given.insert(me, (version, excuse));
-        Some((MessageKind::Excuse { version }, body))
+        has_changed
     }
 
-    pub fn handle(&mut self, from: Rank, version: u64, body: &[u8], membership: &Membership) {
+    /// Tells these `members` of `rank`'s excuse, or that it has given none.
+    pub fn tell(
+        &self,
+        rank: Rank,
+        members: impl IntoIterator<Item = Member>,
+        context: &mut SendContext<'_>,
+    ) {
+        let &(version, ref excuse) = self.given.get(&rank).unwrap_or(&(0, None));
+        let (body, me) = (Bytes::from(encode(excuse)), context.membership.me);
+        for to in members.into_iter().filter(|&it| it != me) {
+            context.send(to, MessageKind::Excuse { rank, version }, body.clone());
+        }
+    }
+
+    /// Until when a close waits for the keepers that have been asked.
+    pub fn awaited_until(&self) -> Time {
+        let open = self.awaited.iter().filter(|(rank, _)| !self.given.contains_key(rank));
+        open.map(|(_, &until)| until).max().unwrap_or(Time::ZERO)
+    }
+
+    /// Answers a decider, now and whenever that excuse changes.
+    pub fn handle_question(&mut self, from: Member, rank: Rank, context: &mut SendContext<'_>) {
+        if context.membership.member_of(rank).is_some() {
+            self.askers.insert((rank, from));
+            self.tell(rank, [from], context);
+        }
+    }
+
+    pub fn handle(&mut self, rank: Rank, version: u64, body: &[u8], context: &mut SendContext<'_>) {
+        let membership = context.membership;
+        if membership.member_of(rank).is_none_or(|it| it == membership.me) {
+            return;
+        }
         let Ok(excuse) = postcard::from_bytes(body) else { return };
         if let Some(Excuse::Failure(cause) | Excuse::Wait(_, cause)) = &excuse
             && !membership.is_of_job(cause)
         {
             return;
         }
-        let known = self.given.entry(from).or_default();
+        let known = self.given.entry(rank).or_default();
         if version > known.0 {
             *known = (version, excuse);
+            let askers = self.askers.range((rank, 0)..=(rank, Member::MAX));
+            self.tell(rank, askers.map(|it| it.1), context);
         }
     }
 }

@@ -77,14 +77,20 @@ impl Diagnosis {
         self.excuses.committed = oldest.map_or(calls.next_number(), |(number, _)| number);
         let has_news = std::mem::take(&mut self.probe.has_news);
         let Some((_, call)) = oldest else { return self.holdup = None };
-        if !has_news && self.probe.next_wake(calls) > now {
+        if !has_news && self.probe.next_wake(calls, membership) > now {
             return;
         }
         let (window, least) = (call.called_at..now, tick(deadline));
         let stalls = self.probe.stalls(&window, deadline, own, membership);
         let stalls = Vec::from_iter(stalls.chain(own.stalls(&window, deadline)));
         let others = self.probe.holdups(membership);
-        self.holdup = Holdup::worst(&stalls, others, &window, least, membership);
+        let holdup = Holdup::worst(&stalls, others, &window, least, membership);
+        // The ranks of one lost server take turns at being the worst.
+        let server = |it: &Cause| it.culprit().map(|it| it.server);
+        if holdup.as_ref().is_some_and(|it| server(&it.cause) != self.suspect().and_then(server)) {
+            self.probe.volunteer(now, membership);
+        }
+        self.holdup = holdup;
         let wait = match self.holdup.clone() {
             Some(holdup) => Holdup { during: window, ..holdup },
             None => Holdup::new(Cause::Deadline, window),

@@ -52,6 +52,10 @@ impl Intervals {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        self.open_since.is_some()
+    }
+
     pub fn end(&mut self, now: Time) {
         self.past.extend(self.open_since.take().filter(|&from| from < now).map(|from| from..now));
         if self.past.len() > MOST_INTERVALS {

@@ -10,7 +10,7 @@ use crate::group::membership::Membership;
 
 /// Besides the two that disagree, this many members describe their calls: enough for a majority, and
 /// too few to trouble the store.
-const SAMPLE: u32 = 7;
+pub(super) const SAMPLE: u32 = 7;
 
 pub(super) struct Mismatch {
     /// The call's.

@@ -15,8 +15,10 @@ mod intervals;
 mod message_probe;
 mod mismatch;
 mod progress_probe;
+mod quota;
 mod reports;
 mod self_test;
+mod watch;
 
 use std::time::Duration;
 
@@ -27,6 +29,7 @@ pub(crate) use self::intervals::{Intervals, OVERDUE_FRACTION, tick};
 pub(crate) use self::message_probe::{MessageProbe, Wait};
 use self::mismatch::Mismatch;
 use self::progress_probe::{ProgressProbe, STALLED};
+use self::quota::Quota;
 use self::reports::{Reports, weight};
 pub(crate) use self::self_test::SelfTest;
 use super::context::SendContext;
@@ -70,6 +73,7 @@ pub(super) struct Diagnosis {
     /// Who has held up its oldest call, as of the last question or answer.
     holdup: Option<Holdup>,
     pub excuses: Excuses,
+    pub quota: Quota,
 }
 
 impl Diagnosis {
@@ -196,7 +200,10 @@ impl Diagnosis {
 
     pub fn next_wake(&self, calls: &Executor, slots: Slots, membership: &Membership) -> Time {
         let review_at = self.review_at.map_or(Time::NEVER, |at| at + slots.stagger(membership.me));
-        self.probe.next_wake(calls).min(self.opens_at(calls, slots, membership)).min(review_at)
+        self.probe
+            .next_wake(calls, membership)
+            .min(self.opens_at(calls, slots, membership))
+            .min(review_at)
     }
 
     /// When this member is to begin a round, unless one has begun lately.

@@ -1,4 +1,4 @@
-//! Asks a member's neighbours in the tree how far they have got, once a call has waited long.
+//! Asks a member's [neighbours](watch) how far they have got, once a call has waited long.
 //!
 //! In an all-reduce everybody waits for everybody, so missing pieces and votes point at nobody. The
 //! question also brings together members whose calls differ so much that they would never exchange a piece.
@@ -17,10 +17,9 @@ use bytes::Bytes;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::intervals::{
-    Intervals, LATE_FRACTION, OVERDUE_FRACTION, length, overlap, question_interval, tick,
-};
+use super::intervals::{Intervals, LATE_FRACTION, OVERDUE_FRACTION, length, overlap, tick};
 use super::self_test::SelfTest;
+use super::watch;
 use crate::Cause;
 use crate::entry::{Stall, StallKind, encode};
 use crate::first_cause::{Holdup, Told};
@@ -28,7 +27,6 @@ use crate::group::context::SendContext;
 use crate::group::executor::{Executor, PendingCall};
 use crate::group::membership::Membership;
 use crate::message::MessageKind;
-use crate::outcome::Tree;
 
 /// What a member gives for its idle time if its own stall made its last call end late. An answer can carry no more.
 pub(super) const STALLED: Duration = Duration::from_millis(u32::MAX as u64);
@@ -45,6 +43,8 @@ struct FirstCaller {
 #[derive(Default)]
 pub(crate) struct ProgressProbe {
     asked_at: Time,
+    /// When it last answered without having been asked.
+    volunteered_at: Time,
     /// Of the latest call that it has been asked about.
     first_caller: FirstCaller,
     neighbours: BTreeMap<Member, CallProgress>,
@@ -80,29 +80,29 @@ struct CallProgress {
 }
 
 impl ProgressProbe {
-    pub fn next_wake(&self, calls: &Executor) -> Time {
+    pub fn next_wake(&self, calls: &Executor, membership: &Membership) -> Time {
         calls.pending().next().map_or(Time::NEVER, |(number, oldest)| {
             // One that has kept others waiting finds out soon whether somebody is later still.
             let first = self.first_caller(number, oldest);
             let is_late = self.asked_at < oldest.called_at
                 && oldest.called_at - first.called_at > oldest.deadline / OVERDUE_FRACTION;
-            let usual = question_interval(oldest.deadline);
-            let interval = if is_late { tick(oldest.deadline).min(usual) } else { usual };
-            self.asked_at.max(oldest.called_at) + interval
+            let usual = watch::next_question(membership, oldest, self.asked_at);
+            if is_late { usual.min(oldest.called_at + tick(oldest.deadline)) } else { usual }
         })
     }
 
-    pub fn advance(&mut self, calls: &Executor, tree: &Tree, context: &mut SendContext<'_>) {
+    pub fn advance(&mut self, calls: &Executor, context: &mut SendContext<'_>) {
         let now = context.effects.now;
-        let oldest = calls.pending().next().filter(|_| self.next_wake(calls) <= now);
+        let oldest =
+            calls.pending().next().filter(|_| self.next_wake(calls, context.membership) <= now);
         let Some((number, call @ &PendingCall { called_at, deadline, digest, .. })) = oldest else {
             return;
         };
         let overdue = (now - called_at >= deadline / OVERDUE_FRACTION).then_some(deadline);
         context.effects.overdue = overdue.or(context.effects.overdue);
         let debtor = overdue.and(context.effects.unacknowledged);
-        let members =
-            tree.neighbours().chain(debtor.and_then(|it| context.membership.member_of(it)));
+        let debtor = debtor.and_then(|it| context.membership.member_of(it));
+        let members = watch::neighbours(context.membership).into_iter().chain(debtor);
         let question = MessageKind::Ask { number, signature: digest.signature, overdue };
         self.ask(members, question, self.first_caller(number, call), deadline, true, context);
     }
@@ -128,12 +128,27 @@ impl ProgressProbe {
             self.first_caller = FirstCaller { number, called_at: now - waited, idle };
         }
         let is_idle = calls.pending().next().is_none() && calls.next_number() <= number;
-        if let Some(deadline) = overdue.filter(|&it| is_idle && self.asked_at + tick(it) <= now) {
-            let others = context.membership.tree.neighbours().filter(|&it| it != from);
+        let pause = |deadline: Duration| match context.membership.has_relays() {
+            true => (deadline / OVERDUE_FRACTION).saturating_sub(tick(deadline)),
+            false => tick(deadline),
+        };
+        if let Some(deadline) = overdue.filter(|&it| is_idle && self.asked_at + pause(it) <= now) {
+            let others = watch::neighbours(context.membership).into_iter().filter(|&it| it != from);
             let first = FirstCaller { number, called_at: now - waited, idle };
             self.ask(others, question, first, deadline, false, context);
         }
         has_called
+    }
+
+    /// Has the neighbours answered as if they had asked, once between two of its own questions. In
+    /// a large communicator those are too seldom to carry a name across the tree in time.
+    pub(super) fn volunteer(&mut self, now: Time, membership: &Membership) {
+        if membership.has_relays() && self.volunteered_at < self.asked_at {
+            self.volunteered_at = now;
+            self.askers.extend(watch::neighbours(membership));
+            self.askers.sort_unstable();
+            self.askers.dedup();
+        }
     }
 
     /// Asks those of these members that owe no answer.

@@ -5,7 +5,8 @@
 //! - A NIC is *unreachable* while it waits for nearly all of a few targets in other servers, as a dead, slow
 //!   or lossy one does. Each rank tests its own, and tells the local peers that ping it.
 //!
-//! Nothing is sent unless some call is overdue, and no link is taken out of service.
+//! Nothing is sent unless some call is overdue, and no link is taken out of service. In a large job a
+//! rank pings one target at a time, for as long as each answers.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use super::intervals::{Intervals, OVERDUE_FRACTION, length, overlap, tick};
 use crate::effects::Effects;
 use crate::entry::{Stall, StallKind};
 use crate::message::MessageKind;
+use crate::relays::Relays;
 
 /// Enough that they are seldom all in trouble themselves.
 const TARGETS: u32 = 4;
@@ -116,7 +118,8 @@ impl SelfTest {
             return;
         }
         let count = TARGETS.min(servers - 1);
-        for server in (1..=count).map(|turn| (own + turn * servers / (count + 1)) % servers) {
+        let target = |turn| (own + turn * servers / (count + 1)) % servers;
+        for server in self.due_targets((1..=count).map(target).collect(), now) {
             let nics = self.layout.members_of(server);
             let reachable = if self.cross_rail { nics.len() } else { 1 };
             let mut nics =
@@ -130,6 +133,18 @@ impl SelfTest {
                 );
             }
         }
+    }
+
+    /// Which of these `servers` to ping now. One prompt answer shows that the NIC works.
+    fn due_targets(&self, mut servers: Vec<u32>, now: Time) -> Vec<u32> {
+        let pinged_at = |it: &Pinged| it.last.map(|(_, at)| at);
+        let latest = self.targets.values().max_by_key(|it| (pinged_at(it), it.silence.is_open()));
+        if Relays::are_needed(self.layout.size()) && latest.is_none_or(|it| !it.silence.is_open()) {
+            servers.retain(|it| self.targets.get(it).is_none_or(|it| !it.owes(now, self.deadline)));
+            servers.sort_by_key(|it| self.targets.get(it).and_then(pinged_at));
+            servers.truncate(1);
+        }
+        servers
     }
 
     /// Tests this rank's NIC and its local peers that are `running`, which then test theirs.
@@ -231,11 +246,16 @@ impl SelfTest {
 }
 
 impl Pinged {
+    /// Whether the last ping is unanswered, and may yet be answered.
+    fn owes(&self, now: Time, deadline: Duration) -> bool {
+        self.silence.is_open() && self.last.is_some_and(|(_, at)| now < at + deadline)
+    }
+
     /// Pings `to`, unless the last ping may yet be answered.
     fn ping(&mut self, from: Rank, to: Rank, deadline: Duration, effects: &mut Effects) {
         let now = effects.now;
-        let may_answer = self.last.is_some_and(|(rank, at)| rank == to && now < at + deadline);
-        if self.silence.begin(now + tick(deadline)) || !may_answer {
+        if !self.owes(now, deadline) || self.last.is_some_and(|(rank, _)| rank != to) {
+            self.silence.begin(now + tick(deadline));
             self.last = Some((to, now));
             effects.send_control(from, to, MessageKind::Ping(deadline), Bytes::new());
         }

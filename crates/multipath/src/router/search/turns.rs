@@ -25,6 +25,10 @@ use crate::router::Router;
 const FEW_NICS: u32 = 16;
 /// No more NICs than about this many send to any one server.
 const MOST_NICS: u32 = 256;
+/// Searches for a lost server all begin together. Each this many of the job's servers add a
+/// quarter of a turn to the time over which their later rounds are spread, up to [`MOST_SPREAD`].
+const SERVERS_A_SPREAD: u32 = 64;
+const MOST_SPREAD: u32 = 8;
 
 /// The next turn to search for a server.
 #[derive(Clone, Copy, Default)]
@@ -59,7 +63,9 @@ impl<C: Carrier> Router<C> {
         }
         // Chance picks among the ranks, so that none waits for good behind another.
         let chance = FxBuildHasher.hash_one((self.rank, at.0)) >> 56;
-        Turn { due_at: at + length * (768 + chance as u32) / 1024, unanswered }
+        let more = (self.map.nics().servers() / SERVERS_A_SPREAD).min(MOST_SPREAD);
+        let spread = if unanswered > 0 { 1 + more } else { 1 };
+        Turn { due_at: at + length * (768 + spread * chance as u32) / 1024, unanswered }
     }
 
     pub(super) fn take_turn(&mut self, now: Time, to: Rank, turn: Turn) {

@@ -3,7 +3,8 @@
 //! They form a tree in which each has three parents, so that a parent which is lost or silent costs
 //! no time. The first [`TOP`] have the deciders for parents, and each level is [`FAN_OUT`] times as
 //! wide as the last. Places are dealt by a stride of the golden ratio, as in Fibonacci hashing, so a
-//! member's parents are seldom on one server or under one leaf.
+//! member's parents are seldom on one server or under one leaf. The odd members come first, and so do
+//! the relaying. A server's first member is busy with votes or as a decider, and is mostly even.
 //!
 //! The tree of votes would not do: every call needs all of that, so a failure is nearly always a
 //! break in it.
@@ -12,14 +13,14 @@ use graywire_plan::Member;
 
 /// Up to this many members all talk to the deciders themselves.
 const MOST_DIRECT: u32 = 64;
-const TOP: u32 = 16;
-const FAN_OUT: u32 = 12;
+const TOP: u32 = 9;
+const FAN_OUT: u32 = 8;
 const PARENTS: u32 = 3;
 
 #[derive(Clone, Copy)]
-pub(super) struct Relays {
+pub(crate) struct Relays {
     size: u32,
-    /// The member at each place is the place times this.
+    /// How many pairs of members lie between one place and the next.
     stride: u32,
 }
 
@@ -31,16 +32,27 @@ struct Level {
 }
 
 impl Relays {
+    pub fn are_needed(size: u32) -> bool {
+        size > MOST_DIRECT
+    }
+
     /// `None` if so few members need none.
     pub fn of(size: u32) -> Option<Self> {
-        let golden = (u64::from(size) * 618 / 1000) as u32;
-        let mut strides = (golden..size).filter(|_| size > MOST_DIRECT);
-        strides.find(|&it| inverse(it, size).is_some()).map(|stride| Self { size, stride })
+        let pairs = size / 2;
+        let golden = (u64::from(pairs) * 618 / 1000) as u32;
+        let mut strides = (golden..pairs).filter(|_| Self::are_needed(size));
+        strides.find(|&it| inverse(it, pairs).is_some()).map(|stride| Self { size, stride })
     }
 
     /// How many levels it has.
     pub fn depth(self) -> u32 {
         levels().take_while(|it| it.first < self.size).count() as u32
+    }
+
+    /// How many of those are `member`'s or below it.
+    pub fn height(self, member: Member) -> u32 {
+        let (level, _) = self.place_of(member);
+        self.depth() - levels().take_while(|it| it.first < level.first).count() as u32
     }
 
     pub fn top(self) -> impl Iterator<Item = Member> {
@@ -67,13 +79,30 @@ impl Relays {
     }
 
     fn member_at(self, place: u32) -> Member {
-        (u64::from(place) * u64::from(self.stride) % u64::from(self.size)) as Member
+        match place / self.pairs() {
+            lap @ (0 | 1) => 2 * self.product(place, self.stride) + 1 - lap,
+            _ => place,
+        }
+    }
+
+    /// A last member that has no partner takes the last place.
+    fn pairs(self) -> u32 {
+        self.size / 2
+    }
+
+    fn product(self, one: u32, other: u32) -> u32 {
+        (u64::from(one) * u64::from(other) % u64::from(self.pairs())) as u32
     }
 
     /// Its level, and its index in that.
     fn place_of(self, member: Member) -> (Level, u32) {
-        let stride = inverse(self.stride, self.size).unwrap_or(1);
-        let place = Self { stride, ..self }.member_at(member);
+        let stride = inverse(self.stride, self.pairs()).unwrap_or(1);
+        let place = match member / 2 {
+            pair if pair < self.pairs() => {
+                self.product(pair, stride) + (1 - member % 2) * self.pairs()
+            }
+            _ => member,
+        };
         let level = levels().take_while(|it| it.first <= place).last().unwrap_or(FIRST_LEVEL);
         (level, place - level.first)
     }
@@ -113,11 +142,11 @@ mod tests {
     #[test]
     fn every_member_has_three_parents_that_know_it_and_none_has_many_children() {
         assert!(Relays::of(MOST_DIRECT).is_none());
-        for (size, depth) in [(65, 2), (208, 2), (209, 3), (1000, 3), (4096, 4), (16_384, 4)] {
+        for (size, depth) in [(65, 2), (81, 2), (82, 3), (1000, 4), (4096, 4), (16_384, 5)] {
             let relays = Relays::of(size).unwrap();
             let (mut down, mut up, mut top) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
             for member in 0..size {
-                assert!(relays.children(member).count() <= 36);
+                assert!(relays.children(member).count() <= 24);
                 down.extend(relays.children(member).map(|child| (member, child)));
                 match relays.parents(member, 0) {
                     Some(parents) => up.extend(parents.map(|parent| (parent, member))),
