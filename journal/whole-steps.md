@@ -16,8 +16,9 @@ communicator too. A grid of 2 by 2 got 110 for 20, with no error ([Z1204](bugs/Z
 | Ask for a step after every error | A program with one communicator is provably right, and is the commonest |
 | **After an error, every communicator of the process needs a step,** but for one whose collectives are all that it has used | Chosen |
 
-If that one is the whole job's, nothing needs a step: every possible peer was stopped by the same call, and a peer that has used more refuses for itself.
-The first version granted that as the call failed. But a caller may send a message before it waits for that call, and so before it hears. It is now granted at the next join.
+At first, if that one was the whole job's, nothing needed a step: every peer was stopped by the same call, and a peer that has used more refuses for itself.
+That was wrong, since such a peer may have sent a message or started a sum already ([Z1701](bugs/Z1701-a-spared-process-meets-another-steps-calls.md)).
+A caller may also send a message before it waits for the call that failed, and so before it hears. So the exception is granted only at the next join.
 
 A program that retries each call by itself is right, and cannot be told from the others. It also gains by not resyncing: one row's failure stops no other row, and no message
 is lost. So it may say what it does, with `GRAYWIRE_RETRY_IN_PLACE`.

@@ -155,7 +155,7 @@ def test_a_program_that_says_that_it_retries_in_place_needs_no_step(job):
     job.run(main)
 
 
-def test_a_failure_of_the_whole_job_before_any_other_use_needs_no_step(job):
+def test_a_failure_of_the_whole_job_before_any_other_use_needs_a_step_only_in_subgroups(job):
     job.size = 4
 
     def main():
@@ -163,7 +163,10 @@ def test_a_failure_of_the_whole_job_before_any_other_use_needs_no_step(job):
         groups = grid(comm)
         with pytest.raises(graywire.StepFailed):
             fail(comm)
-        for each in (comm, *groups):
-            add(each, 0)
+        add(comm, 0)
+        for group in groups:
+            assert group.must_resync
+            group.resync(0)
+            add(group, 0)
 
     job.run(main)

@@ -16,8 +16,8 @@ pub(super) struct Usage {
     used: Used,
     /// The communicator of each request that has not ended.
     open: FxHashMap<Ticket, GroupId>,
-    /// The whole job's communicator, from an error that needed no step until its next join. The
-    /// caller may hear of that error only after it has used more.
+    /// The communicator whose error needed no step, until its next join. The caller may use more
+    /// before it hears of the error, and only the join shows that no peer has sent a message.
     spared: Option<GroupId>,
 }
 
@@ -42,6 +42,10 @@ impl Engine {
         if let Request::Resync | Request::ResyncAt(_) = request {
             // The caller ends these itself.
             self.usage.open.retain(|_, it| *it != id);
+            // The caller may have seen a failure between its calls, and had no error.
+            if self.shrinks.origin_of(id) == GroupId::WORLD && !self.config.retry_in_place {
+                self.groups.require_step(|it| self.shrinks.origin_of(it) != GroupId::WORLD);
+            }
         }
         self.usage.open.insert(ticket, id);
         if let Request::Join | Request::ResyncAt(_) | Request::Shrink { .. } = request {
@@ -80,21 +84,16 @@ impl Engine {
         self.follow_joins();
         let origin = self.shrinks.origin_of(id);
         let spared = Some(origin).filter(|&it| self.usage.used.is_within(it));
-        // Every peer that the caller may come to have is stopped by the same call of the whole job.
-        if spared == Some(GroupId::WORLD) {
-            self.usage.spared = Some(id);
-        } else {
-            self.groups.require_step(|it| Some(self.shrinks.origin_of(it)) != spared);
-        }
+        // A peer that the same call has stopped may have begun something in another communicator.
+        self.groups.require_step(|it| Some(self.shrinks.origin_of(it)) != spared);
+        self.usage.spared = spared.map(|_| id);
     }
 
     /// Follows a join of which the caller has been told.
     pub(super) fn note_join(&mut self, id: GroupId, is_resync: bool) {
-        if self.shrinks.origin_of(id) != GroupId::WORLD {
-            return;
-        }
-        self.usage.spared = None;
-        if is_resync && !self.must_resync(id) {
+        let origin = self.shrinks.origin_of(id);
+        self.usage.spared.take_if(|it| self.shrinks.origin_of(*it) == origin);
+        if origin == GroupId::WORLD && is_resync && !self.must_resync(id) {
             self.usage.used = Used::Nothing;
         }
     }

@@ -41,4 +41,5 @@ mod shrinks;
 mod splits;
 mod succession;
 mod unheard;
+mod whole_steps;
 mod workers;
