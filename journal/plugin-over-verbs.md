@@ -43,5 +43,5 @@ Each session had a socket on each NIC, with half a MiB of buffers, and a poller.
 | By trying each key | The work grows with the peers |
 | **By a number in the envelope, which its receiver chose,** as QUIC does | Direct mode left that field unused. It need not be believed, since the session's key then judges the frame |
 
-Sessions now share a socket on each NIC for each traffic class, and another for peers on the same machine. The code that waited for an ended session's ports went with the sockets.
+Sessions now share a socket on each NIC for each traffic class, and another for peers on the same machine. The code that waited for an ended session's ports went with the sockets. Idle sockets are still closed, unless their ports are of a range.
 The price is that they share its 256 KiB of unsent bytes too, so they take turns to be first.

@@ -6,6 +6,6 @@
 
 **Cause.** Waiting connections belonged to the process, and `finalize` did nothing.
 
-**Fix.** They belong to the communicator's context, and `finalize` closes them. Version 10 of the API has neither, so there they are still kept.
+**Fix.** They belong to the communicator's context, and `finalize` closes them. Version 10 of the API has neither, so there a later `connect` closes those that NCCL has not asked for in a whole deadline.
 
 **Test.** `python/tests/test_nccl_plugin.py`, `test_a_connect_that_nccl_gives_up_is_freed_with_its_communicator`.

@@ -78,8 +78,8 @@ def test_each_communicators_packets_have_its_traffic_class():
         for context in contexts:
             handle, _ = listen(net, context)
             eventually(lambda context=context, handle=handle: connect(net, context, handle))
-        # Both ends of three sessions are new.
-        assert traffic_classes() == [*before, 0, 0, 104, 104, 160, 160]
+        # Both ends of each session share their class's new socket.
+        assert traffic_classes() == [*before, 0, 104, 160]
 
     in_a_child(test)
 
@@ -96,7 +96,7 @@ def test_a_connect_that_nccl_gives_up_is_freed_with_its_communicator():
             is_waiting = sender.value is None
             while not receiver.value:
                 assert net.accept(listener, byref(receiver), None) == 0
-            assert len(traffic_classes()) >= len(before) + 2
+            assert len(traffic_classes()) >= len(before) + 1
             assert net.close(receiver) == net.close(sender) == 0
         assert net.finalize(context) == 0
         eventually(lambda: traffic_classes() == before)

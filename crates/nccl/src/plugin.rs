@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::io::{Error, ErrorKind, Result};
+use std::time::{Duration, Instant};
 
 use graywire::Settings;
 use graywire::connections::{HANDLE_BYTES, Node, Receiver, Sender};
@@ -18,8 +19,9 @@ pub struct Plugin {
     pub interfaces: Vec<String>,
     /// Whether NCCL says which receives a GPU polls. If not, any may be.
     pub is_told_of_polling: bool,
-    /// NCCL calls again with the same handle until it is given a connection.
-    connecting: Mutex<BTreeMap<(ContextId, Handle), Sender>>,
+    /// NCCL calls again with the same handle until it is given a connection. Each has the time of its last call.
+    connecting: Mutex<BTreeMap<(ContextId, Handle), (Sender, Instant)>>,
+    deadline: Duration,
 }
 
 /// One of NCCL's communicators. Version 10 does not tell them apart, and has 0 for all.
@@ -66,6 +68,7 @@ impl Plugin {
             interfaces: settings.interfaces,
             is_told_of_polling,
             connecting: Mutex::default(),
+            deadline: settings.deadline,
         })
     }
 
@@ -94,17 +97,25 @@ impl Plugin {
     ) -> Result<Option<Sender>> {
         let begun = self.connecting.lock().remove(&(context, *handle));
         let begin = || self.node.connect_in_class(handle, class).map_err(Error::other);
-        let sender = begun.map_or_else(begin, Ok)?;
+        let sender = begun.map_or_else(begin, |(sender, _)| Ok(sender))?;
+        self.close_abandoned(Instant::now());
         if sender.is_open()? {
             return Ok(Some(sender));
         }
-        self.connecting.lock().insert((context, *handle), sender);
+        self.connecting.lock().insert((context, *handle), (sender, Instant::now()));
         Ok(None)
     }
 
     /// Closes what a communicator had begun to connect. NCCL says nothing else when it gives that up.
     pub fn finalize(&self, context: ContextId) {
         self.connecting.lock().retain(|&(owner, _), _| owner != context);
+    }
+
+    /// Version 10 never says that a communicator has ended. But NCCL asks in a tight loop, so what it
+    /// has not asked for in a whole deadline has been given up.
+    fn close_abandoned(&self, now: Instant) {
+        let is_recent = |asked_at: Instant| now.duration_since(asked_at) <= self.deadline;
+        self.connecting.lock().retain(|&(owner, _), (_, at)| owner != 0 || is_recent(*at));
     }
 
     /// It has no deadline, as in NCCL's own transports: the peer may hold the handle while it waits for a third rank.
@@ -135,7 +146,7 @@ fn choose(filter: Option<String>, mut names: Vec<String>) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::time::{Duration, Instant};
 
     use super::{Plugin, Settings};
 
@@ -149,6 +160,22 @@ mod tests {
             assert!(plugin.accept(&mut listener).unwrap().is_none());
             std::thread::sleep(2 * deadline);
         }
+    }
+
+    #[test]
+    fn a_connect_that_version_10_gives_up_is_closed_after_the_deadline() {
+        let settings = Settings { interfaces: vec!["lo".into()], ..Settings::new(0, 1) };
+        // It has another key, and so never answers.
+        let peer = Plugin::with(Settings { key: graywire::fresh_key().ok(), ..settings.clone() });
+        let (plugin, (_listener, handle)) =
+            (Plugin::with(settings).unwrap(), peer.unwrap().listen().unwrap());
+        assert!(
+            [0, 1].iter().all(|&context| plugin.connect(context, &handle, 0).unwrap().is_none())
+        );
+        let owners = || Vec::from_iter(plugin.connecting.lock().keys().map(|it| it.0));
+        assert_eq!(owners(), [0, 1]);
+        plugin.close_abandoned(Instant::now() + 2 * plugin.deadline);
+        assert_eq!(owners(), [1]);
     }
 
     #[test]

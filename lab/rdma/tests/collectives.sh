@@ -38,6 +38,16 @@ test_a_trusted_fabric() {
     endure "late 0 0" "reordering 1 1"
 }
 
+# Workers have only UDP, so with any of them much of a large call would go by that.
+test_workers_take_no_payload_from_rdma() {
+    local SETTINGS="$SETTINGS GRAYWIRE_WORKERS=4 GRAYWIRE_DETECTION=off"
+    start_job rdma-rank 2000003 all-reduce
+    await_rdma
+    await_calls 6
+    finish_job
+    (($(total rdma) > $(total sent) / 2))
+}
+
 # Calls need far more than the least registered memory holds.
 test_little_registered_memory() {
     local SETTINGS="$SETTINGS GRAYWIRE_REGISTERED_MIB=8"

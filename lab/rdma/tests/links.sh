@@ -9,10 +9,15 @@ has_verdict() {
 
 # With two servers either end may be at fault, so the verdict may be on either.
 test_a_gray_link_is_named_left_and_taken_back() {
+    local before
     start_job rdma-rank
     await_rdma
     lose 1 1 0.5
     await "a verdict" has_verdict 1 lossy
+    await_calls "$CYCLE"
+    before=$(arrived 1)
+    await_calls $((2 * CYCLE))
+    (($(arrived 1) == before && $(verdicts 1 fit) == 0))
     mend
     await "the link's return" has_verdict 1 fit
     await_rdma 1

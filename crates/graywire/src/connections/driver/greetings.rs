@@ -24,7 +24,7 @@ const GREETING_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Proposal {
     handle: Handle,
     greeting: Greeting,
-    pool: usize,
+    pub pool: usize,
     pub connections: Connections,
     greet_at: Time,
     /// Greetings are counted, not timed, so that a pause of this process is no failure.
@@ -162,7 +162,7 @@ impl Driver {
 
     fn greeting(&mut self, token: u64, pool: usize) -> Greeting {
         self.sessions = self.sessions.wrapping_add(1);
-        let pool = &self.pools[pool];
+        let pool = &self.pools[&pool];
         Greeting {
             token,
             number: self.sessions,

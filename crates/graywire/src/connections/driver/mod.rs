@@ -68,7 +68,7 @@ struct Driver {
     greeters: Vec<Greeter>,
     /// The one that they all have.
     port: u16,
-    pools: Vec<Pool>,
+    pools: FxHashMap<usize, Pool>,
     lent: Rendezvous,
     /// How many sessions have been proposed or answered, and how many turns there have been.
     sessions: PeerId,
@@ -107,7 +107,7 @@ pub(super) fn start(
         poller: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).during("setting up epoll")?,
         greeters,
         port,
-        pools: Vec::new(),
+        pools: FxHashMap::default(),
         lent,
         sessions: 0,
         turns: 0,
@@ -188,6 +188,7 @@ impl Driver {
                 std::thread::yield_now();
                 continue;
             }
+            self.close_idle_pools();
             if !self.lent.nics().all(|nic| nic.may_sleep()) {
                 continue;
             }
@@ -251,7 +252,8 @@ impl Driver {
         due.rotate_left(first);
         for number in due {
             let Some(peer) = self.peers.get_mut(&number) else { continue };
-            let (session, sockets) = (&mut peer.session, &mut self.pools[peer.pool].sockets);
+            let Some(pool) = self.pools.get_mut(&peer.pool) else { continue };
+            let (session, sockets) = (&mut peer.session, &mut pool.sockets);
             let (was_blocked, at) = (sockets.is_blocked(), now());
             session.advance(began);
             peer.wake = match sockets.transmit(&peer.far, session, at) {

@@ -15,8 +15,6 @@ use crate::{now, ports};
 /// A socket on each interface, for all sessions whose datagrams are marked and routed alike.
 pub(super) struct Pool {
     pub class: u8,
-    /// Whether the peers are on this machine, so that datagrams must be free to loop back.
-    is_local: bool,
     pub sockets: SharedSockets,
     pub addresses: Vec<SocketAddr>,
     pub datagram_bytes: usize,
@@ -24,15 +22,15 @@ pub(super) struct Pool {
 }
 
 impl Driver {
-    /// The index of the pool for a peer that has these `addresses`, which is opened if need be.
+    /// The name of the pool for a peer that has these `addresses`, which is opened if need be.
     pub(super) fn pool_for(&mut self, class: u8, addresses: &[IpAddr]) -> io::Result<usize> {
+        // Datagrams for this machine must be free to loop back.
         let is_local = interface::all().iter().any(|it| addresses.contains(&it.address));
-        if let Some(known) =
-            self.pools.iter().position(|it| (it.class, it.is_local) == (class, is_local))
-        {
-            return Ok(known);
+        let pool = usize::from(class) << 1 | usize::from(is_local);
+        if self.pools.contains_key(&pool) {
+            return Ok(pool);
         }
-        let (mut sockets, mut addresses, pool) = (Vec::new(), Vec::new(), self.pools.len());
+        let (mut sockets, mut addresses) = (Vec::new(), Vec::new());
         let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, u32::MAX as usize);
         for (index, Interface { name, address, .. }) in self.interfaces.iter().enumerate() {
             let range = self.settings.ports.as_ref();
@@ -50,14 +48,30 @@ impl Driver {
             sockets.push(socket);
         }
         let sockets = SharedSockets::new(sockets, datagram_bytes, &self.heap);
-        self.pools.push(Pool { class, is_local, sockets, addresses, datagram_bytes, queue_bytes });
+        self.pools.insert(pool, Pool { class, sockets, addresses, datagram_bytes, queue_bytes });
         Ok(pool)
+    }
+
+    /// Closes the pools that nothing uses. A range's ports are kept, since they might not be free again.
+    pub(super) fn close_idle_pools(&mut self) {
+        let (peers, proposals) = (self.peers.values(), self.proposals.values());
+        let used = peers.map(|it| it.pool).chain(proposals.map(|it| it.pool));
+        let is_idle = |name: &usize, _: &mut Pool| {
+            self.settings.ports.is_none() && used.clone().all(|it| it != *name)
+        };
+        for (_, pool) in self.pools.extract_if(is_idle) {
+            // A forked child may hold the sockets open, and they would then stay in the poller.
+            for index in 0..self.interfaces.len() {
+                let _ = self.poller.delete(pool.sockets.socket(index));
+            }
+        }
     }
 
     /// Gives the sessions what has come to the socket that the poller knows by this `token`.
     pub(super) fn read_socket(&mut self, token: u64) {
         let (place, rails) = ((token - FIRST_SOCKET) as usize, self.interfaces.len());
-        self.pools[place / rails].sockets.receive(place % rails, |arrival| {
+        let Some(pool) = self.pools.get_mut(&(place / rails)) else { return };
+        pool.sockets.receive(place % rails, |arrival| {
             if let Some(peer) = self.peers.get_mut(&arrival.number) {
                 arrival.give_to(peer.session.carrier(place % rails));
                 peer.hasten();
@@ -67,8 +81,8 @@ impl Driver {
 
     /// Moves the sockets on the interface of this `index` to its new address, and tells the peers.
     pub(super) fn move_sockets(&mut self, index: usize) {
-        for at in 0..self.pools.len() {
-            let pool = &mut self.pools[at];
+        let mut pools = std::mem::take(&mut self.pools);
+        for (&at, pool) in &mut pools {
             let _ = self.poller.delete(pool.sockets.socket(index));
             if let Ok(address) = pool.sockets.rebind(index, self.interfaces[index].address) {
                 pool.addresses[index] = address;
@@ -78,9 +92,9 @@ impl Driver {
                     peer.hasten();
                 }
             }
-            let socket = self.pools[at].sockets.socket(index);
-            let _ = self.watch(socket.as_fd(), self.token_of(at, index));
+            let _ = self.watch(pool.sockets.socket(index).as_fd(), self.token_of(at, index));
         }
+        self.pools = pools;
     }
 
     fn token_of(&self, pool: usize, index: usize) -> u64 {
