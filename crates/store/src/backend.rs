@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 
+use crate::audience::Readers;
+
 /// A key and its value, as the store sees them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreEntry {
@@ -41,6 +43,8 @@ pub struct Batch {
 pub enum Purpose {
     New,
     Refill,
+    /// A claim to relay. Refills may have to pass through that relay, so it does not wait for them.
+    Seat,
 }
 
 /// What a store says of itself.
@@ -66,6 +70,9 @@ pub trait Backend: Sized + 'static {
 
     /// Wakes its waiters whenever bytes arrive, even a part of a message.
     fn arrivals(&self) -> &Notify;
+
+    /// Lets later watches leave out the entries that concern none of these ranks.
+    fn narrow(&self, _: Readers) {}
 
     /// Succeeds only if the store is still able to serve.
     async fn ping(&self) -> io::Result<Status>;

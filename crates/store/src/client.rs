@@ -2,6 +2,8 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -15,11 +17,13 @@ use crate::command::{Answer, Command, Entries, Question, obey};
 use crate::dial::Dialer;
 use crate::embedded::Caller;
 use crate::history::Notice;
+use crate::relay::Relay;
 use crate::replica::{OnEntry, OnNotice, Replica, Screen};
 use crate::resolver::{Resolver, Sources};
-use crate::seal::Keyspace;
+use crate::seal::{Keyspace, derive};
 use crate::session::Session;
 use crate::silence::IdleTimer;
+use crate::tree::{Branch, MOST_DIRECT, Plan, Tree};
 use crate::worker::Worker;
 use crate::{Address, Credentials, Error, embedded, etcd};
 
@@ -45,13 +49,34 @@ pub struct Access {
     pub is_visitor: bool,
     /// How many clients may dial the store together. The more there are, the longer each waits.
     pub clients: usize,
+    /// If they are more than 64 and have this, they reach the store through one another.
+    pub branch: Option<Branch>,
+}
+
+/// How a client reaches the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Position {
+    /// By itself, as all do.
+    Alone,
+    /// By itself, as one of the few that relay for the rest.
+    Head,
+    /// Through other ranks.
+    Relayed,
 }
 
 impl Access {
     /// That of a rank, with etcd's credentials from the environment.
     pub fn new(key: Key) -> Self {
         let credentials = Credentials::from_env();
-        Self { key, attempt: None, spare_address: None, credentials, is_visitor: false, clients: 1 }
+        Self {
+            key,
+            attempt: None,
+            spare_address: None,
+            credentials,
+            is_visitor: false,
+            clients: 1,
+            branch: None,
+        }
     }
 }
 
@@ -66,6 +91,7 @@ pub struct Client {
     commands: UnboundedSender<Command>,
     /// One for each connection.
     silences: Vec<Arc<IdleTimer>>,
+    is_head: Option<Arc<AtomicBool>>,
     /// Last, so that the channel is closed by the time that it is waited for.
     _worker: Worker,
 }
@@ -92,16 +118,20 @@ impl Client {
     /// answer, it is also dialled from each of the machine's own that `sources` lists for it.
     pub fn connect_from(
         address: &str,
-        Access { key, attempt, spare_address, credentials, is_visitor, clients }: Access,
+        Access { key, attempt, spare_address, credentials, is_visitor, clients, branch }: Access,
         sources: Sources,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
-        let seal = attempt.map_or(key, |name| {
-            let half = |index| u128::from(key.tag("attempt", &[&[index], name.as_bytes()]));
-            Key((half(0) << 64 | half(1)).to_le_bytes())
-        });
+        let seal = attempt.map_or(key, |name| derive(key, "attempt", name.as_bytes()));
         let keys = (seal, Keyspace::directory(key));
         let crowd = Crowd(clients.try_into().unwrap_or(u32::MAX));
+        let plan = branch.filter(|_| crowd.0 > MOST_DIRECT).map(|branch| Plan {
+            branch,
+            size: crowd.0,
+            key: seal,
+            store: address.into(),
+            is_head: Arc::default(),
+        });
         match address.parse()? {
             Address::Etcd(members) => {
                 if address.contains("https://") && credentials.ca.is_none() {
@@ -110,7 +140,7 @@ impl Client {
                 let root = etcd::Root::new(key, seal, credentials)?;
                 Self::start::<etcd::EtcdConnection>(
                     (members, None),
-                    crowd,
+                    (crowd, plan),
                     keys,
                     root,
                     sources,
@@ -121,7 +151,7 @@ impl Client {
                 let caller = Caller { key, is_visitor };
                 Self::start::<embedded::EmbeddedConnection>(
                     (vec![one], spare_address),
-                    crowd,
+                    (crowd, plan),
                     keys,
                     caller,
                     sources,
@@ -131,17 +161,20 @@ impl Client {
         }
     }
 
-    /// A store of several servers is followed at two, so that one may fall silent at no cost.
+    /// Outside a tree, a store of several servers is followed at two, so
+    /// that one may fall silent at no cost.
     fn start<B: Backend<Context: Send>>(
         (endpoints, spare): (Vec<String>, Option<String>),
-        crowd: Crowd,
+        (crowd, plan): (Crowd, Option<Plan>),
         (key, common): (Key, Keyspace),
         context: B::Context,
         sources: Sources,
         on_entry: OnEntry,
     ) -> Result<Self, Error> {
         let (commands, queued) = unbounded_channel();
-        let silences = Vec::from_iter(endpoints.iter().take(2).map(|_| Arc::new(IdleTimer::new())));
+        let is_head = plan.as_ref().map(|it| it.is_head.clone());
+        let followed = endpoints.iter().take(if plan.is_some() { 1 } else { 2 });
+        let silences = Vec::from_iter(followed.map(|_| Arc::new(IdleTimer::new())));
         let (noted, resolver) = (silences.clone(), Resolver::start(&endpoints, sources)?);
         let worker = Worker::start("graywire-store", async move |_| {
             let replica = Rc::new(Replica::new(key, on_entry));
@@ -151,7 +184,9 @@ impl Client {
                 silence.begin(Instant::now());
                 Session::new(dialer.backup(), silence.clone())
             });
-            let primary = Rc::new(Session::new(dialer, noted[0].clone()));
+            let primary =
+                Rc::new(Session::new(dialer, noted[0].clone()).through(plan.map(Tree::new)));
+            let relay = Relay::new(primary.clone());
             let run = async |(session, hedge): (&Session<B>, _)| {
                 let on_trouble = |it| replica.update(|history| history.tell(Notice::Impaired(it)));
                 tokio::join!(biased; session.maintain(on_trouble), replica.follow(session, hedge))
@@ -159,10 +194,11 @@ impl Client {
             let sessions = [(&*primary, Duration::ZERO)].into_iter();
             tokio::select! {
                 _ = join_all(sessions.chain(backup.iter().map(|it| (it, HEDGE))).map(run)) => {}
-                () = obey(&primary, &replica, queued) => {}
+                _ = relay.run() => {}
+                () = obey(&primary, &replica, &relay, queued) => {}
             }
         })?;
-        Ok(Self { key, common, commands, silences, _worker: worker })
+        Ok(Self { key, common, commands, silences, is_head, _worker: worker })
     }
 
     /// From now on, gives a store that has lost them the log, this client's claims, and the `charter`: the
@@ -206,6 +242,15 @@ impl Client {
     /// one asks for that every second.
     pub fn silent_for(&self) -> Option<Duration> {
         self.silences.iter().map(|silence| silence.length()).min().flatten()
+    }
+
+    /// It may change whenever a connection fails.
+    pub fn position(&self) -> Position {
+        match self.is_head.as_ref().map(|it| it.load(Relaxed)) {
+            None => Position::Alone,
+            Some(true) => Position::Head,
+            Some(false) => Position::Relayed,
+        }
     }
 
     /// Writes a directory entry unless there is one, and returns the value that stands.

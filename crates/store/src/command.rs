@@ -13,11 +13,14 @@ use tokio::time::timeout;
 use crate::Error;
 use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
 use crate::history::{History, Role};
+use crate::relay::Relay;
 use crate::replica::{OnNotice, Replica, Screen};
+use crate::route::Route;
 use crate::seal::Keyspace;
 use crate::session::Session;
 
-/// How long a client that is dropped goes on trying to deliver its appends.
+/// How long a client that is dropped goes on trying to deliver its appends. A relay waits as long
+/// for its callers, or at a job's end each would take its post, and then leave too.
 const LINGER: Duration = Duration::from_millis(250);
 
 pub type Entries = Vec<(String, Vec<u8>)>;
@@ -42,6 +45,7 @@ pub enum Question {
 pub async fn obey<B: Backend>(
     session: &Rc<Session<B>>,
     replica: &Rc<Replica>,
+    relay: &Relay<B>,
     mut queued: UnboundedReceiver<Command>,
 ) {
     let check = |it: &History| if it.has_lapsed { Err(Error::Lapsed) } else { Ok(Vec::new()) };
@@ -71,7 +75,8 @@ pub async fn obey<B: Backend>(
             }
         }
     }
-    let _ = timeout(LINGER, replica.until(|history| history.outbox().next().is_none())).await;
+    let delivered = replica.until(|history| history.outbox().next().is_none());
+    let _ = timeout(LINGER, async { tokio::join!(delivered, relay.until_idle()) }).await;
 }
 
 async fn ask<B: Backend>(
@@ -83,7 +88,7 @@ async fn ask<B: Backend>(
 ) -> Result<Entries, Error> {
     let otherwise = match question {
         Question::Claim(directory, entry) => {
-            let put = session.retry(async |backend| backend.put(&entry, Purpose::New).await);
+            let put = session.retry(async |backend| backend.link.put(&entry, Purpose::New).await);
             if let Ok(value) = timeout(patience, put).await {
                 let standing = directory.open(name, &value)?;
                 replica.update(|history| history.claims.push(StoreEntry { value, ..entry }));
@@ -118,9 +123,9 @@ async fn gather<B: Backend>(
     count: usize,
     found: &mut BTreeMap<String, Vec<u8>>,
 ) -> Result<(), Error> {
-    let attempt = async |backend: &B| {
+    let attempt = async |backend: &Route<B>| {
         let mut result = Ok(());
-        let watch = backend.watch(prefix, Cursor::default(), |batch| {
+        let watch = backend.watch((prefix, session.readers()), Cursor::default(), |batch| {
             if batch.is_from_start {
                 found.clear();
             }

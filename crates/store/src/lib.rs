@@ -5,8 +5,10 @@
 //! *directory* is the part that is looked up by name. Since nothing is ever overwritten, every request
 //! can simply be repeated, and that is what a [`Client`] does when a connection fails.
 //!
-//! The store is not trusted to remember. Every client holds the whole log, and those that
+//! The store is not trusted to remember. Every client holds the log, and those that
 //! [keep](Client::keep) it give it back to a store that returns with an old or empty disk.
+//!
+//! The ranks of a large job reach the store through one another: see [`Branch`].
 //!
 //! ```
 //! use std::time::Duration;
@@ -22,6 +24,7 @@
 //! ```
 
 mod address;
+mod audience;
 mod backend;
 mod backoff;
 mod client;
@@ -31,18 +34,22 @@ mod embedded;
 mod error;
 mod etcd;
 mod history;
+mod relay;
 mod replica;
 mod resolver;
+mod route;
 mod seal;
 mod session;
 mod silence;
+mod tree;
 mod worker;
 
 pub use address::Address;
-pub use client::{Access, Client};
+pub use client::{Access, Client, Position};
 pub use embedded::{Census, Options, Server};
 pub use error::{Error, MAX_ENTRY_BYTES};
 pub use etcd::Credentials;
 #[doc(hidden)]
 pub use etcd::exercise as exercise_etcd;
 pub use history::Notice;
+pub use tree::{Branch, Listen};

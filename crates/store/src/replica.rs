@@ -13,8 +13,10 @@ use graywire_wire::Key;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
+use crate::audience::EVERYONE;
 use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
 use crate::history::{Distrusted, History, Notice, Output, Reader};
+use crate::route::Route;
 use crate::seal::{Keyspace, tag_of};
 use crate::session::Session;
 
@@ -81,7 +83,7 @@ impl Replica {
     /// Serves one connection after another. Appends are sent only if still unread after `hedge`.
     pub async fn follow<B: Backend>(&self, session: &Session<B>, hedge: Duration) -> Infallible {
         let (reader, prefix) = (RefCell::new(Reader::default()), self.keyspace.prefix(""));
-        let serve = async |backend: &B| {
+        let serve = async |backend: &Route<B>| {
             let lost_names = self.check_directory(backend).await?;
             let (known, first_batch) = (self.history.borrow().length(), Notify::new());
             let write = async {
@@ -92,7 +94,7 @@ impl Replica {
                 self.write(session, backend, hedge).await
             };
             let cursor = reader.borrow().cursor;
-            let read = backend.watch(&prefix, cursor, |batch| {
+            let read = backend.watch((&prefix, session.readers()), cursor, |batch| {
                 let read = self.update(|it| it.handle_batch(&mut reader.borrow_mut(), batch));
                 first_batch.notify_one();
                 if read.is_ok() { Continue(()) } else { Break(()) }
@@ -103,9 +105,10 @@ impl Replica {
                 ended = write => ended,
             }
         };
-        let serve_or_shun = async |backend: &B| {
+        let serve_or_shun = async |backend: &Route<B>| {
             let Err(error): io::Result<Infallible> = serve(backend).await;
             if error.kind() == io::ErrorKind::PermissionDenied {
+                session.distrust();
                 sleep(SHUN).await;
             }
             Err(error)
@@ -115,12 +118,13 @@ impl Replica {
 
     /// The directory entries that the store has lost. The charter comes first, and then the latest claim, so
     /// that nobody takes this process's claims for those of a job that has yet to begin.
-    async fn check_directory(&self, backend: &impl Backend) -> io::Result<Vec<StoreEntry>> {
+    async fn check_directory(&self, backend: &Route<impl Backend>) -> io::Result<Vec<StoreEntry>> {
         let entries: Vec<_> = {
             let history = self.history.borrow();
             history.charter.iter().chain(history.claims.iter().rev()).cloned().collect()
         };
-        let tags = try_join_all(entries.iter().map(|entry| backend.tag_of(&entry.key))).await?;
+        let tags =
+            try_join_all(entries.iter().map(|entry| backend.link.tag_of(&entry.key))).await?;
         let (mut lost, mut has_rival) = (Vec::new(), false);
         for (entry, tag) in entries.into_iter().zip(tags) {
             match tag {
@@ -139,13 +143,13 @@ impl Replica {
     }
 
     /// Stays away from a store that the [`Screen`] rejects.
-    async fn check_branch(&self, backend: &impl Backend) -> io::Result<()> {
+    async fn check_branch(&self, backend: &Route<impl Backend>) -> io::Result<()> {
         let prefix = self.screen.borrow().as_ref().map(|it| self.keyspace.prefix(&it.0));
         let Some(prefix) = prefix else { return Ok(()) };
         let open =
             |it: &StoreEntry| self.keyspace.open(self.keyspace.name(&it.key)?, &it.value).ok();
         let mut values = Vec::new();
-        let first_batch = backend.watch(&prefix, Cursor::default(), |batch| {
+        let first_batch = backend.watch((&prefix, &EVERYONE), Cursor::default(), |batch| {
             values.extend(batch.entries.iter().filter_map(open));
             Break(())
         });
@@ -168,7 +172,7 @@ impl Replica {
     /// The log goes first, so that whoever finds the charter can learn from the log what has happened since.
     async fn refill(
         &self,
-        backend: &impl Backend,
+        backend: &Route<impl Backend>,
         mut log: &[StoreEntry],
         directory: &[StoreEntry],
     ) -> io::Result<()> {
@@ -180,7 +184,7 @@ impl Replica {
             log = &log[backend.put_some(&log[..log.len().min(BATCH)], Purpose::Refill).await?..];
         }
         for entry in directory {
-            if backend.put(entry, Purpose::Refill).await? != entry.value {
+            if backend.link.put(entry, Purpose::Refill).await? != entry.value {
                 self.handle_rival(entry)?;
             }
         }
@@ -191,7 +195,7 @@ impl Replica {
     async fn write<B: Backend>(
         &self,
         session: &Session<B>,
-        backend: &B,
+        backend: &Route<B>,
         hedge: Duration,
     ) -> io::Result<Infallible> {
         let mut sent = HashSet::new();

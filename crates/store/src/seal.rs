@@ -13,6 +13,15 @@ use graywire_wire::Key;
 use crate::backend::StoreEntry;
 use crate::{Error, MAX_ENTRY_BYTES};
 
+/// What the keys of the log begin with.
+pub const LOG: &str = "log/";
+
+/// A key of its own for each `purpose` and `name`.
+pub fn derive(key: Key, purpose: &str, name: &[u8]) -> Key {
+    let half = |index| u128::from(key.tag(purpose, &[&[index], name]));
+    Key((half(0) << 64 | half(1)).to_le_bytes())
+}
+
 /// The tag with which a sealed value ends, and which stands for all of it.
 pub fn tag_of(sealed: &[u8]) -> u64 {
     sealed.last_chunk().copied().map_or(0, u64::from_le_bytes)
@@ -27,7 +36,7 @@ pub struct Keyspace {
 
 impl Keyspace {
     pub fn log(key: Key) -> Self {
-        Self { key, path: "log/" }
+        Self { key, path: LOG }
     }
 
     pub fn directory(key: Key) -> Self {

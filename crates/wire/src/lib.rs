@@ -4,6 +4,7 @@
 
 #![no_std]
 
+mod audience;
 mod cache;
 mod crc;
 pub mod datagram;
@@ -14,6 +15,7 @@ mod time;
 mod topology;
 mod verdict;
 
+pub use audience::Audience;
 pub use cache::prefetch;
 pub use frame::{Frame, FrameKind};
 pub use key::Key;

@@ -1,7 +1,7 @@
 //! The engine's side of the job's log: entries come from the store, or from a peer if that is too slow.
 
 use bytes::Bytes;
-use graywire_wire::{Rank, Time};
+use graywire_wire::{Audience, Rank, Time};
 
 use super::Engine;
 use crate::entry::{LogEntry, LogRecord};
@@ -40,7 +40,14 @@ impl Engine {
     /// The next entry for the log. The driver must retry it until the store has it.
     pub fn poll_append(&mut self) -> Option<Append> {
         let entry = self.effects.entries.pop_front()?;
-        let append = entry.seal(&self.config.key);
+        let mut append = entry.seal(&self.config.key);
+        // Only its members can open a communicator, so the store need tell nobody else.
+        if audience(&entry) != GroupId::WORLD
+            && let Some(group) = self.groups.fetch(audience(&entry), &mut self.effects)
+            && let Some(members) = Audience::of(&Vec::from_iter(group.ranks()))
+        {
+            append.key.insert_str(0, &members.to_string());
+        }
         let patience = store_patience(Some(self.self_test.deadline()).filter(|it| !it.is_zero()));
         // The deciders have had this at once, and may close before they have read what led to it.
         if let LogEntry::LogRecord { log_record: LogRecord::Known { .. }, .. } = entry {

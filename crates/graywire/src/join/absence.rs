@@ -24,6 +24,7 @@ pub fn during<T>(
     store: &Client,
     size: u32,
     countdown: Countdown,
+    is_asker: impl Fn() -> bool + Send,
     tell: impl Fn(&Absence) + Send,
     wait: impl FnOnce() -> T,
 ) -> (T, Option<Absence>) {
@@ -34,7 +35,10 @@ pub fn during<T>(
             && ended.recv_timeout(countdown.rest().saturating_sub(lead))
                 == Err(RecvTimeoutError::Timeout)
         {
-            if let Ok(absence) = look(store, "member/0/", size, countdown.whole, countdown.rest()) {
+            if is_asker()
+                && let Ok(absence) =
+                    look(store, "member/0/", size, countdown.whole, countdown.rest())
+            {
                 last = absence.inspect(&tell);
             }
             lead = lead.min(countdown.rest()) / 4;

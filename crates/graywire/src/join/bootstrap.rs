@@ -130,7 +130,7 @@ impl Bootstrap {
         let credentials = settings.etcd.clone().unwrap_or_else(Credentials::from_env);
         let (attempt, clients) = (Some(self.launch.clone()), settings.size as usize);
         let spare_address = self.spare_store.clone();
-        Access { key: self.key, attempt, spare_address, credentials, is_visitor: false, clients }
+        Access { attempt, spare_address, credentials, clients, ..Access::new(self.key) }
     }
 
     /// Adds to a failure to reach the store what it takes to reach this one.

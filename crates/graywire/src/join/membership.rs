@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use graywire_engine::{Interfaces, Network, NicMap, Policy};
 use graywire_plan::Layout;
-use graywire_store::Client;
+use graywire_store::{Client, Position};
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,8 @@ pub const LINK_DELAY: Duration = Duration::from_micros(25);
 pub const MIN_QUEUE_FRAMES: usize = 16;
 
 pub const ROSTER: &str = "roster";
-/// Rank 0's words on who has not arrived. Their names go on with how many have, so that the latest comes last.
+/// Words on who has not arrived, from rank 0 and the heads of the store's tree. Their names go on
+/// with how many have, so that the latest comes last.
 const ABSENCE: &str = "absence/";
 
 /// What a process says of itself.
@@ -102,13 +103,10 @@ impl JobMembership {
             return Self::wait(store, size, countdown);
         }
         // The store may end with this process, and the others could then name nobody.
-        let tell = |Absence { count, text }: &Absence| {
-            let name = format!("{ABSENCE}{:010}", size as usize - count);
-            let _ = store.claim(&name, text.as_bytes(), countdown.rest());
-        };
+        let tell = |it: &Absence| tell_of(it, store, size, countdown);
         // A store that has been refilled has the entry, but not the claims of processes that are gone.
         let wait = || store.wait_all_or("member/0/", size as usize, ROSTER, countdown.rest());
-        let (entries, absence) = absence::during(store, size, countdown, tell, wait);
+        let (entries, absence) = absence::during(store, size, countdown, || true, tell, wait);
         if let (Err(_), Some(absence)) = (&entries, absence) {
             return Err(Error::Start(absence.text));
         }
@@ -148,7 +146,14 @@ impl JobMembership {
                 entries => told = entries,
             }
         };
-        let (roster, seen) = absence::during(store, size, countdown, |_| {}, wait);
+        let tell = |it: &Absence| {
+            if store.position() == Position::Head {
+                tell_of(it, store, size, countdown);
+            }
+        };
+        // To find out takes every claim, so in a large job most ranks are only told.
+        let is_asker = || store.position() != Position::Relayed;
+        let (roster, seen) = absence::during(store, size, countdown, is_asker, tell, wait);
         let told = told.pop().map(|(_, text)| String::from_utf8_lossy(&text).into_owned());
         roster.or_else(|error: graywire_store::Error| match seen.map(|it| it.text).or(told) {
             Some(absence) => Err(Error::Start(absence)),
@@ -299,6 +304,11 @@ impl JobMembership {
         let cores = self.slots[rank as usize].cores;
         self.slots.iter().filter(|slot| slot.cores == cores).count()
     }
+}
+
+fn tell_of(Absence { count, text }: &Absence, store: &Client, size: u32, countdown: Countdown) {
+    let name = format!("{ABSENCE}{:010}", size as usize - count);
+    let _ = store.claim(&name, text.as_bytes(), countdown.rest());
 }
 
 /// Numbers labels from 0, in the order met.

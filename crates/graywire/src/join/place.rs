@@ -4,13 +4,13 @@
 //! membership names each rank's first process, and the log announces the others, and those are given back.
 //! If all who could do that are away, two processes may yet take the same, which the engine then tells apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use graywire_store::{Client, Notice};
+use graywire_store::{Access, Branch, Client, Notice, Server};
 use graywire_wire::{Rank, Time};
 
 use super::bootstrap::Bootstrap;
@@ -21,7 +21,7 @@ use crate::error::During;
 use crate::net::interface::Interface;
 use crate::settings::PROGRAM;
 use crate::tuning::SHORT_PATIENCE;
-use crate::{Error, Settings};
+use crate::{Error, Settings, ports};
 
 /// Sets the driver's entries apart from the engine's.
 const ARRIVAL: &[u8] = b"graywire arrival";
@@ -66,7 +66,7 @@ impl Place {
             let on_entry = sorter(inbox.clone());
             let store = Client::connect_from(
                 &bootstrap.store,
-                bootstrap.access(settings),
+                Access { branch: branch(settings, rank_info), ..bootstrap.access(settings) },
                 sources.clone(),
                 Box::new(on_entry),
             );
@@ -147,6 +147,17 @@ impl Place {
         store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
         Ok(Self { own, ended, membership, store: store.clone(), inbox })
     }
+}
+
+/// This rank's part in the store's tree. The emulated fabric's store is apart from its network.
+fn branch(settings: &Settings, rank_info: &RankInfo) -> Option<Branch> {
+    let addresses = rank_info.contact.liveness_addresses().into_iter().map(|it| it.ip());
+    let (addresses, range) =
+        (Vec::from_iter(BTreeSet::from_iter(addresses)), settings.ports.clone());
+    let bind = |at| Server::listen(at).and_then(|it| it.local_addr().map(|at| (it, at.port())));
+    let listen = Arc::new(move || Ok(ports::bind_all(&addresses, range.as_ref(), bind)?.0));
+    let branch = Branch { rank: settings.rank, server: rank_info.server, listen };
+    settings.fabric.is_none().then_some(branch)
 }
 
 /// Whether a store whose log has these announcements of this rank would have this process make way only for others

@@ -1,4 +1,4 @@
-//! An authenticated stream of messages over TCP: a mutual challenge and response under a pre-shared
+//! An authenticated stream of messages over a socket: a mutual challenge and response under a pre-shared
 //! key, and then a message authentication code (a *tag*) on each message.
 //!
 //! ```text
@@ -11,15 +11,16 @@
 //! Every tag depends on both nonces, so nothing recorded can be played again, and a peer makes the
 //! other allocate nothing until it has shown that it holds the key. Nothing is encrypted.
 
+use std::convert::Infallible;
 use std::io;
 
 use bytes::{Buf, BytesMut};
 use graywire_wire::Key;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Join, join};
+use tokio::net::{TcpStream, UnixStream};
+use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::{invalid, random};
 use crate::MAX_ENTRY_BYTES;
@@ -28,8 +29,32 @@ use crate::MAX_ENTRY_BYTES;
 pub const FULL_BYTES: usize = 64 << 10;
 const MAX_MESSAGE_BYTES: usize = MAX_ENTRY_BYTES + 2 * FULL_BYTES;
 
+type ReadHalf = Box<dyn AsyncRead + Unpin>;
+type WriteHalf = Box<dyn AsyncWrite + Unpin>;
+
+/// Dropping it ends the connection, even if a forked child has a copy of the socket.
+pub struct Stream(Join<ReadHalf, WriteHalf>);
+
+impl From<TcpStream> for Stream {
+    fn from(stream: TcpStream) -> Self {
+        let (read, write) = stream.into_split();
+        Self(join(Box::new(read), Box::new(write)))
+    }
+}
+
+impl From<UnixStream> for Stream {
+    fn from(stream: UnixStream) -> Self {
+        let (read, write) = stream.into_split();
+        Self(join(Box::new(read), Box::new(write)))
+    }
+}
+
 /// Proves the key to a server, which must prove it first.
-pub async fn greet(mut stream: TcpStream, key: Key) -> io::Result<(ChannelReader, ChannelWriter)> {
+pub async fn greet(
+    stream: impl Into<Stream>,
+    key: Key,
+) -> io::Result<(ChannelReader, ChannelWriter)> {
+    let Stream(mut stream) = stream.into();
     let (ours, mut theirs) = (random()?, [0; 16]);
     stream.write_all(&ours).await?;
     stream.read_exact(&mut theirs).await?;
@@ -43,7 +68,11 @@ pub async fn greet(mut stream: TcpStream, key: Key) -> io::Result<(ChannelReader
 }
 
 /// Answers [`greet`].
-pub async fn admit(mut stream: TcpStream, key: Key) -> io::Result<(ChannelReader, ChannelWriter)> {
+pub async fn admit(
+    stream: impl Into<Stream>,
+    key: Key,
+) -> io::Result<(ChannelReader, ChannelWriter)> {
+    let Stream(mut stream) = stream.into();
     let (ours, mut theirs) = (random()?, [0; 16]);
     stream.read_exact(&mut theirs).await?;
     let transcript = [theirs, ours].concat();
@@ -56,13 +85,13 @@ pub async fn admit(mut stream: TcpStream, key: Key) -> io::Result<(ChannelReader
 }
 
 fn split(
-    stream: TcpStream,
+    stream: Join<ReadHalf, WriteHalf>,
     incoming: CipherState,
     outgoing: CipherState,
 ) -> (ChannelReader, ChannelWriter) {
-    let (read, write) = stream.into_split();
+    let (read, write) = stream.into_inner();
     let reader = ChannelReader { stream: read, direction: incoming, buffer: BytesMut::new() };
-    (reader, ChannelWriter { stream: write, direction: outgoing, buffer: Vec::new() })
+    (reader, ChannelWriter { stream: write, direction: outgoing, buffer: Vec::new(), bytes: 0 })
 }
 
 /// One direction of one connection, which has a key of its own.
@@ -91,18 +120,18 @@ impl CipherState {
 }
 
 pub struct ChannelReader {
-    stream: OwnedReadHalf,
+    stream: ReadHalf,
     direction: CipherState,
     buffer: BytesMut,
 }
 
 impl ChannelReader {
-    /// Waits for more bytes. It loses none if cancelled.
-    pub async fn fill(&mut self) -> io::Result<()> {
+    /// Waits for more bytes, and says how many. It loses none if cancelled.
+    pub async fn fill(&mut self) -> io::Result<usize> {
         self.buffer.reserve(1024);
         match self.stream.read_buf(&mut self.buffer).await? {
             0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")),
-            _ => Ok(()),
+            count => Ok(count),
         }
     }
 
@@ -128,9 +157,11 @@ impl ChannelReader {
 }
 
 pub struct ChannelWriter {
-    stream: OwnedWriteHalf,
+    stream: WriteHalf,
     direction: CipherState,
     buffer: Vec<u8>,
+    /// How much it has sent.
+    pub bytes: usize,
 }
 
 impl ChannelWriter {
@@ -143,7 +174,21 @@ impl ChannelWriter {
         if self.buffer.len() >= FULL_BYTES { self.flush().await } else { Ok(()) }
     }
 
+    /// Sends messages as they are `queued`.
+    pub async fn send_all(
+        mut self,
+        mut queued: UnboundedReceiver<impl Serialize>,
+    ) -> io::Result<Infallible> {
+        loop {
+            self.push(&queued.recv().await.ok_or(io::ErrorKind::ConnectionAborted)?).await?;
+            if queued.is_empty() {
+                self.flush().await?;
+            }
+        }
+    }
+
     pub async fn flush(&mut self) -> io::Result<()> {
+        self.bytes += self.buffer.len();
         self.stream.write_all(&std::mem::take(&mut self.buffer)).await
     }
 }

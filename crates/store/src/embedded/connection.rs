@@ -1,9 +1,10 @@
-//! The client's end of a connection to the embedded store.
+//! The client's end of a connection to the embedded store, or to a relay.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
@@ -14,8 +15,9 @@ use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, spawn_local};
 
-use super::channel::{self, ChannelReader, ChannelWriter};
-use super::{VISIT, WireReply, WireRequest, invalid};
+use super::channel::{self, ChannelReader, Stream};
+use super::{VISIT, WireReply, WireRequest, invalid, one_message};
+use crate::audience::Readers;
 use crate::backend::{Backend, Batch, Cursor, Purpose, Status, StoreEntry};
 
 /// Where the replies to each open request go. It is emptied when the connection fails.
@@ -70,6 +72,20 @@ fn closed() -> io::Error {
 }
 
 impl EmbeddedConnection {
+    pub async fn greet(stream: impl Into<Stream>, key: Key) -> io::Result<Self> {
+        let (reader, writer) = channel::greet(stream, key).await?;
+        let (requests, queued) = unbounded_channel();
+        let (waiting, arrivals) = (Rc::<Waiting>::default(), Rc::<Notify>::default());
+        let (shared, arrived) = (waiting.clone(), arrivals.clone());
+        let pump = spawn_local(async move {
+            let Err(error) =
+                tokio::try_join!(read(reader, &shared, &arrived), writer.send_all(queued));
+            tracing::debug!(%error, "the connection to the store ended");
+            shared.take();
+        });
+        Ok(Self { requests, requests_made: Cell::new(0), waiting, arrivals, pump })
+    }
+
     fn send(&self, request: WireRequest) -> io::Result<Exchange<'_>> {
         let number = self.requests_made.replace(self.requests_made.get() + 1);
         let is_watch = matches!(request, WireRequest::Watch { .. });
@@ -84,20 +100,15 @@ impl Backend for EmbeddedConnection {
     type Context = Caller;
 
     async fn open(stream: TcpStream, _: &str, caller: Rc<Caller>) -> io::Result<Self> {
-        let (reader, writer) = channel::greet(stream, caller.key).await?;
-        let (requests, queued) = unbounded_channel();
-        let (waiting, arrivals) = (Rc::<Waiting>::default(), Rc::<Notify>::default());
-        let (shared, arrived) = (waiting.clone(), arrivals.clone());
-        let pump = spawn_local(async move {
-            let Err(error) =
-                tokio::try_join!(read(reader, &shared, &arrived), write(writer, queued));
-            tracing::debug!(%error, "the connection to the store ended");
-            shared.take();
-        });
+        let connection = Self::greet(stream, caller.key).await?;
         if caller.is_visitor {
-            let _ = requests.send((VISIT, WireRequest::Cancel));
+            let _ = connection.requests.send((VISIT, WireRequest::Cancel));
         }
-        Ok(Self { requests, requests_made: Cell::new(0), waiting, arrivals, pump })
+        Ok(connection)
+    }
+
+    fn narrow(&self, readers: Readers) {
+        let _ = self.send(WireRequest::Narrow(readers));
     }
 
     fn arrivals(&self) -> &Notify {
@@ -126,11 +137,11 @@ impl Backend for EmbeddedConnection {
     }
 
     async fn put_some(&self, entries: &[StoreEntry], purpose: Purpose) -> io::Result<usize> {
-        let sent = entries.iter().map(|entry| self.send(WireRequest::Put(entry.clone(), purpose)));
-        for mut exchange in sent.collect::<io::Result<Vec<_>>>()? {
-            exchange.reply().await?;
+        let entries = one_message(entries);
+        match self.send(WireRequest::PutAll(entries.to_vec(), purpose))?.reply().await? {
+            WireReply::StoredAll => Ok(entries.len()),
+            _ => Err(invalid("puts were answered as something else")),
         }
-        Ok(entries.len())
     }
 
     async fn watch(
@@ -144,9 +155,8 @@ impl Backend for EmbeddedConnection {
         while let WireReply::Entries { entries, end } = exchange.reply().await? {
             batch.extend(entries);
             let Some((is_from_start, reached, instance)) = end else { continue };
-            let entries = std::mem::take(&mut batch);
-            if sink(Batch { entries, is_from_start, reached, instance: Some(instance) }).is_break()
-            {
+            let (entries, instance) = (std::mem::take(&mut batch), NonZeroU64::new(instance));
+            if sink(Batch { entries, is_from_start, reached, instance }).is_break() {
                 return Ok(());
             }
         }
@@ -166,18 +176,6 @@ async fn read(
             if let Some(sender) = waiting.borrow().get(&number) {
                 let _ = sender.send(reply);
             }
-        }
-    }
-}
-
-async fn write(
-    mut writer: ChannelWriter,
-    mut queued: UnboundedReceiver<(u64, WireRequest)>,
-) -> io::Result<Infallible> {
-    loop {
-        writer.push(&queued.recv().await.ok_or_else(closed)?).await?;
-        if queued.is_empty() {
-            writer.flush().await?;
         }
     }
 }

@@ -10,11 +10,14 @@ use tokio::sync::watch;
 
 use super::disk::Disk;
 use super::journal::Journal;
-use super::listener::{accept, listen, make_room};
+use super::listener::{Listener, Post, listen, make_room};
 use super::service::{Census, Service};
 use super::table::Table;
 use crate::Error;
 use crate::worker::Worker;
+
+/// The most connections that may have yet to prove the key: two for each server of the largest job.
+const MOST_UNPROVED: usize = 8192;
 
 /// How a [`Server`] is to run.
 #[derive(Clone, Debug)]
@@ -101,14 +104,19 @@ impl Server {
             heard_at: Instant::now(),
             is_complete,
             trouble: None,
+            connections: 0,
+            bytes: 0,
         });
         let instance = super::new_instance()?;
         let worker = Worker::start("graywire-stored", async move |stop| {
             let table = Table::new(key, entries);
-            let service =
-                Rc::new(Service::new(key, instance, table, others, options.grace, publish));
+            let service = Rc::new(Service::new(instance, table, others, options.grace, publish));
+            let accept = async {
+                let post = Post { key, listeners: Listener::all(listeners)? };
+                std::io::Result::Ok(post.accept(&service, MOST_UNPROVED).await)
+            };
             tokio::select! {
-                Err(error) = accept(&service, listeners) => tracing::error!(%error, "the store has stopped"),
+                Err(error) = accept => tracing::error!(%error, "the store has stopped"),
                 () = service.commit(disk, options.disk_patience) => {}
                 _ = stop => {}
             }

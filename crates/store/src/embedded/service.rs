@@ -11,24 +11,18 @@ use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use graywire_wire::Key;
-use rustix::net::sockopt;
-use tokio::net::TcpStream;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::channel::{self, ChannelReader, ChannelWriter, FULL_BYTES};
+use super::channel::{ChannelReader, ChannelWriter};
 use super::disk::Disk;
+use super::listener::Host;
 use super::table::Table;
 use super::{VISIT, WireReply, WireRequest};
-use crate::backend::{Purpose, Status, StoreEntry};
+use crate::audience::{EVERYONE, Readers, concerns};
+use crate::backend::{Batch, Purpose, Status, StoreEntry};
 use crate::seal::tag_of;
-
-/// How long a connection may stay without proving that it holds the key.
-const GREETING_PATIENCE: Duration = Duration::from_secs(10);
-/// A client whose machine has answered nothing for about ten of these is no longer counted.
-const KEEPALIVE: Duration = Duration::from_secs(60);
 
 /// What a [`Server`](super::Server) knows of its clients, and of itself.
 #[derive(Clone, Debug)]
@@ -42,10 +36,13 @@ pub struct Census {
     pub is_complete: bool,
     /// What is wrong, though it serves.
     pub trouble: Option<String>,
+    /// How many connections have proved the key so far.
+    pub connections: usize,
+    /// How much those have carried, both ways.
+    pub bytes: usize,
 }
 
 pub struct Service {
-    key: Key,
     instance: NonZeroU64,
     table: RefCell<Table>,
     addresses: Vec<SocketAddr>,
@@ -62,14 +59,38 @@ pub struct Service {
 
 struct Subscription {
     prefix: String,
+    readers: Readers,
     after: usize,
     /// Whether the first batch, which is sent even if empty, is still to go.
     fresh: bool,
 }
 
+impl Host for Service {
+    async fn serve(&self, reader: ChannelReader, writer: ChannelWriter) {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        self.census
+            .send_modify(|it| (it.clients, it.connections) = (it.clients + 1, it.connections + 1));
+        let mut is_visitor = false;
+        let Err(error) = self.converse(reader, writer, &mut is_visitor).await;
+        if is_visitor {
+            return;
+        }
+        self.census.send_modify(|census| {
+            census.clients -= 1;
+            census.is_complete &=
+                matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe);
+        });
+    }
+
+    fn handle_shortage(&self, limit: u64) {
+        self.complain(Some(format!(
+            "it has run out of descriptors, of which it may open {limit} (ulimit -Hn)"
+        )));
+    }
+}
+
 impl Service {
     pub fn new(
-        key: Key,
         instance: NonZeroU64,
         table: Table,
         addresses: Vec<SocketAddr>,
@@ -77,7 +98,6 @@ impl Service {
         census: watch::Sender<Census>,
     ) -> Self {
         Self {
-            key,
             instance,
             addresses,
             census,
@@ -123,38 +143,8 @@ impl Service {
         }
     }
 
-    /// Takes note that a connection could not be accepted, for want of more than `limit` descriptors.
-    pub fn handle_shortage(&self, limit: u64) {
-        self.complain(Some(format!(
-            "it has run out of descriptors, of which it may open {limit} (ulimit -Hn)"
-        )));
-    }
-
     fn complain(&self, trouble: Option<String>) {
         self.census.send_modify(|census| census.trouble = trouble);
-    }
-
-    pub async fn admit(&self, stream: TcpStream) -> io::Result<(ChannelReader, ChannelWriter)> {
-        stream.set_nodelay(true)?;
-        sockopt::set_socket_keepalive(&stream, true)?;
-        sockopt::set_tcp_keepidle(&stream, KEEPALIVE)?;
-        sockopt::set_tcp_keepintvl(&stream, KEEPALIVE)?;
-        timeout(GREETING_PATIENCE, channel::admit(stream, self.key)).await?
-    }
-
-    pub async fn serve(&self, reader: ChannelReader, writer: ChannelWriter) {
-        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
-        self.census.send_modify(|census| census.clients += 1);
-        let mut is_visitor = false;
-        let Err(error) = self.converse(reader, writer, &mut is_visitor).await;
-        if is_visitor {
-            return;
-        }
-        self.census.send_modify(|census| {
-            census.clients -= 1;
-            census.is_complete &=
-                matches!(error.kind(), UnexpectedEof | ConnectionReset | BrokenPipe);
-        });
     }
 
     async fn converse(
@@ -165,6 +155,7 @@ impl Service {
     ) -> io::Result<Infallible> {
         let mut committed = self.published.subscribe();
         let (mut held, mut puts, mut watches) = (Vec::new(), VecDeque::new(), BTreeMap::new());
+        let mut readers = EVERYONE;
         loop {
             let news = async {
                 let _ = committed.changed().await;
@@ -174,11 +165,11 @@ impl Service {
             };
             let opening =
                 async { sleep_until(self.opens_at.get().unwrap_or_else(Instant::now)).await };
-            tokio::select! {
+            let read = tokio::select! {
                 filled = reader.fill() => filled?,
-                () = news => {}
-                () = opening, if !held.is_empty() => {}
-            }
+                () = news => 0,
+                () = opening, if !held.is_empty() => 0,
+            };
             while let Some((number, request)) = reader.take::<(u64, WireRequest)>()? {
                 match request {
                     WireRequest::Ping => {
@@ -188,14 +179,16 @@ impl Service {
                         let tag = self.table.borrow().get(&key).map(|entry| tag_of(&entry.value));
                         writer.push(&(number, WireReply::Tag(tag))).await?;
                     }
-                    WireRequest::Put(entry, Purpose::New) => held.push((number, entry)),
-                    WireRequest::Put(entry, Purpose::Refill) => {
-                        self.handle_refill();
-                        puts.push_back((number, self.put(entry)));
+                    WireRequest::Put(entry, purpose) => {
+                        held.push((number, vec![entry], purpose, true))
                     }
+                    WireRequest::PutAll(all, purpose) => held.push((number, all, purpose, false)),
+                    WireRequest::Narrow(ranks) => readers = ranks,
                     WireRequest::Watch { prefix, after } => {
                         let after = self.table.borrow().count_before(after).unwrap_or(0);
-                        watches.insert(number, Subscription { prefix, after, fresh: true });
+                        let readers = readers.clone();
+                        watches
+                            .insert(number, Subscription { prefix, readers, after, fresh: true });
                     }
                     WireRequest::Cancel if number != VISIT => drop(watches.remove(&number)),
                     WireRequest::Cancel => {
@@ -207,20 +200,30 @@ impl Service {
                     self.census.send_modify(|census| census.heard_at = std::time::Instant::now());
                 }
             }
-            if self.opens_at.get().is_none_or(|at| at <= Instant::now()) {
-                puts.extend(held.drain(..).map(|(number, entry)| (number, self.put(entry))));
+            if held.iter().any(|it| it.2 == Purpose::Refill) {
+                self.handle_refill();
             }
+            let is_open = self.opens_at.get().is_none_or(|at| at <= Instant::now());
+            let due = held.extract_if(.., |it| is_open || it.2 != Purpose::New);
+            puts.extend(due.map(|(number, entries, _, wants_value)| {
+                (number, entries.into_iter().map(|it| self.put(it)).max(), wants_value)
+            }));
             let published = *committed.borrow_and_update();
             for (&number, watch) in &mut watches {
                 self.advance(number, watch, published, &mut writer).await?;
             }
-            while let Some(&(number, place)) = puts.front().filter(|&&(_, place)| place < published)
+            while let Some(&(number, last, wants_value)) =
+                puts.front().filter(|it| it.1 < Some(published))
             {
-                let stored = self.table.borrow().entries[place].value.clone();
-                writer.push(&(number, WireReply::Stored(stored))).await?;
+                let value = |place: usize| self.table.borrow().entries[place].value.clone();
+                let stored = last.filter(|_| wants_value).map(value);
+                writer
+                    .push(&(number, stored.map_or(WireReply::StoredAll, WireReply::Stored)))
+                    .await?;
                 puts.pop_front();
             }
             writer.flush().await?;
+            self.census.send_modify(|it| it.bytes += read + std::mem::take(&mut writer.bytes));
         }
     }
 
@@ -254,33 +257,34 @@ impl Service {
         published: usize,
         writer: &mut ChannelWriter,
     ) -> io::Result<()> {
-        let places = self.table.borrow().find(&watch.prefix, watch.after..published);
-        let is_from_start = watch.fresh && watch.after == 0;
-        watch.after = watch.after.max(published);
-        if !std::mem::take(&mut watch.fresh) && places.is_empty() {
-            return Ok(());
-        }
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        for place in places {
-            let entry = self.table.borrow().entries[place].clone();
-            bytes += entry.key.len() + entry.value.len();
-            entries.push(entry);
-            if bytes >= FULL_BYTES {
-                writer.push(&(number, WireReply::Entries { entries, end: None })).await?;
-                (entries, bytes) = (Vec::new(), 0);
+        let batch = {
+            let table = self.table.borrow();
+            let places = table.find(&watch.prefix, watch.after..published).into_iter();
+            let entries = places.map(|it| &table.entries[it]);
+            let entries = entries.filter(|it| concerns(it, &watch.readers)).cloned().collect();
+            let is_from_start = watch.fresh && watch.after == 0;
+            watch.after = watch.after.max(published);
+            let (reached, instance) = (table.cursor(watch.after), Some(self.instance));
+            Batch { entries, is_from_start, reached, instance }
+        };
+        if std::mem::take(&mut watch.fresh) || !batch.entries.is_empty() {
+            for part in WireReply::parts_of(batch) {
+                writer.push(&(number, part)).await?;
             }
         }
-        let end = Some((is_from_start, self.table.borrow().cursor(watch.after), self.instance));
-        writer.push(&(number, WireReply::Entries { entries, end })).await
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
+    use graywire_wire::Key;
+    use tokio::net::TcpStream;
     use tokio::task::LocalSet;
 
-    use super::super::listener::{accept, listen};
+    use super::super::channel;
+    use super::super::listener::{Listener, Post, listen};
     use super::*;
 
     /// The clients share the server's thread, so what each has been sent by some moment is no matter of timing.
@@ -289,11 +293,16 @@ mod tests {
         let (key, listener) = (Key([1; 16]), listen(([127, 0, 0, 1], 0).into()).unwrap());
         let address = listener.local_addr().unwrap();
         let heard_at = std::time::Instant::now();
-        let census =
-            watch::Sender::new(Census { clients: 0, heard_at, is_complete: true, trouble: None });
+        let census = watch::Sender::new(Census {
+            clients: 0,
+            heard_at,
+            is_complete: true,
+            trouble: None,
+            connections: 0,
+            bytes: 0,
+        });
         let table = Table::new(key, Vec::new());
         let store = std::rc::Rc::new(Service::new(
-            key,
             NonZeroU64::MIN,
             table,
             Vec::new(),
@@ -322,8 +331,9 @@ mod tests {
             clients.iter_mut().filter_map(|(reader, _)| reader.fill().now_or_never()).count()
         };
         let test = async {
+            let post = Post { key, listeners: Listener::all(vec![listener]).unwrap() };
             tokio::select! {
-                Err(error) = accept(&store, vec![listener]) => panic!("{error}"),
+                _ = post.accept(&store, 200) => {}
                 told = clients => assert!(told < 20, "{told} were told first"),
             }
         };

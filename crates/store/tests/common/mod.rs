@@ -11,7 +11,7 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use graywire_store::{Client, Notice, Options, Server};
+use graywire_store::{Access, Client, Notice, Options, Server};
 use graywire_wire::Key;
 use tempfile::TempDir;
 
@@ -251,6 +251,10 @@ pub struct Member {
 
 impl Member {
     pub fn join(address: &str) -> Self {
+        Self::join_with(address, Access::new(KEY))
+    }
+
+    pub fn join_with(address: &str, access: Access) -> Self {
         let log = Arc::<(Mutex<Log>, Condvar)>::default();
         let shared = log.clone();
         let on_entry = move |entry| {
@@ -258,7 +262,13 @@ impl Member {
             shared.1.notify_all();
         };
         Self {
-            client: Client::connect(address, KEY, Box::new(on_entry)).unwrap(),
+            client: Client::connect_from(
+                address,
+                access,
+                Arc::new(|_| Vec::new()),
+                Box::new(on_entry),
+            )
+            .unwrap(),
             log,
             notices: Arc::default(),
         }
@@ -266,7 +276,11 @@ impl Member {
 
     /// Joins the run of this name, and keeps its history.
     pub fn keep(address: &str, run: &str) -> Self {
-        let member = Self::join(address);
+        Self::keep_with(address, run, Access::new(KEY))
+    }
+
+    pub fn keep_with(address: &str, run: &str, access: Access) -> Self {
+        let member = Self::join_with(address, access);
         let (charter, notices) =
             (member.client.claim("run", run.as_bytes(), FOREVER).unwrap(), member.notices.clone());
         let on_notice = move |notice| notices.lock().unwrap().push(notice);
@@ -281,6 +295,11 @@ impl Member {
     /// Appends an entry whose value is its name.
     pub fn say(&self, name: &str) {
         self.client.append(name.into(), name.into());
+    }
+
+    /// Stops the client's thread at the next entry, as if its process were paused, until this is dropped.
+    pub fn pause(&self) -> impl Sized {
+        self.log.0.lock().unwrap()
     }
 
     fn when_it_has<T>(&self, count: usize, look: impl FnOnce(&Log) -> T) -> T {

@@ -1,0 +1,151 @@
+//! Chooses a section's head: the gateway that has claimed its latest *seat* in the directory.
+//!
+//! A gateway asks the store who that is, and then hangs up. If the head does not answer, the gateway
+//! claims the next seat. Seats are not given back to a store that loses them, but claimed anew.
+
+use std::io;
+use std::net::SocketAddr;
+use std::ops::ControlFlow::Break;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures_util::future::select_ok;
+use graywire_wire::Key;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use super::Listen;
+use crate::audience::Readers;
+use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
+use crate::backoff::jittered;
+use crate::embedded::{EmbeddedConnection, Listener, Post, PostSlot, random};
+use crate::seal::{Keyspace, derive};
+
+/// What the wait for an answer doubles up to.
+const MOST_PATIENCE: Duration = Duration::from_secs(4);
+
+pub struct Seats {
+    key: Key,
+    /// What the names of this section's begin with. A number follows.
+    prefix: String,
+    listen: Listen,
+    pub post: PostSlot,
+}
+
+/// What a seat says of its holder.
+#[derive(Serialize, Deserialize)]
+struct Head {
+    /// Its key derives from this, so whoever has the addresses next is not taken for it.
+    nonce: [u8; 16],
+    addresses: Vec<SocketAddr>,
+}
+
+/// A seat's number, and its holder unless the entry has been tampered with.
+type Seat = (u64, Option<Head>);
+
+impl Seats {
+    pub fn new(key: Key, section: &Readers, listen: Listen) -> Self {
+        let prefix = format!("seat/{}-{}/", section.start(), section.end());
+        Self { key, prefix, listen, post: PostSlot::default() }
+    }
+
+    /// A head that can reach the store, or `None` if this process is to keep its own connection.
+    /// The `patience` doubles whenever it runs out.
+    pub async fn find(
+        &self,
+        store: &impl Backend,
+        may_serve: bool,
+        patience: &mut Duration,
+    ) -> io::Result<Option<EmbeddedConnection>> {
+        let (mut number, mut holder) = within(patience, self.latest(store)).await?;
+        loop {
+            if let Some(head) = holder {
+                let key = self.key_of(&head);
+                if self.post.borrow().as_ref().is_some_and(|own| own.key.0 == key.0) {
+                    return Ok(None);
+                }
+                self.post.send_replace(None);
+                let call = call(&head.addresses, key, *patience);
+                if let Ok(head) = within(patience, call).await {
+                    return Ok(Some(head));
+                }
+            }
+            let Some(Ok((post, own))) = may_serve.then(|| self.stand()) else { return Ok(None) };
+            self.post.send_replace(Some(Rc::new(post)));
+            (number, holder) = match within(patience, self.claim(store, number + 1, &own)).await {
+                Ok(seat) => seat,
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => return Err(error),
+                // A store that takes no writes can still be read, and says what is wrong with it.
+                Err(_) => return Ok(None),
+            };
+        }
+    }
+
+    fn key_of(&self, head: &Head) -> Key {
+        derive(self.key, "store seat", &head.nonce)
+    }
+
+    fn stand(&self) -> io::Result<(Post, Head)> {
+        let listeners = (self.listen)()?;
+        listeners.first().ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let addresses = listeners.iter().map(|it| it.local_addr()).collect::<Result<_, _>>()?;
+        let head = Head { nonce: random()?, addresses };
+        Ok((Post { key: self.key_of(&head), listeners: Listener::all(listeners)? }, head))
+    }
+
+    async fn latest(&self, store: &impl Backend) -> io::Result<Seat> {
+        let (prefix, mut latest) = (Keyspace::directory(self.key).prefix(&self.prefix), None);
+        let read = store.watch(&prefix, Cursor::default(), |batch| {
+            latest = batch.entries.iter().filter_map(|it| self.read(it)).max_by_key(|it| it.0);
+            Break(())
+        });
+        read.await.map(|()| latest.unwrap_or_default())
+    }
+
+    async fn claim(&self, store: &impl Backend, number: u64, own: &Head) -> io::Result<Seat> {
+        let value = postcard::to_stdvec(own).map_err(io::Error::other)?;
+        let entry = Keyspace::directory(self.key).seal(&format!("{}{number}", self.prefix), &value);
+        let entry = entry.map_err(io::Error::other)?;
+        let value = store.put(&entry, Purpose::Seat).await?;
+        Ok(self.read(&StoreEntry { value, ..entry }).unwrap_or((number, None)))
+    }
+
+    fn read(&self, entry: &StoreEntry) -> Option<Seat> {
+        let directory = Keyspace::directory(self.key);
+        let name = directory.name(&entry.key)?;
+        let value = directory.open(name, &entry.value).unwrap_or_default();
+        Some((name.strip_prefix(&self.prefix)?.parse().ok()?, postcard::from_bytes(&value).ok()))
+    }
+}
+
+async fn within<T>(
+    patience: &mut Duration,
+    request: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let answer = timeout(jittered(2 * *patience), request).await;
+    answer.inspect_err(|_| *patience = MOST_PATIENCE.min(2 * *patience))?
+}
+
+/// Tries a head's addresses, begun one after another within `span`, until one leads to the store.
+async fn call(
+    addresses: &[SocketAddr],
+    key: Key,
+    span: Duration,
+) -> io::Result<EmbeddedConnection> {
+    if addresses.is_empty() {
+        return Err(io::ErrorKind::AddrNotAvailable.into());
+    }
+    let attempts = (0..).zip(addresses).map(|(turn, address)| {
+        Box::pin(async move {
+            if turn > 0 {
+                sleep(span * turn / (2 * addresses.len() as u32)).await;
+            }
+            let stream = TcpStream::connect(address).await?;
+            stream.set_nodelay(true)?;
+            let head = EmbeddedConnection::greet(stream, key).await?;
+            head.ping().await.map(|_| head)
+        })
+    });
+    Ok(select_ok(attempts).await?.0)
+}
