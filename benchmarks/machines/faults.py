@@ -68,13 +68,14 @@ def inject(machine: Machine, fault: Fault, ranks: list[Rank]) -> float:
     return onset
 
 
-def history(ranks: list[Rank], problem: str | None) -> dict:
-    def outcome(error) -> str:
-        if not isinstance(error, dict):
-            return error or "OK"
-        ((kind, what),) = error.items()
-        return f"{kind} {json.dumps(what['cause'])}" if kind == "Failed" else kind
+def outcome(error: dict | str | None) -> str:
+    if not isinstance(error, dict):
+        return error or "OK"
+    ((kind, what),) = error.items()
+    return f"{kind} {json.dumps(what['cause'])}" if kind == "Failed" else kind
 
+
+def history(ranks: list[Rank], problem: str | None) -> dict:
     def every(key: str) -> list[dict]:
         return [record for rank in ranks for record in rank.records(key)]
 

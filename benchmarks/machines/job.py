@@ -3,7 +3,9 @@
 import argparse
 import json
 import os
+import re
 import secrets
+import socket
 import subprocess
 import tempfile
 import threading
@@ -14,6 +16,27 @@ from exchange import Exchange
 from network import NICS, Network
 
 DEADLINE_S = 5
+
+
+def parse_arguments(parser: argparse.ArgumentParser) -> argparse.Namespace:
+    """Adds those that every machine needs, and has the programs that they name found."""
+    parser.add_argument("--hosts", required=True, help="names or addresses, with commas between")
+    parser.add_argument("--index", required=True, type=int, help="this machine's place among them")
+    parser.add_argument("--programs", required=True, type=Path, help="what `build` made")
+    parser.add_argument("--port", type=int, default=7000, help="the first of a few hundred")
+    parser.add_argument("--mtu", type=int, default=9000, help="the network must carry 50 more")
+    args = parser.parse_args()
+    args.programs = args.programs.resolve()
+    args.hosts = [socket.gethostbyname(host) for host in args.hosts.split(",")]
+    os.environ["PATH"] = f"{args.programs}:{os.environ['PATH']}"
+    os.environ["LD_LIBRARY_PATH"] = str(args.programs / "lib")
+    return args
+
+
+def repeated(words: list[str]) -> list[str]:
+    """Takes `N*WORD` for N of that word."""
+    pairs = (re.fullmatch(r"(?:(\d+)\*)?(.*)", word).groups() for word in words if word)
+    return [word for count, word in pairs for _ in range(int(count or 1))]
 
 
 class Machine:

@@ -19,14 +19,12 @@ import argparse
 import json
 import os
 import secrets
-import socket
 import tempfile
-from pathlib import Path
 
 import costs
 import faults
 import race
-from job import Machine, Process
+from job import Machine, Process, parse_arguments, repeated
 from network import keep_paths_open
 
 
@@ -39,8 +37,7 @@ def run_phase(machine: Machine, phase: str) -> dict | None:
         case ["race", size, rounds, entrants]:
             return race.race(machine, int(size), entrants.split(","), int(rounds))
         case ["faults", kinds]:
-            words = (word.rpartition("*") for word in kinds.split(","))
-            return faults.run(machine, [kind for n, _, kind in words for _ in range(int(n or 1))])
+            return faults.run(machine, repeated(kinds.split(",")))
         case ["outage", seconds]:
             return faults.outage(machine, float(seconds))
     raise SystemExit(f"there is no phase {phase}")
@@ -60,21 +57,12 @@ def main() -> None:
         formatter_class=argparse.RawTextHelpFormatter,
         fromfile_prefix_chars="@",
     )
-    parser.add_argument("--hosts", required=True, help="names or addresses, with commas between")
-    parser.add_argument("--index", required=True, type=int, help="this machine's place among them")
-    parser.add_argument("--programs", required=True, type=Path, help="what `build` made")
-    parser.add_argument("--port", type=int, default=7000, help="the first of a few hundred")
-    parser.add_argument("--mtu", type=int, default=9000, help="the network must carry 50 more")
     parser.add_argument(
         "--agents", action="store_true", help="agents judge the links, and not hosts"
     )
     parser.add_argument("--keep-open", type=float, metavar="S", help="use idle paths this often")
     parser.add_argument("phases", nargs="+")
-    args = parser.parse_args()
-    args.programs = args.programs.resolve()
-    args.hosts = [socket.gethostbyname(host) for host in args.hosts.split(",")]
-    os.environ["PATH"] = f"{args.programs}:{os.environ['PATH']}"
-    os.environ["LD_LIBRARY_PATH"] = str(args.programs / "lib")
+    args = parse_arguments(parser)
     machine = Machine(args)
     if args.keep_open:
         keep_paths_open(args.hosts, args.index, args.keep_open)

@@ -6,6 +6,7 @@ another namespace of the same machine.
 """
 
 import itertools
+import json
 import socket
 import subprocess
 import threading
@@ -95,7 +96,7 @@ class Network:
         for prefix in ([], ["ip", "netns", "exec", self.namespace]):
             run([*prefix, "ip", "-force", "-batch", "-"], lines, check=False)
         run(["ip", "netns", "delete", self.namespace], [], check=False)
-        for table in ("wire", "store"):
+        for table in ("wire", "store", "count"):
             run(NFT, [f"delete table ip {table}"], check=False)
 
     def segment_early(self, is_early: bool) -> None:
@@ -112,8 +113,8 @@ class Network:
         return lambda: nft.communicate("\n".join(lines) + "\n")
 
     def cut_store(self, port: int, ways: list[str]) -> None:
-        ends = {"up": "dport", "down": "sport"}
-        lines = [f"add rule ip store {way} tcp {ends[way]} {port} drop" for way in ways]
+        ends = itertools.product(ways, ("sport", "dport"))
+        lines = [f"add rule ip store {way} tcp {end} {port} drop" for way, end in ends]
         run(NFT, ["flush table ip store", *lines])
 
     def counts(self) -> dict[str, int]:
@@ -123,6 +124,30 @@ class Network:
         return {
             name: sum(int(row[at]) for row in rows) for name, at in (("bytes", 9), ("packets", 10))
         }
+
+
+def count_store(port: int) -> None:
+    """Begins to count what the store on this machine sends and receives."""
+    lines = ["add table ip count", "delete table ip count", "add table ip count"]
+    for hook, end in (("output", "sport"), ("input", "dport")):
+        lines += [f"add chain ip count {hook} {{ type filter hook {hook} priority 1; }}"]
+        lines += [f"add rule ip count {hook} tcp {end} {port} counter"]
+    run(NFT, [*lines, f"add rule ip count input tcp dport {port} tcp flags syn counter"])
+
+
+def store_counts() -> dict[str, int]:
+    table = json.loads(subprocess.check_output(["nft", "-j", "list", "table", "ip", "count"]))
+    sent, received, dials = (
+        it["rule"]["expr"][-1]["counter"] for it in table["nftables"] if "rule" in it
+    )
+    counts = {f"store_{name}": sent[name] + received[name] for name in ("bytes", "packets")}
+    return counts | {"store_dials": dials["packets"]}
+
+
+def packets_arrived() -> int:
+    """How many have come to this machine, whether or not a fault then dropped them."""
+    rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    return sum(int(row[2]) for row in rows if row[0].rstrip(":") not in ("lo", *NICS))
 
 
 def keep_paths_open(hosts: list[str], index: int, period_s: float) -> None:

@@ -60,22 +60,23 @@ impl<T: Number> Tables<T> {
     /// The tables for a job of so many `ranks`.
     pub fn new(ranks: u32, op: Op, sum: SumMode) -> Self {
         let inputs: Vec<T> = (0..PERIOD as u64).map(|index| draw(index, op)).collect();
+        let terms = Vec::from_iter(inputs.iter().map(|it| it.widen()));
+        let magnitudes = Vec::from_iter(terms.iter().map(|it| it.abs()));
+        let magnitudes = over_ranks(&magnitudes, ranks, |a, b| a + b);
+        let truths = match op {
+            Op::Product => over_ranks(&terms, ranks, |a, b| a * b),
+            Op::Min => over_ranks(&terms, ranks, f64::min),
+            Op::Max => over_ranks(&terms, ranks, f64::max),
+            _ => over_ranks(&terms, ranks, |a, b| a + b),
+        };
         let reduce = |place: usize| {
-            let terms = (0..ranks as usize)
-                .map(|rank| inputs[(place + rank * RANK_STRIDE) % PERIOD].widen());
             let divisor = if op == Op::Avg { ranks.into() } else { 1.0 };
-            let truth = match op {
-                Op::Product => terms.clone().product(),
-                Op::Min => terms.clone().fold(f64::MAX, f64::min),
-                Op::Max => terms.clone().fold(f64::MIN, f64::max),
-                _ => terms.clone().sum::<f64>() / divisor,
-            };
+            let truth = truths[place] / divisor;
             let rounded = T::narrow(truth).widen();
             match (op, sum) {
-                (Op::Sum | Op::Avg, SumMode::Ordered) if T::ROUNDOFF > 0.0 => (
-                    truth,
-                    T::ROUNDOFF * f64::from(ranks) * terms.map(f64::abs).sum::<f64>() / divisor,
-                ),
+                (Op::Sum | Op::Avg, SumMode::Ordered) if T::ROUNDOFF > 0.0 => {
+                    (truth, T::ROUNDOFF * f64::from(ranks) * magnitudes[place] / divisor)
+                }
                 // `narrow` may round twice, so a result that is nearer than its own is right too.
                 _ if T::ROUNDOFF > 0.0 => (truth, (rounded - truth).abs()),
                 _ => (rounded, 0.0),
@@ -109,6 +110,20 @@ impl<T: Number> Tables<T> {
     }
 }
 
+/// Combines the `terms` that all ranks have at each place, by doubling, as a power is computed.
+fn over_ranks(terms: &[f64], ranks: u32, combine: impl Fn(f64, f64) -> f64 + Copy) -> Vec<f64> {
+    if ranks < 2 {
+        return terms.to_vec();
+    }
+    let join = |first: &[f64], count: u32, rest: &[f64]| {
+        let (tail, head) = rest.split_at(count as usize * RANK_STRIDE % PERIOD);
+        Vec::from_iter(first.iter().zip([head, tail].concat()).map(|(&a, b)| combine(a, b)))
+    };
+    let half = over_ranks(terms, ranks / 2, combine);
+    let even = join(&half, ranks / 2, &half);
+    if ranks.is_multiple_of(2) { even } else { join(&even, ranks - 1, terms) }
+}
+
 fn start(source: Source, call: usize, first: usize) -> usize {
     let rank = if let Source::Rank(rank) = source { rank as usize } else { 0 };
     (first + rank * RANK_STRIDE + call * CALL_STRIDE) % PERIOD
@@ -130,6 +145,18 @@ fn draw<T: Number>(index: u64, op: Op) -> T {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn doubling_gives_the_plain_sum() {
+        let terms = Vec::from_iter((0..PERIOD as u64).map(|it| draw::<f64>(it, Op::Sum)));
+        for ranks in [1, 2, 3, 7, 24, 4088, 4096] {
+            let sums = over_ranks(&terms, ranks, |a, b| a + b);
+            for place in (0..PERIOD).step_by(97) {
+                let each = (0..ranks).map(|it| terms[start(Source::Rank(it), 0, place)]);
+                assert_eq!(sums[place], each.sum::<f64>());
+            }
+        }
+    }
 
     #[test]
     fn an_exact_sum_that_is_one_bit_off_is_wrong() {

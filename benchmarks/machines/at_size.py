@@ -1,0 +1,255 @@
+#!/usr/bin/env python3
+"""Direct mode with several ranks on each of many servers. It needs root, `ip` and `nft`.
+
+Run it on every server, with the same arguments but for `--index`, or have `spread` do that in
+namespaces. Server 0 prints a line of JSON for each start, event and end. A job is
+
+    [N*]RANKS:BYTES:GAP_MS:DEADLINE_S:resync|shrink|mesh:EVENT,N*EVENT,...[:DETECTION=off]...
+
+The last are variables, without `GRAYWIRE_`. `power@63` names an event's server. The events:
+
+    none          five seconds of steps
+    gray, dead    one link loses 0.5% in one direction, or everything in both
+    kill, pause   one rank, which is restarted after 2 s, or resumed 1 s after the deadline
+    stall         all the ranks of one server are paused for 2 s
+    power         one server is cut off and killed, and restarted 1 s after the deadline
+"""
+
+import argparse
+import itertools
+import json
+import os
+import random
+import signal
+import time
+from collections import Counter, defaultdict
+from pathlib import Path
+from typing import Any
+
+import network
+from digest import describe, merge, spans
+from echoes import Echoes
+from job import Machine, Pauses, Process, parse_arguments, repeated
+
+RAILS = range(len(network.NICS))
+#: How long each event lasts. The others outlast the deadline.
+SECONDS = {"none": 5, "gray": 1.5, "dead": 1.5, "kill": 2, "stall": 2, "pause": None, "power": None}
+
+
+class Rank(Process):
+    def __init__(self, job: "Job", number: int):
+        seat = {"RANK": str(number), "LOCAL_RANK": str(number % job.ranks_each)}
+        super().__init__(["nice", "-n", "15", *job.command], job.machine.variables | seat)
+        self.number, self.offset = number, job.exchange.offset
+        self.reported, self.frames = 0, 0
+
+    def news(self) -> list[dict]:
+        return [it | {"at": it["at"] + self.offset} for it in self.lines() if "at" in it][
+            self.reported :
+        ]
+
+    def has_stepped(self, since: float) -> bool:
+        steps = [it for it in self.news() if "step" in it and it["at"] > since]
+        return [it["error"] for it in steps[-2:]] == [None, None]
+
+
+class Job:
+    def __init__(self, machine: Machine, echoes: Echoes, text: str):
+        self.machine, self.exchange, self.echoes, self.text = (
+            machine,
+            machine.exchange,
+            echoes,
+            text,
+        )
+        each, size, gap_ms, deadline, self.mode, events, *settings = text.split(":")
+        self.command = [machine.program("checked_steps"), size, gap_ms, self.mode]
+        self.ranks_each, self.deadline, self.events = (
+            int(each),
+            float(deadline),
+            repeated(events.split(",")),
+        )
+        variables = {"JOIN_TIMEOUT": "600", "DEADLINE": deadline} | dict(
+            it.split("=") for it in settings
+        )
+        variables = {f"GRAYWIRE_{name}": it for name, it in variables.items()}
+        machine.begin_job(WORLD_SIZE=str(machine.size * self.ranks_each), **variables)
+        self.store_port = machine.port + 1
+        self.ranks: list[Rank] = []
+        self.ended: list[Rank] = []
+        self.faulty: set[int] = set()
+        self.outcomes: dict[str, Counter] = defaultdict(Counter)
+        self.wrong = 0
+        if machine.index == 0:
+            network.count_store(self.store_port)
+        self.before, self.pauses = self.totals(), Pauses(self.exchange)
+
+    def reduce(self, value: Any) -> Any:
+        for child in self.exchange.children.values():
+            value = merge(value, child.receive())
+        return self.exchange.parent.send(value) if self.exchange.parent else value
+
+    def meet(self) -> float:
+        """A moment that all servers hear of in time."""
+        self.reduce(0)
+        return self.exchange.broadcast(self.exchange.now() + 1)
+
+    def wait_for_steps(self, since: float) -> bool:
+        while True:
+            time.sleep(2)
+            behind = self.reduce(sum(not it.has_stepped(since) for it in self.ranks))
+            is_late = self.exchange.now() > since + self.machine.args.patience
+            is_well, is_late = self.exchange.broadcast([behind == 0, is_late])
+            if is_well or is_late:
+                return is_well
+
+    def totals(self) -> dict[str, int]:
+        times = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
+        totals = self.machine.network.counts() | {"idle": times[3], "all": sum(times)}
+        return totals | (network.store_counts() if self.machine.index == 0 else {})
+
+    def observe(self, link: int | None) -> dict:
+        """What this server has seen since it last looked."""
+        before, self.before = self.before, self.totals()
+        since = {key: it - before[key] for key, it in self.before.items()}
+        seen, records = {"left": [], "frames": [], "exited": []}, []
+        for rank in self.ranks + self.ended:
+            records += (news := rank.news())
+            rank.reported += len(news)
+            seen["left"] += [it["at"] for it in news if it.get("left", "") == link][:1]
+            frames = max([rank.frames, *(it.get("frames") or 0 for it in news)])
+            seen["frames"], rank.frames = [*seen["frames"], frames - rank.frames], frames
+            if rank in self.ranks and rank.popen.poll():
+                seen["exited"].append([rank.number, rank.popen.returncode, rank.log()[-200:]])
+        pauses, self.pauses.found = self.pauses.found, []
+        return (
+            seen
+            | self.echoes.take()
+            | {
+                "steps": spans(records, "step"),
+                "did": spans(records, "did"),
+                "wrong": sum(it.get("wrong", 0) for it in records),
+                "verdicts": [it["verdict"]["link"] for it in records if "verdict" in it],
+                "packets": [since["packets"]],
+                "busy": [1 - since["idle"] / max(1, since["all"])],
+                "pauses": [seconds for _, seconds in pauses],
+                "store": {key[6:]: it for key, it in since.items() if key.startswith("store_")},
+            }
+        )
+
+    def report(self, event: dict, noted: dict, link: int | None = None) -> None:
+        blank = {"onsets": [], "restarts": [], "victim_packets_a_second": []}
+        if not (seen := self.reduce(self.observe(link) | blank | noted)):
+            return
+        self.wrong += seen["wrong"]
+        for key, rows in seen["steps"].items():
+            number, _, how = key.partition("|")
+            self.outcomes[number][how.split()[0]] += sum(it[0] for it in rows)
+        print(json.dumps(event | describe(seen, link, self.faulty)), flush=True)
+
+    def kill(self, ranks: list[Rank]) -> None:
+        for rank in ranks:
+            rank.popen.kill()
+        for rank in ranks:
+            rank.popen.wait()
+        self.ranks, self.ended = [it for it in self.ranks if it not in ranks], self.ended + ranks
+
+    def suffer(self, kind: str, chains: list[str], onset: float, healed: float) -> dict:
+        links, is_for_good = self.machine.network, (self.mode, kind) == ("shrink", "power")
+        begin = links.prepare_loss(chains, 0.005 if kind == "gray" else 1)
+        end = links.prepare_loss(chains, is_for_good)
+        # The first rank is the likeliest to relay the store.
+        lost = {"power": self.ranks[:], "kill": self.ranks[:1]}.get(kind, [])
+        paused = {"pause": self.ranks[:1], "stall": self.ranks}.get(kind, [])
+        self.exchange.sleep_until(onset)
+        if kind == "power":
+            links.cut_store(self.store_port, ["up", "down"])
+        noted = {"onsets": [self.exchange.now()]}
+        begin()
+        self.kill(lost)
+        for rank in paused:
+            rank.popen.send_signal(signal.SIGSTOP)
+        arrived = [network.packets_arrived()]
+        while self.exchange.now() + 1 < healed:
+            time.sleep(1)
+            arrived.append(network.packets_arrived())
+        noted["victim_packets_a_second"] = [two - one for one, two in itertools.pairwise(arrived)]
+        self.exchange.sleep_until(healed)
+        for rank in paused:
+            rank.popen.send_signal(signal.SIGCONT)
+        end()
+        if lost and self.mode != "shrink":
+            links.cut_store(self.store_port, [])
+            noted["restarts"] = [self.exchange.now()]
+            self.ranks += [Rank(self, it.number) for it in lost]
+        return noted
+
+    def inject(self, number: int, kind: str, victim: int) -> bool:
+        rail, is_link = number // 2 % len(RAILS), kind in ("gray", "dead")
+        ways = [("up", "down")[number % 2]] if kind == "gray" else ["up", "down"]
+        rails = [rail] if is_link else [] if kind == "none" else RAILS
+        self.faulty |= {victim * len(RAILS) + it for it in rails}
+        chains = [f"{way}{it}" for way in ways for it in rails if is_link or kind == "power"]
+        onset = self.meet()
+        healed = onset + (SECONDS[kind] or self.deadline + 1)
+        noted = self.suffer(kind, chains, onset, healed) if victim == self.machine.index else {}
+        self.exchange.sleep_until(healed)
+        event = {"event": kind, "victim": victim, "goes_on": self.wait_for_steps(healed)}
+        self.report(event, noted, victim * len(RAILS) + rail if is_link else None)
+        return event["goes_on"]
+
+    def run(self) -> None:
+        size, first, began = self.machine.size, self.machine.index * self.ranks_each, self.meet()
+        self.echoes.take()
+        self.exchange.sleep_until(began)
+        self.ranks = [Rank(self, first + it) for it in range(self.ranks_each)]
+        is_well = self.wait_for_steps(began)
+        event = {"event": "start", "servers": size, "job": self.text, "goes_on": is_well}
+        self.report(event, {"onsets": [began]})
+        victims = itertools.cycle(random.Random(self.store_port).sample(range(1, size), size - 1))
+        for number, event in enumerate(self.events):
+            kind, _, victim = event.partition("@")
+            is_well = is_well and self.inject(number, kind, int(victim or next(victims)))
+        self.end(is_well)
+
+    def end(self, is_well: bool) -> None:
+        began, links, keep = self.meet(), self.machine.network, self.machine.args.keep
+        for rank in self.ranks:
+            rank.popen.stdin.close()
+        for rank in self.ranks:
+            rank.end(max(0, began + 20 * is_well - self.exchange.now()))
+        links.prepare_loss([f"{way}{it}" for way in ("up", "down") for it in RAILS], 0)()
+        links.cut_store(self.store_port, [])
+        self.report({"event": "end"}, {"onsets": [began]})
+        self.pauses.end()
+        if keep and self.ranks:
+            with (keep / f"{self.machine.index}.log").open("a") as file:
+                print(self.text, self.ranks[0].log()[-8000:], sep="\n", file=file)
+        if self.machine.index == 0:
+            results = sum(it.total() for it in self.outcomes.values())
+            split = sum({"OK", "Failed"} <= set(it) for it in self.outcomes.values())
+            line = {"event": "total", "results": results, "wrong": self.wrong, "split": split}
+            print(json.dumps(line), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("--keep", type=Path, help="where one rank's log of each server goes")
+    parser.add_argument("--patience", type=float, default=60, help="for a start or a recovery")
+    parser.add_argument("jobs", nargs="+")
+    parser.set_defaults(agents=False)
+    args = parse_arguments(parser)
+    os.nice(-15)
+    machine = Machine(args)
+    try:
+        machine.network.segment_early(True)
+        echoes = Echoes(args.hosts, args.index, args.port)
+        for text in repeated(args.jobs):
+            Job(machine, echoes, text).run()
+    finally:
+        machine.network.remove()
+
+
+if __name__ == "__main__":
+    main()
