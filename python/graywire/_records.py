@@ -10,7 +10,7 @@ import hmac
 import json
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any
 
@@ -20,6 +20,7 @@ from graywire._errors import TimedOut
 
 #: The seconds that a healthy store on a busy machine may take to answer.
 _PATIENCE = 2
+_ABSENT = "-"
 #: The types of the fields of each kind of record.
 FORMS: dict[str, tuple[type, ...]] = {
     "offer": (str, str),
@@ -51,15 +52,22 @@ class Records:
             self._ends_at = None
 
     def write(self, name: str, *fields: str | int) -> None:
-        body = json.dumps(fields)
-        self.ask(self._store.set, name, f"{self._tag(name, body)} {body}")
-        self._present.add(name)
+        self.write_all({name: fields})
+
+    def write_all(self, records: Mapping[str, Sequence[str | int] | None]) -> None:
+        """Takes one request. ``None`` makes a record absent."""
+        if records:
+            values = [self._seal(name, fields) for name, fields in records.items()]
+            self.ask(self._store.multi_set, list(records), values)
+            self._present.update(records)
 
     def read(self, names: Sequence[str]) -> list[list[Any] | None]:
         # To read a name that is absent would block.
-        for name in set(names) - self._present:
-            self.ask(self._store.compare_set, name, "", "-")
-            self._present.add(name)
+        unknown = list(set(names) - self._present)
+        if unknown and not self.ask(self._store.check, unknown):
+            for name in unknown:
+                self.ask(self._store.compare_set, name, "", _ABSENT)
+        self._present.update(unknown)
         values = self.ask(self._store.multi_get, list(names))
         return [self._open(name, it) for name, it in zip(names, values, strict=True)]
 
@@ -101,6 +109,10 @@ class Records:
 
     def _tag(self, name: str, body: str) -> str:
         return ("+" if self._key else "") + self.derive("record", name, body)
+
+    def _seal(self, name: str, fields: Sequence[str | int] | None) -> str:
+        body = json.dumps(fields)
+        return _ABSENT if fields is None else f"{self._tag(name, body)} {body}"
 
     def _open(self, name: str, value: bytes) -> list[Any] | None:
         tag, _, body = value.decode("latin-1").partition(" ")

@@ -16,6 +16,9 @@ process believes only what it knows to be fresh, by challenge and response:
 A process that is welcomed replaces a lost member. That takes proof that it is of the same start: the
 same launch, or a torchrun that never starts all ranks anew beside old ones.
 
+No rank's requests grow with the job. Rank 0 reads and writes its records in batches, the others
+poll more slowly as they are more, and of many waiting members only a few announce it at a time.
+
 Each job has its own key, never sent in the clear:
 
 | The job | Its key |
@@ -35,7 +38,7 @@ import socket
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from typing import Any, NamedTuple
 
@@ -50,7 +53,13 @@ from graywire._site import Site
 
 #: How often, in seconds, a waiting member says so. It is also the longest pause between two polls.
 _PERIOD = 0.25
-#: Every waiting member reads every knock, so ranks share this many records, and knock until they are heard.
+#: About how many waiting members say so in each period, if all of a large job's are waiting.
+_ANNOUNCERS = 16
+#: The seconds that PyTorch's store is allowed for a poll. All ranks together poll no faster.
+_TURN = 60e-6
+#: Apart from the user's generator, whose sequence may matter and may be the same on every rank.
+_chance = secrets.SystemRandom()
+#: An announcer reads every knock, so ranks share this many records, and knock until they are heard.
 _KNOCK_SLOTS = 32
 _LOOPBACK = "127.0.0.1"
 
@@ -91,6 +100,8 @@ class Rendezvous:
         """A job that ``has_store`` has a key too, and needs only a name."""
         self._has_store = has_store
         self._reservation: _native.Reservation | None = None
+        self._slots = [f"knock/{slot}" for slot in range(min(size, _KNOCK_SLOTS))]
+        self._knocks: list[Any] = []
         key = env.get("GRAYWIRE_KEY")
         self._env, self._has_key, self._rank, self._size = env, bool(key), rank, size
         self._server, began = _server_of(store), time.monotonic()
@@ -150,26 +161,16 @@ class Rendezvous:
         ended = threading.Event()
 
         def announce() -> None:
-            names = [f"knock/{slot}" for slot in range(min(self._size, _KNOCK_SLOTS))]
-            heard: list[Any] = []
+            own: list[str] | None = None
             # PyTorch's store may have died with rank 0.
             with contextlib.suppress(dist.DistError):
                 while not ended.wait(_PERIOD):
-                    if not when():
-                        continue
-                    self._records.write(
-                        "waiting", secrets.token_hex(8), self._job.name, self._site.name
+                    # A member that has been chosen goes on for as long as no other does.
+                    is_due = when() and (
+                        _chance.random() * self._size < _ANNOUNCERS
+                        or (own and self._records.read(["waiting"]) == [own])
                     )
-                    knocks = self._records.read(names)
-                    news = [it for it in knocks if it and it not in heard]
-                    for _, name, rank, nonce, site in news:
-                        if (
-                            name == self._job.name
-                            and self._takes_replacements
-                            and self._site.matches(site)
-                        ):
-                            self._welcome(f"welcome/{rank}", nonce, self._job)
-                    heard = knocks
+                    own = self._announce() if is_due else None
 
         thread = threading.Thread(target=announce, daemon=True)
         try:
@@ -180,6 +181,20 @@ class Rendezvous:
             # The first wait is the start, and the rank now has its own share in the store.
             self._reservation = None
         thread.join(timeout=1)
+
+    def _announce(self) -> list[str]:
+        """Says that this job is waiting, and welcomes whoever has knocked. Returns what it said."""
+        job, word = self._job, [secrets.token_hex(8), self._job.name, self._site.name]
+        self._records.write("waiting", *word)
+        heard, self._knocks = self._knocks, self._records.read(self._slots)
+        news = [it for it in self._knocks if it and it not in heard]
+        nonces = {
+            f"welcome/{rank}": nonce
+            for _, name, rank, nonce, site in news
+            if name == job.name and self._takes_replacements and self._site.matches(site)
+        }
+        self._welcome(nonces, job)
+        return word
 
     def _find_round(self, store: dist.Store, timeout: timedelta) -> Round:
         def connect(host: str, port: int) -> Any:
@@ -197,10 +212,12 @@ class Rendezvous:
         host = str(_native.neighbourhood())
         names = [self._server.host if self._server else None, self._env.get("MASTER_ADDR")]
         address = _address_towards(names)
-        answer_names = [f"answer/{rank}" for rank in range(self._size)]
         polled = ["offer", "waiting", f"job/{rank}", f"welcome/{rank}"]
         (seen,) = records.read(["waiting"])
         if rank == 0:
+            # A record that is not there yet takes a request of its own to read.
+            blank = [*self._slots, *(f"answer/{it}" for it in range(self._size))]
+            records.write_all(dict.fromkeys(blank))
             records.write("offer", nonce, site.name)
         answered, missing, has_knocked = None, [0], False
         while (waited := time.monotonic() - began) <= timeout:
@@ -218,24 +235,21 @@ class Rendezvous:
                 records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
                 seen, has_knocked = waiting, True
             if offer and offer != answered:
-                records.write(
-                    answer_names[rank], offer[0], nonce, host, address, site.echo(offer[1])
-                )
+                records.write(f"answer/{rank}", offer[0], nonce, host, address, site.echo(offer[1]))
                 answered = offer
             if not self._has_key and any(map(records.foreign.get, ["offer", "waiting"])):
                 raise ValueError(
                     "GRAYWIRE_KEY is set on another rank, and so must be set on every rank"
                 )
             if rank == 0:
-                answers = records.read(answer_names)
-                missing = [
-                    rank
-                    for rank, it in enumerate(answers)
-                    if not (it and it[0] == nonce and site.matches(it[4]))
-                ]
+                # While one of the first few is still missing, the rest need not be read.
+                missing, answers = self._gather(nonce, missing[:64])
+                if not missing:
+                    missing, answers = self._gather(nonce, range(self._size))
                 if not missing:
                     return self._start(nonce, answers)
-            time.sleep(min(0.001 + waited / 10, _PERIOD, timeout - waited))
+            crowd = 0 if has_knocked or rank == 0 else self._size * _TURN * _chance.uniform(0.5, 1)
+            time.sleep(min(max(min(0.001 + waited / 10, _PERIOD), crowd), timeout - waited))
         who = f"ranks {missing[:8]}" if rank == 0 else "rank 0, or a rank that it waits for,"
         hint = ""
         if records.foreign:
@@ -252,6 +266,16 @@ class Rendezvous:
             )
         raise TimedOut(f"{who} did not reach PyTorch's store within {timeout:g} s{hint}")
 
+    def _gather(self, offer: str, ranks: Sequence[int]) -> tuple[list[int], list[Any]]:
+        """Those of the ``ranks`` that have not answered the ``offer``, and the records of all."""
+        answers = self._records.read([f"answer/{rank}" for rank in ranks])
+        missing = [
+            rank
+            for rank, it in zip(ranks, answers, strict=True)
+            if not (it and it[0] == offer and self._site.matches(it[4]))
+        ]
+        return missing, answers
+
     def _start(self, name: str, answers: list[Any]) -> Job:
         job, own_host = Job(name, _LOOPBACK, 0, b""), answers[0][2]
         if not self._has_store and (afar := [it[3] for it in answers if it[2] != own_host]):
@@ -267,14 +291,17 @@ class Rendezvous:
             )
             host, port = self._reservation.address
             job = job._replace(host=host, port=port)
-        for rank, (_, nonce, *_) in enumerate(answers):
-            self._welcome(f"job/{rank}", nonce, job)
+        self._welcome({f"job/{rank}": it[1] for rank, it in enumerate(answers)}, job)
         return job
 
-    def _welcome(self, record: str, nonce: str, job: Job) -> None:
-        sealed = _native.seal(_bytes(nonce), job.key) if job.key else b""
-        if sealed is not None:
-            self._records.write(record, nonce, job.name, job.host, job.port, sealed.hex())
+    def _welcome(self, nonces: Mapping[str, str], job: Job) -> None:
+        """Writes the ``job`` in each of these records, for the process that has its nonce."""
+        records: dict[str, Sequence[str | int]] = {}
+        for name, nonce in nonces.items():
+            sealed = _native.seal(_bytes(nonce), job.key) if job.key else b""
+            if sealed is not None:
+                records[name] = (nonce, job.name, job.host, job.port, sealed.hex())
+        self._records.write_all(records)
 
     def _accept(self, name: str, host: str, port: int, sealed: str) -> Job | None:
         if sealed or host != _LOOPBACK:

@@ -375,7 +375,7 @@ def test_the_start_while_pytorchs_store_is_paused(job):
 
 
 def test_the_start_while_pytorchs_store_is_slow():
-    """It answers each question within the 2 s that it is given, and rank 0 has one for each rank."""
+    """It answers each question within the 2 s that it is given, and rank 0 has several."""
 
     class Slow(dist.HashStore):
         def compare_set(self, *arguments):

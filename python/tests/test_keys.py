@@ -1,8 +1,10 @@
 """Strangers at PyTorch's store, and jobs that must not be taken for one another."""
 
+import contextlib
 import os
 import secrets
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from random import Random
@@ -262,3 +264,41 @@ def test_groups_that_share_a_key_and_a_port_keep_their_sums_apart(job):
         return int(value)
 
     assert job.run(main) == [101, 1010, 101, 1010]
+
+
+class Counted:
+    """A store that notes the name of each request, and how many keys it has."""
+
+    def __init__(self, store):
+        self._store, self.requests = store, []
+
+    def __getattr__(self, name):
+        def ask(keys, *rest):
+            self.requests.append((name, len(keys) if isinstance(keys, list) else 1))
+            return getattr(self._store, name)(keys, *rest)
+
+        return ask
+
+
+def test_a_large_job_meets_and_takes_a_replacement_in_few_requests():
+    store, size, patience = dist.HashStore(), 128, 10 * PATIENCE
+    views = [Counted(store) for _ in range(size)]
+    with ThreadPoolExecutor(size) as pool:
+        members = list(
+            pool.map(lambda it: Rendezvous(views[it], it, size, patience, SCOPE), range(size))
+        )
+    assert all(sum(name != "multi_get" for name, _ in it.requests) <= 10 for it in views)
+
+    began = time.monotonic()
+    with contextlib.ExitStack() as stack:
+        for member, view in zip(members, views, strict=True):
+            view.requests.clear()
+            stack.enter_context(member.waiting())
+        assert Rendezvous(store, 7, size, patience, SCOPE).variables() == members[0].variables()
+        time.sleep(1)
+    # If every member announced, there would be 256 in each period.
+    periods = (time.monotonic() - began) / _rendezvous._PERIOD
+    assert sum(len(it.requests) for it in views) <= 128 * periods
+
+    with members[0].waiting():
+        assert Rendezvous(store, 7, size, patience, SCOPE).variables() == members[0].variables()
