@@ -138,7 +138,7 @@ fn draw<T: Number>(index: u64, op: Op) -> T {
         Op::Product if T::DTYPE == graywire::Dtype::U8 => (bits % 8).min(1) as f64,
         Op::Product => sign,
         _ if T::ROUNDOFF == 0.0 => (bits % 7) as f64,
-        _ => sign * (bits >> 8 | 1 << 23) as f64 * 2_f64.powi((bits >> 1 & 15) as i32 - 35),
+        _ => sign * ((bits >> 8 | 1 << 23) << (bits >> 1 & 15)) as f64 / (1_u64 << 35) as f64,
     })
 }
 

@@ -119,6 +119,10 @@ impl<'a> Variables<'a> {
         for name in names.filter(|name| !known.contains(*name)) {
             let upper = name.to_ascii_uppercase();
             let ours = known.iter().filter(|known| known.starts_with(PREFIX));
+            // Most variables are others', and to compare them all costs each rank milliseconds.
+            if PREFIX.chars().filter(|&it| !upper.contains(it)).count() > SLIP_EDITS {
+                continue;
+            }
             let edits = ours.map(|known| (strsim::damerau_levenshtein(&upper, known), known));
             let Some((edits, nearest)) = edits.min() else { continue };
             if edits <= SLIP_EDITS {

@@ -43,7 +43,7 @@ impl Doors {
             }
             match timeout(patience, self.knock(&name)).await {
                 // A gateway that runs has the same network as this process, and is left to search.
-                Ok(Ok(gateway)) => match timeout(jittered(4 * patience), gateway.ping()).await {
+                Ok(Ok(gateway)) => match timeout(jittered(2 * patience), gateway.ping()).await {
                     Ok(Ok(_)) => return Some(gateway),
                     _ => has_failed = false,
                 },

@@ -97,7 +97,7 @@ impl Tree {
     /// Finds a way to the store, taking any post on it that needs a holder.
     pub async fn climb<B: Backend>(&self, dialer: &Dialer<B>) -> Route<B> {
         let may_serve = !self.has_resigned.get();
-        if let Some(gateway) = self.doors.find(may_serve, dialer.patience(PATIENCE)).await {
+        if let Some(gateway) = self.doors.find(may_serve, 2 * dialer.patience(PATIENCE)).await {
             gateway.narrow(self.own.clone());
             return Route::private(Link::Relay(gateway));
         }
