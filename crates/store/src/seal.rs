@@ -10,11 +10,9 @@
 
 use graywire_wire::Key;
 
+use crate::audience::LOG;
 use crate::backend::StoreEntry;
 use crate::{Error, MAX_ENTRY_BYTES};
-
-/// What the keys of the log begin with.
-pub const LOG: &str = "log/";
 
 /// A key of its own for each `purpose` and `name`.
 pub fn derive(key: Key, purpose: &str, name: &[u8]) -> Key {

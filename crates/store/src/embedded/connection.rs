@@ -16,7 +16,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::task::{JoinHandle, spawn_local};
 
 use super::channel::{self, ChannelReader, Stream};
-use super::{VISIT, WireReply, WireRequest, invalid, one_message};
+use super::invalid;
+use super::messages::{VISIT, WireReply, WireRequest, one_message};
 use crate::audience::Readers;
 use crate::backend::{Backend, Batch, Cursor, Purpose, Status, StoreEntry};
 

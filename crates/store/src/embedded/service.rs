@@ -18,8 +18,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::channel::{ChannelReader, ChannelWriter};
 use super::disk::Disk;
 use super::listener::Host;
+use super::messages::{VISIT, WireReply, WireRequest};
 use super::table::Table;
-use super::{VISIT, WireReply, WireRequest};
 use crate::audience::{EVERYONE, Readers, concerns};
 use crate::backend::{Batch, Purpose, Status, StoreEntry};
 use crate::seal::tag_of;
@@ -261,7 +261,7 @@ impl Service {
             let table = self.table.borrow();
             let places = table.find(&watch.prefix, watch.after..published).into_iter();
             let entries = places.map(|it| &table.entries[it]);
-            let entries = entries.filter(|it| concerns(it, &watch.readers)).cloned().collect();
+            let entries = entries.filter(|it| concerns(&it.key, &watch.readers)).cloned().collect();
             let is_from_start = watch.fresh && watch.after == 0;
             watch.after = watch.after.max(published);
             let (reached, instance) = (table.cursor(watch.after), Some(self.instance));

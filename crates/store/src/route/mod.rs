@@ -51,7 +51,7 @@ impl<B: Backend> Route<B> {
     ) -> io::Result<()> {
         let mut is_first = true;
         let sink = |mut batch: Batch| {
-            batch.entries.retain(|it| concerns(it, readers));
+            batch.entries.retain(|it| concerns(&it.key, readers));
             match std::mem::take(&mut is_first) || !batch.entries.is_empty() {
                 true => sink(batch),
                 false => ControlFlow::Continue(()),

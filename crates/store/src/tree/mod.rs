@@ -12,8 +12,6 @@ mod door;
 mod seat;
 
 use std::cell::Cell;
-use std::io;
-use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -28,7 +26,7 @@ use crate::backoff::jittered;
 use crate::dial::Dialer;
 use crate::route::{Link, Route};
 pub use door::Doors;
-pub use seat::Seats;
+pub use seat::{Listen, Seats};
 
 /// The ranks of a job no larger than this all connect to the store. No section is smaller.
 pub const MOST_DIRECT: u32 = 64;
@@ -37,9 +35,6 @@ const MOST_SECTIONS: u32 = 32;
 const BLOCK: u32 = 16;
 /// The least that a relay is given to answer before its post is taken.
 const PATIENCE: Duration = Duration::from_millis(500);
-
-/// Opens a listener on each of the addresses at which other servers can reach this process.
-pub type Listen = Arc<dyn Fn() -> io::Result<Vec<TcpListener>> + Send + Sync>;
 
 /// What a rank needs in order to take part in the tree.
 #[derive(Clone)]

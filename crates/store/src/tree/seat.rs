@@ -4,9 +4,10 @@
 //! claims the next seat. Seats are not given back to a store that loses them, but claimed anew.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::ops::ControlFlow::Break;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
@@ -15,7 +16,6 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::Listen;
 use crate::audience::Readers;
 use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
 use crate::backoff::jittered;
@@ -24,6 +24,9 @@ use crate::seal::{Keyspace, derive};
 
 /// What the wait for an answer doubles up to.
 const MOST_PATIENCE: Duration = Duration::from_secs(4);
+
+/// Opens a listener on each of the addresses at which other servers can reach this process.
+pub type Listen = Arc<dyn Fn() -> io::Result<Vec<TcpListener>> + Send + Sync>;
 
 pub struct Seats {
     key: Key,
