@@ -58,7 +58,7 @@ class Records:
         """Takes one request. ``None`` makes a record absent."""
         if records:
             values = [self._seal(name, fields) for name, fields in records.items()]
-            self.ask(self._store.multi_set, list(records), values)
+            self.ask(self._store.multi_set, list(records), values)  # type: ignore[attr-defined]
             self._present.update(records)
 
     def read(self, names: Sequence[str]) -> list[list[Any] | None]:
