@@ -123,7 +123,7 @@ pub(crate) enum ReplanPhase {
     /// The sender's subtree is waiting for that version, and has started only numbers below `next`.
     Holding { version: u32, next: u64 },
     /// The body lists the degraded servers, for numbers from `first` on.
-    Adopt { version: u32, first: u64 },
+    Adopt { version: u32, first: u64, uses_reserve: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -247,7 +247,9 @@ impl MessageKind {
             Self::Answer { called, idle, has_holdup } => (4, ms(idle), called, has_holdup.into()),
             Self::Replan(ReplanPhase::Hold { version }) => (5, version, 0, 0),
             Self::Replan(ReplanPhase::Holding { version, next }) => (6, version, next, 0),
-            Self::Replan(ReplanPhase::Adopt { version, first }) => (7, version, first, 0),
+            Self::Replan(ReplanPhase::Adopt { version, first, uses_reserve }) => {
+                (7, version, first, uses_reserve.into())
+            }
             Self::Stream(message) => message.pack(),
             Self::Ping(deadline) => (0x20, ms(deadline), 0, 0),
             Self::Pong(unreachable) => (0x21, ms(unreachable), 0, 0),
@@ -282,7 +284,11 @@ impl MessageKind {
             4 => Self::Answer { called: first, idle: time(), has_holdup: second != 0 },
             5 => Self::Replan(ReplanPhase::Hold { version: small }),
             6 => Self::Replan(ReplanPhase::Holding { version: small, next: first }),
-            7 => Self::Replan(ReplanPhase::Adopt { version: small, first }),
+            7 => Self::Replan(ReplanPhase::Adopt {
+                version: small,
+                first,
+                uses_reserve: second != 0,
+            }),
             11 => Self::CommitMessage(CommitMessage::Propose(first, Instance::new(second))),
             12 => Self::Entry(
                 *[Purpose::Ask, Purpose::Tell, Purpose::Nominate, Purpose::Propose]
