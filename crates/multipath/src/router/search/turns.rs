@@ -58,14 +58,15 @@ impl<C: Carrier> Router<C> {
                 self.stuck_after * doubled * self.slowdown(to)
             }
         };
-        if now > at + length + LONGEST_ROUND * self.stuck_after {
+        let more = (self.map.nics().servers() / SERVERS_A_SPREAD).min(MOST_SPREAD);
+        let spread = if unanswered > 0 { 1 + more } else { 1 };
+        let due_at = |chance: u32| at + length * (768 + spread * chance) / 1024;
+        if now > due_at(256) + LONGEST_ROUND * self.stuck_after {
             return Turn::default();
         }
         // Chance picks among the ranks, so that none waits for good behind another.
         let chance = FxBuildHasher.hash_one((self.rank, at.0)) >> 56;
-        let more = (self.map.nics().servers() / SERVERS_A_SPREAD).min(MOST_SPREAD);
-        let spread = if unanswered > 0 { 1 + more } else { 1 };
-        Turn { due_at: at + length * (768 + spread * chance as u32) / 1024, unanswered }
+        Turn { due_at: due_at(chance as u32), unanswered }
     }
 
     pub(super) fn take_turn(&mut self, now: Time, to: Rank, turn: Turn) {
