@@ -457,6 +457,13 @@ pub enum Cause {
          check that sends and receives match, and the links between the servers"
     )]
     Waiting,
+    /// A rank that is short of processor time brought the deadline forward by this much, so as to
+    /// return in time, and no rank had stalled for as long. The step might have finished otherwise.
+    #[error(
+        "{0} ended the step {1:.0?} early, to allow for its waits for a core or for copying results out, \
+         and every rank is running; give the job more cores or a longer deadline"
+    )]
+    Shortened(FailedRank, Duration),
 }
 
 impl Cause {
@@ -476,7 +483,7 @@ impl Cause {
             | Self::Withdrew(who)
             | Self::Invalid(who, _)
             | Self::Mismatch { odd: who, .. } => Some(who),
-            Self::Deadline | Self::Unlike(..) | Self::Waiting => None,
+            Self::Deadline | Self::Unlike(..) | Self::Waiting | Self::Shortened(..) => None,
         }
     }
 }

@@ -234,6 +234,12 @@ impl Engine {
         self.effects.settling_delay = delay;
     }
 
+    /// Learns by how much the deadlines of the open collectives are earlier than their caller's, so
+    /// that an error can say so.
+    pub fn handle_shortening(&mut self, by: Duration) {
+        self.effects.shortening = by;
+    }
+
     /// Takes the messages that have arrived, tells the communicators of any change in the links, and
     /// runs timers and a bounded amount of copying and arithmetic.
     pub fn advance(&mut self, now: Time) {

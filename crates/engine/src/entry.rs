@@ -187,6 +187,8 @@ pub(crate) enum StallKind {
     Late,
     /// So it did, but only because its last call had ended later than the asker's.
     Behind,
+    /// It has brought its deadline forward by so long, and its alarm is about to come.
+    Shortened,
 }
 
 impl StallKind {
@@ -270,6 +272,11 @@ impl LogRecord {
                     "stopped/{round}/{:?}",
                     local.map(|it| it.lasted.as_millis().max(1).ilog2())
                 )
+            }
+            LogRecord::Report(Report { round, local: Some(it), peer: None, .. })
+                if it.kind == StallKind::Shortened =>
+            {
+                format!("shortened/{round}")
             }
             LogRecord::Report(it) => {
                 format!("report/{incarnation}/{}/{}/{by}", it.round, it.is_reply)

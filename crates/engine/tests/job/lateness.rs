@@ -1,5 +1,7 @@
 //! Who is named when several ranks are late, or none is by much.
 
+use std::time::Duration;
+
 use graywire_engine::{Cause, Error, GroupId, Request};
 use graywire_plan::Collective;
 
@@ -81,4 +83,29 @@ fn known_issue_a_later_calls_short_deadline_fails_an_earlier_call() {
     job.run_for(DEADLINE / 4);
     job.all_reduce(2, 1000);
     assert!(job.wait(earlier[0]).result.is_ok(), "the earlier call failed");
+}
+
+/// Rank 0 has halved its deadline. Rank 2 is paused for `pause`, and rank 1 reads too slowly for half a deadline.
+fn fail_at_half_the_deadline(pause: Duration, message: &str) {
+    let mut job = Job::new(3, 1);
+    job.reading_time.insert(1, Duration::from_millis(1));
+    let tickets = Vec::from_iter((0..3).map(|rank| job.all_reduce(rank, 2_000_000)));
+    job.engine(0).handle_shortening(DEADLINE / 2);
+    job.engine(0).bring_forward(|_| Some(DEADLINE / 2));
+    job.set_paused(2, true);
+    job.run_for(pause);
+    job.set_paused(2, false);
+    assert_all_fail(&mut job, tickets[..2].to_vec(), message);
+}
+
+#[test]
+fn a_shortened_deadline_is_blamed_before_a_pause_that_is_over() {
+    let message = "step 0 failed: rank 0 (server 0) ended the step 1s early, to allow for its waits for a core or \
+        for copying results out, and every rank is running; give the job more cores or a longer deadline";
+    fail_at_half_the_deadline(DEADLINE / 4, message);
+}
+
+#[test]
+fn but_not_before_one_that_goes_on() {
+    fail_at_half_the_deadline(DEADLINE / 2, "step 0 failed: rank 2 (server 2) stopped answering");
 }

@@ -159,6 +159,12 @@ impl Deadlines {
         self.starvation.longest(now).to_settle()
     }
 
+    /// By how much the deadline whose margin comes first is earlier than its caller's.
+    pub fn shortening(&self) -> Duration {
+        let first = self.margins.first().and_then(|(_, ticket)| self.open.get(ticket));
+        first.map_or(Duration::ZERO, |it| it.given.saturating_sub(it.deadline))
+    }
+
     /// The deadline that the engine is to keep.
     pub fn of(&self, ticket: Ticket) -> Option<Duration> {
         self.open.get(&ticket).map(|request| request.deadline)

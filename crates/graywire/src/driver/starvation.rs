@@ -13,6 +13,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const MEMORY: Duration = Duration::from_secs(15);
 /// A call that fails needs a core so many times: to ask for its outcome, to hear it, to end, and to return.
 const WAITS_A_CALL: usize = 4;
+/// Waits are expected together only if they have come within this many readings of the count.
+const SAMPLES_A_RUN: u64 = 2 * WAITS_A_CALL as u64;
 /// Shorter waits fit in any margin, and are not kept.
 const LEAST_WAIT: Duration = Duration::from_micros(100);
 
@@ -21,7 +23,8 @@ thread_local! {
     static BASELINE: Cell<(Time, Option<ThreadTimes>)> = const { Cell::new((Time::ZERO, None)) };
 }
 
-/// The longest recent waits, longest first. Each is expected once more, so one that came alone is allowed for only once.
+/// The longest waits that have lately come close together, longest first. Each is expected once more,
+/// so a wait that always comes alone is allowed for only once.
 #[derive(Clone, Copy, Default)]
 pub struct Waits(pub [Duration; WAITS_A_CALL]);
 
@@ -40,6 +43,11 @@ impl Waits {
         self.0[2] + self.0[3]
     }
 
+    /// The longer of the two in each place.
+    fn or(self, other: Self) -> Self {
+        Self(std::array::from_fn(|at| self.0[at].max(other.0[at])))
+    }
+
     fn with(mut self, mut wait: Duration) -> Self {
         for longer in &mut self.0 {
             (*longer, wait) = (wait.max(*longer), wait.min(*longer));
@@ -48,11 +56,12 @@ impl Waits {
     }
 }
 
-struct Wait {
+/// A wait, with those that came soon after it.
+struct Run {
     found_at: Time,
-    length: Duration,
-    /// How many since have been as long.
-    matched: usize,
+    /// The number of the first reading that comes too late for it.
+    end: u64,
+    waits: Waits,
 }
 
 #[derive(Default)]
@@ -62,20 +71,22 @@ pub struct Starvation {
     /// The longest time between two turns since then. No single wait was longer.
     longest_gap: Duration,
     /// Those that may yet be among the longest, oldest first, as for a sliding maximum.
-    waits: Vec<Wait>,
+    runs: Vec<Run>,
+    /// How often the count has been read with a request open.
+    samples: u64,
     /// The waits that the open requests' deadlines all allow for.
     allowed: Waits,
 }
 
 impl Starvation {
     pub fn longest(&self, now: Time) -> Waits {
-        let recent = self.waits.iter().filter(|it| now - it.found_at < MEMORY);
-        recent.fold(Waits::default(), |longest, it| longest.with(it.length))
+        let recent = self.runs.iter().filter(|it| now - it.found_at < MEMORY);
+        recent.fold(Waits::default(), |longest, it| longest.or(it.waits))
     }
 
     /// For how long some wait of over `least` will still be expected.
     pub fn remembered_for(&self, now: Time, least: Duration) -> Duration {
-        let last = self.waits.iter().rfind(|it| it.length > least);
+        let last = self.runs.iter().rfind(|it| it.waits.worst() > least);
         last.map_or(Duration::ZERO, |it| MEMORY.saturating_sub(now - it.found_at))
     }
 
@@ -96,19 +107,30 @@ impl Starvation {
         // A thread that has run for long, as in its caller's own code, has had many waits and not one.
         let intervals = after.ran.saturating_sub(before.ran).div_duration_f64(SAMPLE_INTERVAL);
         let wait = after.waited.saturating_sub(before.waited).div_f64(intervals.max(1.0));
-        let wait = wait.min(self.longest_gap);
-        wait >= LEAST_WAIT && self.handle_wait(now, wait)
+        self.handle_wait(now, wait.min(self.longest_gap))
     }
 
+    /// Takes what one reading has shown.
     pub fn handle_wait(&mut self, now: Time, length: Duration) -> bool {
-        let before = self.longest(now);
-        self.waits.retain_mut(|it| {
-            it.matched += usize::from(length >= it.length);
-            now - it.found_at < MEMORY && it.matched < WAITS_A_CALL
+        self.samples += 1;
+        if length < LEAST_WAIT {
+            return false;
+        }
+        let (before, end) = (self.longest(now), self.samples + SAMPLES_A_RUN);
+        self.runs.push(Run { found_at: now, end, waits: Waits::default() });
+        let mut after = Waits::default();
+        self.runs.reverse();
+        self.runs.retain_mut(|run| {
+            let (is_open, later) = (self.samples < run.end, after);
+            if now - run.found_at >= MEMORY {
+                return false;
+            }
+            run.waits = if is_open { run.waits.with(length) } else { run.waits };
+            after = later.or(run.waits);
+            is_open || after.0 != later.0
         });
-        self.waits.push(Wait { found_at: now, length, matched: 0 });
+        self.runs.reverse();
         let allowed = std::array::from_fn(|at| self.allowed.0[at].min(before.0[at]));
-        let after = before.with(length);
         let is_worse = after.0.iter().zip(allowed).any(|(&it, allowed)| it > allowed * 5 / 4);
         self.allowed = if is_worse { after } else { Waits(allowed) };
         is_worse
@@ -171,6 +193,18 @@ mod tests {
         assert_eq!(longest(9000), [90, 80, 70, 60]);
         assert_eq!(longest(17_500), [60, 50, 40, 30]);
         assert_eq!(longest(20_500), [40, 30, 20, 0]);
+    }
+
+    #[test]
+    fn waits_that_came_far_apart_are_not_expected_in_one_call() {
+        let starvation = &mut Starvation::default();
+        let (mut now, mut waited) = (1000, 0);
+        for sample in 0..200 {
+            let wait = if sample % 50 == 1 { 300 } else { 0 };
+            (now, waited) = (now + 20 + wait, waited + wait);
+            turn(starvation, now, 0, waited);
+        }
+        assert_eq!(starvation.longest(at(now)).0.map(|it| it.as_millis()), [300, 0, 0, 0]);
     }
 
     #[test]

@@ -281,6 +281,14 @@ impl Diagnosis {
             let peers = self.probe.stalls(&window, deadline, own, membership);
             let peer = worst(&mut peers.map(discount).rev(), least);
             let local = worst(&mut own.stalls(&window, deadline), least);
+            // Its own stall matters only to explain its silence, and its reply will tell of that.
+            let lasted = context.effects.shortening;
+            let is_own =
+                |it: Stall| (it.rank, it.kind) == (me, StallKind::Stopped) && it.lasted < lasted;
+            let local = match opens && lasted > least && local.is_none_or(is_own) {
+                true => Some(Stall { rank: me, kind: StallKind::Shortened, lasted }),
+                false => local,
+            };
             if opens || local.or(peer).is_some() {
                 self.reported = round;
                 context.append(LogRecord::Report(Report { round, is_reply: false, local, peer }));

@@ -22,6 +22,8 @@ const MOST_CROSS_CHECKS: usize = 8;
 pub(super) struct Reports {
     /// Each with the rank that reported it.
     stalls: Vec<(Rank, Stall)>,
+    /// The most that any rank has taken off its deadline, and that rank.
+    shortened: Option<(Duration, Rank)>,
     /// The ranks that have written anything, or are otherwise known to run.
     writers: BTreeSet<Rank>,
     /// Those of them that have reached the store.
@@ -46,6 +48,8 @@ pub(super) fn weight(&Stall { rank, kind, lasted }: &Stall, membership: &Members
         StallKind::Behind => lasted / 4,
         // Most such links do little harm, and a verdict outlasts its fault.
         StallKind::Lossy => lasted / 16,
+        // It held nobody up.
+        StallKind::Shortened => Duration::ZERO,
     };
     // A rank outside the communicator is at most a relay.
     if membership.member_of(rank).is_some() { weight } else { weight / 2 }
@@ -60,7 +64,9 @@ impl Reports {
         } else {
             // A report may come both from its writer and from the store.
             for stall in report.local.into_iter().chain(report.peer).map(|it| (by, it)) {
-                if !self.is_full() && !self.stalls.contains(&stall) {
+                if stall.1.kind == StallKind::Shortened {
+                    self.shortened = self.shortened.max(Some((stall.1.lasted, by)));
+                } else if !self.is_full() && !self.stalls.contains(&stall) {
                     self.stalls.push(stall);
                 }
             }
@@ -90,8 +96,27 @@ impl Reports {
         !self.replies.contains_key(&rank) && silences.any(|ends| ends.contains(&rank))
     }
 
-    /// The heaviest stall decides, and of equals the first.
+    /// The heaviest stall decides, unless it is over, and a shortened deadline has cost more time.
     pub fn cause(&self, membership: &Membership) -> Option<Cause> {
+        let heaviest = self.heaviest(membership);
+        let is_nic =
+            |it: &(_, Stall)| matches!(it.1.kind, StallKind::Unreachable | StallKind::Lossy);
+        let is_over = |cause: &Cause| match cause {
+            Cause::Silent(who) => {
+                self.writers.contains(&who.rank) && !self.stalls.iter().any(is_nic)
+            }
+            _ => *cause == Cause::Deadline,
+        };
+        match self.shortened {
+            Some((by, rank)) if heaviest.iter().all(|(weight, it)| *weight < by && is_over(it)) => {
+                Some(Cause::Shortened(membership.culprit(rank), by))
+            }
+            _ => heaviest.map(|(_, cause)| cause),
+        }
+    }
+
+    /// The heaviest stall, and of equals the first, with its weight.
+    fn heaviest(&self, membership: &Membership) -> Option<(Duration, Cause)> {
         let name = |rank| membership.culprit(rank);
         let causes = self.stalls.iter().filter(|(_, it)| self.is_telling(it, membership));
         let causes = causes.map(|&(by, stall)| match stall.kind {
@@ -100,7 +125,7 @@ impl Reports {
             StallKind::Behind => (weight(&stall, membership), Cause::Deadline),
             _ => (weight(&stall, membership), Cause::Silent(name(stall.rank))),
         });
-        causes.rev().max_by_key(|&(weight, _)| weight).map(|(_, cause)| cause)
+        causes.rev().max_by_key(|&(weight, _)| weight)
     }
 
     /// Whether all that is known comes from one server, which reached no other. Either it was cut off, or they all stopped.
