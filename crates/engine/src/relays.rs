@@ -78,9 +78,10 @@ impl Relays {
         places.filter(move |&it| it < self.size).map(move |it| self.member_at(it))
     }
 
+    /// The root's pair comes last, so that the loss of one server seldom takes a relay with the root.
     fn member_at(self, place: u32) -> Member {
         match place / self.pairs() {
-            lap @ (0 | 1) => 2 * self.product(place, self.stride) + 1 - lap,
+            lap @ (0 | 1) => 2 * self.product(place + 1, self.stride) + 1 - lap,
             _ => place,
         }
     }
@@ -99,7 +100,8 @@ impl Relays {
         let stride = inverse(self.stride, self.pairs()).unwrap_or(1);
         let place = match member / 2 {
             pair if pair < self.pairs() => {
-                self.product(pair, stride) + (1 - member % 2) * self.pairs()
+                let index = (self.product(pair, stride) + self.pairs() - 1) % self.pairs();
+                index + (1 - member % 2) * self.pairs()
             }
             _ => member,
         };

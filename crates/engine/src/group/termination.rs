@@ -313,7 +313,7 @@ impl Group {
             false => Time::NEVER,
             true if self.is_decider() => at,
             // With no call to fail, a turn can be long enough for a store that the whole crowd keeps waiting.
-            true if self.epoch.termination.awaits_turn
+            true if self.membership.has_relays()
                 && self.epoch.executor.pressing().is_none()
                 && logged.is_settled() =>
             {

@@ -15,7 +15,7 @@ use crate::entry::{LogEntry, LogRecord, Report};
 use crate::group::membership::Membership;
 
 /// How many reports, and how many descriptions of calls, are passed on whatever they say.
-const FIRST_FEW: usize = 3;
+const FIRST_FEW: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Quota {
