@@ -11,7 +11,7 @@ use std::ops::ControlFlow::Continue;
 use std::rc::Rc;
 
 use futures_util::StreamExt;
-use futures_util::future::{abortable, pending};
+use futures_util::future::{AbortHandle, abortable, pending};
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::{OnceCell, watch};
@@ -106,7 +106,7 @@ impl<B: Backend> Conversation<'_, B> {
                 match request {
                     WireRequest::Narrow(readers) => drop(self.readers.replace(readers)),
                     WireRequest::Cancel => {
-                        handles.remove(&number).inspect(futures_util::future::AbortHandle::abort);
+                        handles.remove(&number).inspect(AbortHandle::abort);
                     }
                     request => {
                         let (answer, handle) = abortable(self.answer(number, request));
@@ -140,6 +140,9 @@ impl<B: Backend> Conversation<'_, B> {
             }
             WireRequest::Watch { prefix, after } => {
                 let readers = self.readers.borrow().clone();
+                if !route.covers(&readers) {
+                    return Err(io::Error::other("this process is no longer the caller's head"));
+                }
                 let watch = route.watch((&prefix, &readers), after, |batch| {
                     WireReply::parts_of(batch).for_each(reply);
                     Continue(())

@@ -143,6 +143,33 @@ fn a_head_that_alone_is_cut_off_from_the_store_is_passed_by() {
     assert_eq!(last.read(1), ["a"]);
 }
 
+/// Callers are still waiting at the old head when it comes back, and finds that it is one no more.
+#[test]
+fn a_head_that_has_been_deposed_leaves_no_caller_short_of_entries() {
+    let mut store = Embedded::start().unwrap();
+    let join = |address: &str, rank| {
+        let mut access = Access { clients: 65, ..access(rank) };
+        access.branch.as_mut().unwrap().server = rank.into();
+        Member::join_with(address, access)
+    };
+    let wire = Relay::to(store.address);
+    let head = join(&wire.address.to_string(), 0);
+    head.client.logged("", FOREVER).unwrap();
+    wire.cut();
+    store.crash();
+    let mut callers: Vec<Member> = Vec::new();
+    while callers.len() < 48 && callers.iter().all(|it| it.client.position() != Position::Head) {
+        callers.push(join(&store.address(), 16 + callers.len() as u32));
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    wire.reopen();
+    head.say(&format!("{}failure", Audience::of(&[16, 17, 63]).unwrap()));
+    head.say("all");
+    for caller in &callers {
+        assert!(caller.read(1)[0].ends_with("failure"));
+    }
+}
+
 #[test]
 fn every_rank_is_told_of_the_stores_own_instance() {
     let mut store = Embedded::start().unwrap();

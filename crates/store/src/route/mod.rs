@@ -11,7 +11,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use crate::audience::{Readers, concerns};
+use crate::audience::{EVERYONE, Readers, concerns};
 use crate::backend::{Backend, Batch, Cursor, Purpose, StoreEntry};
 use appends::Appends;
 use feeds::Feeds;
@@ -20,16 +20,24 @@ pub use link::Link;
 pub struct Route<B> {
     /// Claims and lookups use it as it is, so only the store answers those.
     pub link: Rc<Link<B>>,
+    /// The connection may leave out entries that concern none of these.
+    readers: Readers,
     shared: Option<(Feeds, Appends)>,
 }
 
 impl<B: Backend> Route<B> {
     pub fn private(link: Link<B>) -> Self {
-        Self { link: Rc::new(link), shared: None }
+        Self { link: Rc::new(link), readers: EVERYONE, shared: None }
     }
 
-    pub fn shared(link: Link<B>, key: graywire_wire::Key) -> Self {
-        Self { link: Rc::new(link), shared: Some((Feeds::new(key), Appends::default())) }
+    pub fn shared(link: Link<B>, readers: Readers, key: graywire_wire::Key) -> Self {
+        link.narrow(readers.clone());
+        Self { link: Rc::new(link), readers, shared: Some((Feeds::new(key), Appends::default())) }
+    }
+
+    /// Whether it brings every entry that these `readers` need.
+    pub fn covers(&self, readers: &Readers) -> bool {
+        self.readers.contains(readers.start()) && self.readers.contains(readers.end())
     }
 
     /// As [`Backend::put_some`].

@@ -107,8 +107,7 @@ impl Tree {
             };
             sleep(jittered(dialer.patience(Duration::ZERO))).await;
         };
-        link.narrow(readers.clone());
-        Route::shared(link, self.key)
+        Route::shared(link, readers.clone(), self.key)
     }
 
     pub fn handle_route<B>(&self, route: &Route<B>) {
