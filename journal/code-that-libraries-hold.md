@@ -33,3 +33,9 @@ A native operator is not refused merely for being loaded, since Transformers imp
 - Each replacement made both searches at first, which added a second to each recovery.
 - A library's logger holds the standard error, which may be an object of anybody's. Streams and log handlers end the search.
 - `register_autograd` keeps its function in a class that PyTorch generates, which passed for PyTorch's own.
+
+## The search's cost
+
+The search met each of PyTorch's objects in a Python loop, and took 0.35 to 0.38 s of a busy core. A test that trains 69 scripts in one job then ran out of time.
+`_native.Walk` now drops the objects that have been seen and groups the rest by type, and functions by their globals, so that Python judges each group once. That takes 0.14 s, and found the same objects in a program with three patches.
+A process's first search takes 0.53 s, against 0.69.

@@ -15,6 +15,7 @@ mod pending;
 mod shelter;
 mod spans;
 mod standing;
+mod walk;
 mod watch;
 
 // This library exports the plugin's tables too, so the wheel holds one copy of the code for both.
@@ -31,7 +32,7 @@ mod native {
     use crate::{communicator::Communicator, handle::Handle, memory::Memory, spans::Spans};
 
     #[pymodule_export]
-    use crate::memory::digest;
+    use crate::{memory::digest, walk::Walk};
 
     #[pymodule_export]
     use crate::keys::{KeyPair, read_key, seal};

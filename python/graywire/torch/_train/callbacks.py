@@ -5,7 +5,6 @@ import functools
 import gc
 import inspect
 import io
-import itertools
 import logging
 import os
 import re
@@ -20,7 +19,7 @@ from torch.autograd.function import _HookMixin
 from torch.overrides import _get_current_function_mode_stack
 from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
-from graywire import _kernels
+from graywire import _kernels, _native
 from graywire.torch._train.trust import PACKAGES, is_trusted
 
 #: In the dispatcher's account of an operator, the file that registered a kernel.
@@ -29,6 +28,8 @@ _TORCH = os.path.dirname(torch.__file__) + "/"
 #: These lead to the whole program, or to its output.
 _ENDS = types.ModuleType, types.FrameType, logging.Filterer, io.IOBase
 _HOLDERS = dict, list, tuple, set, types.CellType
+#: Two objects of one of these types may run the code of different modules.
+_VARIOUS = type, types.MethodType, functools.partial, functools.partialmethod
 #: The compiler holds only what it has met in steps, those of earlier builds among them.
 _COMPILER = "torch._dynamo", "torch._inductor", "torch._functorch", "torch.fx", "torch._guards"
 
@@ -58,26 +59,25 @@ def held_by_libraries() -> list[tuple[str, Any]]:
     """
     modules = [it for it in list(sys.modules.items()) if issubclass(type(it[1]), types.ModuleType)]
     level: list[Any] = [vars(it) for name, it in modules if _is_searched(name)]
-    seen, found = {id(sys.modules), *(id(vars(it)) for _, it in modules)}, []
-    libraries = level
+    walk = _native.Walk([id(sys.modules), *(id(vars(it)) for _, it in modules)])
+    libraries, found = level, list[tuple[str, Any]]()
     while level:
-        parts = list(filter(gc.is_tracked, gc.get_referents(*level)))
-        new = dict(zip(map(id, parts), parts, strict=True))
-        parts, level = list(map(new.get, itertools.filterfalse(seen.__contains__, new))), []
-        seen.update(new)
-        for it in parts:
-            if (kind := type(it)) in _HOLDERS:
-                level.append(it)
-            elif kind is types.FunctionType and not _is_foreign(it.__globals__.get("__name__")):
-                level += it.__closure__ or ()
-            elif issubclass(kind, _ENDS) or kind is types.BuiltinFunctionType:
+        groups, level = walk.sort(gc.get_referents(*level)), []
+        for group in groups:
+            if (kind := type(group[0])) in _HOLDERS:
+                level += group
                 continue
-            elif _is_foreign(module := _module_of(it)):
-                found.append((module, it))
-            elif issubclass(kind, type):
-                level += gc.get_referents(vars(it)) if _is_searched(module) else ()
-            elif not module.startswith(_COMPILER):
-                level.append(it)
+            if issubclass(kind, _ENDS) or kind is types.BuiltinFunctionType:
+                continue
+            for alike in ([it] for it in group) if issubclass(kind, _VARIOUS) else [group]:
+                if _is_foreign(module := _module_of(alike[0])):
+                    found += ((module, it) for it in alike)
+                elif kind is types.FunctionType:
+                    level += (cell for it in alike for cell in it.__closure__ or ())
+                elif issubclass(kind, type):
+                    level += gc.get_referents(vars(alike[0])) if _is_searched(module) else ()
+                elif not module.startswith(_COMPILER):
+                    level += alike
     # What a library has imported for itself is as trusted as the library.
     packages = {id(it): module.partition(".")[0] for module, it in found}
     imported = {
@@ -171,6 +171,7 @@ def _module_of(it: Any) -> str:
     return str((it if issubclass(kind, type) else kind).__module__)
 
 
+@functools.cache
 def _is_searched(module: str) -> bool:
     return module.partition(".")[0] in PACKAGES and not module.startswith(("graywire", *_COMPILER))
 
