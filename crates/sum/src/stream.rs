@@ -61,6 +61,9 @@ mod x86 {
             StoreMode::PastCache if is_wide => stream_wide,
             StoreMode::PastCache => stream,
             StoreMode::IntoCache if is_wide && from.len() > READ_AHEAD_BYTES => store_wide,
+            StoreMode::IntoCache if isa.level() == Level::Avx2 && from.len() > READ_AHEAD_BYTES => {
+                store_narrow
+            }
             StoreMode::IntoCache => return to.copy_from_slice(from),
         };
         let head = to.as_ptr().align_offset(LINE_BYTES).min(to.len());
@@ -106,14 +109,23 @@ mod x86 {
 
     #[target_feature(enable = "avx512f")]
     fn store_wide(lines: &mut [Line], sources: &[Line]) {
+        store_lines(lines, sources);
+    }
+
+    #[target_feature(enable = "avx2")]
+    fn store_narrow(lines: &mut [Line], sources: &[Line]) {
+        store_lines(lines, sources);
+    }
+
+    #[inline]
+    #[target_feature(enable = "sse")]
+    fn store_lines(lines: &mut [Line], sources: &[Line]) {
         for (at, source) in sources.iter().enumerate() {
             if let Some(later) = lines.get(at + CLAIM_AHEAD_LINES) {
-                // SAFETY: it is only a hint, which every processor with AVX-512 knows.
+                // SAFETY: it is only a hint, which every processor with AVX2 accepts.
                 unsafe { asm!("prefetchw [{}]", in(reg) later, options(nostack, preserves_flags)) };
             }
-            let vector = cast(read(source));
-            // SAFETY: a line is as long as the vector.
-            unsafe { _mm512_storeu_si512(lines[at].as_mut_ptr().cast(), vector) };
+            lines[at] = read(source);
         }
     }
 }
