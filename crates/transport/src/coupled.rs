@@ -115,11 +115,16 @@ impl CoupledWindow {
         Duration::from_nanos(self.controller.queueing_ns.load(Relaxed))
     }
 
+    /// Whether the window would still be open after so many more `bytes`.
+    pub fn admits(&self, bytes: usize) -> bool {
+        self.awaited_bytes.own() + bytes < self.bytes()
+            && self.awaited_bytes.sum() + bytes < self.whole_bytes()
+    }
+
     /// When a bulk frame may next be sent, unless an acknowledgement comes first.
     pub fn opens_at(&self) -> Time {
-        let (own_bytes, all_bytes) = (self.awaited_bytes.own(), self.awaited_bytes.sum());
         // No acknowledgement would wake an endpoint that awaits none, so that one may always send.
-        match own_bytes == 0 || own_bytes < self.bytes() && all_bytes < self.whole_bytes() {
+        match self.awaited_bytes.own() == 0 || self.admits(0) {
             true => self.pace.resumes_at().unwrap_or(Time::ZERO),
             false => Time::NEVER,
         }

@@ -362,7 +362,11 @@ impl Endpoint {
     pub fn poll_outbound(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<Outbound> {
         if let Some(departure) = &mut self.departure {
             let (frame, is_last) = departure.write(out);
-            self.departure.take_if(|_| is_last);
+            if is_last {
+                // The last datagram often has room for an acknowledgement, which saves a packet.
+                self.departure = None;
+                self.acks_due.extend(self.held.due(now, Some(frame.to)));
+            }
             return Some(frame);
         }
         if let Some(id) = self.acks_due.take_next() {
@@ -379,7 +383,6 @@ impl Endpoint {
         let has_train = |id: &FlowId| {
             self.senders.get(id).is_some_and(|it| it.sender.has_train(now, &self.context))
         };
-        // A train's datagrams are full, so an acknowledgement gains nothing by going with one.
         if let Some(id) = next.filter(has_train).filter(|_| !self.held.is_overdue(now)) {
             self.departure = Some(self.with_sender(id, |sender, it| sender.poll_train(now, it))??);
             self.held.handle_segment(now);

@@ -7,7 +7,8 @@
 //! Nobody waits for the acknowledgement of a small message, so that is simply held. A large one's may be
 //! what opens its sender's window, and is held only while this NIC is busy: the rank that the others
 //! wait for saves the most, and one that has run out of work keeps nobody waiting. Neither the news of a
-//! loss nor the end of a message of several frames is ever held.
+//! loss nor the end of a message of several frames is ever held, unless that came as a train. A train
+//! says whether its sender may be waiting.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

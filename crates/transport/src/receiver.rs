@@ -171,6 +171,7 @@ impl Receiver {
         self.deliver(context, TransportMessage { head: manifest.message.head, body: body.clone() });
         Some(match self.ack_due {
             true => AckUrgency::Nothing,
+            false if !manifest.ask && skipped == 0 => AckUrgency::Soon,
             false => self.answer(&context.config, &first, skipped == 0),
         })
     }

@@ -33,6 +33,8 @@ struct StreamState {
     receiver: Option<u32>,
     /// The weight sent since the last request for an acknowledgement.
     unasked_bytes: usize,
+    /// What has gone in trains since the last request or answer. The receiver answers those unasked.
+    unasked_train_bytes: usize,
     unanswered_probes: u32,
 }
 
@@ -45,6 +47,7 @@ impl StreamState {
             flight: Scoreboard::default(),
             receiver: None,
             unasked_bytes: 0,
+            unasked_train_bytes: 0,
             unanswered_probes: 0,
         }
     }
@@ -222,7 +225,9 @@ impl Sender {
         }
         let mut timeout = self.rtt.timeout_among(self.crowd, *unanswered_probes);
         let unanswered_bytes = flight.flying_bytes().max(self.latest_bytes);
-        if *unanswered_probes == 0 && unanswered_bytes <= config.small_bytes() {
+        let may_be_held =
+            unanswered_bytes <= config.small_bytes() || self.progress.unasked_train_bytes > 0;
+        if *unanswered_probes == 0 && may_be_held {
             timeout += config.max_ack_delay();
         }
         (flight.flying_bytes() > 0)
@@ -354,7 +359,7 @@ impl Sender {
     pub fn poll_train(&mut self, now: Time, context: &mut FlowContext) -> Option<Departure> {
         let QueuedMessage { token, message, .. } = self.outbox.unbegun()?;
         let (token, head, body) = (*token, message.head, message.body.clone());
-        let (config, StreamState { stream, origin, flight, .. }) =
+        let (config, StreamState { stream, origin, flight, unasked_train_bytes, .. }) =
             (&context.config, &mut self.progress);
         if flight.flying_bytes() == 0 {
             self.awaited_since = now;
@@ -373,7 +378,13 @@ impl Sender {
         }
         let ((place, serial, first_bytes), weight_bytes) =
             (first?, flight.flying_bytes() - flying_bytes);
+        *unasked_train_bytes = flying_bytes.min(*unasked_train_bytes) + weight_bytes;
+        let ask = *unasked_train_bytes > train::MOST_UNASKED_BYTES
+            || !self.window.admits(flight.flying_bytes() + 2 * weight_bytes)
+            || !context.coupled.admits(3 * weight_bytes);
+        *unasked_train_bytes *= usize::from(!ask);
         let manifest = Manifest {
+            ask,
             number: origin.wrapping_add(place),
             serial,
             stream: stream.id,

@@ -25,12 +25,15 @@ use crate::{Block, HEAD_BYTES, Outbound};
 pub(crate) const MOST_BYTES: usize = 256 << 10;
 /// How many frames a flow sends one by one after a loss. At 0.5% it hardly ever gets so far.
 pub(crate) const CLEAN_FRAMES: u32 = 1024;
+/// The most that a flow sends in trains between requests for an acknowledgement.
+pub(crate) const MOST_UNASKED_BYTES: usize = 256 << 10;
 /// What a train's first frame has beyond the others.
 pub(crate) const OPENING_BYTES: usize = FIELD_BYTES + TRAIN_TAG_BYTES;
 const FIELD_BYTES: usize = 19 + HEAD_BYTES;
 
 const BACKLOGGED: u8 = 1;
 const DETOUR: u8 = 2;
+const ASK: u8 = 4;
 
 /// All that a train says, but for its payload. The tag covers it.
 #[derive(Clone, Copy)]
@@ -39,6 +42,8 @@ pub(crate) struct Manifest {
     pub number: u64,
     pub serial: u16,
     pub stream: u64,
+    /// Without this, the acknowledgement waits a moment for a train that goes the other way.
+    pub ask: bool,
     pub backlogged: bool,
     pub detour: bool,
     pub message: MessageHeader,
@@ -51,7 +56,11 @@ impl Manifest {
     pub fn fields(&self) -> [u8; FIELD_BYTES] {
         let mut fields = [0; FIELD_BYTES];
         let mut out = &mut fields[..];
-        out.put_u8((u8::from(self.backlogged) * BACKLOGGED) | (u8::from(self.detour) * DETOUR));
+        out.put_u8(
+            (u8::from(self.backlogged) * BACKLOGGED)
+                | (u8::from(self.detour) * DETOUR)
+                | (u8::from(self.ask) * ASK),
+        );
         out.put_u16_le(self.serial);
         out.put_u64_le(self.stream);
         out.put_u32_le(self.message.body_bytes);
@@ -73,6 +82,7 @@ impl Manifest {
             number,
             serial,
             stream,
+            ask: flags & ASK != 0,
             backlogged: flags & BACKLOGGED != 0,
             detour: flags & DETOUR != 0,
             message: MessageHeader { body_bytes, head },
@@ -182,7 +192,7 @@ impl Arrival {
         let fits = (frame.number, frame.index, frame.payload.len())
             == (self.manifest.number, self.next, place.len());
         if fits {
-            (*self.block).as_mut()[place].copy_from_slice(frame.payload);
+            graywire_sum::copy_into_cache(&mut (*self.block).as_mut()[place], frame.payload);
             self.next += 1;
         }
         fits

@@ -9,10 +9,7 @@ use support::{MS, Peer, message};
 
 const PIECE: usize = 56 << 10;
 
-/// Two endpoints on a link that `tamper` may do anything to, until `count` pieces have been delivered.
-/// Returns how many frames of trains and of single segments were sent, and how long it all took.
-fn transfer(count: u64, mut tamper: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) -> ([usize; 2], Time) {
-    let mut peers = [0, 1].map(|rank| {
+fn pair() -> [Peer; 2] {[0, 1].map(|rank| {
         let usual = Links::LONG.config(rank, Recovery::Selective);
         let (rate, frame_bytes, queue_bytes) = (None, 1326, 4 << 20);
         let mut peer = Peer::new(TransportConfig {
@@ -21,7 +18,12 @@ fn transfer(count: u64, mut tamper: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) -> ([us
             queue_bytes,
             authenticate_data: true,
             ..usual
-        });
+        })}
+
+/// Two endpoints on a link that `tamper` may do anything to, until `count` pieces have been delivered.
+/// Returns how many frames of trains and of single segments were sent, and how long it all took.
+fn transfer(count: u64, mut tamper: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) -> ([usize; 2], Time) {
+    let mut peers = pair();
         peer.endpoint.allow_trains();
         peer
     });
@@ -134,4 +136,30 @@ fn trains_of_absurd_shapes_change_nothing() {
         frames
     });
     assert!(sent == honest && forged_trains > 900);
+}
+
+/// Each end sends a piece every 300 µs, and is idle in between.
+#[test]
+fn acknowledgements_leave_behind_the_trains_that_go_the_other_way() {
+    let mut peers = pair();
+    let (mut out, mut token, mut acks) = ([0; 2048], 0, [0; 2]);
+    for tick in 0..1000 {
+        let now = Time::ZERO + tick * MS / 10;
+        for (from, to) in [(0, 1), (1, 0)] {
+            // The first pieces open the windows.
+            for _ in 0..if tick == 0 { 100 } else { u32::from(tick % 3 == to) } {
+                token += 1;
+                peers[from].endpoint.send(now, to, token, message(token, PIECE), false);
+            }
+            let mut follows_train = false;
+            while let Some((_, length)) = peers[from].poll_frame(now, true, &mut out) {
+                let frame = Frame::parse(&out[..length]).unwrap();
+                acks[usize::from(follows_train)] += u32::from(tick > 100 && frame.kind == FrameKind::Ack);
+                follows_train = frame.kind == FrameKind::Train;
+                peers[to as usize].handle_frame(now, &frame);
+            }
+        }
+    }
+    assert!(acks[0] == 0 && acks[1] > 500, "{acks:?}");
+    assert!(peers.iter().all(|it| it.endpoint.counters().timeouts == 0));
 }
