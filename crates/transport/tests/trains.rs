@@ -9,7 +9,8 @@ use support::{MS, Peer, message};
 
 const PIECE: usize = 56 << 10;
 
-fn pair() -> [Peer; 2] {[0, 1].map(|rank| {
+fn pair() -> [Peer; 2] {
+    [0, 1].map(|rank| {
         let usual = Links::LONG.config(rank, Recovery::Selective);
         let (rate, frame_bytes, queue_bytes) = (None, 1326, 4 << 20);
         let mut peer = Peer::new(TransportConfig {
@@ -18,15 +19,16 @@ fn pair() -> [Peer; 2] {[0, 1].map(|rank| {
             queue_bytes,
             authenticate_data: true,
             ..usual
-        })}
+        });
+        peer.endpoint.allow_trains();
+        peer
+    })
+}
 
 /// Two endpoints on a link that `tamper` may do anything to, until `count` pieces have been delivered.
 /// Returns how many frames of trains and of single segments were sent, and how long it all took.
 fn transfer(count: u64, mut tamper: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) -> ([usize; 2], Time) {
     let mut peers = pair();
-        peer.endpoint.allow_trains();
-        peer
-    });
     let (mut now, mut sent, mut out, mut queued) = (Time::ZERO, [0; 2], [0; 2048], 0);
     while peers[0].delivered.len() < count as usize {
         now = now + MS / 10;
@@ -154,7 +156,8 @@ fn acknowledgements_leave_behind_the_trains_that_go_the_other_way() {
             let mut follows_train = false;
             while let Some((_, length)) = peers[from].poll_frame(now, true, &mut out) {
                 let frame = Frame::parse(&out[..length]).unwrap();
-                acks[usize::from(follows_train)] += u32::from(tick > 100 && frame.kind == FrameKind::Ack);
+                acks[usize::from(follows_train)] +=
+                    u32::from(tick > 100 && frame.kind == FrameKind::Ack);
                 follows_train = frame.kind == FrameKind::Train;
                 peers[to as usize].handle_frame(now, &frame);
             }

@@ -176,6 +176,11 @@ impl Worker {
         self.links.coalesce_interval(&self.config, awaited_pieces)
     }
 
+    /// Whether it has a share of a call, or a result to copy.
+    pub fn is_busy(&self) -> bool {
+        !self.committed.is_empty() || self.groups.values().any(|it| !it.1.is_empty())
+    }
+
     /// When to run the loop again if no input comes; in the past if there is work now.
     pub fn next_wake(&self) -> Time {
         match self.has_work || self.links.multipath.has_output() {

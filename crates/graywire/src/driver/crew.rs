@@ -17,6 +17,7 @@ use graywire_wire::{Rank, Time};
 use super::inbox::{DriverInbox, DriverInput, new_eventfd};
 use super::panics;
 use super::polling::Polling;
+use super::seats::Seats;
 use super::sleep::{self, Poller, SocketInterest};
 use crate::join::Contact;
 use crate::net::SocketSet;
@@ -47,7 +48,10 @@ struct Mailbox {
 
 /// The engine's driver's end. The threads stop when it is dropped.
 #[derive(Default)]
-pub struct Crew(Vec<Mailbox>);
+pub struct Crew {
+    mailboxes: Vec<Mailbox>,
+    seats: Seats,
+}
 
 impl Crew {
     /// Gives `engine` one more worker. It polls for input only if the rank `may_poll`.
@@ -63,8 +67,10 @@ impl Crew {
         let (bell, (letters, mail)) = (new_eventfd()?, channel());
         let (poller, interest, _) = sleep::create_pollers(&sockets, sockets.others(), &bell)?;
         let spin = if may_poll { SPIN } else { Duration::ZERO };
-        let mut hand = Hand { worker, sockets, heap, mail, inbox, poller, interest, spin };
-        let thread = std::thread::Builder::new().name(format!("graywire-{}", self.0.len() + 1));
+        let (seats, number) = (self.seats.clone(), self.mailboxes.len() + 1);
+        let mut hand =
+            Hand { number, seats, worker, sockets, heap, mail, inbox, poller, interest, spin };
+        let thread = std::thread::Builder::new().name(format!("graywire-{number}"));
         thread.spawn(move || {
             if let Err(panic) = with_default_floats(|| panics::catch(|| hand.serve())) {
                 let place = panic.origin.unwrap_or_default();
@@ -72,16 +78,17 @@ impl Crew {
                 hand.inbox.post(DriverInput::Broken(reason));
             }
         })?;
-        self.0.push(Mailbox { letters, bell, is_unrung: false });
+        self.mailboxes.push(Mailbox { letters, bell, is_unrung: false });
         Ok(())
     }
 
     /// Passes on the engine's orders, and wakes the workers that have been sent anything.
     pub fn flush(&mut self, engine: &mut Engine) {
+        self.seats.sit(0);
         while let Some((index, order)) = engine.poll_order() {
-            self.0[index].post(Letter::Order(order));
+            self.mailboxes[index].post(Letter::Order(order));
         }
-        for mailbox in &mut self.0 {
+        for mailbox in &mut self.mailboxes {
             if std::mem::take(&mut mailbox.is_unrung) {
                 ring(&mailbox.bell);
             }
@@ -89,23 +96,23 @@ impl Crew {
     }
 
     pub fn handle_arrival(&mut self, rank: Rank, contact: &Contact) {
-        for (index, mailbox) in self.0.iter_mut().enumerate() {
+        for (index, mailbox) in self.mailboxes.iter_mut().enumerate() {
             mailbox.post(Letter::Arrival(rank, contact.worker_addresses(index)));
         }
     }
 
     pub fn handle_move(&mut self, rank: Rank, index: usize, ip: IpAddr) {
-        self.0.iter_mut().for_each(|it| it.post(Letter::Moved(rank, index, ip)));
+        self.mailboxes.iter_mut().for_each(|it| it.post(Letter::Moved(rank, index, ip)));
     }
 
     pub fn renumber(&mut self, index: usize, ip: IpAddr) {
-        self.0.iter_mut().for_each(|it| it.post(Letter::Renumbered(index, ip)));
+        self.mailboxes.iter_mut().for_each(|it| it.post(Letter::Renumbered(index, ip)));
     }
 }
 
 impl Drop for Crew {
     fn drop(&mut self) {
-        for Mailbox { letters, bell, .. } in self.0.drain(..) {
+        for Mailbox { letters, bell, .. } in self.mailboxes.drain(..) {
             drop(letters);
             ring(&bell);
         }
@@ -121,6 +128,9 @@ impl Mailbox {
 
 /// One worker, with all that it is plugged into.
 struct Hand {
+    /// Among the rank's threads.
+    number: usize,
+    seats: Seats,
     worker: Worker,
     sockets: SocketSet,
     heap: SharedHeap,
@@ -136,6 +146,10 @@ impl Hand {
         let (mut wake, mut sweep_at, mut polling) =
             (Time::ZERO, Time::ZERO, Polling::new(self.spin));
         while let Some(had_mail) = self.read_mail() {
+            if self.seats.sit(self.number) && self.worker.is_busy() {
+                // A worker that cannot move is only slower.
+                let _ = self.seats.move_away();
+            }
             let began = now();
             let (at, had_frames) = self.sockets.receive(&mut self.worker, Time::NEVER);
             if had_mail || had_frames || at >= wake {
