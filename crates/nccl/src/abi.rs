@@ -5,7 +5,7 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{CStr, CString, c_char, c_int, c_ulong, c_void};
+use std::ffi::{CString, c_char, c_int, c_ulong, c_void};
 use std::io::{Error, ErrorKind, Result, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::BorrowedFd;
@@ -17,9 +17,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use graywire::connections::{MemoryKind, Region};
 
-use crate::comm::{Comm, End, MOST_BYTES, Ticket};
+use crate::comm::{Comm, End, Ticket};
 use crate::gpu;
 use crate::plugin::{ContextId, Handle, Listener, Plugin, traffic_class};
+use crate::properties::{NAME, POINTER_HOST, Properties, Tail, TailV11, TailV12};
 
 // The values of `ncclResult_t`.
 const SUCCESS: c_int = 0;
@@ -31,12 +32,8 @@ const REMOTE_ERROR: c_int = 6;
 const LOG_WARN: c_int = 2;
 const LOG_INFO: c_int = 3;
 const SUBSYSTEMS_INIT_AND_NET: c_ulong = 1 | 16;
-const POINTER_HOST: c_int = 1;
-const POINTER_CUDA: c_int = 2;
-const POINTER_DMA_BUF: c_int = 4;
 /// What NCCL leaves in place of a request if a GPU will poll its buffer, and not await its completion.
 const OPTIONAL_RECV_COMPLETION: usize = 1;
-const NAME: &CStr = c"graywire";
 
 type Logger = unsafe extern "C" fn(c_int, c_ulong, *const c_char, c_int, *const c_char, ...);
 type Out<'a, T> = &'a mut MaybeUninit<T>;
@@ -101,52 +98,6 @@ static V11: Table<22> =
 #[unsafe(export_name = "ncclNetPlugin_v12")]
 static V12: Table<22> =
     table!([init, devices, properties::<8, TailV12>, listen, connect], finalize, ptr::null());
-
-/// The versions differ in how many devices can be merged, and in what follows the last common field.
-#[repr(C)]
-struct Properties<const MERGED: usize, T> {
-    name: *const c_char,
-    pci_path: *const c_char,
-    guid: u64,
-    pointer_support: c_int,
-    registration_is_global: c_int,
-    force_flush: c_int,
-    mbits: c_int,
-    port: c_int,
-    latency: f32,
-    max_comms: c_int,
-    max_receives: c_int,
-    device_type: c_int,
-    device_version: c_int,
-    merged_count: c_int,
-    merged: [c_int; MERGED],
-    max_p2p_bytes: usize,
-    max_collective_bytes: usize,
-    tail: T,
-}
-
-trait Tail {
-    const VALUE: Self;
-}
-
-/// `maxMultiRequestSize`.
-#[repr(C)]
-struct TailV11(c_int);
-/// The same, and then `railId` and `planeId`, which are undefined.
-#[repr(C)]
-struct TailV12(c_int, i16, i16);
-
-impl Tail for () {
-    const VALUE: Self = ();
-}
-
-impl Tail for TailV11 {
-    const VALUE: Self = Self(1);
-}
-
-impl Tail for TailV12 {
-    const VALUE: Self = Self(1, -1, -1);
-}
 
 fn log(level: c_int, text: &str) {
     let text = CString::new(format!("NET/Graywire : {text}")).unwrap_or_default();
@@ -251,28 +202,7 @@ extern "C" fn properties<const MERGED: usize, T: Tail>(
     out: Out<Properties<MERGED, T>>,
 ) -> c_int {
     guard(|| {
-        let gpus =
-            if plugin()?.node.takes_gpu_memory() { POINTER_CUDA | POINTER_DMA_BUF } else { 0 };
-        out.write(Properties {
-            name: NAME.as_ptr(),
-            pci_path: ptr::null(),
-            guid: 0,
-            pointer_support: POINTER_HOST | gpus,
-            registration_is_global: 0,
-            force_flush: 0,
-            mbits: plugin()?.mbits(),
-            port: 0,
-            latency: 0.0,
-            max_comms: 65_536,
-            max_receives: 1,
-            device_type: 0,
-            device_version: 0,
-            merged_count: 1,
-            merged: [0; MERGED],
-            max_p2p_bytes: MOST_BYTES,
-            max_collective_bytes: MOST_BYTES,
-            tail: T::VALUE,
-        });
+        out.write(Properties::of(plugin()?));
         Ok(())
     })
 }
@@ -474,6 +404,7 @@ extern "C" fn close_listener(listener: Option<Box<Listener>>) -> c_int {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::comm::MOST_BYTES;
 
     #[test]
     fn a_panic_is_an_error_and_the_properties_have_the_sizes_in_the_headers() {

@@ -6,6 +6,7 @@
 //! | Module | What it is |
 //! |---|---|
 //! | `abi` | The structures that NCCL looks for, and their functions |
+//! | `properties` | What NCCL is told of the device |
 //! | `plugin` | What a process has one of, and the choice of interfaces |
 //! | `comm` | A connection's queue of requests |
 //! | `gpu` | The flush after a NIC has written a GPU's memory |
@@ -14,3 +15,4 @@ mod abi;
 mod comm;
 mod gpu;
 mod plugin;
+mod properties;
