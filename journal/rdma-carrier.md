@@ -93,12 +93,31 @@ it carries fewer packets a second than the probes that a link is owed.
 
 With half of the machine's time stolen, probes took three minutes to bring a mended link back. So the short set of tests runs with detection off.
 
+## A second look
+
+The host gave the machine half to two thirds of its time. [The figures](../docs/rdma.md#what-has-been-measured) are with detection off, where the emulator leaves something to see.
+
+| Target | |
+|---|---|
+| 1.1 times what three NICs take | 0.89 and 0.99, in two rounds whose runs with no fault differed by two times. With detection on, 1.43 stands |
+| A tenth of Open MPI's time | Missed: 0.43 and 0.41. Graywire took about three times as long with no fault |
+| A stall of 200 ms | The longest call was 410 ms at the median of 20, beside 387 with no fault and 266 for a usual all-reduce. So the stall is lost in the noise, and is not shown either way |
+| No pass over forwarded payload | Met: three hosts forwarded 33.2 MB by RDMA, and copied none |
+
+Where a guest's one processor went, in all-reduces of 1 MiB on four NICs, one run each:
+
+| | Reading the ports' counters | Median call, ms | With probes |
+|---|--:|--:|--:|
+| Each file opened every 20 ms | 42% | 701 | 2,595 |
+| Files kept open, and read at a hundred times their cost | 10% | 588 | 2,124 |
+
+So the probes are what is left: about 3,000 datagrams a second, of which some overflow the guests' sockets.
+
 ## Left to do
 
 - A day on two real servers: the doctor first, then speed, PFC and mlx5's counters.
-- The 200 runs and the dead NIC's stall, on a quiet machine.
+- The 200 runs, and the targets with detection on, on a quiet machine.
 - A queue pair for each worker. One thread cannot fill a real NIC.
-- NCCL's plugin over the carrier. Each of its sessions has its own carriers, which would have to share one device and one arena. GPU memory then needs WRITE, or receives posted in order, and a fence before a buffer is reported complete.
 
 ## The rig
 

@@ -1,25 +1,29 @@
-# The longest stall when one NIC of four dies silently: the longest all-reduce of 1 MiB among the ten
-# after that. The ten before show what the emulator does with no fault. Each trial is a new job.
+# The longest stall when one NIC of four dies silently: the longest call among the twenty that follow
+# the first loss, half of them all-reduces of 256 KiB. The twenty before show what the emulator does
+# with no fault. Detection is off, since probes alone stall an emulated processor for seconds.
 #
 #   lab/rdma/rig benchmarks/rdma/dead.sh [TRIALS]
 
 source benchmarks/rdma/times.sh
+SETTINGS+=" GRAYWIRE_DETECTION=off"
+
+# longest FIRST: the longest call of any kind from that number on.
+longest() { awk -v first="$1" '$1 == "call" && $2 >= first {print $5}' "$JOB"/[0-9] | sort -g | tail -n 1; }
+
 boot 2 4 2
+start_job rdma-rank $((1 << 16)) all-reduce
 for trial in $(seq "${1:-20}"); do
-    start_job rdma-rank $((1 << 18)) all-reduce
-    await_rdma
+    await_rdma $((trial % 4))
     first=$(next_call)
     await_calls 20
-    before=$(call_times "$first" | sort -g | tail -n 1)
-    first=$(next_call)
-    lose $((trial % 2)) $((trial / 2 % 4)) 100
+    before=$(longest "$first") first=$(next_call)
+    lose $((trial / 4 % 2)) $((trial % 4)) 100
+    await "a packet to be lost" has_dropped 1
     await_calls 20
-    finish_job
-    (($(dropped) > 0))
+    echo "$before $(longest "$first")" | tee -a "$RUN/longest"
     mend
-    # The small calls between the all-reduces stall too.
-    after=$(awk -v first="$first" '$1 == "call" && $2 >= first {print $5}' "$JOB"/[0-9] | sort -g | tail -n 1)
-    echo "$before $after" | tee -a "$RUN/longest"
 done
-echo "With no fault: $(cut -d' ' -f1 "$RUN/longest" | summarise)"
-echo "With a dead NIC: $(cut -d' ' -f2 "$RUN/longest" | summarise)"
+finish_job
+echo "Any all-reduce: $(call_times 0 | summarise)"
+echo "The longest with no fault: $(cut -d' ' -f1 "$RUN/longest" | summarise)"
+echo "The longest with a dead NIC: $(cut -d' ' -f2 "$RUN/longest" | summarise)"

@@ -1,13 +1,13 @@
 # An all-reduce of 4 MiB between two hosts of four NICs, of which one loses 0.5% each way. Beside it
 # are Graywire with no fault on four NICs and on three, and Open MPI on UCX. They take turns.
 #
-#   lab/rdma/rig benchmarks/rdma/gray.sh [ROUNDS]
+#   lab/rdma/rig benchmarks/rdma/gray.sh [ROUNDS [VARIABLE=VALUE]...]
 #
 # It needs openmpi-bin and libopenmpi-dev. Emulated processors are the limit, and not the links, so
 # it shows stalls and says nothing of speed.
 
 source benchmarks/rdma/times.sh
-BYTES=$((4 << 20)) CALLS=12 MPI_CALLS=4
+BYTES=$((4 << 20)) CALLS=12 MPI_CALLS=4 SETTINGS+=" ${*:2}"
 
 # graywire LABEL NICS PERCENT: the fault begins once RDMA flows, and every call from then on is timed.
 graywire() {

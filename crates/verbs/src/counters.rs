@@ -2,6 +2,8 @@
 //!
 //! They count all of the port's queue pairs, other programs' too, and drops in full queues.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use graywire_wire::Direction;
@@ -16,7 +18,7 @@ const NAMES: [(Direction, &[&str]); 2] = [
 
 pub(crate) struct LossCounters {
     /// For each way, the files that this port has, and their last sum.
-    ways: [(Direction, Vec<PathBuf>, u64); 2],
+    ways: [(Direction, Vec<File>, u64); 2],
 }
 
 impl LossCounters {
@@ -27,7 +29,7 @@ impl LossCounters {
 
     fn within(folder: PathBuf) -> Self {
         let files = |names: &[&str]| {
-            names.iter().map(|name| folder.join(name)).filter(|file| file.exists()).collect()
+            names.iter().filter_map(|name| File::open(folder.join(name)).ok()).collect()
         };
         let mut counters = Self { ways: NAMES.map(|(way, names)| (way, files(names), 0)) };
         counters.read();
@@ -41,7 +43,11 @@ impl LossCounters {
 
     /// How many losses there have been each way since the last reading. It may block.
     pub fn read(&mut self) -> [(Direction, u64); 2] {
-        let count = |file| std::fs::read_to_string(file).ok()?.trim().parse::<u64>().ok();
+        let count = |file: &File| {
+            let mut text = [0; 32];
+            let length = file.read_at(&mut text, 0).ok()?;
+            str::from_utf8(&text[..length]).ok()?.trim().parse::<u64>().ok()
+        };
         self.ways.each_mut().map(|(way, files, last)| {
             let sum = files.iter().map(count).sum::<Option<u64>>().unwrap_or(*last);
             (*way, sum.saturating_sub(std::mem::replace(last, sum)))

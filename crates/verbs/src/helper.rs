@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use graywire_rdma::{Address, Arena, DEPTH, NicEvent, QueuePairId};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
+use nix::time::ClockId;
 use rustc_hash::FxHashMap;
 
 use crate::counters::LossCounters;
@@ -23,6 +24,8 @@ use crate::queue_pair::{Poster, QueuePair};
 
 /// How often the port's counters are read while it has queue pairs. The kernel keeps them for 10 ms.
 const READ_INTERVAL: Duration = Duration::from_millis(20);
+/// On a slow processor they are read less often, so that a NIC's reading takes 1% of it at most.
+const INTERVAL_PER_COST: u32 = 100;
 
 pub(crate) enum Command {
     Create(QueuePairId),
@@ -78,17 +81,20 @@ impl Helper {
     }
 
     pub fn serve(mut self, commands: Receiver<Command>) {
-        let mut read_at = Instant::now();
+        let (mut read_at, mut interval) = (Instant::now(), READ_INTERVAL);
         loop {
-            let wait = if self.queue_pairs.is_empty() { Duration::MAX } else { READ_INTERVAL };
+            let wait = if self.queue_pairs.is_empty() { Duration::MAX } else { interval };
             match commands.recv_timeout(wait) {
                 Ok(command) => self.obey(command),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
             }
-            if read_at.elapsed() >= READ_INTERVAL {
+            if read_at.elapsed() >= interval {
                 read_at = Instant::now();
+                let began = processor_time();
                 let losses = self.counters.as_mut().map(LossCounters::read);
+                interval =
+                    READ_INTERVAL.max(processor_time().saturating_sub(began) * INTERVAL_PER_COST);
                 for (way, _) in losses.into_iter().flatten().filter(|&(_, count)| count > 0) {
                     self.reply(NicEvent::Loss(way), None);
                 }
@@ -127,4 +133,9 @@ impl Helper {
         let _ = self.replies.send((event, poster));
         let _ = self.shared.bell.write(1);
     }
+}
+
+/// How long this thread has run, which no wait for a core adds to.
+fn processor_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default()
 }
