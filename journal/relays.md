@@ -16,7 +16,7 @@ Without the store, every member asked the nine deciders and each of those told e
 Evidence is a semilattice, so a relay merges what it is asked with, answers, and passes on only what was news. Closes and exits are flooded, and go to a server's other members too.
 A member that no parent answers asks three others, and after three such attempts the deciders. The commit protocol and its model are unchanged: only who carries the evidence differs.
 
-A report that names a stall still goes straight to the deciders, as excuses do. Those are few when one server is lost, but not when the whole network is slow.
+Reports, excuses and shrinks [followed later](trees.md), with a narrower tree and no falling back on the deciders. This page has the first version's figures.
 
 The margin gains twice the round trips that this takes, by the NICs' recent measure. Up to 125 ms of that fits in the usual margin. It has a test, and its gain at size was not measured.
 

@@ -1,6 +1,6 @@
 # Z1001: A step fails at half its deadline, and the error blames a healthy rank
 
-**State:** open.
+**State:** partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
 
 **Found by.** The outside check, whose commonest finding is a step that fails with no grave fault.
 
@@ -15,8 +15,15 @@ The shortening is [limit 2](../../docs/guarantees.md), and buys a timely return 
 
 It does not explain every such failure. In that further run two of five came at the full deadline, with eight ranks on two cores, where one good call beside the dead link took 0.35 to 0.42 s. The check reports those as new.
 
-**Fix.** None yet. The error should say that the deadline was shortened, by how much and on which rank. A rank that is starved could also fence itself early, and leave the others their whole deadline.
+**Fix.** The four longest waits of 15 s were all expected within one call, however far apart they had come. Waits now count together only if they came within eight readings of the scheduler's count (`driver/starvation.rs`).
+Four scattered waits of 300 ms thus take 275 ms from a call with a deadline of 2 s, where they took 1,040. A rank that is starved all the time is treated as before.
 
-**Test.** `audit/check/run --only types-ordered` on two busy cores. `audit/check/known.py` takes a failure for this one only if it came between 0.30 and 0.72 of its deadline, after stalls of over a tenth of it.
+A rank that is about to raise an early alarm also says so in its report. If the time that it took off is more than the heaviest stall, and that stall is over, the cause is `Cause::Shortened`, which gives the rank and the time and blames nobody.
+A rank that is still silent or late, or a NIC that reaches nobody, is named as before: at the early alarm nothing tells a pause from a loss.
+
+To let the starved rank fence itself, and leave the others their deadline, was rejected on paper. It gives its buffers back, so the step fails all the same unless it had voted.
+
+**Test.** `waits_that_came_far_apart_are_not_expected_in_one_call`, in `starvation.rs`, and `a_shortened_deadline_is_blamed_before_a_pause_that_is_over`, in `crates/engine/tests/job/lateness.rs`.
+The run that found it has not been repeated: `audit/check/run --only types-ordered` on two busy cores. `audit/check/known.py` takes a failure for this one only if it came between 0.30 and 0.72 of its deadline, after stalls of over a tenth of it.
 
 **Cost.** Steps fail that would have finished. No result is wrong.

@@ -15,12 +15,12 @@ fn all_but(rank: Rank) -> Vec<Rank> {
     (0..SIZE).filter(|&it| it != rank).collect()
 }
 
-/// The harness counts only the frames that are sent to a rank, which are half of all.
+/// No rank may have been sent as many as `most` frames.
 #[track_caller]
-fn assert_no_rank_is_busy(job: &mut Job) {
+fn assert_no_rank_is_busy(job: &mut Job, most: u32) {
     let frames = std::mem::take(&mut job.frames_to).into_iter();
     let busiest = frames.filter(|it| it.0 / 8 != VICTIM.server).max_by_key(|it| it.1).unwrap();
-    assert!(busiest.1 <= 750, "rank {} was sent {} frames", busiest.0, busiest.1);
+    assert!(busiest.1 < most as usize, "rank {} was sent {} frames", busiest.0, busiest.1);
 }
 
 /// All have had an error in one communicator, and then one of them ends another that lacks the victim.
@@ -33,7 +33,7 @@ fn the_excuse_of_one_among_many_is_found() {
         job.frames_to.clear();
         job.kill(VICTIM.rank);
         job.run_for(30 * PACE);
-        assert_no_rank_is_busy(&mut job);
+        assert_no_rank_is_busy(&mut job, SIZE / 2);
         reaction.make(&mut job, 77, &[second]);
         assert_eq!(cause(&mut job, 200, second), Cause::Exited(VICTIM), "{reaction:?}");
     }
@@ -69,7 +69,7 @@ fn the_heaviest_of_many_stalls_is_named_without_the_store() {
             "{result:?}"
         );
     }
-    assert_no_rank_is_busy(&mut job);
+    assert_no_rank_is_busy(&mut job, 2 * SIZE);
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn a_minority_shrinks_with_the_votes_of_those_that_it_leaves_out() {
     let (mut job, ranks) = (Job::new(SERVERS, 8), Vec::from_iter(200..SIZE));
     job.frames_to.clear();
     let group = shrink(&mut job, GroupId::WORLD, &ranks).unwrap();
-    assert_no_rank_is_busy(&mut job);
+    assert_no_rank_is_busy(&mut job, 2 * SIZE);
     assert_sums(&mut job, group, &ranks);
 }
 
