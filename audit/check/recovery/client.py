@@ -269,7 +269,8 @@ def join(start=graywire.init):
     while not os.path.exists(f"{folder}/go"):
         time.sleep(0.005)
     init = Act("init", join_timeout)
-    init.end(lambda: start(deadline=deadline, variables={"GRAYWIRE_JOIN_TIMEOUT": str(join_timeout), "GRAYWIRE_RETRY_IN_PLACE": "true"}))
+    in_place = {"GRAYWIRE_RETRY_IN_PLACE": "true"} if job["caller"] == "postman" or job.get("groups") else {}  # These keep their place in each communicator and stream.
+    init.end(lambda: start(deadline=deadline, variables={"GRAYWIRE_JOIN_TIMEOUT": str(join_timeout)} | in_place))
     note("joined", size=init.value.size, replacement=init.value.is_replacement)
     return init.value
 
