@@ -1,4 +1,4 @@
-"""Trials of more than 64 ranks, which reach the store, and pass on failures and shrinks, through one another. The callers are recovery/client.py's."""
+"""Trials of more than 64 ranks, which reach the store, and pass on failures and shrinks, through one another."""
 import contextlib, math, re
 from time import sleep
 
@@ -25,7 +25,7 @@ class Crowd(recovery.trials.Direct):
         return self.owners("-xl", r"@graywire-[0-9a-f]{16} ", 2)
 
     def top(self):
-        """The nine ranks through which word of a failure passes, as journal/relays.md places them."""
+        """The nine ranks through which word of a failure passes, as the engine's `relays.rs` places them."""
         pairs = self.size // 2
         stride = next(each for each in range(pairs * 618 // 1000, pairs) if math.gcd(each, pairs) == 1)
         return [2 * (place * stride % pairs) + 1 for place in range(9)]
@@ -41,6 +41,10 @@ class Crowd(recovery.trials.Direct):
         super().shrunk(sides, within)
 
 
+class Grid(Crowd):
+    module = "steps.client"
+
+
 def rounds(w, menu):
     """Each entry gives the plans of one round. It is asked only once the job is whole, since posts move."""
     w.start()
@@ -53,10 +57,8 @@ def rounds(w, menu):
     return w
 
 
-@trial(6)
-def trees_store(*where):
+def posts(w):
     """Heads and gateways are killed, paused and cut off, while a step fails, a rank is replaced, or the store comes back empty."""
-    w = Crowd(*where, 9, 8, 2, None, store="own", **CROWD)
     long, one = 1.25 * w.deadline, lambda ranks: w.dice.choice(ranks or range(w.size))
     kill = lambda ranks, after=0: (lambda: w.kill(ranks, exits=False), 0.2, after)
     pause = lambda ranks: (lambda: w.pause(ranks), long)
@@ -65,6 +67,17 @@ def trees_store(*where):
                       lambda: [cut(one(w.heads()), "everything")], lambda: [cut(one(w.heads()), "the store"), kill([one([])], 0.3)], lambda: [cut(one(w.heads()), "the rails")],
                       lambda: [kill([one(w.heads())]), (lambda: w.kill_store([0], "empty"), 0.5, 0.1)], lambda: [(lambda: w.usurp(one(w.heads())), long)],
                       lambda: [(lambda: w.power_off(one(w.heads()) // w.per), long)]])
+
+
+@trial(6)
+def trees_store(*where):
+    return posts(Crowd(*where, 9, 8, 2, None, store="own", **CROWD))
+
+
+@trial(6)
+def trees_groups(*where):
+    """The same among subgroups, whose entries go only towards their members."""
+    return posts(Grid(*where, 9, 8, 2, None, store="own", **dict(CROWD, caller="stepper", stubborn=0, unruly=0, join_timeout=6)))
 
 
 @trial(6)

@@ -115,8 +115,7 @@ class Judge(judge.Judge):
                 timed_out = act if act["outcome"] in BROKEN else timed_out
                 continue
             send = self.by_id.get(tuple(act["sent"]), {})
-            # A replacement begins new streams. A receive that began before the replacement had joined has broken only its predecessor's, which stays broken.
-            if timed_out and not (send and (self.life[send["pid"]][0]["t"] or 0) > timed_out["began"]):
+            if timed_out:
                 self.rule("D22", "a stream in which a receive has timed out gives nothing until a resync", self.resynced(pid, timed_out["t"], act["t"]), lambda: f"{self.tell(timed_out)}; then {self.tell(act)}")
                 timed_out = None
             whole = (send.get("verb"), send.get("rank"), send.get("to"), send.get("tag")) == ("send", act["source"], act["rank"], act["tag"])
