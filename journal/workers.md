@@ -129,7 +129,7 @@ a third to a half of its processor time stolen, so each row gives one thread's f
 | One throttle for each path, whose growth and floors are divided. Workers earn their polling, and batch input | 36 | 93 | 90 | 43 | 1 |
 | The NIC's window bounds what all threads await | 40 | 85 | 94 | 40 | 1 |
 | So does each path's, in place of the division | 57, 28, 14 (as it was: 34, 21, 19) | 86, 64, 54 | 113, 91, 76 | 42, 29, 19 | 3 |
-| Workers stay in reserve on a slow link | 68 | 67 | 28 | 25 | 1 |
+| Workers stay in reserve on a slow link | 68, 76, 79 | 67, 76, 58 | 28, 29, 27 | 25, 27, 29 | 3 |
 
 **The first guess was wrong.** It was that threads overshoot the NIC's window as they start. A trace showed that window itself at 300 KB, against 40 KB with one thread. It answers to the least queueing of a round trip.
 One thread often sends a whole round to one port, and eight never do.
@@ -146,8 +146,8 @@ with no drop. `--in-order` ends that. It changed none of the conclusions, and th
 
 ## What comes next
 
-1. Mend those two, show it with `beside_tcp.py` and links of limited rate, and bring back the default that follows the cores. Measure loss and a dead NIC with several workers, which has not been done on real sockets.
-2. Lower the cost of one thread, which is still twice the throw-away's. [trains.md](trains.md) has the profile and five steps.
-3. Find why three threads gain 1.9. Try pinning them, and look at the engine's thread, which has a full share beside its probes and votes.
+1. Lower the cost of one thread. [data-path.md](data-path.md) has the profile, and what has been tried.
+2. Put the workers back in reserve if the links become slow.
+3. Measure fairness to TCP on a full link that is fast enough for workers.
 4. Give workers to ranks that share a server, and to sends.
 5. Give the simulator's ranks workers, and the fuzzers a job that sends trains.
