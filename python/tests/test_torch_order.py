@@ -1,5 +1,6 @@
 """When the results of asynchronous calls reach their tensors, and what later calls see."""
 
+import sys
 import threading
 import time
 
@@ -95,6 +96,27 @@ def test_calls_that_are_held_back_fail_with_the_first_and_do_not_outlive_a_recov
         assert graywire.torch.communicator().failure is None
 
     job.run(main)
+
+
+@pytest.mark.parametrize("tensors", [1, 400])
+def test_to_queue_a_call_takes_no_more_steps_behind_many_than_behind_few(job, tensors):
+    job.size, is_queued = 2, fork.Event()
+
+    def main():
+        rank, values, steps = init(), torch.ones(tensors, 2), []
+        assert rank == 0 or is_queued.wait(PATIENCE_S)
+        for index in range(400):
+            steps.append([])
+            sys.setprofile(lambda *_: steps[-1].append(None))
+            work = dist.all_reduce(values[index % tensors], dist.ReduceOp.AVG, async_op=True)
+            sys.setprofile(None)
+        is_queued.set()
+        work.wait()
+        assert (values == 1).all()
+        return min(map(len, steps[10:20])), min(map(len, steps[-10:]))
+
+    few, many = job.run(main)[0]
+    assert many < 1.5 * few
 
 
 def test_the_exit_waits_for_a_message_that_is_landing(job):

@@ -117,9 +117,12 @@ fn unwrap(function: Bound<'_, PyAny>) -> PyResult<Bound<'_, PyAny>> {
 
 /// Those that are in use. A profiler that is written in C, as `cProfile` is, has no function, and runs no handlers.
 fn places(py: Python<'_>) -> PyResult<Vec<Place>> {
+    static MONITORING: PyOnceLock<Option<Py<PyAny>>> = PyOnceLock::new();
     let is_profiled = profile(py)?.is_callable();
     let mut places = Vec::from_iter(is_profiled.then_some(Place::Profile));
-    if let Some(monitoring) = sys(py)?.getattr_opt(intern!(py, "monitoring"))? {
+    let find = || PyResult::Ok(sys(py)?.getattr_opt("monitoring")?.map(Bound::unbind));
+    if let Some(monitoring) = MONITORING.get_or_try_init(py, find)? {
+        let monitoring = monitoring.bind(py);
         for tool in 0..TOOLS {
             if !monitoring.call_method1(intern!(py, "get_tool"), (tool,))?.is_none() {
                 let events = ["LINE", "INSTRUCTION", "PY_RETURN", "PY_UNWIND"];

@@ -12,6 +12,7 @@ mod keys;
 mod launch;
 mod memory;
 mod pending;
+mod queue;
 mod shelter;
 mod spans;
 mod standing;
@@ -29,7 +30,9 @@ mod native {
     use pyo3::prelude::*;
 
     #[pymodule_export]
-    use crate::{communicator::Communicator, handle::Handle, memory::Memory, spans::Spans};
+    use crate::{
+        communicator::Communicator, handle::Handle, memory::Memory, queue::Queue, spans::Spans,
+    };
 
     #[pymodule_export]
     use crate::{memory::digest, walk::Walk};

@@ -53,13 +53,18 @@ pub fn running(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
 extern "C" fn run(job: *mut c_void) -> c_int {
     // SAFETY: `soon` made the pointer from a box, and nothing else has it.
     let job = unsafe { Box::from_raw(job.cast::<Job>()) };
+    run_now(job)
+}
+
+/// The body of a function that the interpreter has taken from its queue.
+pub fn run_now(job: impl FnOnce(Python<'_>) -> PyResult<()>) -> c_int {
     Python::try_attach(|py| untraced(py, job).map_err(|error| error.restore(py)))
         .map_or(0, |done| if done.is_ok() { 0 } else { -1 })
 }
 
 /// Under a profiler or a debugger, Python 3.11 enters no function until the queue is empty, and within a job it
 /// takes nothing from the queue. So a handler that began there would never go on.
-fn untraced(py: Python<'_>, job: Box<Job>) -> PyResult<()> {
+fn untraced(py: Python<'_>, job: impl FnOnce(Python<'_>) -> PyResult<()>) -> PyResult<()> {
     type Switch = unsafe extern "C" fn(*mut ffi::PyThreadState);
     // They are not in the stable ABI, nor in Python 3.10.
     static SWITCHES: LazyLock<Option<(Switch, Switch)>> = LazyLock::new(|| {

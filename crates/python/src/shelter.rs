@@ -49,10 +49,13 @@ fn stand_in(py: Python<'_>, mut raised: Vec<PyErr>) -> PyResult<()> {
     let mut stand_ins = Vec::new();
     for signal in 1..=libc::SIGRTMAX() {
         let old = handler_of(py, signal)?;
+        if !old.is_callable() {
+            continue;
+        }
         let handler = match old.cast::<StandIn>().map(Bound::get) {
             Ok(it) if it.is_relieved.load(Relaxed) => it.handler.clone_ref(py),
-            Err(_) if old.is_callable() => old.clone().unbind(),
-            _ => continue,
+            Err(_) => old.clone().unbind(),
+            Ok(_) => continue,
         };
         if action_of(signal).is_none() {
             continue;

@@ -7,6 +7,8 @@
 #![allow(unsafe_code)]
 
 use std::cell::{Cell, RefCell};
+use std::ffi::{c_int, c_void};
+use std::ptr::null_mut;
 
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -14,7 +16,7 @@ use pyo3::types::PyBytes;
 use pyo3::{ffi, intern};
 
 use crate::hooks;
-use crate::pending::{running, soon};
+use crate::pending::{run_now, running};
 
 /// The interpreter takes 32 at each point. They must end, as under a profiler Python 3.11 stays there until they do.
 const MOST_POLLS: u32 = 32 * 128;
@@ -27,6 +29,8 @@ thread_local! {
     static WATCHES: RefCell<Vec<(Py<PyAny>, Py<PyAny>)>> = const { RefCell::new(Vec::new()) };
     /// A poll is queued unless this is 0.
     static POLLS_LEFT: Cell<u32> = const { Cell::new(0) };
+    /// The frame that was running at the last poll.
+    static LAST: RefCell<Option<Py<PyAny>>> = const { RefCell::new(None) };
 }
 
 /// Calls `watcher` if an exception ends `frame`, and again if a second exception cuts that short. It is given `True`
@@ -41,7 +45,7 @@ pub fn watch(frame: Bound<'_, PyAny>, watcher: Py<PyAny>) -> PyResult<()> {
         old
     });
     if POLLS_LEFT.replace(MOST_POLLS) == 0 {
-        poll_soon(None);
+        poll_soon();
     }
     drop(old);
     hooks::cover(&frame)
@@ -81,22 +85,34 @@ pub fn settle(py: Python<'_>) -> PyResult<()> {
     done
 }
 
-/// Nothing has ended while the frame that was running at the last poll still is.
-fn poll_soon(last: Option<Py<PyAny>>) {
-    let poll = move |py: Python<'_>| {
-        let running = running(py).map(Bound::unbind);
-        let is_as_it_was = last.zip(running.as_ref()).is_some_and(|(last, it)| last.is(it));
-        let done = if is_as_it_was { Ok(()) } else { settle(py) };
-        let is_over = WATCHES.with_borrow(Vec::is_empty);
-        POLLS_LEFT.set(if is_over { 0 } else { POLLS_LEFT.get().saturating_sub(1) });
-        if POLLS_LEFT.get() > 0 {
-            poll_soon(running);
-        }
-        done
-    };
-    if soon(poll).is_err() {
+fn poll_soon() {
+    // SAFETY: `poll` takes no argument.
+    if POLLS_LEFT.get() > 0 && unsafe { ffi::Py_AddPendingCall(Some(poll), null_mut()) } != 0 {
         POLLS_LEFT.set(0);
     }
+}
+
+/// Nothing has ended while the frame that was running at the last poll still is. That is so for 31
+/// polls in 32, which must therefore cost next to nothing.
+extern "C" fn poll(_: *mut c_void) -> c_int {
+    // SAFETY: The interpreter's lock is held, and the pointer is only compared.
+    let frame = unsafe { ffi::PyEval_GetFrame() }.cast();
+    let is_as_it_was = LAST.with_borrow(|it| it.as_ref().is_some_and(|it| it.as_ptr() == frame));
+    if is_as_it_was && POLLS_LEFT.get() > 1 {
+        POLLS_LEFT.set(POLLS_LEFT.get() - 1);
+        poll_soon();
+        if POLLS_LEFT.get() > 0 {
+            return 0;
+        }
+    }
+    run_now(|py| {
+        let done = settle(py);
+        let is_over = WATCHES.with_borrow(Vec::is_empty);
+        POLLS_LEFT.set(if is_over { 0 } else { POLLS_LEFT.get().saturating_sub(1) });
+        poll_soon();
+        drop(LAST.replace(running(py).filter(|_| POLLS_LEFT.get() > 0).map(Bound::unbind)));
+        done
+    })
 }
 
 /// A greenlet's frame is off the stack while another runs. The collector is told of a frame once that has ended.

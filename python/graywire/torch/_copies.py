@@ -47,10 +47,14 @@ class _Use:
 _uses: dict[tuple[bool, bool], "Spans[_Use]"] = {
     (is_copy, writes): Spans() for is_copy in (False, True) for writes in (False, True)
 }
+#: The uses that go through a copy, for as long as their calls hold them.
+_copies: set[weakref.ref[_Use]] = set()
 
 
 def check_free(operations: Sequence[Operation], stream: object) -> None:
     """Raises ``ValueError`` if they would disturb an open call that is not of this ``stream``."""
+    if not _copies and not any(map(Operation.has_copy, operations)):
+        return
     for use in (use for it in operations for use in _uses_of(it, stream)):
         for other in use.rivals():
             is_beside = other.stream_id != use.stream_id and other.is_open()
@@ -65,6 +69,8 @@ def claim(operation: Operation, stream: object) -> None:
         # A stream's calls finish in order, so its latest use of a view stands for its earlier ones.
         key = [use.stream_id, *use.view.shape, *use.view.strides]
         _uses[use.is_copy, use.writes].add(use.view.span, key, use)
+        if use.is_copy:
+            _copies.add(weakref.ref(use, _copies.discard))
 
 
 def _uses_of(operation: Operation, stream: object) -> Iterator[_Use]:

@@ -11,10 +11,12 @@ import threading
 import time
 from collections.abc import Callable, Sequence
 from datetime import timedelta
-from typing import Any
+from typing import Any, TypeVar
 
 from graywire import Communicator, Handle, TimedOut
-from graywire.torch._tensors import Flat
+from graywire.torch._tensors import Flat, Span
+
+T = TypeVar("T")
 
 _log = logging.getLogger("graywire")
 
@@ -24,6 +26,28 @@ AT_ONCE, NEVER = 0.0, math.inf
 #: The longest pause between two looks at the GPU, in seconds. A call may start this late at no cost.
 _TICK = 0.001
 
+_NO_TIME = timedelta()
+
+
+class _Steps(threading.local):
+    def __init__(self) -> None:
+        #: The calls whose locks this thread may hold, the innermost last.
+        self.open: list[Operation] = []
+
+
+_steps = _Steps()
+
+
+def is_interrupted(stream: object) -> bool:
+    """Whether this thread is in a signal handler that came in the middle of a step of this stream.
+
+    The handler must then see its calls to their end, since no other thread can.
+    """
+    return bool(_steps.open) and any(
+        it._stream_id == id(stream) and not it.has_finished and it._lock._is_owned()
+        for it in _steps.open
+    )
+
 
 class Operation:
     def __init__(self, handle: Handle, source: Flat | None, target: Flat | None) -> None:
@@ -31,9 +55,9 @@ class Operation:
         if target:
             target.check_writable()
         self.handle, self.source, self.target = handle, source, target
-        self.has_started = self.has_finished = False
+        self.has_started = self.has_finished = self.has_succeeded = False
         #: Whether it starts only once the GPU has done with its tensors.
-        self.waits_for_gpu = any(it and it.is_on_gpu for it in (source, target))
+        self.waits_for_gpu = bool((source and source.is_on_gpu) or (target and target.is_on_gpu))
         #: Its deadline, once that has begun to run.
         self.due = NEVER
         #: Whether its communicator has been abandoned, so that it need not wait for the GPU.
@@ -43,23 +67,42 @@ class Operation:
         self.on_finish: Callable[[], None] | None = None
         #: Its claims on its tensors, which last as long as they are held here.
         self.uses: Sequence[object] = ()
+        #: The call before it, and the latest whose memory it must wait for.
+        self._previous: Operation | None = None
+        self._rival: Operation | None = None
+        self._stream_id = 0
         self._is_read = False
         self._copy_error: Exception | None = None
         self._lock: Any = threading.RLock()
 
-    def shares_memory_with(self, earlier: "Operation") -> bool:
-        """In a way that makes it wait. A result that goes through a copy is written in its turn."""
-        target = self.target
-        written = None if target is None or target.is_copy else target
-        return (
-            _overlap(self.source, earlier.target)
-            or _overlap(written, earlier.source)
-            or _overlap(written, earlier.target)
-        )
+    def access(self, stream: object) -> tuple[list[Span], list[Span], bool]:
+        """For the queue of its ``stream``. A result that goes through a copy is written in its turn."""
+        source, target, self._stream_id = self.source, self.target, id(stream)
+        read, written = source.spans if source else [], target.spans if target else []
+        return read, written, target is not None and target.is_copy
 
-    def is_interrupted(self) -> bool:
-        """Whether this thread is in a signal handler that came in the middle of one of these steps."""
-        return bool(self._lock._is_owned())
+    def follow(self, previous: "Operation | None", rival: "Operation | None") -> None:
+        self._previous, self._rival = previous, rival
+
+    def awaits_memory(self) -> bool:
+        return (rival := self._rival) is not None and not rival.has_finished
+
+    def is_held(self) -> bool:
+        """Calls start in order."""
+        return ((it := self._previous) is not None and not it.has_started) or self.awaits_memory()
+
+    def has_copy(self) -> bool:
+        source, target = self.source, self.target
+        return bool((source and source.is_copy) or (target and target.is_copy))
+
+    def run_briefly(self) -> bool:
+        """Runs a call that needs no copy until signal handlers are due. Says whether it has finished."""
+        if self.has_copy():
+            return False
+        native = self.handle._native
+        native.start(True, True)
+        self.has_started = True
+        return native.wait(_NO_TIME) and self.finish(NEVER)
 
     def begin_deadline(self, timeout: timedelta | None = None) -> None:
         seconds = (timeout or self.handle._native.deadline).total_seconds()
@@ -69,10 +112,7 @@ class Operation:
         """Does nothing if the GPU is still busy at ``until``."""
         if self.has_started or (self.waits_for_gpu and not self._await_gpu(until)):
             return
-        with self._lock:
-            if not self._is_read:
-                self._read()
-                self._is_read = True
+        self._step(self._read_once)
         if self.waits_for_gpu and not self._await_gpu(until):
             return
         native, left = self.handle._native, self.due - time.monotonic()
@@ -89,16 +129,9 @@ class Operation:
         if not self.has_started or not self.handle._native.wait(left):
             return False
         target = self.target
-        lands = target is not None and target.is_copy and self.handle._native.error() is None
-        if lands and target and target.is_on_gpu and not self._await_gpu(until):
+        if target and target.is_on_gpu and not self.has_failed() and not self._await_gpu(until):
             return False
-        with self._lock:
-            if lands and self.target:
-                self.target.write_back()
-            on_finish, self.on_finish = self.on_finish, None
-            if on_finish:
-                on_finish()
-            self.source, self.target, self.uses, self.has_finished = None, None, (), True
+        self._step(self._land)
         return True
 
     def finish_or_fail(self, until: float = NEVER) -> bool:
@@ -118,7 +151,7 @@ class Operation:
 
     def has_ended(self) -> bool:
         """Whether the engine has done with a call that has started. It does not wait."""
-        return self.handle._native.wait(timedelta())
+        return self.handle._native.wait(_NO_TIME)
 
     def is_known_to_have_failed(self) -> bool:
         return self.has_ended() and self.has_failed()
@@ -129,6 +162,29 @@ class Operation:
             raise copy.copy(self._copy_error)
         self.handle.wait()
 
+    def _step(self, step: Callable[[], T]) -> T:
+        _steps.open.append(self)
+        try:
+            with self._lock:
+                return step()
+        finally:
+            _steps.open.pop()
+
+    def _read_once(self) -> None:
+        if not self._is_read:
+            self._read()
+            self._is_read = True
+
+    def _land(self) -> None:
+        has_succeeded = not self.has_failed()
+        if has_succeeded and (target := self.target) and target.is_copy:
+            target.write_back()
+        on_finish, self.on_finish = self.on_finish, None
+        if on_finish:
+            on_finish()
+        self.source = self.target = self._previous = self._rival = None
+        self.uses, self.has_finished, self.has_succeeded = (), True, has_succeeded
+
     def _read(self) -> None:
         if self.source:
             self.source.read()
@@ -137,18 +193,21 @@ class Operation:
         """Whether the GPU has done with the tensors by ``until``, or the call has been given up."""
         self.begin_deadline()
         began = time.monotonic()
-        while True:
-            with self._lock:
-                if all(it.is_settled() for it in (self.source, self.target) if it):
-                    return True
-                if (now := time.monotonic()) >= self.due or self.is_abandoned:
-                    problem = "the GPU had not reached the call when it was given up"
-                    _log.error(problem)
-                    self._give_up(TimedOut(problem) if self.has_started else None)
-                    return True
-            if now >= until:
+        while not self._step(self._has_done_with_gpu):
+            if (now := time.monotonic()) >= until:
                 return False
             time.sleep(min((now - began) / 8, _TICK))
+        return True
+
+    def _has_done_with_gpu(self) -> bool:
+        if all(it.is_settled() for it in (self.source, self.target) if it):
+            return True
+        if time.monotonic() < self.due and not self.is_abandoned:
+            return False
+        problem = "the GPU had not reached the call when it was given up"
+        _log.error(problem)
+        self._give_up(TimedOut(problem) if self.has_started else None)
+        return True
 
     def _give_up(self, error: Exception | None) -> None:
         """If the call has not started it is then counted and refused, so the next cannot take its place.
@@ -170,8 +229,11 @@ class Deferred(Operation):
         super().__init__(communicator._lazy.barrier(), None, None)
         self._describe = describe
 
-    def shares_memory_with(self, earlier: Operation) -> bool:
-        return not earlier.has_finished
+    def follow(self, previous: Operation | None, rival: Operation | None) -> None:
+        super().follow(previous, previous)
+
+    def run_briefly(self) -> bool:
+        return False
 
     def begin_deadline(self, timeout: timedelta | None = None) -> None:
         """It runs from the start."""
@@ -182,7 +244,3 @@ class Deferred(Operation):
         if not self._is_read:
             self.handle, self.source, self.target = described
         super()._read()
-
-
-def _overlap(one: Flat | None, other: Flat | None) -> bool:
-    return one is not None and other is not None and one.overlaps(other)

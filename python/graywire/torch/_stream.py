@@ -10,17 +10,16 @@ copies the input, while the caller runs ahead and earlier calls are being exchan
 
 import contextlib
 import functools
-import itertools
 import time
-from collections import deque
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from graywire import Communicator
+from graywire._native import Queue
 from graywire._unwinding import Watcher, on_unwinding
 from graywire.torch._completer import Completer, await_calls, run_apart
 from graywire.torch._copies import check_free, claim
-from graywire.torch._operation import AT_ONCE, NEVER, Operation
+from graywire.torch._operation import AT_ONCE, NEVER, Operation, is_interrupted
 from graywire.torch._untraced import untraced
 
 T = TypeVar("T")
@@ -33,7 +32,9 @@ class Stream:
 
     def __init__(self, communicator: Communicator) -> None:
         self._communicator = communicator
-        self._unfinished: deque[Operation] = deque()
+        self._unfinished: Queue[Operation] = Queue()
+        #: The latest call whose deadline did not begin as it was made.
+        self._untimed: Operation | None = None
         self._completer, self._stager = Completer(), Completer()
 
     def run(
@@ -45,21 +46,25 @@ class Stream:
     ) -> None:
         """A blocking call waits here. Whatever else belongs to making the call is done by ``then``."""
         check_free(operations, self)
+        unfinished = self._unfinished
 
         def run() -> None:
-            waits = blocking or self._is_interrupted()
+            waits = blocking or is_interrupted(self)
             # Forgets the calls that have ended, though nobody has waited for them.
-            while not self._is_interrupted() and (it := self._oldest()) and it.finish(AT_ONCE):
+            while (it := unfinished.oldest()) and not is_interrupted(self) and it.finish(AT_ONCE):
                 pass
-            # Such a call is quicker if it is started by its wait.
-            is_alone = waits and len(operations) == 1 and not self._unfinished
-            self._unfinished.extend(operations)
-            for operation in operations:
+            places = unfinished.extend([(it, it.access(self)) for it in operations])
+            for operation, (previous, rival) in zip(operations, places, strict=True):
+                operation.follow(previous, rival)
+                # Such a call is quicker if it is started by its wait.
+                is_alone = waits and len(operations) == 1 and previous is None
+                if is_alone and operation.run_briefly():
+                    break
                 claim(operation, self)
                 self._time(operation)
                 if operation.waits_for_gpu and not waits:
                     self._stage(operation)
-                elif not is_alone and not self._is_held(operation):
+                elif not is_alone and not operation.is_held():
                     operation.start()
             if waits:
                 self._finish(operations, NEVER, Operation.finish)
@@ -75,7 +80,7 @@ class Stream:
         # A forked child may find the locks held. The engine refuses it, and `check` says so.
         if have_finished(operations) or self._communicator._native.is_inherited:
             return True
-        if timeout is None or self._is_interrupted():
+        if timeout is None or is_interrupted(self):
             until = NEVER
         else:
             until = time.monotonic() + timeout if timeout > 0 else AT_ONCE
@@ -92,45 +97,35 @@ class Stream:
 
     def abort(self) -> None:
         """Ends the calls that are under way. If there is none, no failure is caused or logged."""
-        if not self.wait(list(self._unfinished), 0):
+        if not self.wait(self._unfinished.all(), 0):
             self.abandon()
             self.drain()
 
     def drain(self) -> None:
         """Waits for every call that has been made, and raises none of their errors."""
-        self.wait(list(self._unfinished), None)
+        self.wait(self._unfinished.all(), None)
 
     def stop(self) -> None:
         self._stager.stop()
         self._completer.stop()
 
     def _release(self) -> None:
-        for operation in list(self._unfinished):
+        for operation in self._unfinished.all():
             operation.is_abandoned = True
-
-    def _is_interrupted(self) -> bool:
-        """A signal handler must then see its calls to their end, since no other thread can."""
-        return any(map(Operation.is_interrupted, list(self._unfinished)))
-
-    def _before(self, operation: Operation) -> list[Operation]:
-        return list(itertools.takewhile(lambda it: it is not operation, list(self._unfinished)))
-
-    def _is_held(self, operation: Operation) -> bool:
-        earlier = self._before(operation)
-        return any(not it.has_started or operation.shares_memory_with(it) for it in earlier)
 
     def _time(self, operation: Operation) -> None:
         """A deadline runs from the call, unless the call must wait for an earlier one to end."""
-        for it in self._before(operation):
-            if operation.shares_memory_with(it) or (not it.has_started and it.due == NEVER):
-                return
-        operation.begin_deadline()
+        it = self._untimed
+        if operation.awaits_memory() or (it and not it.has_started and it.due == NEVER):
+            self._untimed = operation
+        else:
+            operation.begin_deadline()
 
     def _stage(self, operation: Operation) -> None:
         def start() -> None:
             # Whoever finishes the call meets any error again.
             with contextlib.suppress(Exception):
-                if not self._is_held(operation):
+                if not operation.is_held():
                     operation.start()
 
         self._stager.add(start)
@@ -145,7 +140,7 @@ class Stream:
         finish: Callable[[Operation, float], bool],
     ) -> bool:
         """Finishes calls from the oldest on, up to the last of ``operations``."""
-        while (oldest := self._oldest()) and not have_finished(operations):
+        while (oldest := self._unfinished.oldest()) and not have_finished(operations):
             # The engine cannot keep the deadline of a call that it has not been given.
             held = [it for it in operations if not (it is oldest or it.has_started)]
             due = min((it.due for it in held if not it.is_abandoned), default=NEVER)
@@ -156,22 +151,10 @@ class Stream:
                     self.abandon()
         return True
 
-    def _oldest(self) -> Operation | None:
-        while True:
-            try:
-                oldest = self._unfinished[0]
-                if not oldest.has_finished:
-                    return oldest
-                self._unfinished.remove(oldest)
-            except IndexError:
-                return None
-            except ValueError:
-                pass  # Another thread has removed it.
-
     def _guard(self, action: Callable[[], T], operations: Sequence[Operation]) -> T:
         calls = [it.handle._native for it in operations]
         settle = functools.partial(self._settle, operations)
-        return await_calls(lambda: self._communicator._guard(action, calls, settle))
+        return await_calls(self._communicator._guard, action, calls, settle)
 
     def _fence(self, operations: Sequence[Operation]) -> None:
         """Does what the guard would have done, for an exception that came after it."""

@@ -70,11 +70,14 @@ def in_blocks(tensors: Sequence[Tensor]) -> str:
     return f"in blocks of {sizes}"
 
 
+#: The addresses of a first byte and of the one after the last.
+Span = tuple[int, int]
+
+
 class View(NamedTuple):
     """Where a tensor's bytes lie."""
 
-    #: The addresses of its first byte and of the one after its last.
-    span: tuple[int, int]
+    span: Span
     #: Those of an array of bytes that covers the same memory.
     shape: tuple[int, ...]
     strides: tuple[int, ...]
@@ -82,6 +85,12 @@ class View(NamedTuple):
 
 class Flat:
     """Tensors of one type, end to end in one buffer."""
+
+    is_copy = False
+    _copy: Tensor | None = None
+    _tensors: Sequence[Tensor] = ()
+    #: Each tensor with its run of the copy, until the result has been written.
+    _runs: list[tuple[Tensor, Tensor]] | None = None
 
     def __init__(
         self, tensors: Sequence[Tensor], meaning: str = "", *, copies: bool = False
@@ -93,58 +102,32 @@ class Flat:
         refuse_capture()
         if not tensors:
             raise ValueError("the list of tensors is empty")
-        first = tensors[0]
-        for tensor in tensors:
-            is_dense = tensor.layout == torch.strided and not tensor.is_quantized
-            if not is_dense or not (tensor.is_cpu or tensor.is_cuda):
-                raise TypeError(
-                    f"Graywire carries only dense CPU tensors and CUDA ones, not {tensor.type()}"
-                )
-            if tensor.get_device() != first.get_device():
-                raise ValueError(f"the tensors are on both {first.device} and {tensor.device}")
-            if tensor.dtype != first.dtype:
-                raise TypeError(
-                    f"the tensors must be of one type, not {first.dtype} and {tensor.dtype}"
-                )
-        # The caller may reuse its list, or point a tensor elsewhere, before the call ends.
-        self._tensors: list[Tensor] = []
-        self.views = sorted([_view(tensor) for tensor in tensors if tensor.numel()])
-        self._copy = None
-        #: Each tensor with its run of the copy, until the result has been written.
-        self._runs: list[tuple[Tensor, Tensor]] = []
+        first = flat = tensors[0]
+        _check(tensors)
         self._staging = _staging_for(first)
         self.is_on_gpu = self._staging is not None
         is_flat = first.is_contiguous() and not first.is_conj() and not first.is_neg()
         if len(tensors) > 1 or not is_flat or self.is_on_gpu or copies:
+            # The caller may reuse its list, or point a tensor elsewhere, before the call ends.
             # Unlike `detach`, this keeps a result from counting as a new version for autograd.
             self._tensors = [tensor.data for tensor in tensors]
             counts = [tensor.numel() for tensor in tensors]
-            self._copy = torch.empty(
+            self._copy = flat = torch.empty(
                 sum(counts), dtype=first.dtype, device="cpu", pin_memory=first.is_cuda
             )
             runs = zip(self._tensors, self._copy.split(counts), strict=True)
             self._runs = [(it, run.view(it.shape)) for it, run in runs]
-        flat = first if self._copy is None else self._copy
+            self.is_copy = True
+        self.views = [_view(tensor) for tensor in tensors if tensor.numel()]
         dtype, parts = carried(flat)
         if first.dtype not in _DTYPES:
             meaning = f"as {first.dtype} {meaning}".strip()
-        self.buffer = Buffer(_memory_of(flat), flat.numel() * parts, dtype, meaning=meaning)
+        self.buffer = Buffer(_memory_of(flat), flat.numel() * parts, dtype, False, meaning)
 
     @property
-    def is_copy(self) -> bool:
-        return self._copy is not None
-
-    def overlaps(self, other: "Flat") -> bool:
-        """Whether the two may share memory. The gaps in a strided tensor count as part of it."""
-        ours, theirs, i, j = self.views, other.views, 0, 0
-        while i < len(ours) and j < len(theirs):
-            if ours[i].span[1] <= theirs[j].span[0]:
-                i += 1
-            elif theirs[j].span[1] <= ours[i].span[0]:
-                j += 1
-            else:
-                return True
-        return False
+    def spans(self) -> list[Span]:
+        """The gaps in a strided tensor count as part of it."""
+        return [view.span for view in self.views]
 
     def check_writable(self) -> None:
         """What would fail once the call has committed must be refused before it is made."""
@@ -232,7 +215,7 @@ class Results(Flat):
     def __init__(self, parts: Sequence[Flat]) -> None:
         self._parts = parts
         self._tensors = [tensor for part in parts for tensor in part._tensors]
-        self.views = sorted(view for part in parts for view in part.views)
+        self.views = [view for part in parts for view in part.views]
         self.is_on_gpu = any(part.is_on_gpu for part in parts)
 
     def is_settled(self) -> bool:
@@ -241,6 +224,22 @@ class Results(Flat):
     def write_back(self) -> None:
         for part in self._parts:
             part.write_back()
+
+
+def _check(tensors: Sequence[Tensor]) -> None:
+    first = tensors[0]
+    for tensor in tensors:
+        is_dense = tensor.layout is torch.strided and not tensor.is_quantized
+        if not is_dense or not (tensor.is_cpu or tensor.is_cuda):
+            raise TypeError(
+                f"Graywire carries only dense CPU tensors and CUDA ones, not {tensor.type()}"
+            )
+        if tensor is not first and tensor.get_device() != first.get_device():
+            raise ValueError(f"the tensors are on both {first.device} and {tensor.device}")
+        if tensor is not first and tensor.dtype != first.dtype:
+            raise TypeError(
+                f"the tensors must be of one type, not {first.dtype} and {tensor.dtype}"
+            )
 
 
 def _memory_of(flat: Tensor) -> Memory:
