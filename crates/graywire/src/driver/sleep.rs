@@ -33,6 +33,8 @@ pub struct Poller {
     pub call_time: Duration,
     /// How long callers may still poll, for the work that they have done.
     pub polling_credit: Duration,
+    /// Until when callers do not offer their core to other processes.
+    pub shy_until: Time,
     reminder_at: Time,
 }
 
@@ -88,6 +90,7 @@ pub fn create_pollers(
             left_at: Time::ZERO,
             call_time: Duration::ZERO,
             polling_credit: Duration::ZERO,
+            shy_until: Time::ZERO,
             reminder_at: Time::ZERO,
         },
         interest,
