@@ -1,5 +1,6 @@
 """FSDP2, FSDP1 and DDP keep parts of a failed step. After a recovery they are reset or refused."""
 
+import functools
 import itertools
 
 import pytest
@@ -12,7 +13,7 @@ from torch.distributed.fsdp import FSDPModule, FullyShardedDataParallel, fully_s
 from torch.nn.parallel import DistributedDataParallel
 
 import graywire.torch
-from graywire.torch._group import Group
+from graywire.torch._stream import Stream
 
 can_reset = pytest.mark.skipif(
     not hasattr(FSDPModule, "reset_iter_state"), reason="this PyTorch cannot reset FSDP2"
@@ -43,19 +44,16 @@ def weights(model):
 
 def train(model, passes, fails_at=None, wrap=lambda model: model):
     """Rank 3 gives up in the second step, before its call of that number. Says whether it did."""
-    optimizer, calls, run = (
-        torch.optim.SGD(model.parameters(), lr=0.01),
-        itertools.count(),
-        Group._run,
-    )
+    optimizer, calls = torch.optim.SGD(model.parameters(), lr=0.01), itertools.count()
+    runs = Stream.run, Stream.run_bare
     wrapped, step, kept = wrap(model), 0, []
 
-    def failing(*args):
+    def failing(stream, run, *args, **named):
         if step == 1 and next(calls) == fails_at and dist.get_rank() == 3:
             graywire.torch.abandon()
-        return run(*args)
+        return run(stream, *args, **named)
 
-    Group._run = failing
+    Stream.run, Stream.run_bare = (functools.partialmethod(failing, it) for it in runs)
     while step < 3:
         try:
             optimizer.zero_grad()
@@ -70,7 +68,7 @@ def train(model, passes, fails_at=None, wrap=lambda model: model):
             continue
         optimizer.step()
         step += 1
-    Group._run = run
+    Stream.run, Stream.run_bare = runs
     return bool(kept)
 
 

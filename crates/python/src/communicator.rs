@@ -12,7 +12,7 @@ use crate::error::{in_range, parse, raise};
 use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
 use crate::standing::Standing;
-use crate::watch;
+use crate::{tensors, watch};
 
 /// One rank's end of a group of ranks.
 #[pyclass(frozen)]
@@ -224,20 +224,7 @@ impl Communicator {
         #[pyo3(from_py_with = in_range)] step: Option<u64>,
         deadline: Option<Duration>,
     ) -> PyResult<Handle> {
-        let collective = match call.kind.as_str() {
-            "barrier" => Collective::Barrier,
-            "all_reduce" => Collective::AllReduce,
-            "reduce" => Collective::Reduce(call.root),
-            "broadcast" => Collective::Broadcast(call.root),
-            "all_gather" => Collective::AllGather,
-            "reduce_scatter" => Collective::ReduceScatter,
-            "gather" => Collective::Gather(call.root),
-            "scatter" => Collective::Scatter(call.root),
-            "all_to_all" => Collective::AllToAll { send: call.send, receive: call.receive },
-            other => {
-                return Err(PyValueError::new_err(format!("there is no collective {other:?}")));
-            }
-        };
+        let collective = collective(&call.kind, call.root, [call.send, call.receive])?;
         let buffers = PinnedBuffers::new(call.input, call.output)?.with_meaning(call.meaning);
         let call = Call {
             collective,
@@ -248,6 +235,21 @@ impl Communicator {
             step,
         };
         self.checked(Request::Collective(call, buffers), deadline)
+    }
+
+    /// A collective of PyTorch's, from its input and its output, if it is valid and needs no copy.
+    fn of_tensors(
+        &self,
+        kind: &str,
+        tensors: [Bound<'_, PyAny>; 2],
+        options: &Bound<'_, PyAny>,
+        #[pyo3(from_py_with = in_range)] step: Option<u64>,
+        deadline: Option<Duration>,
+    ) -> PyResult<Option<Handle>> {
+        let collective = collective(kind, 0, Default::default())?;
+        let mut request = tensors::request(collective, &tensors, options, (self.0.sum(), step))?;
+        let valid = request.take_if(|it| self.0.check(it).is_ok());
+        valid.map(|it| self.prepare(it, deadline)).transpose()
     }
 
     /// One that `confirms` ends only once its message has reached the other process.
@@ -376,4 +378,21 @@ impl Communicator {
 
 fn plain(calls: Vec<FencedCall>) -> Vec<Fenced> {
     calls.into_iter().map(|call| (call.place, call.step, call.committed)).collect()
+}
+
+fn collective(kind: &str, root: Member, [send, receive]: [Vec<usize>; 2]) -> PyResult<Collective> {
+    Ok(match kind {
+        "barrier" => Collective::Barrier,
+        "all_reduce" => Collective::AllReduce,
+        "reduce" => Collective::Reduce(root),
+        "broadcast" => Collective::Broadcast(root),
+        "all_gather" => Collective::AllGather,
+        "reduce_scatter" => Collective::ReduceScatter,
+        "gather" => Collective::Gather(root),
+        "scatter" => Collective::Scatter(root),
+        "all_to_all" => Collective::AllToAll { send, receive },
+        other => {
+            return Err(PyValueError::new_err(format!("there is no collective {other:?}")));
+        }
+    })
 }

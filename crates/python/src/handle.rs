@@ -77,6 +77,14 @@ impl Handle {
         self.started(py, is_awaited, counts);
     }
 
+    /// Starts a request that counts, and says whether it succeeds before signal handlers are due.
+    fn succeeds_soon(&self, py: Python<'_>) -> bool {
+        let handle = self.started(py, true, true);
+        // The arrays are unpinned only if it has ended.
+        drop(handle.take_buffers());
+        handle.is_done() && handle.wait().is_ok()
+    }
+
     /// The error of a request that has been refused as it started.
     #[getter]
     fn refusal(&self) -> Option<PyErr> {

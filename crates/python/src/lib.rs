@@ -16,6 +16,7 @@ mod queue;
 mod shelter;
 mod spans;
 mod standing;
+mod tensors;
 mod walk;
 mod watch;
 

@@ -54,9 +54,14 @@ impl Memory {
         })
     }
 
-    /// Trusts the caller that these bytes live as long as `owner`. Tensors export no buffer.
+    /// Trusts the caller that this is a contiguous tensor on the CPU. Its storage is what is held,
+    /// since the tensor may be pointed at another meanwhile.
     #[staticmethod]
-    fn at(address: usize, bytes: usize, owner: Py<PyAny>) -> PyResult<Self> {
+    pub fn of_tensor(tensor: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let py = tensor.py();
+        let address = tensor.call_method0(intern!(py, "data_ptr"))?.extract()?;
+        let bytes = tensor.getattr(intern!(py, "nbytes"))?.extract()?;
+        let owner = tensor.call_method0(intern!(py, "untyped_storage"))?.unbind();
         if address == 0 && bytes > 0 {
             return Err(PyValueError::new_err("the tensor has no storage"));
         }

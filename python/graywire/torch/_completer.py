@@ -9,10 +9,11 @@ import time
 import weakref
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import ParamSpec, TypeVar
 
 from graywire import _native
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 _Jobs = queue.SimpleQueue[Callable[[], None] | None]
@@ -188,13 +189,13 @@ class Completer:
             lane.stop()
 
 
-def await_calls(wait: Callable[..., T], *args: Any) -> T:
+def await_calls(wait: Callable[P, T], *args: P.args, **named: P.kwargs) -> T:
     """Runs a wait that has a deadline, and so does not count as being stuck."""
     if (worker := _current.worker) is None:
-        return wait(*args)
+        return wait(*args, **named)
     worker.waits += 1
     try:
-        return wait(*args)
+        return wait(*args, **named)
     finally:
         worker.waits -= 1
 

@@ -51,6 +51,11 @@ _uses: dict[tuple[bool, bool], "Spans[_Use]"] = {
 _copies: set[weakref.ref[_Use]] = set()
 
 
+def has_copies() -> bool:
+    """Whether any unfinished call goes through a copy."""
+    return bool(_copies)
+
+
 def check_free(operations: Sequence[Operation], stream: object) -> None:
     """Raises ``ValueError`` if they would disturb an open call that is not of this ``stream``."""
     if not _copies and not any(map(Operation.has_copy, operations)):

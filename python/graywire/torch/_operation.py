@@ -99,10 +99,8 @@ class Operation:
         """Runs a call that needs no copy until signal handlers are due. Says whether it has finished."""
         if self.has_copy():
             return False
-        native = self.handle._native
-        native.start(True, True)
-        self.has_started = True
-        return native.wait(_NO_TIME) and self.finish(NEVER)
+        has_succeeded, self.has_started = self.handle._native.succeeds_soon(), True
+        return has_succeeded and self.finish(NEVER)
 
     def begin_deadline(self, timeout: timedelta | None = None) -> None:
         seconds = (timeout or self.handle._native.deadline).total_seconds()

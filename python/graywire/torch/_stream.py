@@ -12,13 +12,14 @@ import contextlib
 import functools
 import time
 from collections.abc import Callable, Sequence
+from datetime import timedelta
 from typing import TypeVar
 
 from graywire import Communicator
-from graywire._native import Queue
+from graywire._native import Handle, Queue
 from graywire._unwinding import Watcher, on_unwinding
 from graywire.torch._completer import Completer, await_calls, run_apart
-from graywire.torch._copies import check_free, claim
+from graywire.torch._copies import check_free, claim, has_copies
 from graywire.torch._operation import AT_ONCE, NEVER, Operation, is_interrupted
 from graywire.torch._untraced import untraced
 
@@ -35,6 +36,8 @@ class Stream:
         self._unfinished: Queue[Operation] = Queue()
         #: The latest call whose deadline did not begin as it was made.
         self._untimed: Operation | None = None
+        #: The latest call that was run with no operation.
+        self._bare: Handle | None = None
         self._completer, self._stager = Completer(), Completer()
 
     def run(
@@ -75,6 +78,23 @@ class Stream:
 
         self._guard(run, operations)
 
+    def is_free(self) -> bool:
+        """Whether a call that needs no copy has no earlier call to mind but those that the engine has."""
+        return self._unfinished.oldest() is None and not has_copies()
+
+    def run_bare(self, call: Handle, then: Callable[[], T], otherwise: Callable[[], T]) -> T:
+        """Runs such a call. If it is slow or fails, ``otherwise`` must :meth:`run` it."""
+
+        def run() -> T:
+            self._bare = call
+            if not call.succeeds_soon():
+                return otherwise()
+            result = then()
+            on_unwinding(functools.partial(self._communicator._native.interrupt, [call], False))
+            return result
+
+        return await_calls(self._communicator._guard, run, [call])
+
     def wait(self, operations: Sequence[Operation], timeout: float | None) -> bool:
         """Whether these calls finish in time."""
         # A forked child may find the locks held. The engine refuses it, and `check` says so.
@@ -97,7 +117,8 @@ class Stream:
 
     def abort(self) -> None:
         """Ends the calls that are under way. If there is none, no failure is caused or logged."""
-        if not self.wait(self._unfinished.all(), 0):
+        is_bare_open = self._bare is not None and not self._bare.wait(timedelta())
+        if is_bare_open or not self.wait(self._unfinished.all(), 0):
             self.abandon()
             self.drain()
 

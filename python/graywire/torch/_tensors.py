@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
+from torch.distributed import ReduceOp
 
 from graywire import Buffer, Op
 from graywire._native import Memory
@@ -33,6 +34,10 @@ _OPS: dict[str, Op] = {
     "BAND": "and",
     "BOR": "or",
     "BXOR": "xor",
+}
+#: For the extension module: those that take their input as it is, by a ``ReduceOp``'s hash.
+PLAIN_OPS = {
+    hash(ReduceOp(getattr(ReduceOp, name))): op for name, op in _OPS.items() if name != "PREMUL_SUM"
 }
 
 
@@ -122,7 +127,7 @@ class Flat:
         dtype, parts = carried(flat)
         if first.dtype not in _DTYPES:
             meaning = f"as {first.dtype} {meaning}".strip()
-        self.buffer = Buffer(_memory_of(flat), flat.numel() * parts, dtype, False, meaning)
+        self.buffer = Buffer(Memory.of_tensor(flat), flat.numel() * parts, dtype, False, meaning)
 
     @property
     def spans(self) -> list[Span]:
@@ -175,7 +180,7 @@ class Scaled(Flat):
         self._factor = factor
         #: Whether the values have been asked for, and have yet to be multiplied.
         self._is_due = False
-        self.buffer = self.buffer._replace(memory=_memory_of(self._products))
+        self.buffer = self.buffer._replace(memory=Memory.of_tensor(self._products))
 
     def read(self) -> None:
         super().read()
@@ -240,11 +245,6 @@ def _check(tensors: Sequence[Tensor]) -> None:
             raise TypeError(
                 f"the tensors must be of one type, not {first.dtype} and {tensor.dtype}"
             )
-
-
-def _memory_of(flat: Tensor) -> Memory:
-    """The storage is what is held, since the tensor may be pointed at another meanwhile."""
-    return Memory.at(flat.data_ptr(), flat.nbytes, flat.untyped_storage())
 
 
 def _staging_for(tensor: Tensor) -> Staging | None:
