@@ -141,6 +141,22 @@ def test_a_message_between_a_failure_and_the_wait_that_raises_it_is_not_repeated
     job.run(main)
 
 
+def test_a_call_that_fails_only_for_want_of_a_step_names_no_rank(job):
+    job.size = 2
+
+    def main():
+        comm = graywire.init()
+        pair = comm.subgroup("pair", [0, 1])
+        with pytest.raises(graywire.StepFailed):
+            fail(comm)
+        add(comm, 0)
+        with pytest.raises(graywire.StepFailed) as raised:
+            add(pair, 0)
+        assert raised.value.server is None and "resync(step)" in str(raised.value)
+
+    job.run(main)
+
+
 def test_a_program_that_says_that_it_retries_in_place_needs_no_step(job):
     job.size = 4
 

@@ -464,6 +464,12 @@ pub enum Cause {
          and every rank is running; give the job more cores or a longer deadline"
     )]
     Shortened(FailedRank, Duration),
+    /// A member needs a [step](Request::ResyncAt), for a reason that is no rank's fault now.
+    #[error(
+        "the ranks may be at different steps since an earlier error or resync; every member must \
+         call `resync(step)` on this communicator too"
+    )]
+    Adrift,
 }
 
 impl Cause {
@@ -483,7 +489,11 @@ impl Cause {
             | Self::Withdrew(who)
             | Self::Invalid(who, _)
             | Self::Mismatch { odd: who, .. } => Some(who),
-            Self::Deadline | Self::Unlike(..) | Self::Waiting | Self::Shortened(..) => None,
+            Self::Deadline
+            | Self::Unlike(..)
+            | Self::Waiting
+            | Self::Shortened(..)
+            | Self::Adrift => None,
         }
     }
 }

@@ -151,6 +151,7 @@ pub(crate) enum FaultReport {
     Invalid(String),
     Exited,
     Restarted,
+    Adrift,
 }
 
 /// The worst stalls that a member has seen in the last deadline.

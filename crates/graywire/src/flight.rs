@@ -85,7 +85,7 @@ impl Outage {
 }
 
 fn is_recovery(cause: &Cause) -> bool {
-    matches!(cause, Cause::Restarted(_) | Cause::Abandoned(_))
+    matches!(cause, Cause::Restarted(_) | Cause::Abandoned(_) | Cause::Adrift)
 }
 
 pub(crate) struct Recorder {

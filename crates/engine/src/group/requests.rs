@@ -10,7 +10,7 @@ use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::loan::Loan;
 use crate::outcome::{Admission, Intent, MemberState};
-use crate::{Buffers, Call, Error, Event, FencedCall, Request, Ticket};
+use crate::{Buffers, Call, Cause, Error, Event, FencedCall, Request, Ticket};
 
 impl Group {
     pub fn submit(
@@ -199,7 +199,7 @@ impl Group {
             }
             // The call fails for all, and their next join tells them that they need a step.
             Admission::Admitted if self.is_adrift() => {
-                self.freeze(FaultReport::Abandoned, effects);
+                self.quit_adrift(effects);
                 Ok(())
             }
             Admission::Admitted => Ok(()),
@@ -211,6 +211,15 @@ impl Group {
                 self.admit().map_err(|_| fenced)
             }
         }
+    }
+
+    /// Ends the epoch for a caller that may have left its place, and gives the cause. A member that
+    /// abandons an epoch has any first cause of its own passed on.
+    pub(super) fn quit_adrift(&mut self, effects: &mut Effects) -> Cause {
+        let first = effects.first_cause.failure().cloned();
+        let report = if first.is_some() { FaultReport::Abandoned } else { FaultReport::Adrift };
+        self.freeze(report, effects);
+        first.unwrap_or(Cause::Adrift)
     }
 
     fn may_have_missed_join(&self) -> bool {

@@ -156,7 +156,9 @@ impl SeedRun {
             Cause::Unlike(one, other) => self.odd_one().is_some_and(|odd| {
                 lacks_observer || facts.is_store_out && [one.rank, other.rank].contains(&odd)
             }),
-            Cause::Abandoned(_) | Cause::OutOfStep(_) | Cause::Shortened(..) => false,
+            Cause::Abandoned(_) | Cause::OutOfStep(_) | Cause::Shortened(..) | Cause::Adrift => {
+                false
+            }
             Cause::Unacknowledged(_)
             | Cause::Invalid(..)
             | Cause::Resync(_)

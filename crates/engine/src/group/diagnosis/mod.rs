@@ -132,6 +132,7 @@ impl Diagnosis {
             FaultReport::Exited => Cause::Exited(who),
             FaultReport::Restarted => Cause::Restarted(who),
             FaultReport::Abandoned => Cause::Abandoned(who),
+            FaultReport::Adrift => Cause::Adrift,
             FaultReport::OutOfStep => Cause::OutOfStep(who),
             FaultReport::Unacknowledged => Cause::Unacknowledged(who),
             FaultReport::Resync => Cause::Resync(who),

@@ -84,11 +84,9 @@ impl Group {
     /// ends.
     fn refuse_adrift(&mut self, peer: Option<Member>, effects: &mut Effects) -> Error {
         let unagreed = self.must_resync().then_some(Error::ResyncNeeded);
-        self.refusals()(peer).or(unagreed).unwrap_or_else(|| {
-            self.freeze(FaultReport::Abandoned, effects);
-            let me = self.membership.culprit(self.membership.rank_of(self.membership.me));
-            self.failure()(effects.first_cause.failure().cloned().unwrap_or(Cause::Abandoned(me)))
-        })
+        self.refusals()(peer)
+            .or(unagreed)
+            .unwrap_or_else(|| self.failure()(self.quit_adrift(effects)))
     }
 
     /// Whether a send or a receive would fail for want of a recovery.
