@@ -10,7 +10,8 @@ use data::{Data, FLOATS, sum};
 use graywire_sum::{Dtype, Isa, Op, Operand, Packing, Reduction, SumMode};
 
 const PIECE_BYTES: usize = 64 << 10;
-const COLUMNS: &str = "ord4 fin2 fin4 fin8 fin32 avg6 com2 com4 com8 tig4 f2x4 f8x8 c2x4 t2x4";
+const COLUMNS: &str =
+    "ord4 fin2 fin4 fin8 fin32 avg6 com2 com4 com8 tig4 f2x4 f8x8 c2x4 t2x4 pla4 p2x4";
 
 /// The median of many short runs, which leaves out those that were interrupted.
 fn speed(operands: usize, mut work: impl FnMut()) -> f64 {
@@ -25,17 +26,22 @@ fn speed(operands: usize, mut work: impl FnMut()) -> f64 {
 
 /// One figure for each of [`COLUMNS`]: `fin4` finishes four raw operands, `com4` combines them and
 /// `tig4` does so tightly. `f2x4` finishes two partials of four, `c2x4` combines them, and `t2x4`
-/// finishes tight ones.
+/// finishes tight ones. `pla4` and `p2x4` write and finish plain ones.
 fn row(isa: Isa, dtype: Dtype, data: Data) -> Vec<f64> {
     let elements = PIECE_BYTES / dtype.bytes();
     let inputs: Vec<_> = (0..32).map(|rank| data.input(dtype, rank, elements)).collect();
     let raw: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
-    let shapes = [(Packing::Quick, 2, 4), (Packing::Quick, 8, 8), (Packing::Tight, 2, 4)];
+    let shapes = [
+        (Packing::Quick, 2, 4),
+        (Packing::Quick, 8, 8),
+        (Packing::Tight, 2, 4),
+        (Packing::Plain, 2, 4),
+    ];
     let partials = shapes.map(|(packing, hosts, ranks)| {
         let partial = |host| data.partial(packing, dtype, ranks * host, ranks, elements);
         (0..hosts).map(partial).collect::<Vec<_>>()
     });
-    let [two, eight, tight] =
+    let [two, eight, tight, plain] =
         partials.each_ref().map(|it| it.iter().map(|it| Operand::Partial(it)).collect::<Vec<_>>());
     let exact = sum(dtype, SumMode::Exact);
     let cases = [
@@ -53,6 +59,8 @@ fn row(isa: Isa, dtype: Dtype, data: Data) -> Vec<f64> {
         (exact, None, &eight),
         (exact, Some(Packing::Quick), &two),
         (exact, None, &tight),
+        (exact, Some(Packing::Plain), &raw[..4]),
+        (exact, None, &plain),
     ];
     let mut out = vec![0; 16 * PIECE_BYTES];
     let measure = |(how, packing, operands): (Reduction, _, &[Operand<'_>])| {

@@ -44,6 +44,10 @@ pub trait Word: Pod + PrimInt + WrappingAdd + WrappingSub + Into<u64> {
     fn value(self) -> f64;
     /// The word for `value`, if one is exact.
     fn of(value: f64) -> Option<Self>;
+    /// The nearest `f32` to its number.
+    fn to_short(self) -> f32;
+    /// The word for `value`.
+    fn from_short(value: f32) -> Self;
 }
 
 impl Word for u64 {
@@ -63,6 +67,16 @@ impl Word for u64 {
     fn of(value: f64) -> Option<Self> {
         Some(value.to_bits())
     }
+
+    #[inline(always)]
+    fn to_short(self) -> f32 {
+        self.value() as f32
+    }
+
+    #[inline(always)]
+    fn from_short(value: f32) -> Self {
+        f64::from(value).to_bits()
+    }
 }
 
 impl Word for u32 {
@@ -81,6 +95,16 @@ impl Word for u32 {
     #[inline(always)]
     fn of(value: f64) -> Option<Self> {
         (f64::from(value as f32) == value).then_some((value as f32).to_bits())
+    }
+
+    #[inline(always)]
+    fn to_short(self) -> f32 {
+        f32::from_bits(self)
+    }
+
+    #[inline(always)]
+    fn from_short(value: f32) -> Self {
+        value.to_bits()
     }
 }
 

@@ -82,7 +82,7 @@ mod x86 {
         };
     }
 
-    level!(has_avx2, on_avx2: "avx2" "fma" "bmi1" "bmi2" "lzcnt" "popcnt");
+    level!(has_avx2, on_avx2: "avx2" "fma" "f16c" "bmi1" "bmi2" "lzcnt" "popcnt");
     level!(has_avx512, on_avx512: "avx512f" "avx512bw" "avx512cd" "avx512dq" "avx512vl"
         "avx512vbmi" "avx512vbmi2" "f16c" "bmi1" "bmi2" "lzcnt" "popcnt");
 }

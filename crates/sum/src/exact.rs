@@ -16,7 +16,7 @@ use crate::expansion::Expansion;
 use crate::round::GIANT_SCALE;
 use crate::round::round;
 use crate::short::{self, ShortSums};
-use crate::{Isa, Malformed, Operand, Packing, kernel, layer};
+use crate::{Isa, Malformed, Operand, Packing, kernel, layer, unpacked};
 
 /// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
 /// sum overflows on the way to a result that does not.
@@ -228,7 +228,7 @@ impl CountingWriter<'_> {
         written.then_some(()).ok_or(Malformed)
     }
 
-    /// Writes `prefix` and a layer, unless the words have no [`ExponentRange`].
+    /// Writes `prefix` and a layer, unless the words are to be packed and have no [`ExponentRange`].
     #[inline(always)]
     fn layer<W: Word>(
         &mut self,
@@ -237,17 +237,22 @@ impl CountingWriter<'_> {
         words: &[W; BLOCK],
         count: usize,
     ) -> bool {
+        let packing = self.packing;
         let window = isa.run(
             #[inline(always)]
-            || ExponentRange::around(words),
+            || if packing == Packing::Plain { None } else { ExponentRange::around(words) },
         );
-        let Some(window) = window else { return false };
+        if packing != Packing::Plain && window.is_none() {
+            return false;
+        }
         self.put(prefix);
-        let packing = self.packing;
         let encode = |room: &mut _| {
             isa.run(
                 #[inline(always)]
-                || layer::encode(isa, packing, words, window, count, room),
+                || match window {
+                    Some(window) => layer::encode(isa, packing, words, window, count, room),
+                    None => unpacked::encode(words, count, room),
+                },
             )
         };
         match self.out.get_mut(self.length..).and_then(<[u8]>::first_chunk_mut) {

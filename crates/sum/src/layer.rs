@@ -10,24 +10,22 @@
 //! ```text
 //! packed:  exponent bits (1..=11): u8 | least exponent - 1: u16 | four lengths: 4 x u4, where 15 means 16
 //!          | codes, two bits a word, that say which length | the odd words' first nibbles | the words' bytes
-//! sparse:  0: u8 | count: u8 | count x (index: u8, word: f64)
 //! ```
 //!
 //! Of `n` bytes of codes, byte `i` holds those of words `i`, `i + n`, `i + 2n` and `i + 3n`.
+//! A layer may instead have one of the [`unpacked`] forms.
 
 use crate::block::ExponentRange;
 use crate::block::{BLOCK, Layer, Word};
 use crate::kernel::{self, Body, Bytes, Codes};
 use crate::nibble::{self, Pairs};
-use crate::{Isa, Malformed, Packing};
+use crate::{Isa, Malformed, Packing, unpacked};
 
 /// The room that [`encode`] needs.
 pub const MAX_BYTES: usize =
     HEADER_BYTES + size_of::<Codes>() + size_of::<Pairs>() + size_of::<Body>();
 
 const HEADER_BYTES: usize = 5;
-const SPARSE: u8 = 0;
-const ENTRY_BYTES: usize = 9;
 
 /// Any longer word is kept whole, so that four bits can name every length.
 const LONGEST_SHORT_NIBBLES: u8 = 14;
@@ -92,8 +90,8 @@ pub fn encode<W: Word>(
     let stride = elements.div_ceil(4);
     let packed_bytes = HEADER_BYTES + stride + body_nibbles.div_ceil(2);
     let present = BLOCK - kernel::count_within(isa, &needed, 0);
-    if 2 + present * ENTRY_BYTES < packed_bytes {
-        return encode_sparse(words, out);
+    if unpacked::sparse_bytes(present) < packed_bytes {
+        return unpacked::encode_sparse(words, |word| !word.is_zero(), out);
     }
 
     let mut codes = [0; BLOCK / 4];
@@ -132,17 +130,6 @@ fn whole_bytes(lengths: &Bytes) -> Bytes {
     bytes
 }
 
-fn encode_sparse<W: Word>(words: &[W; BLOCK], out: &mut [u8; MAX_BYTES]) -> usize {
-    let mut end = 2;
-    for (index, word) in words.iter().enumerate().filter(|(_, word)| !word.is_zero()) {
-        out[end] = index as u8;
-        out[end + 1..end + ENTRY_BYTES].copy_from_slice(&word.value().to_le_bytes());
-        end += ENTRY_BYTES;
-    }
-    out[..2].copy_from_slice(&[SPARSE, (end / ENTRY_BYTES) as u8]);
-    end
-}
-
 /// Takes one layer of `elements` words from the front of `input`. The other words become +0.
 /// Short words also refuse a sound layer that might not fit them.
 #[inline(always)]
@@ -152,8 +139,8 @@ pub fn decode<W: Word>(
     elements: usize,
     words: &mut [W; BLOCK],
 ) -> Result<(), Malformed> {
-    if input.first() == Some(&SPARSE) {
-        return decode_sparse(input, elements, words);
+    if input.first().is_some_and(|&it| unpacked::is_form(it)) {
+        return unpacked::decode(input, elements, words);
     }
     // Vectors read past the layer's end, so near the end of the input they are given a copy.
     let mut padded;
@@ -193,21 +180,6 @@ pub fn decode<W: Word>(
         taken += kernel::spread(isa, body, &bytes, window, words).ok_or(Malformed)?;
     }
     input.split_off(..HEADER_BYTES + taken).map(drop).ok_or(Malformed)
-}
-
-fn decode_sparse<W: Word>(
-    input: &mut &[u8],
-    elements: usize,
-    words: &mut [W; BLOCK],
-) -> Result<(), Malformed> {
-    let count = usize::from(input.split_off(..2).ok_or(Malformed)?[1]);
-    let entries = input.split_off(..count * ENTRY_BYTES).ok_or(Malformed)?;
-    words.fill(W::zero());
-    for &[index, ref word @ ..] in entries.as_chunks::<ENTRY_BYTES>().0 {
-        let slot = words[..elements].get_mut(usize::from(index));
-        *slot.ok_or(Malformed)? = W::of(f64::from_le_bytes(*word)).ok_or(Malformed)?;
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -46,6 +46,7 @@ mod round;
 mod short;
 mod stream;
 mod types;
+mod unpacked;
 mod wide;
 
 pub use cpu::{Isa, with_default_floats};

@@ -87,9 +87,11 @@ impl<'a> Operand<'a> {
 #[error("malformed operand")]
 pub struct Malformed;
 
-/// How a writer packs an exact partial. Every reader takes both, and the sum is the same.
+/// How a writer packs an exact partial. Every reader takes them all, and the sum is the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Packing {
+    /// Each element is a float of about twice its width, so that writing and reading only copy.
+    Plain,
     /// Each element is whole bytes.
     Quick,
     /// Each element is whole nibbles, which saves two bits of it and takes longer to write and to read.

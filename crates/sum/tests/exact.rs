@@ -81,7 +81,7 @@ fn terms(format: Format, shape: Shape, count: usize, rng: &mut SmallRng) -> Vec<
     terms
 }
 
-const PACKINGS: &[Packing; 2] = &[Packing::Quick, Packing::Tight];
+const PACKINGS: &[Packing; 3] = &[Packing::Plain, Packing::Quick, Packing::Tight];
 
 fn reduction(format: Format, divisor: Option<u32>) -> Reduction {
     let op = if divisor.is_some() { Op::Avg } else { Op::Sum };
@@ -147,7 +147,7 @@ proptest! {
         let columns: Vec<_> = (0..elements).map(|_| terms(format, shape, 3, rng)).collect();
         let (how, inputs) = (reduction(format, Some(3)), inputs(format, &columns, 3));
         let operands: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
-        let sound = combine(&how, Isa::best(), PACKINGS[elements % 2], &operands, elements);
+        let sound = combine(&how, Isa::best(), PACKINGS[elements % 3], &operands, elements);
         let mut damaged = sound.clone();
         for (place, byte) in damage {
             damaged[place % sound.len()] = byte;
@@ -157,7 +157,7 @@ proptest! {
         for isa in Isa::available() {
             prop_assert!(how.finish_on(isa, &[Operand::Partial(&sound)], &mut out).is_ok());
             let twice = [Operand::Partial(&damaged), operands[0], Operand::Partial(&damaged)];
-            let _ = how.combine_on(isa, PACKINGS[elements % 2], &twice, elements, &mut out);
+            let _ = how.combine_on(isa, PACKINGS[elements % 3], &twice, elements, &mut out);
             let _ = how.finish_on(isa, &twice, &mut out);
             let refused = how.finish_on(isa, &[Operand::Partial(cut)], &mut out).is_err();
             prop_assert_eq!(refused, cut.len() != out.len());

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
 const BLOCK: usize = 256;
-const PACKINGS: [Packing; 2] = [Packing::Quick, Packing::Tight];
+const PACKINGS: [Packing; 3] = [Packing::Plain, Packing::Quick, Packing::Tight];
 
 fn halves() -> [Format; 2] {
     [FORMATS[2], FORMATS[3]]

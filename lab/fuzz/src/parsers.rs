@@ -38,7 +38,7 @@ pub fn partial(input: &[u8]) {
         ranks: 3,
     };
     let elements = tape.word() % 1100;
-    let packing = [Packing::Quick, Packing::Tight][elements % 2];
+    let packing = [Packing::Plain, Packing::Quick, Packing::Tight][elements % 3];
     let bytes = elements * reduction.dtype.bytes();
     let [a, b] = [(); 2].map(|()| {
         let count = tape.byte().into();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_plan::Action;
-use graywire_sum::{Operand, copy_into_cache};
+use graywire_sum::{Operand, Packing, copy_into_cache};
 use graywire_transport::{Block, Heap, PrivateHeap};
 use graywire_wire::{Time, prefetch};
 use smallvec::SmallVec;
@@ -115,7 +115,11 @@ fn make(job: &Job, operands: &[Operand<'_>], heap: &dyn Heap) -> Result<Option<P
             // A second try costs a whole reduction, so leave room for data that is wider than usual.
             let usual_bytes =
                 native_bytes * reduction.partial_percent(reduction.ranks) as usize / 100;
-            let mut room = usual_bytes + (usual_bytes - native_bytes.min(usual_bytes)) + 256;
+            let mut room = 256
+                + match packing {
+                    Packing::Plain if usual_bytes > native_bytes => native_bytes * 17 / 8,
+                    _ => usual_bytes + (usual_bytes - native_bytes.min(usual_bytes)),
+                };
             while let Some(mut block) = heap.try_allocate(room) {
                 let length = reduction.combine(packing, operands, elements, (*block).as_mut())?;
                 if length <= room {

@@ -1,15 +1,93 @@
-//! The kernels that AVX2's byte comparisons and shuffles help with.
+//! The kernels that AVX2's shuffles, byte comparisons and multipliers help with.
 
 use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
 pub use super::portable::{
-    add_while_exact, gather_odd, round_short, scatter_odd, significant_bits, spread, squeeze, sum,
-    sum_short,
+    add_while_exact, gather_odd, scatter_odd, significant_bits, spread, squeeze, sum,
 };
-use super::{Bytes, Codes};
-use crate::block::BLOCK;
+use super::{Bytes, Codes, portable};
+use crate::Dtype;
+use crate::block::{BLOCK, Layer, Short};
+use crate::element::Float;
+
+/// Elements at a time: as many as the registers hold.
+const TILE: usize = 64;
+type Tile = [__m256; TILE / 8];
+
+/// Taking the larger term from a rounded sum is exact (Dekker, 1971). So a sum is exact if taking
+/// either term from it leaves the other.
+#[inline]
+#[target_feature(enable = "avx2,fma,f16c")]
+pub fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[Short], sums: &mut Short) -> bool {
+    let mut differences = _mm256_setzero_ps();
+    for (index, out) in sums.0.as_chunks_mut::<TILE>().0.iter_mut().enumerate() {
+        let of_layer = |layer: &Short| cast::<_, Tile>(layer.0.as_chunks::<TILE>().0[index]);
+        let (mut sums, inputs, layers) = match inputs {
+            [input, rest @ ..] => (load::<T>(input, index), rest, layers),
+            [] => (of_layer(&layers[0]), inputs, &layers[1..]),
+        };
+        for input in inputs {
+            add(&mut sums, load::<T>(input, index), &mut differences);
+        }
+        for layer in layers {
+            add(&mut sums, of_layer(layer), &mut differences);
+        }
+        for &[one, other] in sums.as_chunks().0 {
+            differences = _mm256_or_ps(differences, _mm256_cmp_ps::<_CMP_UNORD_Q>(one, other));
+        }
+        *out = cast(sums);
+    }
+    // Only a zero can come back with the wrong sign.
+    _mm256_testz_si256(cast(differences), cast([i32::MAX; 8])) == 1
+}
+
+/// Adds `terms`, and notes the bits in which either operand fails to come back.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn add(sums: &mut Tile, terms: Tile, differences: &mut __m256) {
+    for (sum, term) in sums.iter_mut().zip(terms) {
+        let before = std::mem::replace(sum, _mm256_add_ps(*sum, term));
+        let one = _mm256_xor_ps(_mm256_sub_ps(*sum, term), before);
+        // Multiplying by one moves this subtraction to units that would be idle.
+        let other = _mm256_xor_ps(_mm256_fmsub_ps(*sum, _mm256_set1_ps(1.0), before), term);
+        *differences = _mm256_or_ps(*differences, _mm256_or_ps(one, other));
+    }
+}
+
+/// The tile of this index, of 16-bit elements.
+#[inline]
+#[target_feature(enable = "avx2,f16c")]
+fn load<T: Float>(input: &[u8], index: usize) -> Tile {
+    let elements = input[2 * TILE * index..][..2 * TILE].as_chunks::<16>().0;
+    let to_uppers: [u8; 32] =
+        std::array::from_fn(|at| if at % 4 < 2 { 0x80 } else { (at / 4 * 2 + at % 2) as u8 });
+    let mut tile = [_mm256_setzero_ps(); TILE / 8];
+    for (vector, &elements) in tile.iter_mut().zip(elements) {
+        *vector = match T::DTYPE {
+            Dtype::F16 => _mm256_cvtph_ps(cast(elements)),
+            _ => cast(_mm256_shuffle_epi8(cast([elements; 2]), cast(to_uppers))),
+        };
+    }
+    tile
+}
+
+#[inline]
+#[target_feature(enable = "avx2,fma,f16c")]
+pub fn round_short<T: Float>(
+    inputs: &[&[u8]],
+    layers: &[Short],
+    divisor: u32,
+    out: &mut [u8],
+) -> bool {
+    let mut sums = Layer([0.0; BLOCK]);
+    if !sum_short::<T>(inputs, layers, &mut sums) {
+        return portable::round_short::<T>(inputs, layers, divisor, out);
+    }
+    portable::store_quotients::<T>(&mut sums, divisor, out);
+    true
+}
 
 #[inline]
 #[target_feature(enable = "avx2,popcnt")]

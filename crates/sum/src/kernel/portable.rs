@@ -94,7 +94,7 @@ pub fn round_short<T: Float>(
 }
 
 #[inline(always)]
-fn store_quotients<T: Float>(sums: &mut Short, divisor: u32, out: &mut [u8]) {
+pub fn store_quotients<T: Float>(sums: &mut Short, divisor: u32, out: &mut [u8]) {
     if divisor > 1 {
         sums.0.iter_mut().for_each(|sum| *sum /= divisor as f32);
     }

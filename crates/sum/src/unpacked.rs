@@ -1,0 +1,105 @@
+//! The forms of a layer in which words are kept as they are, so that writing or reading is a copy.
+//!
+//! ```text
+//! sparse:  0: u8 | count: u8 | count x (index: u8, word: f64)
+//! short:  12: u8 | every word as an f32 | a sparse layer of those that an f32 does not hold
+//! long:   13: u8 | every word as an f64
+//! ```
+
+use crate::Malformed;
+use crate::block::{BLOCK, Word};
+use crate::layer::MAX_BYTES;
+
+const SPARSE: u8 = 0;
+const SHORT: u8 = 12;
+const LONG: u8 = 13;
+const ENTRY_BYTES: usize = 9;
+
+/// Entries are handled one at a time, so more than this would cost more time than their bytes save.
+const MOST_ENTRIES: usize = BLOCK / 8;
+
+/// Whether a layer that begins with this byte has one of these forms.
+pub fn is_form(byte: u8) -> bool {
+    matches!(byte, SPARSE | SHORT | LONG)
+}
+
+/// The length of a sparse layer of so many words.
+pub fn sparse_bytes(words: usize) -> usize {
+    2 + words * ENTRY_BYTES
+}
+
+/// Writes the first `elements` of `words`, whose others are +0, and returns the length.
+#[inline(always)]
+pub fn encode<W: Word>(words: &[W; BLOCK], elements: usize, out: &mut [u8; MAX_BYTES]) -> usize {
+    let is_long = |word: W| !W::IS_SHORT && u32::of(word.value()).is_none();
+    if count(words, |word| !word.is_zero()) <= MOST_ENTRIES.min(elements / 4) {
+        return encode_sparse(words, |word| !word.is_zero(), out);
+    }
+    let long = count(words, is_long);
+    if long > MOST_ENTRIES.min(elements / 4) {
+        out[0] = LONG;
+        for (bytes, word) in out[1..].as_chunks_mut().0.iter_mut().zip(words) {
+            *bytes = word.value().to_le_bytes();
+        }
+        return 1 + 8 * elements;
+    }
+    out[0] = SHORT;
+    for (bytes, word) in out[1..].as_chunks_mut().0.iter_mut().zip(words) {
+        *bytes = word.to_short().to_le_bytes();
+    }
+    let end = 1 + 4 * elements;
+    end + encode_sparse(if long > 0 { words } else { &[] }, is_long, &mut out[end..])
+}
+
+#[inline(always)]
+fn count<W: Word>(words: &[W; BLOCK], counts: impl Fn(W) -> bool) -> usize {
+    let one = |word: W| W::truncate(counts(word).into());
+    words.iter().fold(W::zero(), |total, &word| total.wrapping_add(&one(word))).into() as usize
+}
+
+/// Writes those of `words` that `is_kept` picks, which must fit, and returns the length.
+#[inline(always)]
+pub fn encode_sparse<W: Word>(words: &[W], is_kept: impl Fn(W) -> bool, out: &mut [u8]) -> usize {
+    let mut end = 2;
+    for (index, word) in words.iter().enumerate().filter(|&(_, &word)| is_kept(word)) {
+        out[end] = index as u8;
+        out[end + 1..end + ENTRY_BYTES].copy_from_slice(&word.value().to_le_bytes());
+        end += ENTRY_BYTES;
+    }
+    out[..2].copy_from_slice(&[SPARSE, (end / ENTRY_BYTES) as u8]);
+    end
+}
+
+/// As [`crate::layer::decode`], for a layer that has one of these forms.
+#[inline(always)]
+pub fn decode<W: Word>(
+    input: &mut &[u8],
+    elements: usize,
+    words: &mut [W; BLOCK],
+) -> Result<(), Malformed> {
+    let (words, others) = words.split_at_mut(elements);
+    others.fill(W::zero());
+    match input.first() {
+        Some(&LONG) if !W::IS_SHORT => {
+            let body = &input.split_off(..1 + 8 * elements).ok_or(Malformed)?[1..];
+            for (word, bytes) in words.iter_mut().zip(body.as_chunks().0) {
+                *word = W::truncate(u64::from_le_bytes(*bytes));
+            }
+            return Ok(());
+        }
+        Some(&SHORT) => {
+            let body = &input.split_off(..1 + 4 * elements).ok_or(Malformed)?[1..];
+            for (word, bytes) in words.iter_mut().zip(body.as_chunks().0) {
+                *word = W::from_short(f32::from_le_bytes(*bytes));
+            }
+        }
+        _ => words.fill(W::zero()),
+    }
+    let Some(&[SPARSE, count]) = input.split_off(..2) else { return Err(Malformed) };
+    let entries = input.split_off(..usize::from(count) * ENTRY_BYTES).ok_or(Malformed)?;
+    for &[index, ref word @ ..] in entries.as_chunks::<ENTRY_BYTES>().0 {
+        let slot = words.get_mut(usize::from(index));
+        *slot.ok_or(Malformed)? = W::of(f64::from_le_bytes(*word)).ok_or(Malformed)?;
+    }
+    Ok(())
+}
