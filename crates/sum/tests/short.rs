@@ -155,7 +155,8 @@ fn a_partial_has_the_same_bytes_whichever_way_it_is_summed() {
             let easy = easy_terms(format, anchor, count, rng);
             let inputs = inputs(format, &hard, &easy, rng.random_range(0..BLOCK), BLOCK);
             let mut operands: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
-            let packing = *PACKINGS.choose(rng).unwrap();
+            // Beside an infinity an expansion may keep errors, which a plain `f32` has no need of.
+            let packing = *[Packing::Quick, Packing::Tight].choose(rng).unwrap();
             let first = combine(&how, Isa::best(), packing, &operands[..2], BLOCK);
             if rng.random() {
                 operands.splice(..2, [Operand::Partial(&first)]);

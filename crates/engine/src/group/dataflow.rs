@@ -43,6 +43,8 @@ pub(crate) struct Budget {
 
 pub(crate) struct Dataflow {
     staging_bytes: usize,
+    /// Whether the local peers' processors are the limit, so that they must never lack input.
+    stages_first: bool,
     /// In the order of their numbers.
     runs: VecDeque<(u64, Box<Run>)>,
     /// The numbers below this have had their runs, or have none here.
@@ -64,6 +66,7 @@ impl Dataflow {
     pub fn new(network: &Network) -> Self {
         Self {
             staging_bytes: network.sizes().staging_bytes,
+            stages_first: network.sizes().processor_bound,
             runs: VecDeque::new(),
             planned: 1,
             early: BTreeMap::new(),
@@ -216,7 +219,7 @@ impl Dataflow {
             let ready = |pace| Some((self.find_ready(pace, budget)?, pace));
             // To stage a lent input costs nothing, and lets the peers go on while this rank is not running.
             let is_lent = |&(index, _): &(usize, _)| self.runs[index].1.lent.is_some();
-            let first = ready(FlowClass::Stage).filter(is_lent);
+            let first = ready(FlowClass::Stage).filter(|it| self.stages_first || is_lent(it));
             let Some((index, pace)) = first.or_else(|| PRIORITY.into_iter().find_map(ready)) else {
                 self.deferred.send_any(&mut budget.network_bytes, context);
                 break;
@@ -279,7 +282,13 @@ impl Dataflow {
         }
         let purpose = Purpose::Collective { epoch: context.epoch, number: *number };
         let id = JobId { group: context.membership.id, purpose, index: task };
-        let outcome = match run.job(id, budget.packing) {
+        let packing = match budget.packing {
+            // A small call's time goes on its frames, and not on its arithmetic.
+            Packing::Plain if run.terms.is_small => Packing::Quick,
+            _ if run.task(task).to[..] == [context.membership.me] => Packing::Plain,
+            packing => packing,
+        };
+        let outcome = match run.job(id, packing) {
             None => Ok(None),
             Some(job) => match context.effects.compute.start(context.effects.now, job) {
                 Some(finished) => finished.outcome.map(Some),
