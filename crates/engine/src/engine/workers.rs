@@ -7,8 +7,8 @@ use graywire_wire::Time;
 
 use super::Engine;
 use crate::Snapshot;
-use crate::compute::Compute;
-use crate::worker::{Command, Demand, Order, Report, Worker};
+use crate::compute::{Compute, Finished};
+use crate::worker::{Command, Demand, Fragments, News, Order, Report, Worker};
 
 /// The most workers that an engine can have.
 pub const MOST_WORKERS: usize = graywire_plan::MOST_SHARES - 1;
@@ -49,28 +49,40 @@ impl Engine {
 
     /// Takes a worker's report.
     pub fn handle_report(&mut self, now: Time, report: Report) {
-        let Report { worker, group, epoch, number, outcome, totals } = report;
+        let Report { worker, news, totals } = report;
         (self.effects.now, self.has_work) = (now, true);
         if let Some(last) = self.effects.orders.totals.get_mut(worker) {
             *last = totals;
         }
-        if let Some(group) = self.groups.get_mut(group).filter(|it| it.epoch() == epoch) {
-            group.handle_share(number, outcome, &mut self.effects);
+        match news {
+            News::Share { group, epoch, number, outcome } => {
+                if let Some(group) = self.groups.get_mut(group).filter(|it| it.epoch() == epoch) {
+                    group.handle_share(number, outcome, &mut self.effects);
+                }
+            }
+            News::Fragments(Fragments { copied, arrived }) => {
+                copied.into_iter().for_each(|it| self.handle_finished(it));
+                self.links.handed_in.extend(arrived);
+            }
+        }
+    }
+
+    fn handle_finished(&mut self, finished: Finished) {
+        if let Some(group) = self.groups.get_mut(finished.id.group) {
+            group.handle_finished(finished, &mut self.effects);
         }
     }
 
     /// Takes the jobs that have finished, and ends the requests whose buffers nothing touches any more.
     pub(super) fn collect_work(&mut self) {
-        let Self { links, groups, effects, .. } = self;
+        let Self { links, effects, .. } = self;
         let sent_bytes =
             || links.multipath.carriers().iter().map(|it| it.counters().bytes_sent).sum();
         effects.orders.demand.measure(effects.now, || (!links.is_link_bound()).then(sent_bytes));
-        while let Some(finished) = effects.compute.poll(effects.now) {
-            if let Some(group) = groups.get_mut(finished.id.group) {
-                group.handle_finished(finished, effects);
-            }
+        while let Some(finished) = self.effects.compute.poll(self.effects.now) {
+            self.handle_finished(finished);
         }
-        effects.completions.extend(effects.returns.poll());
+        self.effects.completions.extend(self.effects.returns.poll());
     }
 
     /// Tells the workers if this process has been superseded.

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::executor::PendingCall;
 use crate::effects::Effects;
 use crate::loan::{Loan, Pieces};
-use crate::worker::Command;
+use crate::worker::{Command, LEAST_SHARED_BYTES};
 use crate::{Done, Event, GroupId, Ticket};
 
 struct Committed {
@@ -34,8 +34,18 @@ impl CopyOut {
         self.queue.push_back(Committed { seq: Some(seq), done: Done::Finished, ticket, buffers });
     }
 
-    pub fn push_message(&mut self, ticket: Ticket, buffers: Loan, pieces: Pieces, done: Done) {
+    pub fn push_message(
+        &mut self,
+        ticket: Ticket,
+        buffers: Loan,
+        pieces: Pieces,
+        done: Done,
+        effects: &mut Effects,
+    ) {
         buffers.commit(pieces);
+        if buffers.lengths()[1] >= LEAST_SHARED_BYTES {
+            effects.orders.tell_all(|| Command::Write(buffers.claim().clone()));
+        }
         self.queue.push_back(Committed { seq: None, done, ticket, buffers });
     }
 

@@ -7,6 +7,7 @@
 //! sends it again by another rail without asking anyone. See `journal/workers.md`.
 
 mod demand;
+mod errands;
 mod orders;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,14 +20,16 @@ use graywire_transport::{Heap, Outbound};
 use graywire_wire::{Key, Rank, Time};
 
 pub(crate) use self::demand::Demand;
+use self::errands::Errands;
+pub(crate) use self::errands::{Fragments, LEAST_SHARED_BYTES, worker_for};
 use self::orders::Totals;
-pub(crate) use self::orders::{Command, Epoch, Orders, Share};
+pub(crate) use self::orders::{Command, Epoch, News, Orders, Share};
 pub use self::orders::{Order, Report};
-use crate::compute::{Claim, Compute, Processor};
+use crate::compute::{Claim, Compute, Processor, Purpose};
 use crate::effects::Effects;
 use crate::group::{Dataflow, Run, SendContext, ShareProgress};
 use crate::links::Links;
-use crate::message::Message;
+use crate::message::{Message, MessageKind};
 use crate::{Config, GroupId};
 
 /// One more thread's part of a rank, as a state machine that opens no socket and reads no clock.
@@ -46,6 +49,7 @@ pub struct Worker {
     premature: Vec<Message>,
     /// The calls whose results it may help to copy.
     committed: VecDeque<Claim>,
+    errands: Errands,
     effects: Effects,
     reports: VecDeque<Report>,
     has_work: bool,
@@ -69,6 +73,7 @@ impl Worker {
             ended_before: BTreeMap::new(),
             premature: Vec::new(),
             committed: VecDeque::new(),
+            errands: Errands::default(),
             effects: Effects { now, compute, ..Effects::default() },
             reports: VecDeque::new(),
             has_work: false,
@@ -103,6 +108,8 @@ impl Worker {
                 }
             }
             Command::Write(claim) => self.committed.push_back(claim),
+            Command::Copy(job) => self.errands.copies.push_back(*job),
+            Command::Post(message) => self.effects.messages.push_back(*message),
             Command::End(group, epoch) => self.end_before(group, epoch),
             Command::Health(health) => self.links.multipath.follow(now, *health),
             Command::Exit(rank, successor) => {
@@ -122,13 +129,16 @@ impl Worker {
         while let Some(message) = self.links.receive(&mut self.effects) {
             self.handle_message(message);
         }
-        let Self { links, groups, effects, config, .. } = self;
+        let Self { links, groups, errands, effects, config, .. } = self;
         while let Some(finished) = effects.compute.poll(now) {
-            if let Some((epoch, dataflow)) = groups.get_mut(&finished.id.group) {
+            if let Purpose::Send(_) = finished.id.purpose {
+                errands.done.copied.push(finished);
+            } else if let Some((epoch, dataflow)) = groups.get_mut(&finished.id.group) {
                 dataflow.handle_finished(finished, &mut context(epoch, effects));
             }
         }
-        let (mut has_work, mut ends) = (false, Vec::new());
+        let mut has_work = errands.copy(config.network.sizes().turn_bytes, effects);
+        let mut news = Vec::from_iter(errands.poll().map(News::Fragments));
         for (&group, (epoch, dataflow)) in groups.iter_mut().filter(|it| !it.1.1.is_empty()) {
             let mut budget = links.budget(config, group);
             dataflow.work(&mut budget, &mut context(epoch, effects));
@@ -141,12 +151,12 @@ impl Worker {
                         None => continue,
                     },
                 };
-                ends.push((group, epoch.number, number, outcome));
+                news.push(News::Share { group, epoch: epoch.number, number, outcome });
             }
         }
-        for (group, epoch, number, outcome) in ends {
+        for news in news {
             let (worker, totals) = (self.index, self.totals());
-            self.reports.push_back(Report { worker, group, epoch, number, outcome, totals });
+            self.reports.push_back(Report { worker, news, totals });
         }
         self.has_work = has_work | self.copy_out() | self.effects.garbage.collect();
         self.links.send(&mut self.effects);
@@ -221,6 +231,9 @@ impl Worker {
     }
 
     fn handle_message(&mut self, message: Message) {
+        if let MessageKind::Stream(_) = message.kind {
+            return self.errands.done.arrived.push(message);
+        }
         let found = self.groups.get_mut(&message.group).filter(|it| it.0.number == message.epoch);
         let Some((epoch, dataflow)) = found else {
             let first = self.ended_before.get(&message.group).copied().unwrap_or(0);

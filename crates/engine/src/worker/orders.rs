@@ -8,10 +8,12 @@ use graywire_topology::EndpointId;
 use graywire_transport::Counters;
 use graywire_wire::{Rank, Time};
 
-use super::Demand;
+use super::{Demand, Fragments};
 use crate::GroupId;
+use crate::compute::Job;
 use crate::group::{Bandwidths, Membership, Terms};
 use crate::loan::{Claim, Pieces};
+use crate::message::Message;
 
 /// What the engine tells one worker. A driver must pass each worker its orders in the order given.
 pub struct Order(pub(crate) Command);
@@ -19,12 +21,19 @@ pub struct Order(pub(crate) Command);
 /// What a worker tells the engine.
 pub struct Report {
     pub(crate) worker: usize,
-    pub(crate) group: GroupId,
-    pub(crate) epoch: u32,
-    pub(crate) number: u64,
-    /// The share's part of the result, or a member whose piece does not fit.
-    pub(crate) outcome: Result<Pieces, Member>,
+    pub(crate) news: News,
     pub(crate) totals: Totals,
+}
+
+pub(crate) enum News {
+    Share {
+        group: GroupId,
+        epoch: u32,
+        number: u64,
+        /// The share's part of the result, or a member whose piece does not fit.
+        outcome: Result<Pieces, Member>,
+    },
+    Fragments(Fragments),
 }
 
 pub(crate) enum Command {
@@ -33,6 +42,10 @@ pub(crate) enum Command {
     Drop(GroupId, u32, u64),
     /// A call has committed, and any thread may copy its result.
     Write(Claim),
+    /// Make one fragment of a send.
+    Copy(Box<Job>),
+    /// Send one, to the same worker of its receiver.
+    Post(Box<Message>),
     /// The communicator's epochs before this one have ended.
     End(GroupId, u32),
     Health(Box<Health>),

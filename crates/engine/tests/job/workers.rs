@@ -390,3 +390,52 @@ fn workers_in_reserve_get_shares_only_once_the_links_have_proved_fast() {
     }
     assert!(needs_workers(&mut job));
 }
+
+fn post(job: &mut Job, to: Rank, elements: usize) -> [(Rank, Ticket); 2] {
+    let send = Request::Send { to, tag: 0, buffers: buffers(&input(0, elements), 0) };
+    let receive = Request::Receive { from: Some(0), tag: 0, buffers: buffers(&[], elements) };
+    [job.submit(0, GroupId::WORLD, send), job.submit(to, GroupId::WORLD, receive)]
+}
+
+#[test]
+fn workers_carry_parts_of_long_messages_which_keep_their_order() {
+    let mut job = crewed(2, 2);
+    job.ranks().into_iter().for_each(|rank| _ = delay(&mut job, rank, MS));
+    for to in 0..3 {
+        for (elements, [send, receive]) in [N, 1, N + 1, 0].map(|it| (it, post(&mut job, to, it))) {
+            assert!(
+                job.wait(send).result.is_ok() && job.wait(receive).output == input(0, elements)
+            );
+        }
+    }
+    let whole = 8 * N as u64;
+    for index in 0..2 {
+        let sent: u64 =
+            (0..2).map(|nic| job.worker(0, index).carrier(nic).counters().bytes_sent).sum();
+        assert!((whole / 4..whole / 2).contains(&sent), "{sent} of {whole}");
+    }
+}
+
+#[test]
+fn a_sender_is_not_drained_while_a_worker_has_part_of_its_message() {
+    let mut job = crewed(2, 1);
+    job.stuck.insert((1, 0));
+    let [send, receive] = post(&mut job, 1, N);
+    job.wait(send).result.unwrap();
+    job.run_for(DEADLINE / 4);
+    assert!(!job.has_ended(receive) && !job.engine(0).is_drained());
+    job.stuck.clear();
+    assert!(job.wait(receive).output == input(0, N));
+    job.run_for(50 * MS);
+    assert!(job.engine(0).is_drained());
+}
+
+#[test]
+fn a_stuck_worker_keeps_no_transfer_past_its_deadline() {
+    let mut job = crewed(2, 1);
+    job.stuck.insert((0, 1));
+    let ([send, receive], limit) = (post(&mut job, 1, N), job.now + DEADLINE + MS);
+    assert_eq!(job.wait(send).result, Err(Error::TimedOut(DEADLINE)));
+    let ended = job.wait(receive);
+    assert!(ended.result.is_err() && ended.at <= limit && ended.output.iter().all(|&it| it == 0));
+}

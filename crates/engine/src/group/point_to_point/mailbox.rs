@@ -203,7 +203,8 @@ impl Mailbox {
             Content::Data(bytes) if bytes == room as u64 => {
                 streams.take(&reassembly, context);
                 let (Receiver { ticket, buffers, .. }, done) = (receiver, Done::Received(*from));
-                self.copy_out.push_message(ticket, buffers, reassembly.pieces, done);
+                let pieces = reassembly.pieces;
+                self.copy_out.push_message(ticket, buffers, pieces, done, context.effects);
                 return None;
             }
             Content::Data(bytes) => {

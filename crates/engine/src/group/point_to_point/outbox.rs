@@ -24,6 +24,7 @@ use crate::group::Resources;
 use crate::group::context::SendContext;
 use crate::message::Content;
 use crate::probes::Probe;
+use crate::worker::{Command, worker_for};
 use crate::{Done, Error, Ticket};
 
 pub(super) type Sender = Transfer<Member>;
@@ -272,19 +273,26 @@ impl Outbox {
             && let Some(index) = self.next_to_copy(streams, departures)
             && !self.copying[index].is_waiting(self.piece_bytes)
         {
-            let (send, Effects { compute, now, .. }) =
+            let (send, Effects { compute, orders, now, .. }) =
                 (&mut self.copying[index], &mut *context.effects);
             let piece = send.next_piece(self.piece_bytes);
-            bytes = bytes.saturating_sub(piece.as_ref().map_or(0, Range::len) + ENVELOPE_BYTES);
+            bytes = bytes.saturating_sub(ENVELOPE_BYTES);
+            let message_bytes = send.sender.buffers.lengths()[0];
             if let Some(piece) = piece {
                 let (group, purpose) = (send.sender.group, Purpose::Send(send.sender.ticket));
                 let id = JobId { group, purpose, index: send.bodies.len() };
                 send.bodies.push_back(Bytes::new());
                 send.unfinished += 1;
                 let job = Job::copy(id, send.sender.buffers.claim(), piece);
-                compute.start(*now, job).into_iter().for_each(|it| send.take(it));
+                match worker_for(id.index, message_bytes, orders.workers()) {
+                    Some(worker) => orders.push(worker, Command::Copy(Box::new(job))),
+                    None => {
+                        bytes = bytes.saturating_sub(job.elements);
+                        compute.start(*now, job).into_iter().for_each(|it| send.take(it));
+                    }
+                }
             }
-            let content = Content::Data(send.sender.buffers.lengths()[0] as u64);
+            let content = Content::Data(message_bytes as u64);
             if send.unfinished == 0
                 && send.next_piece(self.piece_bytes).is_none()
                 && let Some(Copying { sender, confirms, bodies, .. }) = self.copying.remove(index)

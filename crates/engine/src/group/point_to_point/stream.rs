@@ -13,6 +13,7 @@ use graywire_wire::Time;
 use crate::garbage::Garbage;
 use crate::loan::Pieces;
 use crate::message::{Content, Fragment, StreamMessage};
+use crate::worker::{LEAST_SHARED_BYTES, worker_for};
 
 /// How far a sender may get ahead of one receiver, beyond its last message.
 const WINDOW_BYTES: u64 = 256 << 20;
@@ -43,11 +44,22 @@ struct Outgoing {
     bodies: VecDeque<Bytes>,
 }
 
+/// A fragment that is ready to go.
+pub(super) struct Posting {
+    pub epoch: u32,
+    pub fragment: Fragment,
+    pub body: Bytes,
+    /// Who sends it, unless the engine does.
+    pub worker: Option<usize>,
+}
+
 #[derive(Default)]
 pub(super) struct PeerStream {
     /// How many messages have been sent, and how many of those are whole at the other.
     sent: u64,
     confirmed: u64,
+    /// How many had been sent with the last of which workers carry a part.
+    dealt: u64,
     /// How many of the other's are whole here, and how many it has been told of.
     released: u64,
     told: u64,
@@ -119,23 +131,33 @@ impl PeerStream {
         self.sent - 1
     }
 
+    /// Only a confirmation shows that the workers' fragments have gone.
     pub fn has_sent_all(&self) -> bool {
-        self.outgoing.is_empty()
+        self.outgoing.is_empty() && self.confirmed >= self.dealt
     }
 
     pub fn is_confirmed(&self, number: u64) -> bool {
         number < self.confirmed
     }
 
-    /// The next fragment and its epoch, unless `flight_bytes` are in flight.
-    pub fn poll_fragment(&mut self, flight_bytes: u64) -> Option<(u32, Fragment, Bytes)> {
-        let Outgoing { epoch, next, bodies } =
-            self.outgoing.front_mut().filter(|_| self.in_flight.is_below(flight_bytes))?;
+    /// The next fragment, unless each thread that carries its message has `flight_bytes` in flight.
+    pub fn poll_fragment(&mut self, flight_bytes: u64, workers: usize) -> Option<Posting> {
+        let later_messages = self.outgoing.len().checked_sub(1)? as u64;
+        let Outgoing { epoch, next, bodies } = self.outgoing.front_mut()?;
+        let bytes = next.content.bytes() as usize;
+        let threads = if bytes < LEAST_SHARED_BYTES { 1 } else { 1 + workers as u64 };
+        if !self.in_flight.is_below(flight_bytes * threads) {
+            return None;
+        }
+        let worker = worker_for(next.index as usize, bytes, workers);
+        if worker.is_some() {
+            self.dealt = self.sent - later_messages;
+        }
         let (epoch, fragment, body) = (*epoch, *next, bodies.pop_front().unwrap_or_default());
         next.index += 1;
         self.outgoing.pop_front_if(|it| it.bodies.is_empty());
         self.in_flight.sent += (body.len() + ENVELOPE_BYTES) as u64;
-        Some((epoch, fragment, body))
+        Some(Posting { epoch, fragment, body, worker })
     }
 
     pub fn handle_arrived(&mut self, bytes: u64, messages: u64) {
@@ -197,6 +219,7 @@ impl PeerStream {
     }
 
     pub fn stop_sending(&mut self, garbage: &mut Garbage) {
+        self.dealt = 0;
         std::mem::take(&mut self.outgoing).into_iter().for_each(|it| garbage.add(it.bodies));
     }
 

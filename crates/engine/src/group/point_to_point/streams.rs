@@ -9,11 +9,12 @@ use bytes::Bytes;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::stream::{ENVELOPE_BYTES, PeerStream, Reassembly};
+use super::stream::{ENVELOPE_BYTES, PeerStream, Posting, Reassembly};
 use crate::garbage::Garbage;
 use crate::group::Resources;
 use crate::group::context::SendContext;
 use crate::message::{Content, Fragment, MessageKind, StreamMessage};
+use crate::worker::{Command, Demand};
 
 pub(super) struct Streams {
     /// How much may be in flight to one member of another server.
@@ -111,10 +112,22 @@ impl Streams {
             && let Some(&peer) = self.ready.first()
         {
             let flight_bytes = self.flight_bytes(peer, context);
-            match self.streams.get_mut(&peer).and_then(|it| it.poll_fragment(flight_bytes)) {
-                Some((epoch, fragment, body)) => {
+            // What a neighbour had posted must be read before its exit, which only the engine sees to.
+            let workers = match context.effects.orders.demand {
+                _ if context.membership.is_local(peer) => 0,
+                Demand::Unproven(..) => 0,
+                Demand::Presumed | Demand::Proven => context.effects.orders.workers(),
+            };
+            let stream = self.streams.get_mut(&peer);
+            match stream.and_then(|it| it.poll_fragment(flight_bytes, workers)) {
+                Some(Posting { epoch, fragment, body, worker }) => {
                     let kind = MessageKind::Stream(StreamMessage::Fragment(fragment));
-                    context.in_epoch(epoch).send(peer, kind, body)
+                    context.in_epoch(epoch).send(peer, kind, body);
+                    if let Some(worker) = worker
+                        && let Some(message) = context.effects.messages.pop_back()
+                    {
+                        context.effects.orders.push(worker, Command::Post(Box::new(message)));
+                    }
                 }
                 None => drop(self.ready.remove(&peer)),
             }

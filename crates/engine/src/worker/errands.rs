@@ -1,0 +1,49 @@
+//! A worker's part in sends and receives: it copies, sends and receives some of a long message's
+//! fragments. Their order, their windows and their deadlines stay with the engine.
+
+use std::collections::VecDeque;
+
+use crate::compute::{Finished, Job};
+use crate::effects::Effects;
+use crate::message::Message;
+
+/// A shorter message would spend longer in passing between threads than it saves.
+pub(crate) const LEAST_SHARED_BYTES: usize = 1 << 20;
+/// How many fragments in a row fall to one thread: about a turn's work.
+const RUN_FRAGMENTS: usize = 4;
+
+/// Which of so many `workers` has this fragment of a message of so many `bytes`. `None` is the engine.
+pub(crate) fn worker_for(fragment: usize, bytes: usize, workers: usize) -> Option<usize> {
+    (fragment / RUN_FRAGMENTS % (1 + workers))
+        .checked_sub(1)
+        .filter(|_| bytes >= LEAST_SHARED_BYTES)
+}
+
+/// What the engine has yet to be given.
+#[derive(Default)]
+pub(crate) struct Fragments {
+    pub copied: Vec<Finished>,
+    pub arrived: Vec<Message>,
+}
+
+#[derive(Default)]
+pub(super) struct Errands {
+    pub copies: VecDeque<Job>,
+    pub done: Fragments,
+}
+
+impl Errands {
+    /// Copies about `bytes`, and says whether there is more to copy.
+    pub fn copy(&mut self, mut bytes: usize, effects: &mut Effects) -> bool {
+        while let Some(job) = self.copies.pop_front_if(|_| bytes > 0) {
+            bytes = bytes.saturating_sub(job.elements);
+            self.done.copied.extend(effects.compute.start(effects.now, job));
+        }
+        !self.copies.is_empty()
+    }
+
+    pub fn poll(&mut self) -> Option<Fragments> {
+        let has_any = !self.done.copied.is_empty() || !self.done.arrived.is_empty();
+        has_any.then(|| std::mem::take(&mut self.done))
+    }
+}
