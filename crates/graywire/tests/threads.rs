@@ -38,11 +38,21 @@ fn threads_give_the_same_sums_and_end_with_the_communicator() {
 }
 
 #[test]
-fn ranks_that_share_a_server_have_no_workers() {
+fn ranks_that_share_a_server_have_workers_for_sums_and_messages() {
     Job { servers: &[2, 1], ..threaded() }.run(|world| {
         step(&world, 0, ELEMENTS).unwrap();
-        assert_eq!(workers(), 0);
+        assert_eq!(workers(), 2);
+        let (next, previous) = ((world.rank() + 1) % 3, (world.rank() + 2) % 3);
+        let mut data = input(world.rank(), 1, ELEMENTS);
+        world.send(&data, next, 0).unwrap();
+        world.receive(&mut data, Some(previous), 0).unwrap();
+        assert!(data == input(previous, 1, ELEMENTS));
     });
+}
+
+#[test]
+fn workers_reach_the_replacements_of_their_neighbours() {
+    Job { servers: &[2, 1], ..threaded() }.run(|world| die_in_turn(&world, ELEMENTS, || ()));
 }
 
 #[test]
@@ -83,7 +93,16 @@ fn abandon_after(world: &Communicator, number: u64, delay: Duration) -> Result<(
 
 #[test]
 fn a_call_that_is_abandoned_at_any_moment_is_whole_or_untouched() {
-    threaded().run(|world| {
+    abandon_at_many_moments(threaded());
+}
+
+#[test]
+fn so_is_one_of_ranks_that_share_a_server() {
+    abandon_at_many_moments(Job { servers: &[2, 1], ..threaded() });
+}
+
+fn abandon_at_many_moments(job: Job) {
+    job.run(|world| {
         for number in 0..16 {
             let _ = abandon_after(&world, number, Duration::from_micros(number * number * 150));
             world.resync_at(number + 1).unwrap();

@@ -75,9 +75,11 @@ impl Engine {
 
     /// Takes the jobs that have finished, and ends the requests whose buffers nothing touches any more.
     pub(super) fn collect_work(&mut self) {
-        let Self { links, effects, .. } = self;
+        let Self { config, links, effects, .. } = self;
+        // The ranks of a server each send only a part of what they handle.
+        let ranks = config.layout().members_of(config.layout().server_of(config.rank)).len() as u64;
         let sent_bytes =
-            || links.multipath.carriers().iter().map(|it| it.counters().bytes_sent).sum();
+            || links.multipath.carriers().iter().map(|it| it.counters().bytes_sent * ranks).sum();
         effects.orders.demand.measure(effects.now, || (!links.is_link_bound()).then(sent_bytes));
         while let Some(finished) = self.effects.compute.poll(self.effects.now) {
             self.handle_finished(finished);

@@ -1,6 +1,6 @@
-//! Runs the engine's workers, each on a thread of its own, with its own sockets and heap.
+//! Runs the engine's workers, each on a thread of its own, with its own sockets, rings and heap.
 //!
-//! The engine's driver posts to them and never waits for them, even to stop: a worker that is stuck
+//! The engine's driver posts to them and waits only briefly as they stop: a worker that is stuck
 //! has nothing of a caller's. See `journal/workers.md`.
 
 use std::fs::File;
@@ -13,18 +13,20 @@ use std::time::Duration;
 use graywire_engine::{Engine, Order, Worker};
 use graywire_sum::with_default_floats;
 use graywire_wire::{Rank, Time};
+use parking_lot::Mutex;
 
-use super::inbox::{DriverInbox, DriverInput, new_eventfd};
+use super::inbox::{DriverInbox, DriverInput};
 use super::panics;
 use super::polling::Polling;
 use super::seats::Seats;
 use super::sleep::{self, Poller, SocketInterest};
-use crate::join::Contact;
+use crate::join::{Contact, Process};
 use crate::net::SocketSet;
 use crate::now;
 use crate::shm::heap::SharedHeap;
-use crate::shm::peers::ring;
-use crate::tuning::{SEND_RETRY, SWEEP_INTERVAL};
+use crate::shm::peers::{Link, Peers, ring};
+use crate::tuning::{RETRY, SEND_RETRY, SWEEP_INTERVAL};
+use crate::watch::Monitor;
 
 /// The longest that a worker polls: longer than the gaps between a share's pieces, and
 /// than the commit that follows them.
@@ -33,7 +35,11 @@ const SPIN: Duration = Duration::from_micros(400);
 enum Letter {
     Order(Order),
     /// A rank's new process has this worker's sockets here.
-    Arrival(Rank, Vec<SocketAddr>),
+    Arrival(Process, Vec<SocketAddr>),
+    Neighbour(Link),
+    NeighbourExit(Process),
+    /// The rank has stopped. Its exit shows once every worker has let go of the monitor.
+    Stop(Arc<Mutex<Monitor>>, Sender<()>),
     /// A rank's interface of this index has a new address.
     Moved(Rank, usize, IpAddr),
     /// So has this rank's.
@@ -42,37 +48,55 @@ enum Letter {
 
 struct Mailbox {
     letters: Sender<Letter>,
-    bell: File,
+    bell: Arc<File>,
     is_unrung: bool,
 }
 
 /// The engine's driver's end. The threads stop when it is dropped.
-#[derive(Default)]
 pub struct Crew {
     mailboxes: Vec<Mailbox>,
+    has_neighbours: bool,
     seats: Seats,
 }
 
 impl Crew {
+    pub fn new(has_neighbours: bool) -> Self {
+        Self { mailboxes: Vec::new(), has_neighbours, seats: Seats::default() }
+    }
+
     /// Gives `engine` one more worker. It polls for input only if the rank `may_poll`.
     pub fn add(
         &mut self,
         engine: &mut Engine,
         (sockets, heap): (SocketSet, SharedHeap),
+        (peers, bell): (Peers, Arc<File>),
         inbox: Arc<DriverInbox>,
         may_poll: bool,
     ) -> io::Result<()> {
         let worker = engine.add_worker(Arc::new(heap.clone()), now());
         let worker = worker.ok_or_else(|| io::Error::other("there are too many workers"))?;
-        let (bell, (letters, mail)) = (new_eventfd()?, channel());
+        let (letters, mail) = channel();
         let (poller, interest, _) = sleep::create_pollers(&sockets, sockets.others(), &bell)?;
         let spin = if may_poll { SPIN } else { Duration::ZERO };
         let (seats, number) = (self.seats.clone(), self.mailboxes.len() + 1);
-        let mut hand =
-            Hand { number, seats, worker, sockets, heap, mail, inbox, poller, interest, spin };
+        let mut hand = Hand {
+            number,
+            seats,
+            worker,
+            sockets,
+            peers,
+            heap,
+            mail,
+            inbox,
+            poller,
+            interest,
+            spin,
+        };
         let thread = std::thread::Builder::new().name(format!("graywire-{number}"));
         thread.spawn(move || {
             if let Err(panic) = with_default_floats(|| panics::catch(|| hand.serve())) {
+                // Neighbours may still be reading what the worker has lent.
+                hand.heap.retire();
                 let place = panic.origin.unwrap_or_default();
                 let reason = format!("a worker broke down: {} at {place}", panic.message);
                 hand.inbox.post(DriverInput::Broken(reason));
@@ -95,9 +119,35 @@ impl Crew {
         }
     }
 
-    pub fn handle_arrival(&mut self, rank: Rank, contact: &Contact) {
+    pub fn handle_arrival(&mut self, process: Process, contact: &Contact) {
         for (index, mailbox) in self.mailboxes.iter_mut().enumerate() {
-            mailbox.post(Letter::Arrival(rank, contact.worker_addresses(index)));
+            mailbox.post(Letter::Arrival(process, contact.worker_addresses(index)));
+        }
+    }
+
+    /// Takes one link for each worker.
+    pub fn connect(&mut self, links: impl Iterator<Item = Link>) {
+        self.mailboxes
+            .iter_mut()
+            .zip(links)
+            .for_each(|(it, link)| it.post(Letter::Neighbour(link)));
+    }
+
+    pub fn disconnect(&mut self, process: Process) {
+        self.mailboxes.iter_mut().for_each(|it| it.post(Letter::NeighbourExit(process)));
+    }
+
+    /// Ends the threads, and drops `watch`. Neighbours then take back what they had lent, which a
+    /// worker in mid-turn may be about to send on. So a worker that is stuck keeps `watch`.
+    pub fn stop(mut self, watch: Monitor) {
+        if self.has_neighbours {
+            let (watch, (running, stopped)) = (Arc::new(Mutex::new(watch)), channel());
+            self.mailboxes
+                .iter_mut()
+                .for_each(|it| it.post(Letter::Stop(watch.clone(), running.clone())));
+            drop((self, running));
+            // The process may end next, and the goodbye must go before that.
+            let _ = stopped.recv_timeout(RETRY);
         }
     }
 
@@ -133,6 +183,7 @@ struct Hand {
     seats: Seats,
     worker: Worker,
     sockets: SocketSet,
+    peers: Peers,
     heap: SharedHeap,
     mail: Receiver<Letter>,
     inbox: Arc<DriverInbox>,
@@ -150,9 +201,10 @@ impl Hand {
                 // A worker that cannot move is only slower.
                 let _ = self.seats.move_away();
             }
+            self.peers.announce_waking();
             let began = now();
             let (at, had_frames) = self.sockets.receive(&mut self.worker, Time::NEVER);
-            if had_mail || had_frames || at >= wake {
+            if had_mail || had_frames || self.peers.has_work() || at >= wake {
                 wake = self.turn(at, &mut sweep_at);
                 let interval = self.worker.coalesce_interval();
                 if wake > at && !interval.is_zero() {
@@ -169,7 +221,10 @@ impl Hand {
                 if time < wake && !had_frames {
                     std::thread::yield_now();
                 }
-            } else if time < wake && self.interest.open(&self.sockets) {
+            } else if time < wake
+                && self.interest.open(&self.sockets)
+                && self.peers.announce_sleep()
+            {
                 self.poller.set_alarm_by(wake);
                 self.poller.sleep();
             }
@@ -182,7 +237,19 @@ impl Hand {
         loop {
             match self.mail.try_recv() {
                 Ok(Letter::Order(order)) => self.worker.handle_order(now(), order),
-                Ok(Letter::Arrival(rank, addresses)) => self.sockets.readdress(rank, &addresses),
+                Ok(Letter::Arrival(process, addresses)) => {
+                    self.peers.expect(process);
+                    self.sockets.readdress(process.rank, &addresses);
+                }
+                Ok(Letter::Neighbour(link)) => self.peers.connect(link),
+                Ok(Letter::NeighbourExit(process)) => {
+                    let deliver = |rank, packet| self.worker.handle_local(now(), rank, packet);
+                    self.peers.disconnect(process, deliver);
+                }
+                Ok(Letter::Stop(watch, running)) => {
+                    drop((watch, running));
+                    return None;
+                }
                 Ok(Letter::Moved(rank, index, ip)) => {
                     let old = self.sockets.addresses_of(rank).nth(index);
                     old.inspect(|old| {
@@ -203,7 +270,12 @@ impl Hand {
 
     /// A bounded amount of work, then all output. Returns when the next is due if no input comes.
     fn turn(&mut self, at: Time, sweep_at: &mut Time) -> Time {
+        self.peers.receive(|rank, packet| self.worker.handle_local(at, rank, packet));
         self.worker.advance(at);
+        while let Some((rank, packet)) = self.worker.poll_local() {
+            self.peers.send(rank, packet);
+        }
+        self.peers.flush();
         while let Some(report) = self.worker.poll_report() {
             self.inbox.post(DriverInput::Report(Box::new(report)));
         }

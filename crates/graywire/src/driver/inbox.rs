@@ -38,7 +38,8 @@ pub enum DriverInput {
     Namespace(Process, u64),
     GaveUp(GaveUp),
     Store(Notice),
-    Neighbour(Link),
+    /// One for each thread, the engine's first.
+    Neighbour(Vec<Link>),
     NeighbourExit(Process),
     /// A liveness connection closed, and whether after a goodbye.
     Exit(Process, Exit),

@@ -16,6 +16,7 @@ use super::bar::Bar;
 use super::core::{Core, CoreParts};
 use super::crew::Crew;
 use super::first_join::FirstJoin;
+use super::inbox::new_eventfd;
 use super::libfabric::Provider;
 use super::log::Log;
 use super::placement::Placement;
@@ -370,13 +371,17 @@ impl Registration {
             SharedHeap::create(local_ranks.len()).during("making shared memory")?;
         let verbs = VerbsNics::open(&settings, &ports.interfaces, &nics, &heap)?;
         let callers_heap = Arc::new(heap.downgrade());
+        let mut eventfds = vec![inbox.eventfd.clone()];
+        for _ in &worker_routes {
+            eventfds.push(Arc::new(new_eventfd().during("making a worker's eventfd")?));
+        }
         let watched = Monitored {
             neighbours: LocalPeers::new(
                 listener,
                 local_ranks,
                 heap.clone(),
                 heap_file,
-                inbox.eventfd.clone(),
+                eventfds.clone(),
                 settings.fabric.is_some_and(|it| it.reads_in_place),
             ),
             liveness_connections: LivenessConnections::new(
@@ -419,7 +424,7 @@ impl Registration {
             .map(|it| it.reopener(inbox.clone()))
             .transpose()
             .during("starting libfabric's thread")?;
-        let peers = Peers::new(rank, heap.clone());
+        let peers = Peers::new(rank, 0, heap.clone());
         let config = Config {
             rank,
             incarnation,
@@ -439,15 +444,16 @@ impl Registration {
                 VerbsRails::default(),
             ),
         };
-        let (mut crew, workers) = (Crew::default(), worker_routes.len());
-        for (sockets, route) in ports.workers.into_iter().zip(worker_routes) {
-            let heap = SharedHeap::private(workers).during("making a worker's heap")?;
+        let (mut crew, workers) = (Crew::new(local_ranks.len() > 1), worker_routes.len());
+        for (thread, (sockets, route)) in (1..).zip(ports.workers.into_iter().zip(worker_routes)) {
+            let heap = heap.sibling();
+            let peers = (Peers::new(rank, thread, heap.clone()), eventfds[thread].clone());
             let mut sockets = SocketSet::new(sockets, nics.clone(), route, wiring, &heap)
                 .during("setting up epoll")?;
             if settings.ports.is_none() {
                 sockets.vary_source_ports();
             }
-            crew.add(&mut engine, (sockets, heap), inbox.clone(), !spin.is_zero())
+            crew.add(&mut engine, (sockets, heap), peers, inbox.clone(), !spin.is_zero())
                 .during("starting a worker's thread")?;
         }
         if workers > 0 && network.has_wires {

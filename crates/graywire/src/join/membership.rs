@@ -186,9 +186,14 @@ impl JobMembership {
             let threads = it.threads.unwrap_or(it.cores.count / sharers[slot.cores as usize]);
             threads.saturating_sub(1).min(it.contact.workers.len())
         };
-        // Workers cannot reach a neighbour's memory, and such ranks share a call's work already.
-        let is_each_alone = servers.len() == slots.len() && slots.len() > 1;
-        let workers = rank_infos.iter().zip(&slots).map(workers).min().filter(|_| is_each_alone);
+        // Only the engine sees how busy its neighbours' NICs are, so only it may depend on those.
+        let mut nics = BTreeMap::new();
+        let has_every_nic = |slot: &RankSlot| {
+            let own = Vec::from_iter(slot.contact.nics.iter().map(SocketAddr::ip));
+            *nics.entry(slot.server).or_insert_with(|| own.clone()) == own
+        };
+        let may_have_workers = slots.len() > 1 && slots.iter().all(has_every_nic);
+        let workers = rank_infos.iter().zip(&slots).map(workers).min().filter(|_| may_have_workers);
         slots.iter_mut().for_each(|slot| slot.contact.workers.truncate(workers.unwrap_or(0)));
         let least =
             |of: fn(&RankInfo) -> usize| rank_infos.iter().map(of).min().unwrap_or_default();

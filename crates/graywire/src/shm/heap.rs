@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -47,8 +49,17 @@ pub struct SharedHeap(Arc<Inner>);
 /// or in a forked child.
 pub struct WeakHeap(ProcessLocal<Weak<Inner>>);
 
-struct Inner {
+/// What the heaps of a rank's threads have in common.
+struct Space {
     mapping: Mapping,
+    /// Everything from here on is untouched.
+    frontier: Mutex<usize>,
+    /// Whether blocks are no longer freed.
+    is_retired: AtomicBool,
+}
+
+struct Inner {
+    space: Arc<Space>,
     page_bytes: usize,
     free_lists: Mutex<FreeLists>,
     /// The block that the NIC is reading frames from, if they may stay there.
@@ -57,8 +68,6 @@ struct Inner {
 
 #[derive(Default)]
 struct FreeLists {
-    /// Everything from here on is untouched.
-    frontier: usize,
     /// The free blocks of each size.
     sizes: BTreeMap<usize, Free>,
     /// These three count large blocks only.
@@ -68,8 +77,6 @@ struct FreeLists {
     /// How many blocks have been freed, which serves as a clock, and its reading at the last sweep.
     frees: u64,
     swept_at: u64,
-    /// Whether blocks are no longer freed.
-    is_retired: bool,
 }
 
 #[derive(Default)]
@@ -92,31 +99,27 @@ impl SharedHeap {
         let (shared, file) = Mapping::create(bytes.min(file_size) as usize)?;
         let private = (ranks == 1).then(|| Mapping::private(bytes as usize).ok());
         let mapping = private.flatten().unwrap_or(shared);
-        Ok((Self::on(mapping)?, file))
-    }
-
-    /// A heap that no neighbour can map, for one of a rank's so many `workers`.
-    pub fn private(workers: usize) -> io::Result<Self> {
-        let (address_space, _) = getrlimit(Resource::RLIMIT_AS)?;
-        Self::on(Mapping::private(((address_space / 4).min(1 << 40) / workers as u64) as usize)?)
-    }
-
-    fn on(mapping: Mapping) -> io::Result<Self> {
         if !mapping.covers(0, HEADER_BYTES) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE)?;
-        let inner = Inner {
-            mapping,
-            page_bytes: page_bytes.map_or(4096, |bytes| bytes as usize),
-            free_lists: Mutex::new(FreeLists { frontier: HEADER_BYTES, ..FreeLists::default() }),
-            adoptable: Mutex::default(),
-        };
-        Ok(Self(Arc::new(inner)))
+        let space = Space { mapping, frontier: HEADER_BYTES.into(), is_retired: false.into() };
+        Ok((Self::within(Arc::new(space), page_bytes.map_or(4096, |it| it as usize)), file))
+    }
+
+    /// A heap for another thread, in the same file. Each reuses only its own blocks, which are in
+    /// its own core's cache.
+    pub fn sibling(&self) -> Self {
+        Self::within(self.0.space.clone(), self.0.page_bytes)
+    }
+
+    fn within(space: Arc<Space>, page_bytes: usize) -> Self {
+        let (free_lists, adoptable) = Default::default();
+        Self(Arc::new(Inner { space, page_bytes, free_lists, adoptable }))
     }
 
     pub fn mapping(&self) -> &Mapping {
-        &self.0.mapping
+        &self.0.space.mapping
     }
 
     pub fn downgrade(&self) -> WeakHeap {
@@ -125,20 +128,21 @@ impl SharedHeap {
 
     /// The offset of `bytes` of zeros that are never freed, if there is room.
     pub fn reserve(&self, bytes: usize) -> Option<usize> {
-        self.0.extend(&mut self.0.free_lists.lock(), bytes, LINE_BYTES)
+        self.0.space.extend(bytes, LINE_BYTES, self.mapping().bytes())
     }
 
     /// A block that neighbours can read, if there is room.
     pub fn allocate_shared(&self, bytes: usize) -> Option<Box<dyn Block>> {
-        let size = (bytes <= self.0.mapping.bytes()).then(|| self.0.size_for(bytes))?;
+        let size = (bytes <= self.0.space.mapping.bytes()).then(|| self.0.size_for(bytes))?;
         let (offset, size) = self.0.take(size)?;
         let heap = ProcessLocal::new(self.0.clone());
         Some(Box::new(HeapBlock { heap, range: offset..offset + bytes, size }))
     }
 
-    /// Frees no block from now on. Neighbours may still be reading what a rank had lent them when it stopped.
+    /// Frees no block from now on, nor do its siblings.
+    /// Neighbours may still be reading what a rank had lent them when it stopped.
     pub fn retire(&self) {
-        self.0.free_lists.lock().is_retired = true;
+        self.0.space.is_retired.store(true, SeqCst);
     }
 
     /// Returns the pages of some blocks that crowd out other sizes, and says whether there are more.
@@ -193,6 +197,18 @@ impl Heap for WeakHeap {
     }
 }
 
+impl Space {
+    /// The offset of so many untouched `bytes`, if they end within `limit`.
+    fn extend(&self, bytes: usize, alignment: usize, limit: usize) -> Option<usize> {
+        let mut frontier = self.frontier.lock();
+        let offset = frontier.next_multiple_of(alignment);
+        (offset + bytes <= limit && self.mapping.covers(offset, bytes)).then(|| {
+            *frontier = offset + bytes;
+            offset
+        })
+    }
+}
+
 impl Inner {
     fn size_for(&self, bytes: usize) -> usize {
         let size = bytes.max(1).next_multiple_of((bytes.next_power_of_two() / 16).max(LINE_BYTES));
@@ -206,11 +222,10 @@ impl Inner {
     /// The offset and the size of a block. It is larger than `size` only if the file has no room for a new one.
     fn take(&self, size: usize) -> Option<(usize, usize)> {
         let free_lists = &mut *self.free_lists.lock();
-        let file_bytes = self.mapping.bytes();
-        let has_room = free_lists.frontier + size <= file_bytes - file_bytes / SPARED_PART;
-        let fresh = |lists| has_room.then(|| self.extend(lists, size, self.alignment(size)))?;
+        let file_bytes = self.space.mapping.bytes();
+        let limit = file_bytes - file_bytes / SPARED_PART;
         let (offset, size) = (free_lists.reuse(size))
-            .or_else(|| Some((fresh(free_lists)?, size)))
+            .or_else(|| Some((self.space.extend(size, self.alignment(size), limit)?, size)))
             .or_else(|| free_lists.reuse(free_lists.least_free_size(size)?))?;
         free_lists.live_bytes += if size < LARGE_BYTES { 0 } else { size };
         free_lists.peak_bytes = free_lists.peak_bytes.max(free_lists.live_bytes);
@@ -235,7 +250,7 @@ impl Inner {
 
     fn give(&self, offset: usize, size: usize) {
         let free_lists = &mut *self.free_lists.lock();
-        if free_lists.is_retired {
+        if self.space.is_retired.load(SeqCst) {
             return;
         }
         if size >= LARGE_BYTES {
@@ -246,14 +261,6 @@ impl Inner {
         free_lists.frees += 1;
     }
 
-    fn extend(&self, free_lists: &mut FreeLists, bytes: usize, alignment: usize) -> Option<usize> {
-        let offset = free_lists.frontier.next_multiple_of(alignment);
-        self.mapping.covers(offset, bytes).then(|| {
-            free_lists.frontier = offset + bytes;
-            offset
-        })
-    }
-
     /// Makes some of the oldest warm block cold, if it was freed `before` that count, and says how much.
     fn cool_oldest(&self, free_lists: &mut FreeLists, before: u64) -> Option<usize> {
         let large = free_lists.sizes.range_mut(LARGE_BYTES..);
@@ -262,7 +269,7 @@ impl Inner {
         let ((_, offset), size, free) = oldest.filter(|((freed_at, _), ..)| *freed_at < before)?;
         let part = offset + free.cooled_bytes..offset + size.min(free.cooled_bytes + SWEPT_BYTES);
         // SAFETY: the block is free, and the lock keeps it so.
-        unsafe { self.mapping.discard(&part) };
+        unsafe { self.space.mapping.discard(&part) };
         free.cooled_bytes = (part.end - offset) % size;
         if free.cooled_bytes == 0 {
             free.warm.pop_front();
@@ -300,14 +307,14 @@ struct HeapBlock {
 impl AsMut<[u8]> for HeapBlock {
     fn as_mut(&mut self) -> &mut [u8] {
         // SAFETY: the range is this block's alone, and is lent to nobody until it is frozen.
-        unsafe { self.heap.mapping.write(&self.range) }
+        unsafe { self.heap.space.mapping.write(&self.range) }
     }
 }
 
 impl AsRef<[u8]> for HeapBlock {
     fn as_ref(&self) -> &[u8] {
         // SAFETY: only `as_mut` writes the range, and `&self` excludes that.
-        unsafe { self.heap.mapping.read(&self.range) }
+        unsafe { self.heap.space.mapping.read(&self.range) }
     }
 }
 

@@ -17,7 +17,9 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 
 use bytes::Bytes;
-use graywire_engine::{BOARD_WORDS, Block, Board, HEAD_BYTES, Neighbours, Packet, Votes};
+use graywire_engine::{
+    BOARD_WORDS, Block, Board, HEAD_BYTES, MOST_WORKERS, Neighbours, Packet, Votes,
+};
 use graywire_wire::Rank;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -33,22 +35,29 @@ use crate::join::Process;
 
 /// The words at the start of every rank's file, each on a cache line of its own.
 #[derive(Clone, Copy)]
-pub enum Header {
-    /// Zero while the rank is running, and otherwise a number that differs for each of its sleeps.
-    Sleep = 0,
-    /// Set when it leaves the job on purpose.
-    Goodbye = 128,
+enum Header {
+    /// Zero while this thread of the rank is running, and otherwise a number that differs for each
+    /// of its sleeps. The engine's is thread 0.
+    Sleep(usize),
+    /// Set when the rank leaves the job on purpose.
+    Goodbye,
 }
 
+const SPACING_BYTES: usize = 128;
+const GOODBYE_AT: usize = (1 + MOST_WORKERS) * SPACING_BYTES;
 /// Where its [`Votes`] follow them.
-const VOTES_AT: usize = 192;
+const VOTES_AT: usize = GOODBYE_AT + SPACING_BYTES;
 /// And then its words of the [`Board`].
 const BOARD_AT: usize = VOTES_AT + 8 * Votes::WORDS;
 const _: () = assert!(BOARD_AT + 8 * BOARD_WORDS <= super::heap::HEADER_BYTES);
 
 impl Header {
-    pub fn of(self, mapping: &Mapping) -> &AtomicU64 {
-        &mapping.words::<1>(self as usize)[0]
+    fn of(self, mapping: &Mapping) -> &AtomicU64 {
+        let offset = match self {
+            Self::Sleep(thread) => thread * SPACING_BYTES,
+            Self::Goodbye => GOODBYE_AT,
+        };
+        &mapping.words::<1>(offset)[0]
     }
 }
 
@@ -59,10 +68,10 @@ const MESSAGE: u64 = u64::MAX;
 const PART: u64 = u64::MAX - 1;
 const PART_BYTES: usize = 8 * (WORDS - 1);
 
-/// What two ranks need in order to talk, once each has greeted the other.
+/// What a thread of each of two ranks needs in order to talk, once each rank has greeted the other.
 pub struct Link {
     pub process: Process,
-    pub mapping: Mapping,
+    pub mapping: Arc<Mapping>,
     pub eventfd: File,
     pub ring_pair: RingPair,
     pub reach: Option<CmaHandle>,
@@ -71,7 +80,7 @@ pub struct Link {
 /// The part of a neighbour that lives as long as anything borrowed from it.
 struct Lender {
     /// Whoever unmaps a dead process's file last has to free all its pages.
-    mapping: DroppedApart<Mapping>,
+    mapping: DroppedApart<Arc<Mapping>>,
     reach: Option<CmaHandle>,
     returned: Mutex<Vec<u64>>,
 }
@@ -169,8 +178,11 @@ impl PeerView {
     }
 }
 
-/// This rank's dealings with the others of its server.
+/// One thread's dealings with the same thread of its server's other ranks.
 pub struct Peers {
+    thread: usize,
+    sleeps: u64,
+    is_sleeping: bool,
     heap: SharedHeap,
     peer_view: Arc<PeerView>,
     peer_slots: FxHashMap<Rank, PeerSlot>,
@@ -179,11 +191,14 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(rank: Rank, heap: SharedHeap) -> Self {
+    pub fn new(rank: Rank, thread: usize, heap: SharedHeap) -> Self {
         let lenders = Default::default();
         let peer_view = Arc::new(PeerView { rank, heap: heap.clone(), lenders });
         let unmapping = Background::new("graywire-unmap", usize::MAX);
         Self {
+            thread,
+            sleeps: 0,
+            is_sleeping: false,
             heap,
             peer_view,
             peer_slots: FxHashMap::default(),
@@ -276,7 +291,23 @@ impl Peers {
     pub fn flush(&mut self) {
         for neighbour in &mut self.neighbours {
             neighbour.spill(&self.heap);
-            neighbour.flush(self.heap.mapping());
+            neighbour.flush(self.heap.mapping(), self.thread);
+        }
+    }
+
+    /// Asks neighbours to signal the eventfd from now on, and says whether it is safe to sleep.
+    pub fn announce_sleep(&mut self) -> bool {
+        (self.sleeps, self.is_sleeping) = (self.sleeps + 1, true);
+        Header::Sleep(self.thread).of(self.heap.mapping()).store(self.sleeps, Relaxed);
+        // The other half of the fence in `Neighbour::flush`.
+        fence(SeqCst);
+        !self.has_work()
+    }
+
+    /// Spares them that again.
+    pub fn announce_waking(&mut self) {
+        if std::mem::take(&mut self.is_sleeping) {
+            Header::Sleep(self.thread).of(self.heap.mapping()).store(0, Relaxed);
         }
     }
 
@@ -389,7 +420,7 @@ impl Neighbour {
         })
     }
 
-    fn flush(&mut self, own: &Mapping) {
+    fn flush(&mut self, own: &Mapping, thread: usize) {
         self.return_loans();
         let other = &self.lender.mapping;
         let was_stalled = self.ring_pair.is_stalled();
@@ -403,7 +434,7 @@ impl Neighbour {
         // looks for a sleep. With a fence in each, one of the two must see the other.
         fence(SeqCst);
         if must_see || self.ring_pair.is_other_stalled(other) {
-            let sleep = Header::Sleep.of(other).load(Relaxed);
+            let sleep = Header::Sleep(thread).of(other).load(Relaxed);
             if sleep != 0 && std::mem::replace(&mut self.rung_for, sleep) != sleep {
                 ring(&self.eventfd);
             }

@@ -2,7 +2,8 @@
 //!
 //! Each process listens on an abstract Unix socket, which leaves no file behind, under a name that only
 //! holders of this run's key can work out. It *greets* a neighbour by connecting and sending an offer: its
-//! heap, its eventfd and its half of a ring pair. It greets all whom it knows of when it starts, and
+//! heap, and for each of its threads an eventfd and half of a ring pair.
+//! It greets all whom it knows of when it starts, and
 //! anyone who greets it, so whichever of two starts later brings them together with no polling.
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_engine::MOST_WORKERS;
 use graywire_wire::{Key, Rank};
 use nix::errno::Errno;
 use nix::sys::socket::{self, ControlMessage, MsgFlags, sockopt};
@@ -48,7 +50,8 @@ pub struct LocalPeers {
     ranks: Vec<Rank>,
     heap: SharedHeap,
     heap_file: Unshared<OwnedFd>,
-    eventfd: Arc<File>,
+    /// One for each thread. All of a job's ranks have as many.
+    eventfds: Vec<Arc<File>>,
     /// Whether ranks may [`reach`] into each other's private memory.
     reads_in_place: bool,
     /// The socket by which each was greeted, whose closing it takes for this rank's exit, and the
@@ -84,7 +87,7 @@ impl LocalPeers {
         ranks: &[Rank],
         heap: SharedHeap,
         heap_file: OwnedFd,
-        eventfd: Arc<File>,
+        eventfds: Vec<Arc<File>>,
         reads_in_place: bool,
     ) -> Self {
         Self {
@@ -92,7 +95,7 @@ impl LocalPeers {
             listener,
             heap,
             heap_file: Unshared::new(heap_file),
-            eventfd,
+            eventfds,
             reads_in_place,
             greeted: BTreeMap::new(),
             postponed: BTreeMap::new(),
@@ -133,7 +136,8 @@ impl LocalPeers {
             if socket.as_ref().is_err_and(|error| !may_pass(error)) {
                 return Ok(None);
             }
-            let half = postponed.or_else(|| self.heap.reserve(HALF_BYTES)).ok_or(Errno::ENOMEM)?;
+            let reserve = || self.heap.reserve(HALF_BYTES * self.eventfds.len());
+            let half = postponed.or_else(reserve).ok_or(Errno::ENOMEM)?;
             match socket.and_then(|socket| self.offer(&socket, process, half).map(|()| socket)) {
                 Ok(socket) => drop(self.greeted.insert(process, (socket, half))),
                 Err(error) if may_pass(&error) => {
@@ -159,7 +163,8 @@ impl LocalPeers {
             proof(key, *own, to),
             if self.reads_in_place { reach::admit_siblings() } else { 0 },
         ];
-        let files = [self.heap_file.as_raw_fd(), self.eventfd.as_raw_fd()];
+        let mut files = vec![self.heap_file.as_raw_fd()];
+        files.extend(self.eventfds.iter().map(AsRawFd::as_raw_fd));
         let (body, rights) =
             ([IoSlice::new(bytemuck::bytes_of(&offer))], [ControlMessage::ScmRights(&files)]);
         socket::sendmsg::<()>(socket.as_raw_fd(), &body, &rights, MsgFlags::MSG_NOSIGNAL, None)?;
@@ -224,18 +229,25 @@ impl LocalPeers {
             return Ok(None);
         }
         // The kernel leaves out those that there is no room for.
-        let [heap, eventfd] = files.try_into().map_err(|_| Errno::EMFILE)?;
+        let (mut files, threads) = (files.into_iter(), self.eventfds.len());
+        let heap = files.next().filter(|_| files.len() == threads).ok_or(Errno::EMFILE)?;
         // Otherwise it has exited already, as its socket is about to say.
         if let Some(ours) = self.greet(process)? {
             let caller = socket::getsockopt(socket, sockopt::PeerCredentials).ok();
             let reach = caller
                 .filter(|_| self.reads_in_place)
                 .and_then(|it| CmaHandle::probe(it.pid(), offer[4]));
-            let (eventfd, theirs) = (eventfd.into(), offer[2] as usize);
-            let ring_pair = RingPair::new(ours, theirs);
-            inbox.post(match map_heap(heap, theirs) {
+            let theirs = offer[2] as usize;
+            inbox.post(match map_heap(heap, theirs, threads).map(Arc::new) {
                 Ok(mapping) => {
-                    DriverInput::Neighbour(Link { process, mapping, eventfd, ring_pair, reach })
+                    let link = |(eventfd, offset): (OwnedFd, usize)| Link {
+                        process,
+                        mapping: mapping.clone(),
+                        eventfd: eventfd.into(),
+                        ring_pair: RingPair::new(ours + offset, theirs + offset),
+                        reach,
+                    };
+                    DriverInput::Neighbour(files.zip((0..).step_by(HALF_BYTES)).map(link).collect())
                 }
                 Err(error) => {
                     DriverInput::Broken(format!("mapping rank {}'s memory: {error}", process.rank))
@@ -246,19 +258,22 @@ impl LocalPeers {
     }
 }
 
-/// Maps a neighbour's heap, in which its half of the ring pair is said to begin at `half`.
-fn map_heap(file: OwnedFd, half: usize) -> io::Result<Mapping> {
+/// Maps a neighbour's heap, in which the halves of its `threads` are said to begin at `half`.
+fn map_heap(file: OwnedFd, half: usize, threads: usize) -> io::Result<Mapping> {
     let mapping = Mapping::open(file)?;
-    let is_sound =
-        half >= HEADER_BYTES && half.is_multiple_of(8) && mapping.covers(half, HALF_BYTES);
+    let is_sound = half >= HEADER_BYTES
+        && half.is_multiple_of(8)
+        && mapping.covers(half, HALF_BYTES * threads);
     is_sound.then_some(mapping).ok_or(io::ErrorKind::InvalidData.into())
 }
 
 /// `None` at the end of the stream. An offer is sent in one piece, and so arrives in one. It is left in the socket, in case
 /// there is no room for its files yet.
 fn peek_offer(socket: &UnixStream) -> nix::Result<Option<(Offer, Vec<OwnedFd>)>> {
-    let (mut offer, mut space) =
-        (Offer::default(), [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))]);
+    let (mut offer, mut space) = (
+        Offer::default(),
+        [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2 + MOST_WORKERS))],
+    );
     let mut body = [IoSliceMut::new(bytemuck::bytes_of_mut(&mut offer))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
     let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;
@@ -289,7 +304,7 @@ pub fn exercise(input: &[u8]) -> io::Result<()> {
     let Some((offer, files)) = peek_offer(&receiver)? else { return Ok(()) };
     let bytes = File::from(file).metadata()?.len();
     for file in files {
-        map_heap(file, offer[2] as usize)?;
+        map_heap(file, offer[2] as usize, 1)?;
         assert!(offer[2] + HALF_BYTES as u64 <= bytes);
     }
     Ok(())

@@ -11,14 +11,14 @@ struct End {
 
 fn end(rank: Rank, incarnation: u32) -> End {
     let (heap, file) = SharedHeap::create(8).unwrap();
-    End { process: Process { rank, incarnation }, file, peers: Peers::new(rank, heap) }
+    End { process: Process { rank, incarnation }, file, peers: Peers::new(rank, 0, heap) }
 }
 
 fn connect(a: &mut End, b: &mut End) {
     let halves = [&a, &b].map(|end| end.peers.heap.reserve(HALF_BYTES).unwrap());
     let link = |to: &End, ours, theirs| Link {
         process: to.process,
-        mapping: Mapping::open(to.file.try_clone().unwrap()).unwrap(),
+        mapping: Mapping::open(to.file.try_clone().unwrap()).unwrap().into(),
         eventfd: File::create("/dev/null").unwrap(),
         ring_pair: RingPair::new(ours, theirs),
         reach: None,
@@ -99,7 +99,7 @@ fn a_replaced_process_keeps_its_loans_until_it_exits() {
 fn a_dead_neighbours_heap_is_unmapped_in_the_background() {
     let (mut a, mut b) = (end(0, 0), end(1, 0));
     connect(&mut a, &mut b);
-    let start = Header::Sleep.of(&b.peers.neighbours[0].lender.mapping).as_ptr().addr();
+    let start = Header::Sleep(0).of(&b.peers.neighbours[0].lender.mapping).as_ptr().addr();
     let (release, released) = std::sync::mpsc::channel::<()>();
     b.peers.unmapping.add(|| move || _ = released.recv());
     b.peers.disconnect(a.process, |_, _| {});
