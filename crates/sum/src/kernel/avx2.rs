@@ -61,6 +61,11 @@ fn add(sums: &mut Tile, terms: Tile, differences: &mut __m256) {
 #[target_feature(enable = "avx2,f16c")]
 fn load<T: Float>(input: &[u8], index: usize) -> Tile {
     let elements = input[2 * TILE * index..][..2 * TILE].as_chunks::<16>().0;
+    // The operand is often in another core's cache.
+    for line in 0..2 * TILE / 64 {
+        let ahead = 2 * (2 * BLOCK + TILE * index) + 64 * line;
+        _mm_prefetch::<_MM_HINT_T0>(input.as_ptr().wrapping_add(ahead).cast());
+    }
     let to_uppers: [u8; 32] =
         std::array::from_fn(|at| if at % 4 < 2 { 0x80 } else { (at / 4 * 2 + at % 2) as u8 });
     let mut tile = [_mm256_setzero_ps(); TILE / 8];
