@@ -32,6 +32,7 @@ use crate::message::{Message, MessageKind};
 use crate::processes::{ProcessStage, Processes};
 use crate::recent::Recent;
 use crate::unconfirmed::Unconfirmed;
+use crate::worker::Demand;
 use crate::{Completion, Config, Detour, Event, FailedRank, GroupId, Neighbours, Snapshot, Votes};
 
 /// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
@@ -299,7 +300,8 @@ impl Engine {
         self.has_work = false;
         let mut ended = Vec::new();
         for (&id, group) in &mut groups.active {
-            let mut budget = links.budget(&self.config, id);
+            let mut budget =
+                links.budget(&self.config, id, effects.orders.demand == Demand::Proven);
             let epoch = group.epoch();
             group.advance(&mut budget, self_test, effects);
             ended.extend((group.epoch() != epoch).then_some((id, group.epoch())));

@@ -36,7 +36,7 @@ impl Engine {
         Some(worker)
     }
 
-    /// Leaves the workers idle until the links have proved fast enough to need them. That must come
+    /// Leaves the workers idle, and packs partial sums, until the links have proved fast. That must come
     /// before any other input, and every rank of the job must do the same.
     pub fn reserve_workers(&mut self, now: Time) {
         self.effects.orders.demand = Demand::Unproven(now, 0);
@@ -76,11 +76,13 @@ impl Engine {
     /// Takes the jobs that have finished, and ends the requests whose buffers nothing touches any more.
     pub(super) fn collect_work(&mut self) {
         let Self { config, links, effects, .. } = self;
-        // The ranks of a server each send only a part of what they handle.
-        let ranks = config.layout().members_of(config.layout().server_of(config.rank)).len() as u64;
+        let ranks = config.layout().members_of(config.layout().server_of(config.rank)).len() as u32;
         let sent_bytes =
-            || links.multipath.carriers().iter().map(|it| it.counters().bytes_sent * ranks).sum();
-        effects.orders.demand.measure(effects.now, || (!links.is_link_bound()).then(sent_bytes));
+            || links.multipath.carriers().iter().map(|it| it.counters().bytes_sent).sum();
+        effects
+            .orders
+            .demand
+            .measure(effects.now, ranks, || (!links.is_link_bound()).then(sent_bytes));
         while let Some(finished) = self.effects.compute.poll(self.effects.now) {
             self.handle_finished(finished);
         }

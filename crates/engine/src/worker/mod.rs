@@ -140,7 +140,8 @@ impl Worker {
         let mut has_work = errands.copy(config.network.sizes().turn_bytes, effects);
         let mut news = Vec::from_iter(errands.poll().map(News::Fragments));
         for (&group, (epoch, dataflow)) in groups.iter_mut().filter(|it| !it.1.1.is_empty()) {
-            let mut budget = links.budget(config, group);
+            // Calls are dealt to workers only on fast links.
+            let mut budget = links.budget(config, group, true);
             dataflow.work(&mut budget, &mut context(epoch, effects));
             has_work |= budget.work_bytes == 0;
             while let Some(progress) = dataflow.poll_progress() {

@@ -444,7 +444,7 @@ impl Registration {
                 VerbsRails::default(),
             ),
         };
-        let (mut crew, workers) = (Crew::new(local_ranks.len() > 1), worker_routes.len());
+        let mut crew = Crew::new(local_ranks.len() > 1);
         for (thread, (sockets, route)) in (1..).zip(ports.workers.into_iter().zip(worker_routes)) {
             let heap = heap.sibling();
             let peers = (Peers::new(rank, thread, heap.clone()), eventfds[thread].clone());
@@ -456,7 +456,7 @@ impl Registration {
             crew.add(&mut engine, (sockets, heap), peers, inbox.clone(), !spin.is_zero())
                 .during("starting a worker's thread")?;
         }
-        if workers > 0 && network.has_wires {
+        if network.has_wires {
             engine.reserve_workers(now());
         }
         let (log, size) = (Log::new(rank, nics.clone()), settings.size);
