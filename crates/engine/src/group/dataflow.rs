@@ -22,6 +22,9 @@ use crate::message::{Label, MessageKind};
 
 /// What a piece that is only passed on or kept costs of a turn's budget.
 const HANDLING_BYTES: usize = 256;
+/// How much further a rank stages on fast links, so that no peer runs dry while the rank sends,
+/// receives or waits for a core.
+const FAST_STAGING_FACTOR: usize = 4;
 
 /// What has become of a share of a call.
 pub(crate) enum ShareProgress {
@@ -39,12 +42,12 @@ pub(crate) struct Budget {
     pub network_bytes: usize,
     /// Whether partial sums should spare the processor or the links.
     pub packing: Packing,
+    /// Whether processors are the limit, so that the local peers must never lack input.
+    pub has_fast_links: bool,
 }
 
 pub(crate) struct Dataflow {
     staging_bytes: usize,
-    /// Whether the local peers' processors are the limit, so that they must never lack input.
-    stages_first: bool,
     /// In the order of their numbers.
     runs: VecDeque<(u64, Box<Run>)>,
     /// The numbers below this have had their runs, or have none here.
@@ -66,7 +69,6 @@ impl Dataflow {
     pub fn new(network: &Network) -> Self {
         Self {
             staging_bytes: network.sizes().staging_bytes,
-            stages_first: network.sizes().processor_bound,
             runs: VecDeque::new(),
             planned: 1,
             early: BTreeMap::new(),
@@ -199,7 +201,12 @@ impl Dataflow {
             && let Some(index) = self.index_of(number)
         {
             // The next turn's budget counts what this sends.
-            let budget = &mut Budget { work_bytes: 0, network_bytes: 0, packing: Packing::Quick };
+            let budget = &mut Budget {
+                work_bytes: 0,
+                network_bytes: 0,
+                packing: Packing::Quick,
+                has_fast_links: false,
+            };
             self.finish(index, task, outcome.map(Some), budget, context);
             self.runnable.kind(number, &self.runs[index].1);
         }
@@ -219,7 +226,7 @@ impl Dataflow {
             let ready = |pace| Some((self.find_ready(pace, budget)?, pace));
             // To stage a lent input costs nothing, and lets the peers go on while this rank is not running.
             let is_lent = |&(index, _): &(usize, _)| self.runs[index].1.lent.is_some();
-            let first = ready(FlowClass::Stage).filter(|it| self.stages_first || is_lent(it));
+            let first = ready(FlowClass::Stage).filter(|it| budget.has_fast_links || is_lent(it));
             let Some((index, pace)) = first.or_else(|| PRIORITY.into_iter().find_map(ready)) else {
                 self.deferred.send_any(&mut budget.network_bytes, context);
                 break;
@@ -256,8 +263,9 @@ impl Dataflow {
         let index = self.index_of(self.runnable.first(pace)?)?;
         let run = &self.runs[index].1;
         let (task, has_inputs) = run.peek(pace)?;
+        let depth = if budget.has_fast_links { FAST_STAGING_FACTOR } else { 1 };
         let has_credit =
-            |peer| self.staged.get(peer).is_none_or(|&bytes| bytes < self.staging_bytes);
+            |peer| self.staged.get(peer).is_none_or(|&bytes| bytes < depth * self.staging_bytes);
         let allowed = match pace {
             FlowClass::Stage => task.to.iter().all(has_credit),
             FlowClass::Feed => budget.network_bytes > run.begun_bytes(),
@@ -285,7 +293,9 @@ impl Dataflow {
         let packing = match budget.packing {
             // A small call's time goes on its frames, and not on its arithmetic.
             Packing::Plain if run.terms.is_small => Packing::Quick,
-            _ if run.task(task).to[..] == [context.membership.me] => Packing::Plain,
+            _ if budget.has_fast_links && run.task(task).to[..] == [context.membership.me] => {
+                Packing::Plain
+            }
             packing => packing,
         };
         let outcome = match run.job(id, packing) {
