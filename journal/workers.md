@@ -61,7 +61,7 @@ no design can give back memory that is being read. Pieces are copies, so no NIC 
 
 ## What the seams do not cover yet
 
-- Sends and receives go through `Compute`, but use no worker. The answer to an offer that could not be read is copied by the processor, since only its memory is ever offered.
+- The answer to an offer that could not be read is copied by the processor, since only its memory is ever offered.
 - The simulator gives its ranks one NIC and no workers. The engine's own tests give them two NICs and two workers.
 - W multiplies a rank's flows, though not its windows.
 - Losses that a worker sees are not evidence for the monitors. They have the engine's share and their own probes.
@@ -73,7 +73,7 @@ no design can give back memory that is being read. Pieces are copies, so no NIC 
 - **Sockets.** A worker has a socket on every rail, whose ports its rank's contact names. One port for all threads, steered by `SO_REUSEPORT` and a filter, would spare the roster.
   But a NIC's receive offload merges datagrams that have the same ports, and would hand two workers' to one.
 - **One window for each NIC.** The threads' carriers on a NIC share the coupled window's controller. It takes all their acknowledgements, and each busy thread may use an equal part. No thread waits for its lock.
-- **Several ranks a host.** A worker reaches the same worker of a neighbour by `poll_local` and `handle_local`, which the engine's tests use. The driver needs a pair of rings for each worker, and workers' heaps that neighbours can map.
+- **Several ranks a host.** A worker reaches the same worker of a neighbour by `poll_local` and `handle_local`, over rings of its own ([several-ranks.md](several-ranks.md)).
 
 ## What each step gained
 

@@ -77,7 +77,9 @@ pub struct Settings {
     /// The largest packet to send in direct mode, if less than the interface's.
     pub mtu: Option<usize>,
     /// How many threads share a large collective, the engine's own included: 1 to 16, where each
-    /// server has one rank. The job has the least that any rank gives. By default that is the
+    /// rank has all its server's interfaces.
+    ///
+    /// The job has the least that any rank gives. By default that is the
     /// rank's share of its cores, up to 8, but 1 on the loopback interface or with a range of
     /// `ports`. Links of under about 3 Gbit/s are left to one thread.
     pub workers: Option<usize>,
