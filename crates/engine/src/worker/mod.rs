@@ -189,7 +189,10 @@ impl Worker {
 
     /// Whether it has a share of a call, or a result to copy.
     pub fn is_busy(&self) -> bool {
-        !self.committed.is_empty() || self.groups.values().any(|it| !it.1.is_empty())
+        !self.committed.is_empty()
+            || !self.errands.copies.is_empty()
+            || !self.links.multipath.is_drained()
+            || self.groups.values().any(|it| !it.1.is_empty())
     }
 
     /// When to run the loop again if no input comes; in the past if there is work now.
