@@ -8,7 +8,6 @@
 
 use crate::Malformed;
 use crate::block::{BLOCK, Word};
-use crate::layer::MAX_BYTES;
 
 const SPARSE: u8 = 0;
 const SHORT: u8 = 12;
@@ -28,9 +27,10 @@ pub fn sparse_bytes(words: usize) -> usize {
     2 + words * ENTRY_BYTES
 }
 
-/// Writes the first `elements` of `words`, whose others are +0, and returns the length.
+/// Writes the first `elements` of `words`, whose others are +0, and returns the length. `out` must
+/// have room for a long layer of a whole block.
 #[inline(always)]
-pub fn encode<W: Word>(words: &[W; BLOCK], elements: usize, out: &mut [u8; MAX_BYTES]) -> usize {
+pub fn encode<W: Word>(words: &[W; BLOCK], elements: usize, out: &mut [u8]) -> usize {
     let is_long = |word: W| !W::IS_SHORT && u32::of(word.value()).is_none();
     if count(words, |word| !word.is_zero()) <= MOST_ENTRIES.min(elements / 4) {
         return encode_sparse(words, |word| !word.is_zero(), out);

@@ -3,9 +3,9 @@
 
 use std::collections::VecDeque;
 
-use crate::compute::{Finished, Job};
+use super::orders::Fragments;
+use crate::compute::Job;
 use crate::effects::Effects;
-use crate::message::Message;
 
 /// A shorter message would spend longer in passing between threads than it saves.
 pub(crate) const LEAST_SHARED_BYTES: usize = 1 << 20;
@@ -17,13 +17,6 @@ pub(crate) fn worker_for(fragment: usize, bytes: usize, workers: usize) -> Optio
     (fragment / RUN_FRAGMENTS % (1 + workers))
         .checked_sub(1)
         .filter(|_| bytes >= LEAST_SHARED_BYTES)
-}
-
-/// What the engine has yet to be given.
-#[derive(Default)]
-pub(crate) struct Fragments {
-    pub copied: Vec<Finished>,
-    pub arrived: Vec<Message>,
 }
 
 #[derive(Default)]

@@ -21,9 +21,9 @@ use graywire_wire::{Key, Rank, Time};
 
 pub(crate) use self::demand::Demand;
 use self::errands::Errands;
-pub(crate) use self::errands::{Fragments, LEAST_SHARED_BYTES, worker_for};
+pub(crate) use self::errands::{LEAST_SHARED_BYTES, worker_for};
 use self::orders::Totals;
-pub(crate) use self::orders::{Command, Epoch, News, Orders, Share};
+pub(crate) use self::orders::{Command, Epoch, Fragments, News, Orders, Share};
 pub use self::orders::{Order, Report};
 use crate::compute::{Claim, Compute, Processor, Purpose};
 use crate::effects::Effects;

@@ -8,9 +8,9 @@ use graywire_topology::EndpointId;
 use graywire_transport::Counters;
 use graywire_wire::{Rank, Time};
 
-use super::{Demand, Fragments};
+use super::Demand;
 use crate::GroupId;
-use crate::compute::Job;
+use crate::compute::{Finished, Job};
 use crate::group::{Bandwidths, Membership, Terms};
 use crate::loan::{Claim, Pieces};
 use crate::message::Message;
@@ -34,6 +34,13 @@ pub(crate) enum News {
         outcome: Result<Pieces, Member>,
     },
     Fragments(Fragments),
+}
+
+/// What a worker has done for long messages.
+#[derive(Default)]
+pub(crate) struct Fragments {
+    pub copied: Vec<Finished>,
+    pub arrived: Vec<Message>,
 }
 
 pub(crate) enum Command {
