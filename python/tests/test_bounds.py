@@ -375,12 +375,13 @@ def test_the_start_while_pytorchs_store_is_paused(job):
 
 
 def test_the_start_while_pytorchs_store_is_slow():
-    """It answers each question within the 2 s that it is given, and rank 0 has several."""
+    """It answers each question within the 2 s that it is given, and rank 0 has a dozen."""
 
-    class Slow(dist.HashStore):
-        def compare_set(self, *arguments):
-            time.sleep(0.5)
-            return super().compare_set(*arguments)
+    class Slow:
+        store = dist.HashStore()
+
+        def __getattr__(self, name):
+            return lambda *arguments: time.sleep(0.5) or getattr(self.store, name)(*arguments)
 
     check("the meeting", DEADLINE_S, Rendezvous, Slow(), 0, 100, DEADLINE, Scope("slow", False))
 

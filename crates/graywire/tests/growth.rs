@@ -31,7 +31,7 @@ fn run(size: usize, first: Option<usize>, body: impl FnOnce(Communicator)) -> Op
     store?.census()
 }
 
-/// If every rank fetched the roster, a rank would cost 4, 6 and 10 KB at these sizes.
+/// If every rank connected to the store, each would cost it 3, 5 and 11 KB at these sizes.
 #[test]
 fn the_stores_bytes_grow_no_faster_than_the_job() {
     for size in [72, 144, 288] {

@@ -1,7 +1,8 @@
 //! A whole job's start at the embedded store: `benchmarks/machines/dials 2048` runs this behind a
 //! slow queue.
 //!
-//! The clients begin a second before the store does. Each makes a claim, and waits for a roster.
+//! The clients, eight to a server, begin a second before the store does. Each makes a claim, and
+//! waits for a roster.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -28,7 +29,8 @@ fn main() {
     let clients = std::env::args().find_map(|word| word.parse().ok()).unwrap_or(1024_usize);
     let (address, dials_before) = (common::free_address(), dials());
     let join = |rank: usize| {
-        let (access, sources) = (Access { clients, ..Access::new(KEY) }, Arc::new(|_| Vec::new()));
+        let (access, sources) =
+            (Access { clients, ..common::access(rank as u32) }, Arc::new(|_| Vec::new()));
         let client = Client::connect_from(&address.to_string(), access, sources, Box::new(drop))?;
         client.claim(&format!("rank/{rank}"), &CONTACT, FOREVER)?;
         if rank == 0 {

@@ -3,19 +3,13 @@
 mod common;
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use common::{Embedded, Etcd, FOREVER, KEY, Member, Relay, Store, eventually};
-use graywire_store::{Access, Branch, Error, Notice, Position};
+use common::{Embedded, Etcd, FOREVER, KEY, Member, Relay, Store, access, eventually};
+use graywire_store::{Access, Error, Notice, Position};
 use graywire_wire::Audience;
-
-fn access(rank: u32) -> Access {
-    let listen = Arc::new(|| Ok(vec![TcpListener::bind("127.0.0.1:0")?]));
-    let branch = Some(Branch { rank, server: (rank / 8).into(), listen });
-    Access { clients: 4096, branch, ..Access::new(KEY) }
-}
 
 fn rank(address: &str, rank: u32) -> Member {
     Member::keep_with(address, "run", access(rank))

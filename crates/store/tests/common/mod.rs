@@ -11,7 +11,7 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use graywire_store::{Access, Client, Notice, Options, Server};
+use graywire_store::{Access, Branch, Client, Notice, Options, Server};
 use graywire_wire::Key;
 use tempfile::TempDir;
 
@@ -238,6 +238,13 @@ impl Drop for Etcd {
     fn drop(&mut self) {
         (0..self.processes.len()).for_each(|member| self.kill(member));
     }
+}
+
+/// That of a rank among 512 servers of 8.
+pub fn access(rank: u32) -> Access {
+    let listen = Arc::new(|| Ok(vec![TcpListener::bind("127.0.0.1:0")?]));
+    let branch = Some(Branch { rank, server: (rank / 8).into(), listen });
+    Access { clients: 4096, branch, ..Access::new(KEY) }
 }
 
 type Log = Vec<(Vec<u8>, Instant)>;
