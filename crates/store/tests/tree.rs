@@ -7,7 +7,7 @@ use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use common::{Embedded, Etcd, FOREVER, KEY, Member, Relay, Store, access, eventually};
+use common::{Embedded, Etcd, FOREVER, Member, Relay, Store, access, eventually};
 use graywire_store::{Access, Error, Notice, Position};
 use graywire_wire::Audience;
 

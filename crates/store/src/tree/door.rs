@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use graywire_wire::Key;
 use tokio::net::{UnixListener, UnixStream};
-use tokio::time::timeout;
 
+use super::patience::within;
 use crate::backend::Backend;
-use crate::backoff::jittered;
 use crate::embedded::{EmbeddedConnection, Listener, Post, PostSlot};
 use crate::seal::derive;
 
@@ -28,7 +27,11 @@ impl Doors {
     }
 
     /// A gateway that can reach the store, or `None` if this process is to do that.
-    pub async fn find(&self, may_serve: bool, patience: Duration) -> Option<EmbeddedConnection> {
+    pub async fn find(
+        &self,
+        may_serve: bool,
+        mut patience: Duration,
+    ) -> Option<EmbeddedConnection> {
         let (mut number, mut has_failed) = (0_u64, false);
         while self.post.borrow().is_none() {
             let name =
@@ -41,14 +44,16 @@ impl Doors {
                     break;
                 }
             }
-            match timeout(patience, self.knock(&name)).await {
+            match within(&mut patience, self.knock(&name)).await {
                 // A gateway that runs has the same network as this process, and is left to search.
-                Ok(Ok(gateway)) => match timeout(jittered(2 * patience), gateway.ping()).await {
-                    Ok(Ok(_)) => return Some(gateway),
-                    _ => has_failed = false,
+                Ok(gateway) => match within(&mut patience, gateway.ping()).await {
+                    Ok(_) => return Some(gateway),
+                    Err(_) => has_failed = false,
                 },
                 // The holder may just have ended, and the name is then free.
-                Ok(Err(_)) if !has_failed => has_failed = true,
+                Err(error) if error.kind() != ErrorKind::TimedOut && !has_failed => {
+                    has_failed = true
+                }
                 _ => (number, has_failed) = (number + 1, false),
             }
         }

@@ -9,6 +9,7 @@
 //! on a post's having only one holder: two merely cost another connection.
 
 mod door;
+mod patience;
 mod seat;
 
 use std::cell::Cell;

@@ -14,16 +14,13 @@ use futures_util::future::select_ok;
 use graywire_wire::Key;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use super::patience::within;
 use crate::audience::Readers;
 use crate::backend::{Backend, Cursor, Purpose, StoreEntry};
-use crate::backoff::jittered;
 use crate::embedded::{EmbeddedConnection, Listener, Post, PostSlot, random};
 use crate::seal::{Keyspace, derive};
-
-/// What the wait for an answer doubles up to.
-const MOST_PATIENCE: Duration = Duration::from_secs(4);
 
 /// Opens a listener on each of the addresses at which other servers can reach this process.
 pub type Listen = Arc<dyn Fn() -> io::Result<Vec<TcpListener>> + Send + Sync>;
@@ -120,14 +117,6 @@ impl Seats {
         let value = directory.open(name, &entry.value).unwrap_or_default();
         Some((name.strip_prefix(&self.prefix)?.parse().ok()?, postcard::from_bytes(&value).ok()))
     }
-}
-
-async fn within<T>(
-    patience: &mut Duration,
-    request: impl Future<Output = io::Result<T>>,
-) -> io::Result<T> {
-    let answer = timeout(jittered(2 * *patience), request).await;
-    answer.inspect_err(|_| *patience = MOST_PATIENCE.min(2 * *patience))?
 }
 
 /// Tries a head's addresses, begun one after another within `span`, until one leads to the store.
