@@ -26,6 +26,9 @@ Real ranks on one machine, from the start through one step to the exit. The tree
 | The store's KB, with every rank connected | 236 | 776 | 3,124 |
 | With the tree (two runs) | 93, 122 | 182, 270 | 526, 577 |
 
+On 16 machines of 8 cores, 128 servers of 8 started in 0.6 s, with 2.2 MB through the store, and had a good step 0.8 s after a lost server's restart. 512 servers started in 2.2, 2.6, 3.3, 3.8 and 5.3 s.
+The store carried 15, 23, 16, 17 and 45 MB, which includes the failures that followed: in every job the first steps failed with no fault, and two did not settle. Two restarts took 3.8 and 4.3 s to a good step.
+
 Clients alone, behind a queue (`benchmarks/machines/dials`), on three virtual cores that lost up to half their time to other guests:
 
 | Clients; packets a second | Every client connected | The tree | With patience that doubles at the doors too |
