@@ -40,6 +40,9 @@ struct Round {
     lost: u32,
     /// The least that any frame queued, which leaves out bursts and jitter, as in CoDel (RFC 8289).
     queueing: Option<Duration>,
+    /// The queueing of all its acknowledgements, added up, and how many those were.
+    total_queueing: Duration,
+    samples: u32,
     was_limited: bool,
 }
 
@@ -86,6 +89,8 @@ impl Throttle {
         let Feedback { queueing, target, .. } = *feedback;
         let round = &mut self.round;
         round.queueing = Some(round.queueing.map_or(queueing, |least| least.min(queueing)));
+        round.total_queueing += queueing;
+        round.samples = round.samples.saturating_add(1);
         round.was_limited |= feedback.is_limited;
         let has_ended = feedback.sent >= round.began;
         if has_ended {
@@ -93,7 +98,7 @@ impl Throttle {
             self.end_round(&round, feedback, limit, frame);
         }
         if feedback.lost > 0 && self.round.lost == 0 && !self.has_marks {
-            self.scale(self.factor_for(target / 4, feedback).clamp(BETA, 1.0));
+            self.scale(factor_for([self.queueing, target / 4], feedback).clamp(BETA, 1.0));
         }
         self.round.frames += feedback.frames;
         self.round.lost += feedback.lost;
@@ -122,10 +127,13 @@ impl Throttle {
         let queueing = round.queueing.unwrap_or_default();
         let is_falling = queueing < std::mem::replace(&mut self.queueing, queueing) / 8 * 7;
         // Half of the way to a queue somewhat under `longest`, since the answer takes a round trip to show.
-        let aim = |longest: Duration| {
-            self.part * (1.0 + self.factor_for(longest / 4 * 3, feedback)) / 2.0
+        let aim = |present: Duration, longest: Duration| {
+            self.part * (1.0 + factor_for([present, longest / 4 * 3], feedback)) / 2.0
         };
-        let (higher, lower) = (aim(feedback.target), aim(limit));
+        // The least queueing shows that a queue stands. But a collective's flows stop and start,
+        // so only the mean shows how long the queue is.
+        let mean = round.total_queueing / round.samples.max(1);
+        let (higher, lower) = (aim(queueing, feedback.target), aim(mean, limit));
         // With a cut to `BETA`, this much a round trip is as aggressive as Reno (RFC 9438, section 4.3).
         let increase = frame * 3.0 * (1.0 - BETA) / (1.0 + BETA);
         let (phase, part) = match (self.phase, queueing > limit) {
@@ -142,7 +150,8 @@ impl Throttle {
                 Phase::Competing,
                 self.part + increase * (1.0 + f32::from(self.lossless_rounds.min(64)) / 3.0),
             ),
-            (Phase::Draining(3.., before), true) if !is_falling => {
+            // A queue that comes and goes with this sender's own bursts is not another's.
+            (Phase::Draining(3.., before), true) if !is_falling && 2 * queueing > mean => {
                 self.part = before;
                 (Phase::Competing, before)
             }
@@ -158,10 +167,10 @@ impl Throttle {
             self.scale(factor);
         }
     }
+}
 
-    /// The factor by which windows must change for the standing queue to become `queueing`.
-    fn factor_for(&self, queueing: Duration, feedback: &Feedback) -> f32 {
-        let now = (feedback.length + self.queueing).max(Duration::from_nanos(1));
-        (feedback.length + queueing).div_duration_f32(now).min(2.0)
-    }
+/// The factor by which windows must change for the `present` queueing to become what is `wanted`.
+fn factor_for([present, wanted]: [Duration; 2], feedback: &Feedback) -> f32 {
+    let now = (feedback.length + present).max(Duration::from_nanos(1));
+    (feedback.length + wanted).div_duration_f32(now).min(2.0)
 }
