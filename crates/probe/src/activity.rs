@@ -24,8 +24,6 @@ const MOST_OWED: u32 = 96;
 const LONGEST_WAIT: Duration = Duration::from_millis(40);
 /// A process whose timers are this late on average has no processor time to spare.
 const CROWDED: Duration = Duration::from_micros(500);
-/// A loss is outweighed by this many frames, so that losses add up only above 0.25%.
-const FRAMES_PER_LOSS: u64 = 400;
 
 /// When trains of probes look for a loss that nothing has reported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,8 +54,6 @@ pub(crate) struct Activity {
     unspent: [u64; 2],
     /// The time up to which the link has carried as many frames as it should.
     covered_until: Time,
-    /// Page's CUSUM of the transport's losses, in frames.
-    losses: u64,
     rationed_until: Time,
     /// When the link was last free of payload, and a moving average of how late this process wakes.
     free_at: Time,
@@ -134,7 +130,6 @@ impl Activity {
         if frames > 0 {
             self.payload_at = now;
             self.unspent[0] += frames;
-            self.losses = self.losses.saturating_sub(frames / 2);
         }
         frames
     }
@@ -143,7 +138,6 @@ impl Activity {
     pub fn note_received(&mut self, now: Time, is_first: bool) {
         self.payload_at = now;
         self.unspent[1] += u64::from(is_first);
-        self.losses = self.losses.saturating_sub(1);
     }
 
     /// Notes payload that is in no frame, of which so many `packets` would have had their loss reported.
@@ -163,18 +157,6 @@ impl Activity {
 
     pub fn note_probes(&mut self, probes: usize) {
         self.covered_until = self.covered_until + FRAME_INTERVAL * probes as u32;
-    }
-
-    /// Notes that the transport has lost frames, and says whether it keeps losing them.
-    pub fn note_loss(&mut self, frames: u32) -> bool {
-        self.losses =
-            (self.losses + u64::from(frames.min(2)) * FRAMES_PER_LOSS).min(8 * FRAMES_PER_LOSS);
-        self.losses > 4 * FRAMES_PER_LOSS
-    }
-
-    /// Whether the transport loses far more than a sound link may.
-    pub fn is_losing_heavily(&self) -> bool {
-        self.losses > 6 * FRAMES_PER_LOSS
     }
 
     /// Whether a report of loss may open a test.

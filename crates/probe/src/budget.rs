@@ -26,10 +26,21 @@ pub(crate) enum Share {
     Unused,
 }
 
+/// Which tests may hurry when the bucket runs low.
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    High,
+    Usual,
+    Low,
+}
+
 pub(crate) struct Budget {
     /// What a probe of each size takes.
     pub costs: [Duration; 2],
     is_measured: bool,
+    has_timed_full: bool,
+    /// How many small probes have the bytes of a full one.
+    small_in_full: u32,
     spent: Duration,
     refilled_at: Time,
     share: f32,
@@ -42,6 +53,8 @@ impl Budget {
         Self {
             costs: rate.map_or([LEAST_COST, 2 * LEAST_COST], on_wire),
             is_measured: rate.is_none(),
+            has_timed_full: false,
+            small_in_full: (full_bytes / SMALL_BYTES) as u32,
             spent: Duration::ZERO,
             refilled_at: Time::ZERO,
             share: 0.0,
@@ -51,9 +64,13 @@ impl Budget {
 
     /// Takes the spacing of a train's echoes. A wait for a core only ever adds to it, so the estimate is a lower quartile.
     pub fn measure(&mut self, size: Size, spacing: Duration) {
+        let by_bytes = self.costs[Size::Small as usize] * self.small_in_full;
         let cost = &mut self.costs[size as usize];
+        // A slow wire takes far longer over a large probe than was guessed.
+        let is_first = size == Size::Full && !std::mem::replace(&mut self.has_timed_full, true);
         if self.is_measured {
-            *cost = spacing.clamp(*cost * 13 / 16, *cost * 17 / 16).max(LEAST_COST);
+            let most = if is_first { by_bytes.max(*cost) } else { *cost * 17 / 16 };
+            *cost = spacing.clamp(*cost * 13 / 16, most).max(LEAST_COST);
         }
     }
 
@@ -93,9 +110,15 @@ impl Budget {
         part.clamp(0.0, 0.8) * self.share * interval.div_duration_f32(cost)
     }
 
-    /// Whether a test may hurry. The second half of the bucket is kept for those that are `preferred`.
-    pub fn allows_test(&self, preferred: bool) -> bool {
-        self.spent < if preferred { BURST } else { BURST / 2 }
+    /// Whether a test may hurry. Each priority leaves half of its part to those above.
+    pub fn allows_test(&self, priority: Priority) -> bool {
+        self.spent < BURST / (1 << priority as u32)
+    }
+
+    /// The fewest probes that take as long as `most` would on a fast path, and so are worth a wake-up.
+    pub fn worthwhile(&self, most: usize) -> usize {
+        let share = LEAST_COST.div_duration_f32(self.costs[Size::Small as usize]);
+        (most as f32 * share.min(1.0)) as usize
     }
 
     /// Pays for `probes`, and returns the time that they take.

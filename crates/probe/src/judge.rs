@@ -152,7 +152,8 @@ impl Judge {
     pub fn next_target(&self, size: Size, is_ready: impl Fn(&Session) -> bool) -> Option<usize> {
         let (test, rates) = self.furthest(size)?;
         // One that has lost enough, but only in late trains, may be borne out by the others.
-        let next = |rates| test.next_target(rates, |target| is_ready(&self.sessions[target]));
+        let awaited = |target: usize| self.sessions[target].awaited(size);
+        let next = |rates| test.next_target(rates, |it| is_ready(&self.sessions[it]), awaited);
         next(if test.undecided(rates.however_late()) > 0 { rates.however_late() } else { rates })
     }
 
@@ -181,6 +182,24 @@ impl Judge {
         let closed: Vec<_> =
             self.kinds(size, direction).filter(|&kind| self.tests[kind].is_none()).collect();
         closed.into_iter().filter(|&kind| self.open_kind(now, kind)).count() > 0
+    }
+
+    /// Has the tests of large frames hurry, if many are lost with several servers. Says whether they are.
+    pub fn direct(&mut self, now: Time) -> bool {
+        let losers = self.sessions.iter().filter(|it| it.needs_ballast(now));
+        let is_blamed = self.traffic.blames_link() || self.is_in_service() && losers.count() > 1;
+        for kind in self.kinds(Size::Full, Direction::Both) {
+            self.tests[kind].iter_mut().for_each(|test| test.is_directed |= is_blamed);
+        }
+        is_blamed
+    }
+
+    /// Whether this link has been blamed since the tests of `size` were opened, with no full queue
+    /// or recent false alarm to cast doubt on that.
+    pub fn is_directed(&self, now: Time, size: Size) -> bool {
+        self.open_tests(size).any(|(_, test, _)| test.is_directed)
+            && !self.sessions.iter().any(|it| it.is_congested(now))
+            && (!self.is_routine(now, size) || self.sessions.iter().any(|it| it.needs_ballast(now)))
     }
 
     /// Learns that the open tests are only a check after a rest.
@@ -274,6 +293,11 @@ impl Judge {
             }
             if test.has_lost() {
                 self.strict_until[kind / 2] = now + FALSE_ALARM_MEMORY;
+            }
+            if let (Some(delay), Some(Some(large))) =
+                (test.clean_delay(), self.tests.get_mut(kind + 2))
+            {
+                large.cleared_delay = delay;
             }
             (self.tests[kind], self.owed[kind]) = (None, false);
             self.traffic.clear(kind % 2);

@@ -14,6 +14,7 @@ use graywire_wire::Time;
 
 use crate::session::Counts;
 use crate::siblings::{LIGHT_LOSS, Siblings};
+use crate::targets::TARGETS;
 
 /// A link that loses no more than this is left alone, and one that loses `EXCESS` more is not.
 pub(crate) const TOLERATED: f32 = 0.001;
@@ -24,6 +25,10 @@ const TO_FAIL: f32 = 9.0;
 /// A link that loses a little is tested again and again, and each test is a chance of error. The first after a clean
 /// spell is only one chance, so it may take more of the risk (alpha spending: Lan and DeMets, 1983): about one in 700.
 const TO_FAIL_FIRST: f32 = 6.0;
+/// By how much the probes on their way to a reflector should overshoot its part, to allow for luck.
+const SPARE: f32 = 2.5;
+/// A ratio rises in steps, and so passes its bound by about this much. A sum does that only once.
+const OVERSHOOT: f32 = 0.5;
 /// For how long a reflector's decision stands while the others make theirs.
 const DECISION_STANDS: Duration = Duration::from_millis(500);
 /// The ratio at which a test is worth hurrying for, if a loss is a surprise and if it is not.
@@ -75,6 +80,11 @@ impl Hypotheses {
         Self { prompt: Duration::MAX, ..self }
     }
 
+    /// What one probe on a lossy link adds to the ratio, on average.
+    fn drift(self) -> f32 {
+        self.log_ratio(Counts { probes: 1.0, lost: self.lossy, runs: 0.0 })
+    }
+
     /// A run of losses is one event, so the evidence is divided by the runs' mean length.
     fn log_ratio(self, Counts { probes, lost, runs }: Counts) -> f32 {
         let ratio = lost * (self.lossy / self.sound).ln() - probes * (self.lossy - self.sound);
@@ -87,6 +97,8 @@ impl Hypotheses {
 struct Evidence {
     all: Counts,
     prompt: Counts,
+    /// The delays of all of the probes, added up.
+    probe_seconds: f32,
     /// The least delay of a train that lost a probe.
     loss_delay: Option<Duration>,
     /// What `all` was when it said most against the link. Wald's test ends when it reaches its bound, so the trains that
@@ -111,6 +123,10 @@ pub(crate) struct SequentialTest {
     pub owed_probes: f32,
     /// Whether no loss has led to it or been found by it, so that its pass is no false alarm.
     pub is_precaution: bool,
+    /// Whether payload has blamed the link. That outlasts the losses, which smaller frames may end.
+    pub is_directed: bool,
+    /// The delay at which small probes have passed meanwhile. A managed queue would have dropped those too.
+    pub cleared_delay: Duration,
 }
 
 impl SequentialTest {
@@ -124,6 +140,8 @@ impl SequentialTest {
             asked_at: None,
             owed_probes: 0.0,
             is_precaution: false,
+            is_directed: false,
+            cleared_delay: Duration::ZERO,
         }
     }
 
@@ -153,6 +171,7 @@ impl SequentialTest {
         self.is_precaution &= counts.lost == 0.0;
         for (_, it) in self.targets.iter_mut().filter(|it| it.0 == target) {
             it.all += counts;
+            it.probe_seconds += counts.probes * delay.as_secs_f32();
             if counts.lost > 0.0 {
                 self.lost_at = now;
                 it.loss_delay = Some(it.loss_delay.map_or(delay, |least| least.min(delay)));
@@ -182,16 +201,33 @@ impl SequentialTest {
     }
 
     /// Of the reflectors that are `ready` and undecided, the one that is nearest to passing. One that is far behind
-    /// the nearest would only repeat its work.
+    /// the nearest would only repeat its work. Once a loss is likely, the probes that are `awaited`
+    /// count as if they bore that out, so that every reflector decides in the same round trip.
     pub fn next_target(
         &self,
         rates: Hypotheses,
         is_ready: impl Fn(usize) -> bool,
+        awaited: impl Fn(usize) -> usize,
     ) -> Option<usize> {
         let least = self.ratios(rates).map(|it| it.1).fold(f32::MAX, f32::min);
         let most = if least < -1.5 { least + 1.0 } else { self.part(rates) };
         let wanted = self.ratios(rates).filter(|&(it, ratio)| ratio < most && is_ready(it));
+        let is_likely = !rates.expects_loss && self.has_lost();
+        let wanted = wanted.filter_map(|(it, ratio)| {
+            let change = rates.drift() * awaited(it) as f32;
+            match is_likely {
+                true => Some((it, ratio + change)).filter(|it| it.1 < self.part(rates) + SPARE),
+                false => Some((it, ratio)).filter(|_| change < TO_PASS),
+            }
+        });
         wanted.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(target, _)| target)
+    }
+
+    /// The mean delay that its probes met, if none was lost.
+    pub fn clean_delay(&self) -> Option<Duration> {
+        let probes: f32 = self.targets.iter().map(|it| it.1.all.probes).sum();
+        let seconds: f32 = self.targets.iter().map(|it| it.1.probe_seconds).sum();
+        Duration::try_from_secs_f32(seconds / probes).ok().filter(|_| !self.has_lost())
     }
 
     /// How many reflectors have yet to say that the link is lossy.
@@ -240,8 +276,21 @@ impl SequentialTest {
         let mut all = Counts::default();
         self.targets.iter().for_each(|it| all += it.1.all);
         let has_failed = now - self.lost_at <= DECISION_STANDS
-            && self.ratios(rates).all(|(_, ratio)| ratio >= self.part(rates));
+            && (self.undecided(rates) == 0 || self.has_failed_jointly(rates));
         has_failed.then(|| (all.lost / all.probes * 1e6) as u32)
+    }
+
+    /// Whether the reflectors have shown enough between them, so that the luckiest need not be waited
+    /// for. All must have lost probes, and the one that has lost most must not be needed.
+    fn has_failed_jointly(&self, rates: Hypotheses) -> bool {
+        let (sum, most) = (self.ratios(rates))
+            .fold((0.0, f32::MIN), |(sum, most), (_, it)| (sum + it, most.max(it)));
+        let parts = |count: usize| count as f32 * (self.part(rates) + OVERSHOOT) - OVERSHOOT;
+        self.targets.len() == TARGETS
+            && !rates.expects_loss
+            && self.targets.iter().all(|it| it.1.all.runs >= 2.0)
+            && sum >= parts(TARGETS)
+            && sum - most >= parts(TARGETS - 1)
     }
 
     /// What each reflector must show. Congestion opens test after test, so only the first has credit. Among links that
@@ -253,7 +302,8 @@ impl SequentialTest {
     }
 
     fn ratios(&self, rates: Hypotheses) -> impl Iterator<Item = (usize, f32)> {
-        let lost_promptly = move |it: &Evidence| it.loss_delay.is_some_and(|it| it <= rates.prompt);
+        let prompt = rates.prompt.max(2 * self.cleared_delay);
+        let lost_promptly = move |it: &Evidence| it.loss_delay.is_some_and(|it| it <= prompt);
         let prompt_losers = self.targets.iter().filter(|it| lost_promptly(&it.1)).count();
         self.targets.iter().map(move |&(target, ref it @ Evidence { all, worst, .. })| {
             let ratio = Some(rates.log_ratio(worst)).filter(|&it| it >= self.part(rates));

@@ -10,19 +10,28 @@
 //! wire's losses are independent of delay and a queue's are not (Cen, Cosman and Voelker, 2003).
 //! A queue may be shorter than a long path's jitter, so *empty* also means far below the delay at which trains overflow,
 //! as in their Spike scheme.
+//!
+//! A busy link's queues are never empty, and a wire that loses many large frames looks like a full
+//! queue that counts bytes. So while only large probes are lost, each goes amid *ballast*: small
+//! ones of three times its bytes. A queue that refuses the large one would soon refuse some of those.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use graywire_wire::{Direction, Rank, Time};
 
-use crate::signal::{Echo, Size, WAYS, covers};
+use crate::signal::{BALLAST_PARTS, Echo, Size, WAYS, covers};
 use crate::stalls::Stalls;
 
 const MS: Duration = Duration::from_millis(1);
 /// The length of a train of small probes, and of one on a congested path.
 pub(crate) const LONG_TRAIN: usize = 64;
 pub(crate) const SHORT_TRAIN: usize = 8;
+/// The length of a train that is all ballast but for one large probe in its middle.
+pub(crate) const BALLASTED_TRAIN: usize = 3 * BALLAST_PARTS + 1;
+/// A full queue spares the ballast up to half of the time, so this many losses amid it do not count.
+const SPARED: u32 = 4;
 /// A long train has met a full queue, or a fault that short trains will soon show, if it loses over one probe in
 /// `CROWD` (and over `RUN`, if they are small), or a run of `RUN` at its end or after a delay.
 const CROWD: usize = 6;
@@ -71,6 +80,27 @@ struct Train {
 }
 
 impl Train {
+    fn is_ballasted(&self) -> bool {
+        (self.size, self.replies.len()) == (Size::Full, BALLASTED_TRAIN)
+    }
+
+    /// The numbers of the probes at `places`, each with when it was overtaken.
+    fn missing(&self, now: Time, places: Range<usize>) -> impl Iterator<Item = (u32, Time)> {
+        let overtaken_at = self.overtaken_at.unwrap_or(now);
+        places.map(move |place| (self.first.wrapping_add(place as u32), overtaken_at))
+    }
+
+    /// Whether it has lost none but probes of full size.
+    fn spares_small(&self) -> bool {
+        let length = self.replies.len();
+        let large = match self.size {
+            Size::Small => 0..0,
+            Size::Full if self.is_ballasted() => length / 2..length / 2 + 1,
+            Size::Full => 1..length - 1,
+        };
+        self.replies.iter().enumerate().all(|(place, it)| it.is_some() || large.contains(&place))
+    }
+
     /// Whether its losses are many, short and spread from its first half on, as a wire's are and a full queue's are not.
     fn has_scattered_losses(&self) -> bool {
         let (length, lost) =
@@ -80,6 +110,15 @@ impl Train {
             && 5 * lost < 8 * runs
             && 3 * lost <= length
             && self.replies[..length / 2].iter().any(Option::is_none)
+    }
+}
+
+/// As many full frames as weigh what a train does, leaving out its small probes.
+pub(crate) fn full_frames(size: Size, length: usize) -> usize {
+    match (size, length) {
+        (Size::Small, _) => 0,
+        (Size::Full, BALLASTED_TRAIN) => 1 + length / BALLAST_PARTS,
+        (Size::Full, _) => length.saturating_sub(2),
     }
 }
 
@@ -136,6 +175,8 @@ pub(crate) struct Session {
     pub is_bystander: bool,
     /// When it last said that its own link had been cleared on the way up.
     pub cleared_at: Time,
+    /// How long the NIC's probes may stand in queues.
+    pub queueing: Duration,
     queues_mark: bool,
     next_number: u32,
     trains: VecDeque<Train>,
@@ -147,6 +188,8 @@ pub(crate) struct Session {
     /// The least round trip in this period and the last, and when this one began.
     base: ([Duration; 2], Time),
     congested_until: Time,
+    /// If no small probe has been lost in that spell, how many large ones have been amid ballast.
+    lone_losses: Option<u32>,
     /// The last probe that was missing from the train which began that.
     crowded_out: Option<u32>,
     /// A moving average of the delay at which short trains have lost several probes, in this spell of congestion.
@@ -168,6 +211,7 @@ impl Session {
             is_last_resort: false,
             is_bystander: false,
             cleared_at: Time::ZERO,
+            queueing: Duration::ZERO,
             queues_mark,
             next_number: 0,
             trains: VecDeque::new(),
@@ -176,6 +220,7 @@ impl Session {
             heard: 0,
             base: ([Duration::MAX; 2], Time::ZERO),
             congested_until: Time::ZERO,
+            lone_losses: None,
             crowded_out: None,
             overflow_delay: None,
             large_time: Duration::MAX,
@@ -192,11 +237,17 @@ impl Session {
     }
 
     pub fn is_mute(&self, now: Time) -> bool {
-        self.owed_since.is_some_and(|since| now - since > MUTE_AFTER + self.base_round_trip())
+        let round_trip = self.base_round_trip() + self.queueing;
+        self.owed_since.is_some_and(|since| now - since > MUTE_AFTER + round_trip)
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until
+        now < self.congested_until && self.lone_losses.is_none()
+    }
+
+    /// Whether the only sign of congestion is that many large probes are lost.
+    pub fn needs_ballast(&self, now: Time) -> bool {
+        now < self.congested_until && self.lone_losses.is_some()
     }
 
     /// How many trains are on their way. Those that are long overdue are taken to have left the network.
@@ -204,6 +255,17 @@ impl Session {
         let since = now - (20 * MS + 2 * self.base_round_trip());
         let unanswered = |it: &&Train| it.overtaken_at.is_none() && it.sent_at >= since;
         self.trains.iter().rev().take_while(unanswered).count()
+    }
+
+    /// How many full frames are on their way, however late.
+    pub fn frames_in_flight(&self) -> usize {
+        let unanswered = self.trains.iter().rev().take_while(|it| it.overtaken_at.is_none());
+        unanswered.map(|it| full_frames(it.size, it.replies.len())).sum()
+    }
+
+    /// How many probes have yet to be weighed, in trains of `size`.
+    pub fn awaited(&self, size: Size) -> usize {
+        self.trains.iter().filter(|it| it.size == size).map(|it| it.replies.len() - 1).sum()
     }
 
     /// Notes a train of `length` probes, and returns the number of the first.
@@ -332,6 +394,7 @@ impl Session {
     /// What the oldest train showed, once that is known. `costs` are the times that a probe of each size takes.
     pub fn poll_outcome(&mut self, now: Time, costs: [Duration; 2]) -> Option<Outcome> {
         let train = (self.next_outcome() <= now).then(|| self.trains.pop_front())??;
+        self.missing.drain(..self.missing.len().saturating_sub(MOST_TRAINS));
         let (Train { size, focus, is_marked, is_void, .. }, length) = (&train, train.replies.len());
         let echoed: Vec<_> =
             train.replies.iter().enumerate().filter_map(|(at, it)| Some((at, (*it)?))).collect();
@@ -343,7 +406,12 @@ impl Session {
         let is_overflow = |(from, to): (&(usize, Reply), &(usize, Reply))| {
             to.0 - from.0 > RUN && delay(&to.1) > 2 * EMPTY_QUEUE
         };
-        let was_congested = now < self.congested_until;
+        let (spares_small, had_ballast) = (train.spares_small(), self.needs_ballast(now));
+        self.lone_losses.take_if(|_| !spares_small || *is_marked);
+        if train.is_ballasted() {
+            return Some(self.weigh_ballasted(now, &train, had_ballast));
+        }
+        let was_congested = self.is_congested(now);
         let is_crowd = CROWD * lost > length && (lost > RUN || *size == Size::Full);
         let is_crowded = !self.queues_mark
             && !is_void
@@ -376,6 +444,7 @@ impl Session {
             && !matches!(echoed[..], [(0, head), _] if is_empty(0, &head));
         let is_believed = |place: usize, reply: &Reply| match size {
             _ if *is_marked || *is_void || is_crowded || is_cut_short => false,
+            Size::Full if had_ballast => false,
             Size::Small if self.queues_mark => true,
             // A host's own sending queue does not mark, and may admit a small frame after refusing a large one.
             Size::Full if self.queues_mark => {
@@ -401,10 +470,8 @@ impl Session {
                 counts[tried] +=
                     Counts { probes: probes as f32, lost: lost as f32, runs: lost.min(1) as f32 };
             }
-            let numbers = (from + 1..to).map(|place| train.first.wrapping_add(place as u32));
-            self.missing.extend(numbers.map(|number| (number, train.overtaken_at.unwrap_or(now))));
+            self.missing.extend(train.missing(now, from + 1..to));
         }
-        self.missing.drain(..self.missing.len().saturating_sub(MOST_TRAINS));
 
         let is_unexplained =
             lost > 0 && !is_marked && !is_void && counts.iter().all(|it| it.lost == 0.0);
@@ -414,11 +481,13 @@ impl Session {
         {
             self.congested_until = now + CONGESTED_FOR;
         }
-        if is_crowded && !was_congested {
+        let begins_spell = is_crowded && !was_congested && !had_ballast;
+        if begins_spell {
+            self.lone_losses = (spares_small && !is_marked).then_some(0);
             let place = train.replies.iter().rposition(Option::is_none);
             self.crowded_out = place.map(|it| train.first.wrapping_add(it as u32));
         }
-        let spread = echoed.first().zip(echoed.last()).filter(|_| lost == 0 && length >= 6);
+        let spread = echoed.first().zip(echoed.last()).filter(|_| spares_small && length >= 6);
         let spread =
             spread.map(|(first, last)| last.1.round_trip.saturating_sub(first.1.round_trip));
         Some(Outcome {
@@ -428,12 +497,43 @@ impl Session {
             counts,
             delay: least_delay.map(|it| if self.queues_mark { Duration::ZERO } else { it }),
             is_unexplained,
-            shows_congestion: is_crowded && !was_congested,
+            shows_congestion: begins_spell || had_ballast && was_congested,
             came_whole: *focus == Direction::Both
                 && echoed.len() >= 2 * SHORT_TRAIN
                 && echoed.iter().filter(|it| it.1.is_first).count() == 1,
             spacing: spread.map(|spread| spread / (length as u32 - 1)),
         })
+    }
+
+    /// The ballast shows that the queues had room, so the outcome has no delay to explain a loss.
+    fn weigh_ballasted(&mut self, now: Time, train: &Train, had_ballast: bool) -> Outcome {
+        let (place, mut counts) = (BALLASTED_TRAIN / 2, [Counts::default(); 2]);
+        if let Some(losses) = &mut self.lone_losses
+            && let [Some(earlier), large, Some(later)] = train.replies[place - 1..=place + 1]
+        {
+            let way = large.is_none().then(|| way_of_loss(1, [earlier.heard, later.heard]));
+            *losses = losses.saturating_add(way.is_some().into());
+            for tried in (0..2).filter(|&it| covers(train.focus, WAYS[it])) {
+                let lost = f32::from(way == Some(tried) && *losses > SPARED);
+                counts[tried] = Counts { probes: 1.0, lost, runs: lost };
+            }
+            self.missing.extend(train.missing(now, place..place + usize::from(way.is_some())));
+        }
+        let has_lost = train.replies.iter().any(Option::is_none);
+        if has_lost {
+            self.congested_until = now + CONGESTED_FOR;
+        }
+        Outcome {
+            size: Size::Full,
+            focus: train.focus,
+            length: BALLASTED_TRAIN,
+            counts,
+            delay: None,
+            is_unexplained: has_lost && counts.iter().all(|it| it.lost == 0.0),
+            shows_congestion: had_ballast && self.lone_losses.is_none(),
+            came_whole: false,
+            spacing: None,
+        }
     }
 }
 

@@ -29,6 +29,8 @@ const TAG_BYTES: usize = 8;
 pub(crate) const WAYS: [Direction; 2] = [Direction::Up, Direction::Down];
 /// About the length of a frame with no padding.
 pub(crate) const SMALL_BYTES: usize = 32;
+/// So many probes of ballast weigh as much as one of full size.
+pub(crate) const BALLAST_PARTS: usize = 8;
 
 /// Real faults may drop frames of one size only, so each size is tried apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +92,8 @@ pub(crate) struct Probe {
     pub incarnation: u32,
     pub number: u32,
     pub size: Size,
+    /// Whether it has only one of [`BALLAST_PARTS`] of that size.
+    pub is_ballast: bool,
     pub purpose: Purpose,
     /// The direction of the asker's link that it tries. A warning's is that of the loss.
     pub focus: Direction,
@@ -147,13 +151,17 @@ pub(crate) enum Signal {
 pub(crate) type Queued = (Rank, u8, Signal, Time);
 
 impl Signal {
-    /// Whether it is to be as long as a frame of payload.
-    pub fn is_padded(&self) -> bool {
-        let tries = |probe: &Probe, way| probe.size == Size::Full && covers(probe.focus, way);
-        match self {
-            Self::Probe(probe) => tries(probe, Direction::Up),
-            Self::Echo(echo) => tries(&echo.probe, Direction::Down),
-            Self::LivenessCheck(_) => false,
+    /// The length to which it is padded, if a frame of payload has `full_bytes`.
+    pub fn padded_bytes(&self, full_bytes: usize) -> usize {
+        let (probe, way) = match self {
+            Self::Probe(probe) => (probe, Direction::Up),
+            Self::Echo(echo) => (&echo.probe, Direction::Down),
+            Self::LivenessCheck(_) => return 0,
+        };
+        match probe.size == Size::Full && covers(probe.focus, way) {
+            true if probe.is_ballast => full_bytes / BALLAST_PARTS,
+            true => full_bytes,
+            false => 0,
         }
     }
 
@@ -181,7 +189,10 @@ impl Signal {
             out.put_u32_le(probe.incarnation);
             out.put_u32_le(probe.number);
             out.put_u8(
-                probe.size as u8 | u8::from(probe.follows) << 1 | u8::from(probe.precedes) << 2,
+                probe.size as u8
+                    | u8::from(probe.follows) << 1
+                    | u8::from(probe.precedes) << 2
+                    | u8::from(probe.is_ballast) << 3,
             );
             out.put_u8(probe.purpose as u8);
             out.put_u8(probe.focus as u8);
@@ -234,6 +245,7 @@ fn read_probe(rest: &mut &[u8]) -> Option<Probe> {
         incarnation,
         number,
         size: Size::BOTH[usize::from(flags & 1)],
+        is_ballast: flags & 8 != 0,
         follows: flags & 2 != 0,
         precedes: flags & 4 != 0,
         purpose: *Purpose::ALL.get(usize::from(rest.try_get_u8().ok()?))?,

@@ -168,6 +168,17 @@ impl EchoTimeout {
         self.is_alarmed(now) && (self.trickle.is_some() || now >= self.acknowledged_at + GRACE / 2)
     }
 
+    /// Whether it is pressing, and has also outlasted the queues that probes have lately met.
+    pub fn is_unexplained(&self, now: Time) -> bool {
+        self.is_pressing(now)
+            && (self.trickle.is_some() || now > self.began_at + self.queueing(now))
+    }
+
+    /// The longest that probes have lately stood in queues.
+    pub fn queueing(&self, now: Time) -> Duration {
+        self.queueing.worst(now)
+    }
+
     pub fn next_wake(&self) -> Time {
         self.alarm_at
             .map_or(Time::NEVER, |_| self.round_at.min(self.queue_probe_at.unwrap_or(Time::NEVER)))

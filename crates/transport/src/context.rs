@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_wire::{Direction, Rank, Time};
+use graywire_wire::{Rank, Time};
 
 use crate::backoff::Backoff;
 use crate::coupled::CoupledWindow;
@@ -14,7 +14,7 @@ use crate::outage::Outage;
 use crate::queue_target::QueueTarget;
 use crate::shares::CreditAllocator;
 use crate::signer::{Signer, StreamId};
-use crate::{Counters, Heap, TransportConfig, TransportEvent};
+use crate::{Counters, Heap, Losses, TransportConfig, TransportEvent};
 
 /// What all flows use.
 pub(crate) struct FlowContext {
@@ -25,8 +25,7 @@ pub(crate) struct FlowContext {
     pub events: VecDeque<TransportEvent>,
     pub counters: Counters,
     pub link_free_at: Time,
-    /// Frames lost with each peer with no sign of congestion, until a detector takes them.
-    pub losses: BTreeMap<Rank, (Direction, u32)>,
+    pub losses: Losses,
     pub streams: u32,
     pub backoff: Backoff,
     /// The paths that have lost large frames.
@@ -58,12 +57,6 @@ impl FlowContext {
                 self.mtus.remove(&peer);
             }
         }
-    }
-
-    pub fn note_loss(&mut self, peer: Rank, direction: Direction, frames: u32) {
-        let (way, total) = self.losses.entry(peer).or_insert((direction, 0));
-        *way = if *way == direction { direction } else { Direction::Both };
-        *total = total.saturating_add(frames);
     }
 
     /// A stream that is later than any that this rank has had.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES};
-use graywire_wire::{Direction, Frame, FrameKind, Rank, Time};
+use graywire_wire::{Frame, FrameKind, Rank, Time};
 use rustc_hash::FxHashMap;
 
 use crate::ack::Ack;
@@ -20,6 +20,7 @@ use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
 use crate::detour::{AckCopy, is_ack_copy};
 use crate::held::DelayedAcks;
+use crate::losses::{Loss, Losses};
 use crate::outbox::{BULK, QueuedMessage, UNCOUPLED};
 use crate::receiver::{AckUrgency, Receiver};
 use crate::segment::Segment;
@@ -117,7 +118,7 @@ impl Endpoint {
                 events: VecDeque::new(),
                 counters: Counters::default(),
                 link_free_at: Time::ZERO,
-                losses: BTreeMap::new(),
+                losses: Losses::default(),
                 streams: 0,
                 backoff: Backoff::new(&config),
                 mtus: BTreeMap::new(),
@@ -518,11 +519,10 @@ impl Endpoint {
         matches!(self.context.events.back(), Some(TransportEvent::AckCopy(..)))
     }
 
-    /// The next peer with which frames were lost with no sign of congestion, which way they were crossing
-    /// this NIC's link, and how many since it was last returned. That is grounds for a closer look at the
-    /// path, never proof.
-    pub fn poll_loss(&mut self) -> Option<(Rank, Direction, u32)> {
-        self.context.losses.pop_first().map(|(peer, (way, frames))| (peer, way, frames))
+    /// The next loss that came with no sign of congestion.
+    #[inline]
+    pub fn poll_loss(&mut self) -> Option<Loss> {
+        self.context.losses.poll()
     }
 
     /// When `poll_frame` next has something to do with this `data`; in the past if it has now.

@@ -12,6 +12,7 @@ use graywire_wire::{Direction, Frame, Rank, Time};
 use crate::ack::Grant;
 use crate::ack::{Ack, MAX_HELD_BYTES, span_segments};
 use crate::context::FlowContext;
+use crate::losses::Loss;
 use crate::segment::{MessageHeader, Segment};
 use crate::shares::Claim;
 use crate::signer::StreamId;
@@ -59,6 +60,8 @@ pub(crate) struct Receiver {
     echo: u16,
     /// The path that it took.
     path: u8,
+    /// The highest serial, which a frame that was overtaken does not set back.
+    newest: u16,
     arrived_at: Time,
     /// Frames since the last acknowledgement, and how many of them were marked.
     arrivals: u32,
@@ -84,6 +87,7 @@ impl Receiver {
             early: VecDeque::new(),
             echo: u16::MAX,
             path: 0,
+            newest: u16::MAX,
             arrived_at: Time::ZERO,
             arrivals: 0,
             marked: 0,
@@ -187,10 +191,17 @@ impl Receiver {
     ) -> i16 {
         let marked = frame.congested;
         let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
-        if skipped > 0 && !marked && self.marked == 0 {
-            context.note_loss(self.stream.source, Direction::Down, skipped as u32);
+        let missing = segment.serial.wrapping_sub(self.newest).wrapping_sub(1) as i16;
+        if missing > 0 && !marked && self.marked == 0 {
+            // Within a message, the frame before was full. Else it was likely much like this one.
+            let each =
+                segment.opening.map_or(context.config.frame_bytes, |_| segment.payload.len());
+            let (peer, frames, bytes) =
+                (self.stream.source, missing as u32, missing as usize * each);
+            context.losses.add(Loss { peer, direction: Direction::Down, frames, bytes });
         }
         self.echo = segment.serial.wrapping_add(frames).wrapping_sub(1);
+        self.newest = if missing < 0 { self.newest } else { self.echo };
         (self.path, self.wants_detour) = (frame.path, segment.detour);
         self.arrived_at = now.min(context.arrived_at);
         self.largest_bytes = self.largest_bytes.max(segment.payload.len());

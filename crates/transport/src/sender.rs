@@ -10,6 +10,7 @@ use graywire_wire::{Direction, FrameKind, Rank, Time};
 use crate::ack::{Ack, span_segments};
 use crate::context::FlowContext;
 use crate::flight::Scoreboard;
+use crate::losses::Loss;
 use crate::mtu::MAX_PROBES;
 use crate::outbox::{BULK, Outbox, QueuedMessage, SegmentRef, UNCOUPLED};
 use crate::path::PathSelector;
@@ -541,7 +542,8 @@ impl Sender {
         }
         if news.lost > 0 && !self.window.is_congested(now, &self.rtt) {
             self.path.handle_loss(now, self.rtt.smoothed());
-            context.note_loss(self.id.peer, Direction::Up, news.lost);
+            let (peer, frames, bytes) = (self.id.peer, news.lost, news.lost_bytes);
+            context.losses.add(Loss { peer, direction: Direction::Up, frames, bytes });
         }
     }
 }

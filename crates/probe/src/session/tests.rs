@@ -8,7 +8,16 @@ fn shows_congestion(lost: &[u32]) -> bool {
     session.send(Time::ZERO, size, focus, 11);
     for number in (0..11).filter(|it| !lost.contains(it)) {
         let (purpose, follows, precedes) = (Purpose::Evidence, number > 0, number < 10);
-        let probe = Probe { incarnation: 0, number, size, purpose, focus, follows, precedes };
+        let probe = Probe {
+            incarnation: 0,
+            number,
+            size,
+            is_ballast: false,
+            purpose,
+            focus,
+            follows,
+            precedes,
+        };
         session.handle_echo([now; 2], &Echo::of(probe, number as u16, false), true);
     }
     session.poll_outcome(now + 10 * MS, [Duration::ZERO; 2]).unwrap().shows_congestion
