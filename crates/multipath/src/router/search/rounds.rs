@@ -86,11 +86,13 @@ impl<C: Carrier> Router<C> {
         // Other searches' checks have taken the place of these.
         let is_replaced = turn.unanswered as usize > search.round
             && now - search.next_round_at > 4 * RECEIPT_TIMEOUT;
-        let found = found.map(|it| it.1).filter(|&path| {
-            is_wanting
-                && health.is_attended(path)
-                && (search.may_forward || paths.reaches(path, id.0))
+        let found = found.filter(|&(at, path)| {
+            // A link that is out of service answers sooner than a third server can.
+            let is_best = now >= at + self.stuck_after / 2
+                || paths.tier_of(path, id.0, health) < Tier::Excluded;
+            is_best && health.is_attended(path) && (search.may_forward || paths.reaches(path, id.0))
         });
+        let found = found.map(|it| it.1).filter(|_| is_wanting || !search.answered_at.is_empty());
         if is_needless || is_replaced {
             std::mem::take(&mut search.checks).into_values().for_each(|check| self.give_up(check));
         }

@@ -15,10 +15,10 @@ use graywire_topology::NicId;
 use graywire_wire::{Rank, Time};
 use rustc_hash::FxBuildHasher;
 
-use super::{LONGEST_ROUND, STUCK_ROUND_TRIPS};
+use super::{LONGEST_ROUND, STUCK_ROUND_TRIPS, is_new};
 use crate::Carrier;
 use crate::board::Topic;
-use crate::health::Path;
+use crate::health::{Health, Path};
 use crate::router::Router;
 
 /// Each this many of the job's NICs add one small job's wait to the wait for a turn.
@@ -73,8 +73,17 @@ impl<C: Carrier> Router<C> {
         self.publish(now, Topic::Turn, to, (turn.unanswered + 1).min(u16::MAX.into()));
     }
 
-    /// Tells the other searches for `to`'s server of a path that has answered.
-    pub(super) fn share_answer(&mut self, now: Time, to: Rank, path: Path) {
+    /// Tells the other searches for `to`'s server of a path that has answered, unless one as good has
+    /// since the latest turn.
+    pub(super) fn share_answer(&mut self, now: Time, to: Rank, path: Path, health: &Health) {
+        let turn_at = self.latest(now, Topic::Turn, to).map(|it| it.0);
+        let tier = |path| self.scheduler.paths.tier_of(path, to, health);
+        let stands = |(at, known)| {
+            Some(at) >= turn_at && is_new(now, at, self.stuck_after) && tier(known) <= tier(path)
+        };
+        if self.shared_answer(now, to).is_some_and(stands) {
+            return;
+        }
         let [near, far] = [path.near, path.far].map(|it| self.map.nic_of(it));
         self.publish(now, Topic::Answer, to, (self.map.nics().place_of(near) as u32) << 16 | far);
     }
