@@ -175,24 +175,15 @@ fn a_job_that_never_pauses_is_mostly_in_time_on_slower_links() {
     assert!(LATE_ON_SLOWER_LINKS.len() <= 4, "late: {:?}", *LATE_ON_SLOWER_LINKS);
 }
 
-#[test]
-#[should_panic(expected = "late")]
-fn known_issue_a_job_that_never_pauses_is_late_on_slower_links() {
-    assert!(LATE_ON_SLOWER_LINKS.is_empty(), "late: {:?}", *LATE_ON_SLOWER_LINKS);
-}
-
 const NONSTOP: &str = r#"steps = 7, compute = "0ms", buckets = ["2 x f32[524288]"]"#;
 const LARGE: &str = r#"at = "350ms", target = "s1.n1", kind = "loss", rate = 1.0, min_bytes = 1200, direction = "down""#;
 
 #[test]
 fn a_busy_link_that_loses_its_large_frames_is_left() {
-    assert_left(SMALL, NONSTOP, &[LARGE], f64::MAX);
-}
-
-#[test]
-#[should_panic(expected = "late")]
-fn known_issue_a_busy_link_that_loses_its_large_frames_is_late() {
-    assert_in_time(NONSTOP, &[LARGE]);
+    let took_ms = |seed| report(seed, SMALL, NONSTOP, &[LARGE]).faults[0].rerouted_ms;
+    let times = Vec::from_iter((1..=6).map(took_ms));
+    assert!(times.iter().all(Option::is_some), "never left: {times:?}");
+    assert!(times.iter().filter(|&&ms| ms > Some(200.0)).count() <= 2, "late: {times:?}");
 }
 
 const IDLE: &str = r#"steps = 6, compute = "60ms", buckets = ["f32[1024]"]"#;
