@@ -76,7 +76,9 @@ fn run(
         event.unwrap_or_default()
     );
     let scenario = Scenario::parse(&text, &Options { seed: Some(seed), ..Options::default() })?;
-    let (recording, _) = graywire_sim::count_traffic(&scenario, Duration::from_millis(length_ms))?;
+    let mut load = graywire_sim::Load::new(&scenario)?;
+    load.run_until(Duration::from_millis(length_ms))?;
+    let recording = load.finish();
     Ok(Report::new(&scenario, &recording, &recording))
 }
 
