@@ -37,6 +37,8 @@ pub(crate) enum Priority {
 pub(crate) struct Budget {
     /// What a probe of each size takes.
     pub costs: [Duration; 2],
+    /// The part of its share that it gets, which is less while hosts are behind.
+    pub pace: f32,
     is_measured: bool,
     has_timed_full: bool,
     /// How many small probes have the bytes of a full one.
@@ -52,6 +54,7 @@ impl Budget {
         let on_wire = |rate: Rate| [SMALL_BYTES, full_bytes].map(|bytes| rate.time_for(bytes));
         Self {
             costs: rate.map_or([LEAST_COST, 2 * LEAST_COST], on_wire),
+            pace: 1.0,
             is_measured: rate.is_none(),
             has_timed_full: false,
             small_in_full: (full_bytes / SMALL_BYTES) as u32,
@@ -76,14 +79,15 @@ impl Budget {
 
     pub fn refill(&mut self, now: Time, share: Share) {
         // A processor also sends the echoes of others' probes and wakes for them, which takes as much again and more.
-        self.share = match (share, self.is_measured) {
-            (Share::BesidePayload, true) => 0.007,
-            (Share::BesidePayload, false) => 0.02,
-            (Share::WithoutPause, _) => 0.06,
-            (Share::BetweenCalls, true) => 0.12,
-            (Share::BetweenCalls, false) => 0.08,
-            (Share::Unused, _) => 0.5,
-        };
+        self.share = self.pace
+            * match (share, self.is_measured) {
+                (Share::BesidePayload, true) => 0.007,
+                (Share::BesidePayload, false) => 0.02,
+                (Share::WithoutPause, _) => 0.06,
+                (Share::BetweenCalls, true) => 0.12,
+                (Share::BetweenCalls, false) => 0.08,
+                (Share::Unused, _) => 0.5,
+            };
         self.kind = share;
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.credit(elapsed);

@@ -111,8 +111,9 @@ impl Judge {
         self.open_tests(size).any(|(_, test, rates)| test.is_promising(rates))
     }
 
-    pub fn has_lost(&self, size: Size) -> bool {
-        self.open_tests(size).any(|(_, test, _)| test.has_lost())
+    /// Whether every test of `size` has had some trains back, and lost nothing.
+    pub fn is_spared(&self, size: Size) -> bool {
+        self.open_tests(size).all(|(_, test, _)| test.is_spared())
     }
 
     /// Whether a test of `size` has lost a probe where none was expected to be lost.
@@ -364,8 +365,14 @@ impl Judge {
 
     /// Finds other reflectors for the tests that have lost one or have only one, and opens those that are owed.
     pub fn review(&mut self, now: Time) {
+        let usual_base = self.siblings.usual_base();
+        self.sessions.iter_mut().for_each(|it| it.base.usual = usual_base);
         for kind in 0..KINDS {
-            let is_gone = |it: &Session| it.is_mute(now) || it.is_excluded && self.is_in_service();
+            // The only other end of a rail blames itself for the same losses, which clears nobody.
+            let has_others = self.sessions.iter().filter(|it| !it.is_last_resort).count() > 1;
+            let is_gone = |it: &Session| {
+                it.is_mute(now) || it.is_excluded && self.is_in_service() && has_others
+            };
             let is_stuck = |test: &SequentialTest| {
                 self.is_lone(test) || test.targets().any(|it| is_gone(&self.sessions[it]))
             };

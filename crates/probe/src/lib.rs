@@ -14,7 +14,7 @@
 //! | `signal` | The frames |
 //! | `targets` | Whom to probe |
 //! | `reflector` | How to answer the probes of others |
-//! | `session` | What became of each train, and whether a queue could explain it |
+//! | `session`, `base` | What became of each train, and whether a queue could explain it |
 //! | `sequential_test`, `siblings`, `traffic` | Lossy links, and how they differ from a lossy network |
 //! | `silence`, `liveness_check`, `stalls` | Dead links |
 //! | `speed` | Slow links |
@@ -23,6 +23,7 @@
 //! | `prober` | Input and output, and what to send next |
 
 mod activity;
+mod base;
 mod budget;
 mod judge;
 mod liveness_check;

@@ -13,7 +13,7 @@ use std::time::Duration;
 use graywire_wire::Time;
 
 use crate::session::Counts;
-use crate::siblings::{LIGHT_LOSS, Siblings};
+use crate::siblings::{HEAVY_LOSS, LIGHT_LOSS, Siblings};
 use crate::targets::TARGETS;
 
 /// A link that loses no more than this is left alone, and one that loses `EXCESS` more is not.
@@ -223,11 +223,19 @@ impl SequentialTest {
         wanted.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(target, _)| target)
     }
 
+    fn probes(&self) -> f32 {
+        self.targets.iter().map(|it| it.1.all.probes).sum()
+    }
+
+    /// Whether it has lost nothing, where a heavy loss would have taken a few probes.
+    pub fn is_spared(&self) -> bool {
+        !self.has_lost() && self.probes() * HEAVY_LOSS >= 3.0
+    }
+
     /// The mean delay that its probes met, if none was lost.
     pub fn clean_delay(&self) -> Option<Duration> {
-        let probes: f32 = self.targets.iter().map(|it| it.1.all.probes).sum();
         let seconds: f32 = self.targets.iter().map(|it| it.1.probe_seconds).sum();
-        Duration::try_from_secs_f32(seconds / probes).ok().filter(|_| !self.has_lost())
+        Duration::try_from_secs_f32(seconds / self.probes()).ok().filter(|_| !self.has_lost())
     }
 
     /// How many reflectors have yet to say that the link is lossy.

@@ -2,7 +2,7 @@
 //!
 //! Leaving a link pays only if those are clearly better. So each NIC keeps a moving average of what its probes lose,
 //! and tells the others when that changes. One whose own test is promising also *asks* them to measure at once, as a
-//! control. On a clean network with short queues nothing is ever said.
+//! control. On a clean network with short queues next to nothing is said.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -40,6 +40,8 @@ const REPORT: u8 = 0xff;
 struct Report {
     rates: [f32; KINDS],
     delay: u8,
+    /// How many bits the microseconds of its longest base round trip take; zero if it has none yet.
+    base_bits: u8,
     /// Whether they have just begun to lose some that cannot be counted, so that the rates may be far too low.
     is_unsure: bool,
 }
@@ -54,6 +56,7 @@ pub(crate) struct Siblings {
     /// A moving average of how long its trains have queued, and its fading peak.
     delay: Duration,
     peak_delay: Duration,
+    latest_delay: Duration,
     /// The first and the latest of a spell of losses that could not be counted.
     uncounted: Option<Range<Time>>,
     told: Report,
@@ -95,6 +98,17 @@ impl Siblings {
         DELAY_UNIT * self.lower_quartile(|it| it.delay.into()) as u32
     }
 
+    /// Likewise, how long their paths are, rounded up.
+    pub fn usual_base(&self) -> Option<Duration> {
+        let bits = self.lower_quartile(|it| it.base_bits.into()) as u32;
+        (bits > 0).then(|| Duration::from_micros(1 << bits.min(32)))
+    }
+
+    /// The delay that this NIC's trains meet and the others' do too, and which is thus no link's.
+    pub fn common_delay(&self) -> Duration {
+        self.delay.min(self.latest_delay).min(self.usual_delay())
+    }
+
     /// Likewise, whether they may lose far more than they say.
     pub fn are_unsure(&self) -> bool {
         self.lower_quartile(|it| it.is_unsure.into()) > 0.0
@@ -130,7 +144,7 @@ impl Siblings {
     }
 
     pub fn note_delay(&mut self, delay: Duration) {
-        self.delay = (7 * self.delay + delay) / 8;
+        (self.delay, self.latest_delay) = ((7 * self.delay + delay) / 8, delay);
     }
 
     /// Takes what the others lose, if this link loses too, for the network's doing. That is known once a test has passed.
@@ -174,7 +188,12 @@ impl Siblings {
     }
 
     /// What to tell the others, if this NIC's losses have changed.
-    pub fn poll_report(&mut self, now: Time, own: Rank) -> Option<[u8; LIVENESS_CHECK_BYTES]> {
+    pub fn poll_report(
+        &mut self,
+        now: Time,
+        own: Rank,
+        base: Duration,
+    ) -> Option<[u8; LIVENESS_CHECK_BYTES]> {
         let kept =
             (-(now - std::mem::replace(&mut self.aged_at, now)).div_duration_f32(MEMORY)).exp();
         self.own.iter_mut().flatten().flat_map(BTreeMap::values_mut).for_each(|it| scale(it, kept));
@@ -188,30 +207,34 @@ impl Siblings {
         let delay = self.peak_delay.div_duration_f32(DELAY_UNIT) as u8;
         let is_unsure = (self.uncounted.as_ref())
             .is_some_and(|it| now - it.end < UNSURE_FOR && now - it.start < MEMORY / 2);
+        let base_bits = (u128::BITS - base.as_micros().leading_zeros()) as u8;
         if self.asks == 0
+            && base_bits == self.told.base_bits
             && is_unsure == self.told.is_unsure
             && !rates.iter().zip(self.told.rates).any(is_news)
             && delay.abs_diff(self.told.delay) < 2
         {
             return None;
         }
-        self.told = Report { rates, delay, is_unsure };
+        self.told = Report { rates, delay, base_bits, is_unsure };
         let mut bytes = [REPORT; LIVENESS_CHECK_BYTES];
         let mut out = &mut bytes[..];
         out.put_u32_le(own);
         rates.into_iter().for_each(|rate| out.put_u32_le((rate * 1e6) as u32));
         out.put_u8(std::mem::take(&mut self.asks) | if is_unsure { UNSURE } else { 0 });
         out.put_u8(delay);
+        out.put_u8(base_bits);
         Some(bytes)
     }
 
     /// Takes `bytes` if they are another NIC's report, and returns the kinds that it asks for, one bit each.
     pub fn handle_report(&mut self, bytes: [u8; LIVENESS_CHECK_BYTES]) -> Option<u8> {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
-        let (Report { rates, delay, is_unsure }, _) = self.others.get_mut(&rest.get_u32_le())?;
+        let (Report { rates, delay, base_bits, is_unsure }, _) =
+            self.others.get_mut(&rest.get_u32_le())?;
         rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
         let asks = rest.get_u8();
-        (*is_unsure, *delay) = (asks & UNSURE != 0, rest.get_u8());
+        (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u8(), rest.get_u8());
         if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }

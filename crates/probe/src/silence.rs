@@ -26,6 +26,8 @@ use crate::targets::Scope;
 
 /// The time between rounds of probes and liveness checks when nobody answers, and before the first.
 const INTERVAL: Duration = Duration::from_millis(6);
+/// So many rounds go in the time that a liveness check takes, or has taken so far.
+const ROUNDS_IN_FLIGHT: u32 = 4;
 /// After this many rounds the peers are likely not there, and the rounds are five times as far apart.
 const HURRIED_ROUNDS: usize = 80;
 const GRACE: Duration = Duration::from_millis(40);
@@ -53,6 +55,8 @@ struct Sighting {
 #[derive(Default)]
 pub(crate) struct EchoTimeout {
     pub scope: Scope,
+    /// How far behind the hosts are, on all of this server's links.
+    pub host_delay: Duration,
     round_trip: Duration,
     /// On a link of known rate, the time that a full queue takes to drain, and one frame to leave.
     drain_times: Option<[Duration; 2]>,
@@ -97,7 +101,7 @@ impl EchoTimeout {
         if self.alarm_at.is_none() {
             // Where processes often wait for a core, or frames in a queue, alarms would only add to the load.
             let wait = self.stalls.worst(now).max(self.queueing.worst(now)).min(GRACE / 2);
-            let alarm_at = now + INTERVAL + self.longest_round_trip() + wait;
+            let alarm_at = now + INTERVAL + self.longest_round_trip() + wait + 3 * self.host_delay;
             (self.alarm_at, self.round_at) = (Some(alarm_at), alarm_at);
             self.began_at = now;
         }
@@ -184,6 +188,16 @@ impl EchoTimeout {
             .map_or(Time::NEVER, |_| self.round_at.min(self.queue_probe_at.unwrap_or(Time::NEVER)))
     }
 
+    /// The age of the oldest liveness check that may yet be answered.
+    fn awaited(&self, now: Time) -> Duration {
+        now - self.last_answered.max(self.alarm_at.unwrap_or(now))
+    }
+
+    /// Whether no reflector has answered by any link for some rounds, so that one a round is enough.
+    pub fn is_unheard(&self, now: Time) -> bool {
+        self.sightings.is_empty() && self.awaited(now) > INTERVAL && self.drain_times.is_none()
+    }
+
     /// If probes are due, returns the round's number, and the reflector if only a single probe is.
     pub fn poll(&mut self, now: Time, lateness: Duration) -> Option<(usize, Option<Rank>)> {
         self.note_stall(now, lateness);
@@ -200,8 +214,11 @@ impl EchoTimeout {
         let is_whole = now >= self.round_at;
         if is_whole {
             self.rounds += 1;
-            self.round_at =
-                now + INTERVAL.max(frame_time) * if self.rounds < HURRIED_ROUNDS { 1 } else { 5 };
+            let [least, most] = [1, 5].map(|times| times * INTERVAL.max(frame_time));
+            let least = if self.rounds < HURRIED_ROUNDS { least } else { most };
+            // Hosts that have fallen behind never catch up if their silence draws more probes.
+            let most = most.max(self.stalls.worst(now) / ROUNDS_IN_FLIGHT);
+            self.round_at = now + (self.awaited(now) / ROUNDS_IN_FLIGHT).clamp(least, most);
         }
         let only = self.trickle.map(|it| it.0).or(self.sightings.last().map(|it| it.reflector));
         Some((self.rounds, only.filter(|_| !is_whole)))
@@ -239,8 +256,10 @@ impl EchoTimeout {
         self.last_answered = self.last_answered.max(check.sent);
         let reflector = check.reflector;
         let Some(sighting) = self.sightings.iter().position(|it| it.reflector == reflector) else {
+            // Until then the echoes may be held up by whatever held up this answer.
+            let overdue_at = now.max(self.began_at + 2 * (now - self.last_answered));
             self.queue_probe_at =
-                Some(now).filter(|_| self.sightings.is_empty()).or(self.queue_probe_at);
+                Some(overdue_at).filter(|_| self.sightings.is_empty()).or(self.queue_probe_at);
             self.sightings.push(Sighting {
                 reflector,
                 at: now,

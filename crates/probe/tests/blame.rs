@@ -135,6 +135,22 @@ fn known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out() {
 }
 
 /// The one reflector that comes back has a long run of probes unanswered, as if this link had lost them.
+/// No probe ever meets the queue empty.
+#[test]
+fn a_queue_that_was_full_before_the_job_began_takes_no_link_out() {
+    for seed in 0..4 {
+        let mut job = Job::new(Links { rate: Rate(100_000_000), ..DIRECT }, 4, seed);
+        job.star.hosts.iter_mut().for_each(|nic| nic.prober.never_rest());
+        job.star.flood(0, 256);
+        for _ in 0..3000 {
+            job.run(MS);
+            job.star.flood(0, job.random.usize(6..14));
+        }
+        assert!(job.star.queue_drops > 1000, "{}", job.star.queue_drops);
+        assert_eq!(job.verdicts, [], "seed {seed}");
+    }
+}
+
 #[test]
 fn the_first_echoes_after_the_reflectors_outage_take_no_link_out() {
     for (seed, outage) in (0..12).zip([20, 35, 300, 900].into_iter().cycle()) {

@@ -210,10 +210,9 @@ fn known_issue_a_tenant_that_floods_a_shallow_queue_silences_its_link() {
     (1..=3).for_each(|seed| assert_none_left(seed, &SMALL.replace("280", "16"), tenant));
 }
 
-/// By then the queue has become part of the base round trip.
+/// The queue must not become part of the base round trip.
 #[test]
-#[should_panic(expected = "a healthy link was left")]
-fn known_issue_a_queue_that_stands_for_a_minute_takes_its_link_out() {
+fn a_queue_that_stands_for_a_minute_takes_no_link_out() {
     let fabric = r#"servers = 4, nics = 2, nic_rate = "40Mbit", queue_frames = 280"#;
     let job = r#"steps = 66, compute = "1s", buckets = ["f32[16384]"]"#;
     let tenant = r#"target = "s1.n1", kind = "cross", load = 0.95, direction = "up""#;

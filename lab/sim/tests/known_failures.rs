@@ -206,8 +206,7 @@ fn the_deciders_are_given_time_to_agree_when_the_store_comes_back() {
 }
 
 #[test]
-fn known_issue_two_rare_misjudgements() {
-    replay(Family::Short, &[(91_204_989, "healthy s1.n0 was taken out")]);
+fn known_issue_a_rare_misjudgement() {
     let misjudged = campaign::run(Family::Direct, 91_202_207..91_202_208, &|_| {}).misjudged;
     assert!(
         matches!(&misjudged[..], [(_, it)] if it.contains("wrongly put down")),
