@@ -88,8 +88,9 @@ Nor does it cover a tenant whose bursts let the queue empty. Whatever is late th
 
 **Two tests that rest on few seeds.** `a_job_that_never_pauses_is_mostly_in_time_on_slower_links` required 16 given onsets of 18 to be in time, and a few more bytes in a join moved which were late.
 Its replacement allows the same share, 4 of 36. It passes, though 7 are late at `c8ec037e`, so that is probably a lucky sample and no gain. [Z902](Z902-a-shared-search-keeps-a-worse-answer.md) has the change that made it fail.
+The job's long queues on those links were a fault of the transport's, and [are mended](../payload-as-evidence.md), so the test now has a margin.
 
-**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `a_link_is_left_in_time_in_a_job_that_never_pauses`, `a_dead_link_is_left_in_time_in_a_job_that_fills_long_queues`, `known_issue_a_job_that_never_pauses_is_late_on_slower_links`, `known_issue_a_link_that_another_tenant_fills_is_late`
+**Test.** `lab/sim/tests/hosts_alone.rs`: `an_idle_link_is_left_in_time`, `a_link_is_left_in_time_in_a_job_that_never_pauses`, `a_dead_link_is_left_in_time_in_a_job_that_fills_long_queues`, `known_issue_a_link_that_another_tenant_fills_is_late`
 and `known_issue_so_is_one_that_loses_on_the_way_that_the_tenant_leaves_free`. In `crates/probe/tests`: `a_trickle_of_payload_does_not_keep_the_probes_from_a_watched_link`, `known_issue_a_trickle_of_payload_that_never_pauses_keeps_the_probes_away`
 (with `watch_idle_links` off), `among_links_that_all_lose_a_little_a_gray_one_is_mostly_left_in_time` and `known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late`.
 

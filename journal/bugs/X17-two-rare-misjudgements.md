@@ -7,6 +7,6 @@
 **How it shows.** In short seed 91204989 one server's link is dead, and its ranks are replaced. Two milliseconds later a rank of another server calls its own healthy link silent.
 In direct seed 91202207 a failure is put down to two ranks that lost touch, which the judge rules wrong.
 
-**Cause.** Neither was traced, and no fix was tried.
+**Cause.** Neither was traced, and no fix was tried. The short seed has passed since a silence's rounds [back off](../payload-as-evidence.md), which is probably chance.
 
-**Test.** `lab/sim/tests/known_failures.rs`, `known_issue_two_rare_misjudgements`.
+**Test.** `lab/sim/tests/known_failures.rs`, `known_issue_a_rare_misjudgement`.

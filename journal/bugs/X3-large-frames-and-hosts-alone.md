@@ -1,6 +1,6 @@
 # X3: Hosts alone miss some losses of large frames
 
-**State:** partly mended. Such a link is now mostly found, but late.
+**State:** partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 
 **How it showed.** Loss of 30 to 100% of large frames alone, going down a busy link of 100 Mbit/s, was never found. And beside a working link that was out, rails that passed checks of 1,024 bytes and lost anything larger delivered nothing in 1.5 s.
 The second was not looked at here.
@@ -18,8 +18,11 @@ With [A9](A9-hosts-alone-are-late.md)'s second attempt, 4 onsets of 12 are late 
 A blind test of large frames samples again, in a 24th of the time, while the transport loses heavily and the cores are not crowded. That does not make it timely: with 30 to 100% lost in a job that never pauses, 11 onsets of 12 were late with it and without.
 But with longer calls and all large frames lost, it found the link in 8 runs of 8, in 0.25 to 1.7 s, where one had been missed.
 
-**What is left.** A queue that counts bytes also refuses large frames and admits small ones, so only trains that met empty queues can count, and a job that never pauses leaves few. With half or all of the large frames lost, the median was 530 to 630 ms (simulated, 10 onsets each), and some were not found before the job ended, a second later.
+**A second fix.** A queue that counts bytes also refuses large frames and admits small ones, so only trains that met empty queues could count, and a job that never pauses leaves few.
+[Ballast, and payload that directs the probes](../payload-as-evidence.md), mended that.
 
-**Test.** `lab/sim/tests/hosts_alone.rs`: `a_busy_link_that_loses_its_large_frames_is_left` and `known_issue_a_busy_link_that_loses_its_large_frames_is_late`.
+**What is left.** 0.5% of large frames takes more large probes than a link of under about 600 Mbit/s can spare in 200 ms. An idle link gets none.
+
+**Test.** `lab/sim/tests/hosts_alone.rs`: `a_busy_link_that_loses_its_large_frames_is_left`.
 
 **Cost.** A link whose queue keeps overflowing gives up to 4% of its time to those probes.

@@ -1,6 +1,6 @@
 # X9105: Hosts alone leave a healthy link whose queue a tenant keeps standing for a minute
 
-**State:** open. It is traced, and a fix is known but unproven.
+**State:** mended.
 
 **Found by.** A developer's simulation of [an hour of congestion](../host-detector.md#an-hour-of-congestion) in direct mode.
 
@@ -11,8 +11,10 @@ It was never sooner than 60 s after the tenant began, which is longer than the t
 
 **What was tried.** With a base that never rises, neither tenant took the link out in 256 s, where they had done so 4 and 2 times. With such a base only for sparse echoes, the first still did 4 times.
 The former is not kept, since its cost was not measured: on a path that really grows longer, or whose least round trip was a lucky one, every probe would seem queued for good, and losses could be missed.
-A base that may rise only while the path shows no congestion would avoid that, and was not tried.
 
-**Test.** `lab/sim/tests/hosts_alone.rs`: `known_issue_a_queue_that_stands_for_a_minute_takes_its_link_out`.
+**Fix.** The base rises only after a period in which the path lost at most 0.1% of its probes. A queue that was full before the job began is in every sample, so a second rule covers that:
+until a path has carried 3,000 probes in a row, none counts as having met empty queues if its base is over 4 ms more than twice that of the server's other NICs. [The journal](../payload-as-evidence.md) has the figures.
 
-**Cost.** None.
+**Test.** `lab/sim/tests/hosts_alone.rs`: `a_queue_that_stands_for_a_minute_takes_no_link_out`. `crates/probe/tests/blame.rs`: `a_queue_that_was_full_before_the_job_began_takes_no_link_out`.
+
+**Cost.** A path that grows over 4 ms longer just as it begins to lose frames is not found, where it was after a minute. To hosts it looks like a managed queue.
