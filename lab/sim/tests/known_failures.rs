@@ -6,17 +6,6 @@
 
 use graywire_sim::campaign::{self, Family};
 
-/// Runs seeds that must each fail with the complaint beside it, which is about no sum or outcome.
-fn replay(family: Family, known: &[(u64, &str)]) {
-    let change =
-        |&(seed, known): &(u64, &str)| match campaign::run_seed(family, seed).violations.pop() {
-            None => Some(format!("seed {seed} now passes, so take it off the list")),
-            Some((_, what)) => (!what.contains(known)).then(|| format!("seed {seed}: {what}")),
-        };
-    let changes = Vec::from_iter(known.iter().filter_map(change));
-    assert!(changes.is_empty(), "{family:?}: {changes:#?}");
-}
-
 /// `graywire campaign --speed --seeds 0..999` lists them. In the first, the only spine is dead, so one server can
 /// neither hear the verdict nor send anything into the link. In the second, hosts alone face a gray uplink.
 #[test]
