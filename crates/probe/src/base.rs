@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use graywire_wire::Time;
 
-use crate::sequential_test::{EXCESS, MANAGED_QUEUE, TO_RETURN, TOLERATED};
+use crate::tolerance::{EXCESS, TO_RETURN, TOLERATED};
 
 /// The least round trip is that of the last one or two such periods.
 const PERIOD: Duration = Duration::from_secs(30);
+/// A path may be twice as long as those of its server's other NICs, and this much more.
+const LONGEST_DETOUR: Duration = Duration::from_millis(4);
 /// So many probes in a row that are not lost show that no queue is full, as they clear a link.
 const CLEAN_RUN: usize = (TO_RETURN / EXCESS) as usize;
 
@@ -37,7 +39,7 @@ impl BaseRoundTrip {
 
     /// Whether a full queue may have been part of every sample so far.
     pub fn is_doubtful(&self) -> bool {
-        self.clean < CLEAN_RUN && self.usual.is_some_and(|it| self.get() > 2 * it + MANAGED_QUEUE)
+        self.clean < CLEAN_RUN && self.usual.is_some_and(|it| self.get() > 2 * it + LONGEST_DETOUR)
     }
 
     pub fn sample(&mut self, now: Time, round_trip: Duration) {

@@ -7,11 +7,12 @@ use graywire_detect::{Damping, DetectorTuning, Finding};
 use graywire_transport::TransportConfig;
 use graywire_wire::{Direction, Rank, Symptom, Time, Verdict, VerdictSource};
 
-use crate::sequential_test::{Hypotheses, SequentialTest, TO_PASS, TO_RETURN};
+use crate::sequential_test::{Hypotheses, SequentialTest};
 use crate::session::{Location, Outcome, Session};
 use crate::siblings::{HEAVY_LOSS, Siblings};
 use crate::signal::{KINDS, SMALL_UP, Size, WAYS, covers};
 use crate::targets;
+use crate::tolerance::{TO_PASS, TO_RETURN};
 use crate::traffic::TrafficEvidence;
 
 /// How long the server's other NICs have to show that they lose as much, on top of a few round trips.

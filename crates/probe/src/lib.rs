@@ -37,6 +37,7 @@ mod silence;
 mod speed;
 mod stalls;
 mod targets;
+mod tolerance;
 mod traffic;
 
 pub use activity::Watch;

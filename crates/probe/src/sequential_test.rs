@@ -15,10 +15,8 @@ use graywire_wire::Time;
 use crate::session::Counts;
 use crate::siblings::{HEAVY_LOSS, LIGHT_LOSS, Siblings};
 use crate::targets::TARGETS;
+use crate::tolerance::{EXCESS, TO_PASS, TOLERATED};
 
-/// A link that loses no more than this is left alone, and one that loses `EXCESS` more is not.
-pub(crate) const TOLERATED: f32 = 0.001;
-pub(crate) const EXCESS: f32 = 0.004;
 /// The log-likelihood ratio that the reflectors must reach, in equal parts. With the overshoot, one test in some
 /// 30,000 fails a link that loses exactly the tolerated share. At 0.5% it takes about 2,800 probes.
 const TO_FAIL: f32 = 9.0;
@@ -33,9 +31,6 @@ const OVERSHOOT: f32 = 0.5;
 const DECISION_STANDS: Duration = Duration::from_millis(500);
 /// The ratio at which a test is worth hurrying for, if a loss is a surprise and if it is not.
 const PROMISING: [f32; 2] = [3.0, 6.0];
-/// The ratio that passes a link in service, after 1,400 clean probes, and one that is to return, after 3,000.
-pub(crate) const TO_PASS: f32 = 5.6;
-pub(crate) const TO_RETURN: f32 = 12.0;
 /// Where loss is expected, tests follow each other as in Page's CUSUM. One hurries once the reflectors' ratios add up to
 /// this, and ends when they fall to the first bound below zero, or to the second if it has hurried.
 const TO_STAND_OUT: f32 = 1.1;

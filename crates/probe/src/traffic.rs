@@ -6,8 +6,8 @@
 
 use graywire_wire::Direction;
 
-use crate::sequential_test::{EXCESS, TOLERATED};
 use crate::signal::{Size, WAYS, covers};
+use crate::tolerance::{EXCESS, TOLERATED};
 
 /// The most that payload may count for, as a log-likelihood ratio.
 const MOST: f32 = 3.0;
