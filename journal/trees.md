@@ -46,6 +46,7 @@ Each member now leaves its excuse with its three parents, and a decider asks tho
 - **Sixteen relays at the top** each told nine deciders everything, which was most of a decider's frames after the alarm. There are now nine, with 24 children each in place of 36.
 - **A member told its neighbours whenever its suspect changed,** which was in every round, as the ranks of the lost server took turns. It now does so for another server only.
 - **Only those who asked for a resync waited for their turn to write.** Those who had first heard of it from a relay did not, and the store moved 48 MB where it now moves 5 to 10.
+- **Simulated turns take no time,** so a shrink of 4,096 ranks took 0.15 s there, and 18 s on real hosts with 32 ranks a core. Every turn of a waiting rank hashed the list of members three times and sorted it twice, which was about two thirds of a profile of the simulator. The hash is now kept, and a claim is built only at the start and in a member's turn. The gain on real hosts is not measured.
 
 ## Checks
 
@@ -56,4 +57,3 @@ With relays forced on from four members, 600 seeds of the short campaign broke n
 - A recovery takes several epochs, and more of them the slower the store is. So its frames still grow with the job. The simulated store tells each rank in turn, unlike the real one's tree.
 - A lost server that decides is sent over 2,000 packets in the second of the alarm, since every relay at the top and every decider then begins to search for it.
 - A shrink of a large job to 64 ranks or fewer has too few members for a tree, and asks every rank directly.
-- Each turn of a rank that waits in a shrink still hashes and sorts the list of members.

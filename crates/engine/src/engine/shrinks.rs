@@ -136,6 +136,8 @@ pub(super) struct Shrink {
     /// How often it has asked, and whether it has also asked all by a canvass.
     enquiries: usize,
     has_canvassed: bool,
+    /// The communicator that these ranks would be in each generation. Naming one hashes them all.
+    children: BTreeMap<u32, GroupId>,
     /// Whether it is waiting for any member of the last winner to answer that.
     lacks_member: bool,
 }
@@ -162,6 +164,7 @@ impl Shrink {
             enquires_at,
             enquiries: 0,
             has_canvassed: false,
+            children: BTreeMap::new(),
             lacks_member,
         }
     }
@@ -312,7 +315,7 @@ impl Engine {
 
         if regrown.is_none()
             && !self.shrinks.is_retired(winner)
-            && self.id_of(&shrunk_name(shrink.origin, generation), &shrink.ranks) == winner
+            && self.child_of(shrink, generation) == winner
         {
             self.stand_down(shrink);
             self.check_outlived(shrink.origin)?;
@@ -350,6 +353,12 @@ impl Engine {
             && let Some(parent) = parent.filter(|_| may_claim)
             && let Some(group) = self.groups.fetch(parent, &mut self.effects)
         {
+            // A claim lists every rank, and thousands of members need none before their turns.
+            let is_waiting =
+                shrink.candidacy.as_ref().is_some_and(|it| it.is_waiting(self.effects.now));
+            if is_waiting && Relays::are_needed(shrink.ranks.len() as u32) {
+                return Ok(None);
+            }
             ancestors.truncate(ancestors.iter().take_while(|it| it.id != parent).count());
             ancestors.push(Ancestor { id: parent, runs: Runs::of(group.ranks()), since: 0 });
             for Ancestor { id, since, .. } in &mut ancestors {
@@ -397,6 +406,11 @@ impl Engine {
         electorates
     }
 
+    fn child_of(&self, shrink: &mut Shrink, generation: u32) -> GroupId {
+        let name = || self.id_of(&shrunk_name(shrink.origin, generation), &shrink.ranks);
+        *shrink.children.entry(generation).or_insert_with(name)
+    }
+
     /// Joins the shrunk communicator of this `generation`, and returns it once that has succeeded.
     fn join_child(
         &mut self,
@@ -405,7 +419,7 @@ impl Engine {
         parent: Option<GroupId>,
     ) -> Result<Option<GroupId>, Error> {
         let name = shrunk_name(shrink.origin, generation);
-        let id = self.id_of(&name, &shrink.ranks);
+        let id = self.child_of(shrink, generation);
         if shrink.child != Some(id) {
             self.drop_child(shrink);
             shrink.generation = generation;

@@ -33,6 +33,13 @@ pub(super) struct Candidacy {
     pub wake: Time,
 }
 
+impl Candidacy {
+    /// Whether its first turn to propose has yet to come.
+    pub fn is_waiting(&self, now: Time) -> bool {
+        self.proposer.is_none() && now < self.wake
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Body {
     pub origin: GroupId,

@@ -45,8 +45,8 @@ impl Engine {
     }
 
     /// Comes before this process joins a communicator that has yet to win this `generation`, as far as it has read.
-    pub(super) fn note_candidate(&mut self, shrink: &Shrink, generation: u32, is_known: bool) {
-        let child = self.id_of(&shrunk_name(shrink.origin, generation), &shrink.ranks);
+    pub(super) fn note_candidate(&mut self, shrink: &mut Shrink, generation: u32, is_known: bool) {
+        let child = self.child_of(shrink, generation);
         match is_known {
             true => self.shrinks.unvouched.remove(&child),
             false => self.shrinks.unvouched.insert(child),
