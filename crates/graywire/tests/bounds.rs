@@ -107,7 +107,11 @@ fn pause(process: Pid) {
 
 #[test]
 fn every_call_ends_within_its_bound_while_a_peer_is_paused() {
-    let adjust = |settings: &mut Settings| settings.join_timeout = JOIN_TIMEOUT;
+    let adjust = |settings: &mut Settings| {
+        settings.join_timeout = JOIN_TIMEOUT;
+        // Otherwise the first error would end the other calls, before each had met its own bound.
+        settings.retry_in_place = true;
+    };
     Job { replaces: false, pause: Duration::MAX, adjust, ..Job::of(&[1, 1]) }.run(|world| {
         let groups = Vec::from_iter(CASES.iter().map(|it| world.subgroup(it.0, &[0, 1]).unwrap()));
         let mut peer = [std::process::id() as i32];

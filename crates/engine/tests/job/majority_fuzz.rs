@@ -157,8 +157,9 @@ impl Siege {
         }
         let spared = self.trial.fenced.iter().find(|it| !self.victims.contains(it));
         assert_eq!(spared, None, "a healthy rank was fenced");
-        let evidence = self.trial.stores.iter().flatten().filter(|it| it.key.contains("/known/"));
-        evidence.map(|it| it.key.split('/').nth(10).unwrap().parse().unwrap()).max().unwrap_or(0)
+        let entries = self.trial.stores.iter().flatten();
+        let evidence = entries.filter_map(|it| it.key.split_once("/known/"));
+        evidence.map(|it| it.1.split('/').nth(7).unwrap().parse().unwrap()).max().unwrap_or(0)
     }
 }
 
