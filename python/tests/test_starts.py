@@ -103,6 +103,12 @@ def test_a_master_with_a_key_may_call_itself_localhost(start, script):
     assert_right(start(script, 0, MASTER_ADDR="localhost", **shared), start(script, 1, **shared))
 
 
+def test_a_group_may_span_launchers_that_each_have_as_many_ranks_on_one_machine(start):
+    """torchft's groups between replicas do."""
+    variables = {"LOCAL_WORLD_SIZE": "2", "GRAYWIRE_KEY": secrets.token_hex(16)}
+    assert_right(*(start(BACKEND, rank, **variables) for rank in range(2)))
+
+
 def test_one_with_no_key_is_told_of_that(start):
     master, _ = start(BACKEND, 0, MASTER_ADDR="localhost"), start(BACKEND, 1)
     assert "GRAYWIRE_KEY on every rank" in master.communicate(timeout=PATIENCE_S)[1]

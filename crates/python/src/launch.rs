@@ -46,6 +46,9 @@ impl Reservation {
     #[new]
     fn new(py: Python<'_>, variables: BTreeMap<String, String>) -> PyResult<Self> {
         let settings = Settings::from_lookup(|name| variables.get(name).cloned()).map_err(raise)?;
+        // A launcher that has all its ranks here may have started only a part of this job.
+        let master = variables.get("MASTER_ADDR").cloned().unwrap_or(settings.master);
+        let settings = Settings { master, ..settings };
         py.detach(|| graywire::Reservation::new(&settings)).map(Self).map_err(raise)
     }
 
