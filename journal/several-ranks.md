@@ -56,3 +56,29 @@ A neighbour takes its loans back when it sees a rank's socket close. A worker in
 
 Workers copy, send and receive runs of four fragments, and help to copy a whole message out. The engine sees only descriptors, and keeps the order, the windows and the deadlines.
 A stream for each worker would have spared those descriptors, and repeated every rule of resyncs and replacements. It was not built. A send still leaves only once it has all been copied.
+
+## All together
+
+Through PyTorch with defaults, on a Zen 3, every result checked. Each figure is the median of three alternating runs, with their range, in ms.
+Two races shared the machine, and both builds lacked link-time optimisation. Open MPI ran its default algorithm.
+
+| `bf16` | Before | After | Rival | Speed over the rival's; the aim is 1.5 |
+|---|--:|--:|--:|--:|
+| 2 x 4 on 6 cores a host, 25 MiB | 62 (60 to 68) | 34 (34 to 36) | Open MPI 34 (29 to 35) | 1.0 |
+| 256 MiB | 644 (547 to 668) | 349 (348 to 367) | Open MPI 355 (326 to 363) | 1.0 |
+| 25 MiB on 12 cores, so with three threads a rank | 63 (61 to 64) | 28 (26 to 28) | | |
+| 4 x 1 on 3 cores, 25 MiB: sends round a ring | 39 (37 to 41) | 24 (24 to 24) | Gloo 27 (25 to 28) | 1.1 |
+| All-gather | 17 (15 to 17) | 15 (14 to 16) | Gloo 34 (23 to 36) | 2.2 |
+| All-to-all | 17 (17 to 18) | 19 (16 to 20) | Gloo 14 (13 to 14) | 0.7 |
+| Reduce-scatter | 16 (14 to 16) | 16 (16 to 16) | Gloo 63 (59 to 65) | 3.9 |
+
+These changes do not touch the last three rows. With the machine to itself, Gloo once took 15 ms for the sends, which would make that row 0.6.
+A rank's processor time for each GB fell from 2.25 s to 1.30 in the first row, and rose from 1.5 to 2.05 for sends.
+
+Calls that only move data send 1.01 to 1.02 times their payload. On rails of 2,000 and 500 Mbit/s, `c8ec037e` sent 1.10 to 1.16 times, in one run on a busy machine. That has not been traced.
+
+## What is left
+
+- 34 ms is still nearly twice the estimate of 18, and three threads gain only 1.2. So the limit may be waiting, or the memory. There is no profile of the finished code. Try longer turns first.
+- Without AVX-512, packing is still four times as slow as plain sums, which matters where links are the limit.
+- All-to-all copies every byte to a piece, to a slab and to the caller, a rank's own share included.
