@@ -103,6 +103,7 @@ The host gave the machine half to two thirds of its time. [The figures](../docs/
 | A tenth of Open MPI's time | Missed: 0.43 and 0.41. Graywire took about three times as long with no fault |
 | A stall of 200 ms | The longest call was 410 ms at the median of 20, beside 387 with no fault and 266 for a usual all-reduce. So the stall is lost in the noise, and is not shown either way |
 | No pass over forwarded payload | Met: three hosts forwarded 33.2 MB by RDMA, and copied none |
+| 200 runs | Missed. Runs 1 to 38 passed, over three commits, and took 12 to 277 s each. Three more, with a larger `rmem_max`, were no quicker |
 
 Where a guest's one processor went, in all-reduces of 1 MiB on four NICs, one run each:
 
