@@ -40,3 +40,5 @@ We had guessed that datagrams were the cost. With cores to spare it is probably 
   A witness could tell the other ranks of the commit, which saves one hop. To save more, the vote must travel with the input.
 - Asynchronous calls still go through Python, and gained little. Tensor parallelism makes its calls that way.
 - Of a blocking call's remaining time, a third is in PyTorch's own frame, which includes its flight recorder and the shelter from signals that this needs.
+- Under torchft, once it [started](bugs/Z1401-torchft-does-not-start.md), a step on 3 cores took 7.9 to 8.8 s, against Gloo's 2.5. That is one run of each, and only Graywire's had the test suite beside it.
+  The cause has not been found. Each process has two engines there, and each probes the links, which is the first thing to measure.
