@@ -401,6 +401,10 @@ mod tests {
         assert_eq!(workers(&[rank(0, 4, 0), rank(1, 4, 0)]), 1, "they compete for those cores");
         assert_eq!(workers(&[rank(0, 1, 0), rank(1, 1, 0)]), 0);
         assert_eq!(workers(&[rank(0, 8, 0), RankInfo { threads: Some(1), ..rank(1, 8, 1) }]), 0);
+        let mut few_sockets = rank(1, 64, 1);
+        few_sockets.contact.workers.truncate(2);
+        let job = JobMembership::of(&[rank(0, 64, 0), few_sockets]).unwrap();
+        assert!(job.contacts().all(|it| it.workers.len() == 2));
         let job = JobMembership::of(&[rank(0, 3, 0), rank(1, 3, 1)]).unwrap();
         assert!(job.admit(1, &rank_info(1)).is_err_and(|it| it.contains("GRAYWIRE_WORKERS=3")));
     }
