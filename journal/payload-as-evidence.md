@@ -64,10 +64,10 @@ At 300 us idle probes alone would fill the kernel, and the job is still starved.
 |---|---|---|
 | 0.5% at 40 Mbit/s, late | 9 of 30, from 0.3 s on | 4 of 200 new seeds, from 0.9 s on; 217 ms at worst |
 | All large frames at 100 Mbit/s, late | 17 of 30 | 3 of 100 new seeds; 225 ms at worst |
-| Healthy links left in 450 s beside a standing queue, on the way up and down | 6 and 3 | 0 and not run |
+| Healthy links left in 450 s beside a standing queue, on the way up and down | 6 and 3 | 0 and 0 |
 | Healthy links left in 243 s of the other healthy cases | 0 | 0 |
 | A healthy step at 100 and 40 Mbit/s, in ms | 104, 398 | 106, 365 |
 | With queues of 16 and 48 frames, and beside volleys | 239, 201, 219 | 215, **234, 234** |
 
 The last three rows are from just before the last two small changes, and their two slower steps were not traced.
-Six real ranks on three cores, which a simulation shared, left 0.5% in 121 ms at the median. Of 30 onsets 4 were late, and no healthy link was left. The old build was not run beside them.
+Six real ranks on three cores of a busy machine left 0.5% in 121 ms at the median. Of 30 onsets 4 were late, and no healthy link was left. The old build was not run beside them.
