@@ -63,6 +63,8 @@ Copying by AVX2 was in every row, and was not timed alone. Larger pieces may gai
 **Pinning workers made it slower:** 35 to 37 ms against 25 to 30. The throw-away pins its calling thread too, which a library may not, and gains nothing by it. Never batching input, and sending trains
 while a probe is unanswered, changed nothing that could be seen.
 
+[`variants.patch`](../benchmarks/data-path/variants.patch) has the code that was not kept.
+
 ## What comes next
 
 1. The passes themselves. Results could go straight to the caller's buffer, with the staged input kept to undo them. Leaving out the last copy gained the throw-away 1.23.

@@ -31,3 +31,36 @@ No result was wrong, and no outcome was split, in the 260,000 results of the fiv
 A settled job kept its hosts 24% busy, and one that was failing 50 to 96%. Most of that was user time, at 120 to 180 µs for each context switch. Among 96 real ranks on one machine, a rank whose call waits wakes 120 to 200 times a second, against 17.
 
 That leaves a question that only this size shows: where does a waiting rank among 4,096 spend its time, and do the first steps still fail now that single waits no longer shorten the deadline?
+
+## The second run
+
+At `e3c479ed`, on 16 other machines, with the same settings. Three jobs of 4,096 ranks.
+
+| | Result | Aim |
+|---|---|---|
+| Start-up | 2.0, 1.4 and 1.8 s | 3 s, in ten runs |
+| The store's bytes | 10.8, 10.9 and 10.4 MB | 20 MB |
+| Steps that failed with no fault | None, in a few dozen | None |
+| A settled step | 0.23 to 0.34 s; the first ones took up to 1.3 | |
+
+The first job then lost four servers in turn. Each loss had one outcome, within 4.0 s, and fenced nobody else.
+
+| The lost server | Named | The busiest rank's frames | Most packets a second to it | Restart to a good step | Of which the replacements' start |
+|---|---|--:|--:|--:|--:|
+| 481 | Rightly | 875 | 604 | 2.0 s | 0.9 s |
+| 64 | Rightly | 613 | 678 | 2.8 s | 1.8 s |
+| 63, a witness's | Rightly | 571 | 766 | 1.9 s | 0.9 s |
+| 0, with the root and the store | **Nobody** ([Z2201](bugs/Z2201-the-loss-of-the-first-server-names-nobody.md)) | 574 | **4,695** | 1.51 s | 0.5 s |
+
+None of 122,848 results was wrong or split.
+
+**The profile found no culprit.** One host was 20% busy in the first ten seconds, and 35% through the losses. No function of Graywire's took over 0.4%, so a waiting rank's cost is its number of wakeups.
+The heavy user time of the first run was seen in the job that shrank. The simulator's profile explained that: each turn of a rank that waited in a shrink hashed and sorted all ranks. `b891e06a` mends it, after this run.
+
+**This does not show that the false failures are mended.** The code and the machines both changed between the runs, and the old build was not run on the new machines. Settled jobs kept both sets 23 to 24% busy, which suggests that they were alike.
+Deadlines were still shortened: the losses failed their steps after 2.6 to 3.9 s of the 5.
+
+## Not run
+
+Ten starts and twenty losses; a shrink on the mended code; a mesh; any job with the hosts' detector, and so gray and dead links; PyTorch; 512 separate machines. Neither build had workers for ranks that share a server, whose ports enlarge the roster.
+The rig gives every namespace all 8 of its machine's cores, so a rank there still has one thread.

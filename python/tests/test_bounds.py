@@ -381,7 +381,7 @@ def test_the_start_while_pytorchs_store_is_slow():
         store = dist.HashStore()
 
         def __getattr__(self, name):
-            return lambda *arguments: time.sleep(0.5) or getattr(self.store, name)(*arguments)
+            return lambda *arguments: time.sleep(1.8) or getattr(self.store, name)(*arguments)
 
     check("the meeting", DEADLINE_S, Rendezvous, Slow(), 0, 100, DEADLINE, Scope("slow", False))
 

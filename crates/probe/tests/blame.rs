@@ -134,7 +134,6 @@ fn known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out() {
     (10..60).for_each(|seed| assert_shallow_queues_take_no_link_out(seed, 4000, 2));
 }
 
-/// The one reflector that comes back has a long run of probes unanswered, as if this link had lost them.
 /// No probe ever meets the queue empty.
 #[test]
 fn a_queue_that_was_full_before_the_job_began_takes_no_link_out() {
@@ -151,6 +150,7 @@ fn a_queue_that_was_full_before_the_job_began_takes_no_link_out() {
     }
 }
 
+/// The one reflector that comes back has a long run of probes unanswered, as if this link had lost them.
 #[test]
 fn the_first_echoes_after_the_reflectors_outage_take_no_link_out() {
     for (seed, outage) in (0..12).zip([20, 35, 300, 900].into_iter().cycle()) {

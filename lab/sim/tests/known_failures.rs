@@ -195,6 +195,11 @@ fn the_deciders_are_given_time_to_agree_when_the_store_comes_back() {
 }
 
 #[test]
+fn one_that_took_a_healthy_link_out_passes() {
+    assert_eq!(campaign::run_seed(Family::Short, 91_204_989).violations, []);
+}
+
+#[test]
 fn known_issue_a_rare_misjudgement() {
     let misjudged = campaign::run(Family::Direct, 91_202_207..91_202_208, &|_| {}).misjudged;
     assert!(
