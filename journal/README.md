@@ -146,3 +146,13 @@ The older entries use names that the code has since exchanged for the field's ow
 - [testing-the-refusals.md](testing-the-refusals.md): other loops, launchers and scripts, tried by someone who wrote none of the fixes.
 - [trains.md](trains.md): a piece as one train of frames under one tag, and the profile of what is left.
 - [short-sums.md](short-sums.md): 16-bit floats are summed in `f32` where that is proved to be enough.
+- [whole-steps.md](whole-steps.md): why an error asks for a step on every communicator.
+- [code-that-libraries-hold.md](code-that-libraries-hold.md): how `train` seals code that only a library holds.
+- [data-path.md](data-path.md): what holds a large all-reduce at Open MPI's speed.
+- [several-ranks.md](several-ranks.md): plain partial sums, staging first, and workers for neighbours and sends.
+- [calls-through-pytorch.md](calls-through-pytorch.md): what moving PyTorch's small calls into Rust gained.
+- [store-tree.md](store-tree.md): how thousands of ranks share one store.
+- [trees.md](trees.md): reports, excuses and shrinks by tree.
+- [real-ranks-at-size.md](real-ranks-at-size.md): two runs of 4,096 real ranks in direct mode.
+- [payload-as-evidence.md](payload-as-evidence.md): how payload directs the hosts' probes, and how they yield to delay.
+- [plugin-over-verbs.md](plugin-over-verbs.md): NCCL's plugin on RDMA.

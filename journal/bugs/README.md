@@ -15,17 +15,15 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X8802: In one seed, a recovery times out after every fault has ended](X8802-a-recovery-times-out-after-all-faults.md). Open. It costs one join timeout.
 - [X8901: A shrunk job ends with its last founder, while a rank that it left out is silent](X8901-a-shrunk-job-ends-with-its-last-founder.md). Open. It is the cost of [X2401](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md)'s fix, and two jobs were worse. One attempt has failed.
 - [X9104: Hosts alone do not take a mended link back while a tenant keeps it full](X9104-no-return-beside-a-tenant.md).
-- [X9105: Hosts alone leave a healthy link whose queue a tenant keeps standing for a minute](X9105-a-standing-queue-becomes-the-base.md). Open. It is traced, and a fix is known but unproven.
 - [X9307: DDP's built-in `FP16_COMPRESS` hook fails an assertion](X9307-ddps-built-in-fp16-hook.md). Open. Nothing wrong is returned.
 - [X9405: With `GRAYWIRE_STORE` and no torchrun, a second `init_process_group` is no new job](X9405-a-second-init-is-no-new-job.md).
 - [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md).
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
-- [Z902: A shared search may keep a worse answer, so payload enters a link that is out](Z902-a-shared-search-keeps-a-worse-answer.md). Open. It is a regression from `c8ec037e`.
-- [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md).
-- [Z1002: On busy cores, `train` spends all its retries on one fault](Z1002-train-spends-its-retries-on-busy-cores.md).
-- [Z1204: A loop that retries a whole step over several communicators adds up different steps](Z1204-a-whole-step-is-retried-over-several-communicators.md).
+- [Z2201: Among 4,096 real ranks, the loss of the first server names nobody](Z2201-the-loss-of-the-first-server-names-nobody.md).
+- [Z2302: A starved job of 72 ranks gives one failure two causes, with no cut](Z2302-two-causes-with-no-cut.md).
+- [Z2303: A thread that is too slow to prove its links fast never gets its workers](Z2303-a-slow-thread-never-gets-its-workers.md).
 
 ## Partly mended
 
@@ -44,7 +42,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them, dead or lossy, and the repro's steps then cost 1.145. Longer steps cost 1.22 to 1.24, and the attempts at that failed.
 - [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Neither copies nor late frames now hide a loss of all frames. They still hide one of large frames alone, and links that reorder together are judged in turn.
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended. Cuts of under 100 ms are left, and two servers in direct mode. The attempts at both failed.
-- [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. Such a link is now mostly found, but late.
+- [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Partly mended. From five servers on, any two may be lost, and up to four; so may any two ranks of a lone server. The loss of half of the servers is impossible to mend. Two other cases are open.
@@ -69,7 +67,8 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Partly mended. A port is now held for an hour at most, where connections are signed. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
 - [X9101: Hosts alone leave a healthy link with a long queue if their reflectors pause](X9101-a-peers-pause-beside-a-queue.md). Partly mended. It is still open for queues of over 120 ms.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
-- [Z301: `train` did not see some state, and ended with other bits](Z301-holes-in-the-seal.md). Partly mended. An operator's state in an object, a nested table or an installed package is still unseen.
+- [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
+- [Z1002: On busy cores, `train` spends all its retries on one fault](Z1002-train-spends-its-retries-on-busy-cores.md). Partly mended. Its likely cause is gone, but the trial has not been repeated.
 
 ## Impossible
 
@@ -423,6 +422,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X8902: A subgroup that has grown whole cannot shrink, if its last winners had ended unseen](X8902-a-regrown-subgroup-cannot-shrink.md).
 - [X8903: A shrink that replacements have won gives way to one that they had never read of](X8903-a-winner-gives-way-to-an-older-one.md). Mended. It was a hole in the fix of [X1804](X1804-replacements-win-a-generation-again.md).
 - [X9102: An echo that queued for over 38 ms may not end a silence](X9102-an-echo-of-a-forgotten-probe.md).
+- [X9105: Hosts alone leave a healthy link whose queue a tenant keeps standing for a minute](X9105-a-standing-queue-becomes-the-base.md).
 - [X9201: A message that is on its way starves its communicator's collectives](X9201-a-message-starves-a-collective.md).
 - [X9202: An interrupted `acknowledge` loses its list and lifts the fence](X9202-an-interrupted-acknowledge.md).
 - [X9203: An interrupted `resync` may take effect with no fence](X9203-an-interrupted-resync.md).
@@ -502,6 +502,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z202: A job that waits for a replacement welcomes any process at PyTorch's store](Z202-pytorchs-store-welcomes-anyone.md).
 - [Z203: Ordinary set-ups in which Gloo starts, and Graywire did not](Z203-set-ups-in-which-gloo-starts.md).
 - [Z204: Two programs that one task runs are taken for one job](Z204-two-programs-of-one-task.md).
+- [Z301: `train` did not see some state, and ended with other bits](Z301-holes-in-the-seal.md).
 - [Z302: a step that caught a subgroup's failure was committed](Z302-a-step-swallows-a-failure.md).
 - [Z303: a later call of `train` resumed one that the script had given up](Z303-a-later-call-resumes-an-earlier-one.md).
 - [Z401: On a mesh, errors name healthy ranks](Z401-a-mesh-blames-healthy-ranks.md).
@@ -517,7 +518,15 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z802: A `connect` that NCCL gives up is kept for ever](Z802-a-connect-that-nccl-gives-up-is-kept.md).
 - [Z803: libfabric's `verbs` provider crashes at exit](Z803-libfabrics-verbs-provider-crashes-at-exit.md).
 - [Z901: Survivors that make a new default group are added to a restarted script's first step](Z901-a-new-default-group-after-an-error.md).
+- [Z902: A shared search may keep a worse answer, so payload enters a link that is out](Z902-a-shared-search-keeps-a-worse-answer.md).
 - [Z1101: A stage that leaves after a fault is blamed for leaving](Z1101-a-stage-that-leaves-after-a-fault-is-blamed.md).
 - [Z1201: A restarted stage of a pipeline is given a later step's messages](Z1201-a-restarted-stage-takes-later-messages.md).
 - [Z1202: A recovery with no step adds up different steps, with no rank replaced](Z1202-a-recovery-with-no-step.md).
 - [Z1203: A second call of `train` erases the snapshots under a rank that is still in the first](Z1203-a-second-train-erases-under-a-slow-rank.md).
+- [Z1204: A loop that retries a whole step over several communicators adds up different steps](Z1204-a-whole-step-is-retried-over-several-communicators.md).
+- [Z1401: torchft's group does not start if a machine has as many ranks as there are replicas](Z1401-torchft-does-not-start.md).
+- [Z1501: `train` did not see more kinds of state, and ended with other bits](Z1501-more-holes-in-the-seal.md).
+- [Z1601: Workers crowd out TCP, and spin on slow links](Z1601-workers-crowd-out-tcp.md).
+- [Z1701: A process that needed no step meets another step's messages and sums](Z1701-a-spared-process-meets-another-steps-calls.md).
+- [Z1801: Every rank connects to the store, whose bytes grow with the square of the job](Z1801-every-rank-connects-to-the-store.md).
+- [Z2301: A call that fails only for want of a step names a healthy rank](Z2301-a-call-that-needs-a-step-names-a-healthy-rank.md).
