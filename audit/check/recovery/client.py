@@ -214,7 +214,7 @@ class Postman(Caller):
 
     def __init__(self, comm):
         super().__init__(comm)
-        self.streams = [((me + hop) % size, (me - hop) % size, tag) for tag, hop in enumerate([1, 1, -1])]
+        self.streams = [((me + hop) % size, (me - hop) % size, tag) for tag, hop in enumerate(job.get("hops", [1, 1, -1]))]
         self.read, self.broken = {}, 0
 
     def run(self):

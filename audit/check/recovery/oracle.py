@@ -7,7 +7,8 @@ from oracle import ROW, noise
 
 ROOTED = ["reduce", "broadcast", "gather", "scatter"]
 KINDS = ROOTED + ["all_reduce", "all_gather", "reduce_scatter", "all_to_all", "barrier"]
-WORDS = [4, 1021, 30_011]  # In a message, by its tag.
+WORDS = [4, 1021, 30_011, 400_009]  # In a message, by its tag.
+SHORT_TAGS = 3  # The last is long enough for workers, and only one trial uses it.
 
 
 def given(seed, meant, rank, kind, count, size):

@@ -6,7 +6,7 @@ import numpy as np
 
 import world
 from recovery import oracle
-from trials import WAYS, at_once, chaos, common, hold, splits, switch_faults, tempest, trial
+from trials import WAYS, at_once, chaos, common, hold, on_loopback, splits, switch_faults, tempest, trial
 
 QUICK = dict(deadline=0.6, join_timeout=1.0, pause=0.003, recovery=True)
 EVERY = dict(QUICK, caller="looper", kinds=oracle.ROOTED * 2 + oracle.KINDS, counts=[61, 1, 997, 20_011])
@@ -102,6 +102,10 @@ class Direct(Client, world.Direct):
             hold(self.kill_store, 0)
         with self.fault(f"store is back {disk}", lambda: None, lambda: None, store=True):
             yield
+
+
+class Loopback(Client, world.Loopback):
+    pass
 
 
 class Forgetful(Direct):
@@ -262,6 +266,12 @@ def post_chaos(*where):
     w = Direct(*where, 4, 1 + where[1] % 2, 2, store="own", closes=0.3, haste=0.1, **dict(POST, join_timeout=3))
     kills = [("kill", lambda: w.kill([w.dice.randrange(w.size)], exits=False), 0.2)] * 3
     return storm(w, common(w, kills=False) + splits(w) + kills, 5)
+
+
+@trial(3)
+def workers_post(*where):
+    """Workers carry parts of messages of 3 MB, through failures, replacements and closes."""
+    return on_loopback(Loopback(*where, 3, 1, 1, None, env={"GRAYWIRE_WORKERS": "3"}, hops=[1, 1, -1, 1], haste=0.5, closes=0.5, **dict(POST, deadline=1.5, join_timeout=5)), True, False).settle()
 
 
 @trial(2)

@@ -113,7 +113,7 @@ class Postman(client.Postman):
         self.neighbours = {(comm.rank + hop) % comm.size for hop in (1, -1)}
 
     def send(self):
-        for to, tag in ((to, tag) for to in self.neighbours for tag in range(len(letters.WORDS))):
+        for to, tag in ((to, tag) for to in self.neighbours for tag in range(letters.SHORT_TAGS)):
             act = Act("send", deadline, to=self.comm.members[to], tag=tag)
             body = letters.message(pid, act.id, tag)
             if act.end(lambda: self.comm.start.send(body, to, tag).wait()):
@@ -122,7 +122,7 @@ class Postman(client.Postman):
             body.fill(-1)
 
     def receive(self):
-        for tag in range(len(letters.WORDS)):
+        for tag in range(letters.SHORT_TAGS):
             due = {rank: tuple(self.posted[rank, me, tag]) for rank in self.comm.members}
             while any(began > self.synced and self.read.get((rank, tag), (0, 0)) < (began, last) for rank, (began, last) in due.items()) and self.take(None, tag):
                 pass

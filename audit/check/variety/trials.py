@@ -22,7 +22,7 @@ class Client:
     module = "variety.client"
 
     def spawn(self, command, **env):
-        for name, words in (("asked", 1), ("letters", self.size ** 2 * len(letters.WORDS) * 2)):
+        for name, words in (("asked", 1), ("letters", self.size ** 2 * letters.SHORT_TAGS * 2)):
             with open(f"{self.folder}/{name}", "ab") as file:
                 file.truncate(len(self.job["groups"]) * words * 8)
         return super().spawn(command, BINDING=BINDING, **env)
