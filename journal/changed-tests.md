@@ -1568,3 +1568,64 @@ well formed. The case now gives `etcd://127.0.0.1:port`, with the same status an
 
 With `ffaeabff` reverted ([Z902](bugs/Z902-a-shared-search-keeps-a-worse-answer.md)), at most 4 of its 36 onsets are late. So the expected failure that allowed 12 is gone, and the test is
 the replacement that the second reader accepted.
+
+## A second reading of the changes from ffdf0145 to 3fa22c5a
+
+The checker, who wrote none of these changes, read the diff of every test, test module, snapshot, planted bug and checking client that existed before. The checker did not run them.
+No seed, limit or fault of a test was loosened. The objections that stand are in bold.
+
+### Whole steps
+
+| Change | Ruling |
+|---|---|
+| Nine tests of the engine, three of the library and four in Python set `retry_in_place` | Sound. Each goes on after an error, in a stream or another communicator, which the default now refuses. Their faults and assertions are the same |
+| `message_fuzz.rs` and the simulator's ranks set it | Sound for those callers. **But no seeded campaign runs the default with messages or subgroups.** Only `whole_steps.rs`, `test_retries.py` and the outside check's `steps-*` do. *To mend:* a family whose callers repeat or skip whole steps |
+| All the clients in `audit/` set it | Too wide, and mended in `audit/check/`: only callers that go on in a stream or another communicator now set it. The older `audit/*.py` still do |
+| `test_retries.py` asks for a step in each subgroup, where it asked for none | Stricter. The old assertion required [Z1701](bugs/Z1701-a-spared-process-meets-another-steps-calls.md) |
+| The campaign's judge takes neither `Shortened` nor `Adrift` for a right name | As strict |
+| `test_torch_wrappers.py` hooks `Stream.run` and `run_bare`, where it hooked `Group._run` | As strict. It fails each call in turn, as before |
+
+### Trees
+
+| Change | Ruling |
+|---|---|
+| `five_servers_that_reach_only_one_other…` is no longer expected to fail | Stricter, with the same body |
+| The test of `relays.rs` has other depths, and at most 24 children where it had 36 | Sound. The depths follow the new shape, and the edge between two and three levels is still tried |
+| `scale.rs` counts a run in two parts | The sizes and limits are the same, and the parts are added. The silent server's packets are counted for about 60 ms less, of 1.5 s. That is the quietest end of a back-off |
+| The new tests of relays allow 160 or 640 frames, where they allowed 750 | Stricter |
+| `majority_fuzz.rs` reads the eighth field after `known/`, where it read the key's eleventh | The same field, the round's index. The test still needs over 15 contests |
+| `test_the_start_while_pytorchs_store_is_slow` slows every request, since the meeting now makes few of the kind that it slowed | **Looser.** A meeting that ignored its deadline between requests took 50 s, against a bound of 17 s. A dozen requests take 6 s, so it would now pass. *To mend:* 1.8 s a request |
+| The tables of `graywire perf` add ranks by doubling | As strict. The terms have 39 bits, so sums of 16,384 are exact in any order, and a new test compares the plain sum |
+| The store's `a_writer_is_answered…`, and its helpers | Only ported |
+
+### Workers and sums
+
+| Change | Ruling |
+|---|---|
+| `the_job_has_the_fewest_workers…` became a test of cores | It had lost the case of ranks with different numbers of sockets. That has been put back |
+| `ranks_that_share_a_server_have_no_workers` now asserts two | Sound, as the product has changed. It checks a message too, and kills and abandons are tried on that shape |
+| `sharing.rs` takes a number of threads, and `only_a_fast_link_needs_workers` a number of ranks | As strict. The old cases give 1 |
+| The tests and the fuzzer of sums draw from three packings, where they drew from two | As strict, with a third fewer cases of each old packing. The plain packing is left out of the test that a partial sum's bytes are alike on every processor, but not out of those of results |
+
+### The detector
+
+| Change | Ruling |
+|---|---|
+| Three expected failures of `hosts_alone.rs` are gone | Stricter. One is a plain test with the same body. The large frames' test keeps its six seeds and its demand, and now allows at most two late. The slower links' twin is unchanged |
+| Seed 91204989 left the list of known failures | The test asked for that. **But no test now runs the seed.** *To mend:* assert that it passes, as for other mended seeds |
+| The snapshot `time_to_a_verdict` was made again | A record, and no limit. No row crossed 200 ms upwards. The worst of `direct 5% up` went from 21 to 109 ms, and of `idle 0.5% of large` from 407 to 463 |
+
+### RDMA and the plugin
+
+| Change | Ruling |
+|---|---|
+| `test_nccl_plugin.py` counts one socket for a class, where it counted two | Sound. Both ends now share one, each class is still checked, and all must still be closed |
+| `a_gray_link_is_named_left_and_taken_back` | Stricter |
+| `endure` is split, the tampering has moved, and `ring.c` has more modes | As strict. The steps and the draws are the same, and the new modes are off unless asked for |
+| `plan-changes-apart.patch` | The same bug, in the new lines |
+
+### The checker's own changes, which nobody else has read
+
+- A stream that has timed out again gives nothing until a resync, whoever sends. That removes the exemption to which [the last reader objected](#a-further-reading-of-the-last-changes).
+- Callers of one communicator no longer set `GRAYWIRE_RETRY_IN_PLACE`.
+- `workers-chaos` and `workers-unruly` have a tap, which samples packets. Their faults and calls are the same.
