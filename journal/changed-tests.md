@@ -1569,10 +1569,10 @@ well formed. The case now gives `etcd://127.0.0.1:port`, with the same status an
 With `ffaeabff` reverted ([Z902](bugs/Z902-a-shared-search-keeps-a-worse-answer.md)), at most 4 of its 36 onsets are late. So the expected failure that allowed 12 is gone, and the test is
 the replacement that the second reader accepted.
 
-## A second reading of the changes from ffdf0145 to 3fa22c5a
+## A second reading of the changes from ffdf0145 to 82b8cb78
 
 The checker, who wrote none of these changes, read the diff of every test, test module, snapshot, planted bug and checking client that existed before. The checker did not run them.
-No seed, limit or fault of a test was loosened. The objections that stand are in bold.
+Three tests had become weaker, and were mended. One objection stands, in bold.
 
 ### Whole steps
 
@@ -1594,7 +1594,7 @@ No seed, limit or fault of a test was loosened. The objections that stand are in
 | `scale.rs` counts a run in two parts | The sizes and limits are the same, and the parts are added. The silent server's packets are counted for about 60 ms less, of 1.5 s. That is the quietest end of a back-off |
 | The new tests of relays allow 160 or 640 frames, where they allowed 750 | Stricter |
 | `majority_fuzz.rs` reads the eighth field after `known/`, where it read the key's eleventh | The same field, the round's index. The test still needs over 15 contests |
-| `test_the_start_while_pytorchs_store_is_slow` slows every request, since the meeting now makes few of the kind that it slowed | **Looser.** A meeting that ignored its deadline between requests took 50 s, against a bound of 17 s. A dozen requests take 6 s, so it would now pass. *To mend:* 1.8 s a request |
+| `test_the_start_while_pytorchs_store_is_slow` slows every request, since the meeting now makes few of the kind that it slowed | It had become looser. A meeting that ignored its deadline between requests took 50 s, against a bound of 17 s, and a dozen requests took 6 s. Each now takes 1.8 s, which is as strict |
 | The tables of `graywire perf` add ranks by doubling | As strict. The terms have 39 bits, so sums of 16,384 are exact in any order, and a new test compares the plain sum |
 | The store's `a_writer_is_answered…`, and its helpers | Only ported |
 
@@ -1612,7 +1612,7 @@ No seed, limit or fault of a test was loosened. The objections that stand are in
 | Change | Ruling |
 |---|---|
 | Three expected failures of `hosts_alone.rs` are gone | Stricter. One is a plain test with the same body. The large frames' test keeps its six seeds and its demand, and now allows at most two late. The slower links' twin is unchanged |
-| Seed 91204989 left the list of known failures | The test asked for that. **But no test now runs the seed.** *To mend:* assert that it passes, as for other mended seeds |
+| Seed 91204989 left the list of known failures | The test asked for that. No test then ran the seed. One now asserts that it passes |
 | The snapshot `time_to_a_verdict` was made again | A record, and no limit. No row crossed 200 ms upwards. The worst of `direct 5% up` went from 21 to 109 ms, and of `idle 0.5% of large` from 407 to 463 |
 
 ### RDMA and the plugin

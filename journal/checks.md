@@ -547,3 +547,33 @@ The list of known issues, `audit/check/known.py`, was written from these records
 | A stream that had timed out gave nothing until a resync, though a replacement begins a new one | A message is exempt only if its sender joined after the receive that timed out had begun. Its predecessor's stream stays broken |
 
 The check then gained the rule that a replacement's first message comes after a resync. On these records it finds [Z1201](bugs/Z1201-a-restarted-stage-takes-later-messages.md), which the documents of that commit still allowed.
+
+## Workers, trees and whole steps
+
+The audit before these runs was of `0bf9de3f`, with seed 1010802: 98 trials and 2,053 faults. None of 64,505 results was wrong. Known issues explained 38 findings, and 113 were new, of which 100 were steps that failed on overloaded cores.
+
+All these runs shared a machine of 32 cores whose load was 50 to 150.
+
+| Commit | Seed | What ran | What broke |
+|---|---|---|---|
+| `9af1d7ac` | 230117 | The older trials of two cores, but for `rust-tempest`. `fabric-unruly` and `torch-trains` did not start | No result, outcome or message. 1,073 new findings and 290 known. About 1,000 were steps that failed for want of a core, and four jobs did not go on in 25 s. There were also 12 pairs of causes, 16 wrong names, 17 healthy ranks fenced and 11 late returns. Four processes that met an empty store and no survivor said that they were no replacements |
+| The same | 230117 to 230120 | `steps-*`, `trees-*` and `workers-*`, as they were being written | [Z2302](bugs/Z2302-two-causes-with-no-cut.md), [Z2303](bugs/Z2303-a-slow-thread-never-gets-its-workers.md) and Z2301. Two short waits and a join were up to 101 ms late. `trees-store` once did not start, and three jobs did not go on |
+| `3fa22c5a` | 230941 | 89 of 112 trials | [The audit](../docs/audit.md) has it |
+
+The last run left out `fabric-gray`, `-ring`, `-short`, `-storm`, `-paused-leaves`, `-odd-loss` and `-congestion`; `direct-paused`, `-held`, `-watched`, `-shallow` and `-skippers`; `agent-large` and `-congestion`;
+`etcd-chaos`, `held-out`, `hasty-peer`, `starved`, `run-launchers`, `run-tempest`, `types-fabric`, `types-libfabric` and `groups-etcd`.
+
+**Jobs that did not go on.** In `tempest-trainers`, `steps-tempest`, `steps-documented` and `trees-groups`, Python took about as long to start as the join's timeout, so replacements timed out in turn. No timeout was changed, and all four held in the last run.
+`groups-wide`, `groups-etcd` and `types-fabric` were not traced. Only the first ran again, and held.
+
+**Two controls.**
+
+- With `GRAYWIRE_RETRY_IN_PLACE=true`, which is false of them, `steps-repeated` and `-skipped` got 439 wrong values of 3,575. So those trials do find the fault that the default prevents.
+- The first tap said that workers carried payload in 181 samples of 182. It said so with `GRAYWIRE_WORKERS=1` too, since it counted other hosts' ports. The mended tap gave 0 of 28 there, and showed that workers seldom begin between busy namespaces. Hence the trials on loopback.
+
+**Other mistakes in the new trials,** mended before the last run: every rank was taken for a gateway; failures that only follow from an earlier error were counted as needless; and `workers-default` could end while a rank was reading a finished call's buffer, which looked like a late call.
+
+**Large frames.** `direct-large` looked worse than in the audit before, so it ran in turn on both commits, three times on each of two seeds. Of 24 onsets, `9af1d7ac` was late for 21 and had not left 9 after 600 ms. `3fa22c5a` was late for 23, and had not left 11.
+That shows neither a regression nor a gain from the probes that payload directs.
+
+**`rust-tempest` ran twice with seed 230941.** The binding is a workspace of its own, so its development profile is not optimised. That build gave 317 findings, and the release build none.
