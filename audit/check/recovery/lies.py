@@ -179,6 +179,11 @@ def a_close_passes_for_the_senders_restart(j, events):
         end.update(outcome="StepFailed", blank=True, step=0, blamed=act["source"], cause=f"step 0 failed: rank {act['source']} (server {act['source'] // j.job['per']}) was restarted")
 
 
+@lie("through a few of its ranks", "trees-failures", "trees-store")
+def every_rank_dials_the_store(j, events):
+    j.of["tree"][0]["heads"] = list(range(j.job["size"]))
+
+
 def plant(folders, lies=LIES, Judge=rules.Judge):
     """How many were planted, and the names of those that the judge missed."""
     folders, planted, missed, honest = {os.path.basename(folder): folder for folder in folders}, 0, [], {}

@@ -142,7 +142,7 @@ def a_lease_never_lapses(j, events):
 @lie(RUNS, "place is taken", "run-launchers", "run-hosts")
 def spares_are_three_seconds_late(j, events):
     for each in j.of["started"]:
-        each["t"] += 3
+        each["t"] = min(each["t"] + 3, j.over)
 
 
 @lie(RUNS, "is forked again", "run-ranks")
