@@ -530,3 +530,4 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z1701: A process that needed no step meets another step's messages and sums](Z1701-a-spared-process-meets-another-steps-calls.md).
 - [Z1801: Every rank connects to the store, whose bytes grow with the square of the job](Z1801-every-rank-connects-to-the-store.md).
 - [Z2301: A call that fails only for want of a step names a healthy rank](Z2301-a-call-that-needs-a-step-names-a-healthy-rank.md).
+- [Z2304: Two planted lies crash the outside check before its summary](Z2304-two-lies-crash-the-check.md).

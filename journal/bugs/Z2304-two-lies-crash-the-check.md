@@ -1,6 +1,6 @@
 # Z2304: Two planted lies crash the outside check before its summary
 
-**State:** open.
+**State:** mended.
 
 **How it showed.** With seed 230941, a run that had `trees-store`, and one that had `run-hosts` without `run-launchers`, each ended in a `KeyError` after the trials' lines. The first happens in every whole run.
 
