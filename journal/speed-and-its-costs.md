@@ -65,6 +65,20 @@ The last link was never full, and a rank used under one core, so that row says n
 **One run broke P4,** by 8 false reroutes in its fault-free twin, and exited with 1. In that round the machine's processors waited 24 s for their host, against 3 to 13 s in the others.
 [A switch that loses its processor](cost-of-the-fixes.md) gives that symptom, but that is no proof. Whole rounds, with the TCP runs, took 5 to 8% more processor time.
 
+So the scenario ran four more times each, on a quiet host whose processors waited 2 s at most:
+
+| | Before | After |
+|---|--:|--:|
+| A step with no fault: ms | 697.0, 701.7, 692.3, 695.3 | 694.9, 695.8, 693.2, 693.9 |
+| The link is left after: ms | 48, 51, 49, 43 | 45, 52, 47, 51 |
+| It then costs | 1.019, 1.013, 1.024, 1.023 | 1.021, 1.023, 1.023, 1.024 |
+| The worst step | 1.028, 1.039, 1.040, 1.037 | 1.028, 1.040, 1.031, 1.035 |
+| Time lost: s | 0.225, 0.255, 0.281, 0.276 | 0.242, 0.337, 0.260, 0.356 |
+| Queue drops | 0, 0, 29, 0 | 0, 0, 0, 27 |
+| Processor seconds | 752, 753, 712, 734 | 740, 771, 745, 796 |
+
+None had a false reroute, and the worst step and the drops no longer differ. Time lost and processor time are still a little higher, though the ranges overlap.
+
 ## Random faults
 
 `graywire campaign --direct --seeds 0..2999`, once each:
