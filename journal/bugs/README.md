@@ -22,6 +22,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
 - [Z2201: Among 4,096 real ranks, the loss of the first server names nobody](Z2201-the-loss-of-the-first-server-names-nobody.md).
+- [Z2202: A test of elastic restarts can hang inside torchrun](Z2202-a-test-of-elastic-restarts-hangs-in-torchrun.md).
 - [Z2302: A starved job of 72 ranks gives one failure two causes, with no cut](Z2302-two-causes-with-no-cut.md).
 - [Z2303: A thread that is too slow to prove its links fast never gets its workers](Z2303-a-slow-thread-never-gets-its-workers.md).
 
