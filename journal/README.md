@@ -157,3 +157,4 @@ The older entries use names that the code has since exchanged for the field's ow
 - [payload-as-evidence.md](payload-as-evidence.md): how payload directs the hosts' probes, and how they yield to delay.
 - [plugin-over-verbs.md](plugin-over-verbs.md): NCCL's plugin on RDMA.
 - [speed-and-its-costs.md](speed-and-its-costs.md): the new data path against the first release, and what got worse.
+- [fabric-at-size.md](fabric-at-size.md): the figures of the emulated fabric at 64 to 4,096 ranks.

@@ -2,7 +2,7 @@
 
 **The problem.** At 4,096 ranks a quarter of the onsets of 0.5% took over 200 ms, a dead leaf took 401, a fault-free step took 1.59 floors, and the judge
 said "unsure" because the machines did not keep up. We wanted one run, [`4096-ranks-promises.toml`](../scenarios/4096-ranks-promises.toml), that meets
-every limit and counts as evidence. **We did not get it.** [docs/clusters.md](../docs/clusters.md#what-we-measured) has the figures: one onset in 64 took
+every limit and counts as evidence. **We did not get it.** [fabric-at-size.md](fabric-at-size.md) has the figures: one onset in 64 took
 206 ms, the dead leaf 201, and the ruling is still "unsure". Trials below are single runs, mostly of 256 ranks on eight virtual machines, whose hosts took up to half of their processors' time.
 
 ## The rate is caught between two limits
