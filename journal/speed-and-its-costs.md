@@ -98,3 +98,5 @@ With [Z902](bugs/Z902-a-shared-search-keeps-a-worse-answer.md), 51 had missed. A
 - The simulated table, its chart and the torchft table of `docs/performance.md` were not measured again.
 - TCP beside a job whose workers are busy, and with other queues or with the cap at the host.
 - The step of 2 GiB with no fault, or with a rival. Any physical NIC.
+
+The figures of [comparison.md](../docs/comparison.md) were not measured again. They are of `5b9bb17`.
