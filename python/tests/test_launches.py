@@ -238,6 +238,20 @@ except (ValueError, graywire.GraywireError) as error:
     print(error, flush=True)
 """
 
+#: torchrun, with heartbeats that never lapse. If a stall lets a healthy agent's lapse along with a
+#: lost one's, torchrun opens a round that the healthy agent never joins, and hangs by itself.
+STEADY_TORCHRUN = """
+import datetime
+from torch.distributed import run
+from torch.distributed.elastic.rendezvous import dynamic_rendezvous
+executor = dynamic_rendezvous._DistributedRendezvousOpExecutor
+def keep_alive(self, beat=executor._keep_alive):
+    beat(self)
+    self._state.last_heartbeats[self._node] += datetime.timedelta(days=1)
+executor._keep_alive = keep_alive
+run.main()
+"""
+
 
 @pytest.mark.parametrize(
     ("fault", "loads"),
@@ -248,8 +262,9 @@ def test_an_elastic_restart_joins_no_worker_of_a_lost_agent(spawn, tmp_path, fau
     port, pace = free_port(), "keep_alive_interval=1,keep_alive_max_attempt=5,last_call_timeout=1"
 
     def agent(node, number):
+        torchrun = TORCHRUN if node == "b" else (sys.executable, "-c", STEADY_TORCHRUN)
         return spawn(
-            *(*TORCHRUN, "--nnodes=2", "--max-restarts=3", "--rdzv-backend=c10d", "--rdzv-id=job"),
+            *(*torchrun, "--nnodes=2", "--max-restarts=3", "--rdzv-backend=c10d", "--rdzv-id=job"),
             *(f"--rdzv-endpoint=127.0.0.1:{port}", f"--local-addr=127.0.0.{number}"),
             *(
                 f"--rdzv-conf=is_host={int(number == 2)},{pace}",
