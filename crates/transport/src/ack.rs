@@ -14,7 +14,7 @@ use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
 use graywire_wire::{FrameKind, Rank, Rate};
 
 use crate::TransportConfig;
-use crate::signer::{Signer, StreamId, TAG_BYTES};
+use crate::signer::{Salted, Signer, StreamId, TAG_BYTES};
 
 /// The longest bitmap of held segments.
 pub(crate) const MAX_HELD_BYTES: usize = 512;
@@ -72,7 +72,7 @@ impl<'a> Ack<'a> {
         rest.put_u16_le(self.largest_bytes);
         rest.put_slice(self.held);
         let length = room - rest.len();
-        let tag = signer.ack(stream, &body[..length]);
+        let tag = signer.ack(signer.salted(stream), &body[..length]);
         body[length..][..TAG_BYTES].copy_from_slice(&tag);
         let to = stream.source;
         (to, seal_on_path(out, FrameKind::Ack, path, stream.destination, to, length + TAG_BYTES))
@@ -99,7 +99,7 @@ impl<'a> Ack<'a> {
     }
 
     /// Whether `body` was made by the receiver of `stream`.
-    pub fn is_authentic(signer: &Signer, stream: StreamId, body: &[u8]) -> bool {
+    pub fn is_authentic(signer: &Signer, stream: Salted, body: &[u8]) -> bool {
         body.split_last_chunk().is_some_and(|(fields, tag)| *tag == signer.ack(stream, fields))
     }
 

@@ -13,7 +13,7 @@ use crate::mtu::PathMtu;
 use crate::outage::Outage;
 use crate::queue_target::QueueTarget;
 use crate::shares::CreditAllocator;
-use crate::signer::{Signer, StreamId};
+use crate::signer::{Salted, Signer, StreamId};
 use crate::{Counters, Heap, Losses, TransportConfig, TransportEvent};
 
 /// What all flows use.
@@ -57,6 +57,20 @@ impl FlowContext {
                 self.mtus.remove(&peer);
             }
         }
+    }
+
+    /// Whether a frame's tag `is_right` for the present processes. If not, the frame is counted: as
+    /// stale if the tag is right for a process that has been replaced, and otherwise as forged.
+    pub fn admits(&mut self, stream: StreamId, is_right: impl Fn(&Self, Salted) -> bool) -> bool {
+        if is_right(self, self.signer.salted(stream)) {
+            return true;
+        }
+        let is_stale = self.signer.formerly_salted(stream).any(|it| is_right(self, it));
+        match is_stale {
+            true => self.counters.frames_discarded += 1,
+            false => self.counters.frames_rejected += 1,
+        }
+        false
     }
 
     /// A stream that is later than any that this rank has had.

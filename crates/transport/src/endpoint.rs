@@ -154,8 +154,15 @@ impl Endpoint {
 
     /// Ties the tags of every stream to `receiver`, which may be this endpoint, to one process. Both ends must be given
     /// the same `salt`. What was sent to any other process then proves nothing, even if it had the same incarnation.
+    ///
+    /// An endpoint's own salt never changes. Another that it is given for itself is its predecessor's.
     pub fn set_salt(&mut self, receiver: Rank, salt: u64) {
-        self.context.signer.salts.insert(receiver, salt);
+        let Signer { salts, former_salts, .. } = &mut self.context.signer;
+        let former = match receiver == self.context.config.rank && salts.contains_key(&receiver) {
+            true => salt,
+            false => salts.insert(receiver, salt).unwrap_or(0),
+        };
+        former_salts.insert(receiver, former);
     }
 
     /// Learns how many ranks the job has. The more may be probing a silent peer, the slower each does.
@@ -264,7 +271,7 @@ impl Endpoint {
         self.context.counters.frames_rejected += u64::from(taken.is_none());
     }
 
-    /// Returns `None` if the frame is malformed or forged.
+    /// Returns `None` if the frame is malformed.
     fn handle_segment(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
         let context = &mut self.context;
         let unverified = Segment::parse(&context.config, frame.body)?;
@@ -281,8 +288,10 @@ impl Endpoint {
                 return Some(());
             }
         };
-        if !unverified.is_authentic(&context.config, &context.signer, stream) {
-            return None;
+        if !context
+            .admits(stream, |it, salted| unverified.is_authentic(&it.config, &it.signer, salted))
+        {
+            return Some(());
         }
         let new = || Box::new(Receiver::new(context, stream, id.urgent));
         let receiver = self.receivers.entry(id).or_insert_with(new);
@@ -298,8 +307,11 @@ impl Endpoint {
     fn handle_train(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
         let (id, part) =
             (FlowId { peer: frame.source, urgent: false }, TrainFrame::parse(frame.body)?);
-        let urgency =
-            self.receivers.get_mut(&id)?.handle_train(now, &mut self.context, &part, frame)?;
+        let Some(receiver) = self.receivers.get_mut(&id) else {
+            self.context.counters.frames_discarded += 1;
+            return Some(());
+        };
+        let urgency = receiver.handle_train(now, &mut self.context, &part, frame);
         if urgency != AckUrgency::Nothing {
             self.follow_arrival(now, id, urgency);
         }

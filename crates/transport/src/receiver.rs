@@ -135,14 +135,14 @@ impl Receiver {
         self.answer(&context.config, segment, is_new && skipped == 0)
     }
 
-    /// Takes a frame of a train, and says what that calls for. `None` if it ends one whose tag is wrong.
+    /// Takes a frame of a train, and says what that calls for.
     pub fn handle_train(
         &mut self,
         now: Time,
         context: &mut FlowContext,
         part: &TrainFrame<'_>,
         frame: &Frame<'_>,
-    ) -> Option<AckUrgency> {
+    ) -> AckUrgency {
         let is_wanted = |(it, _): &(Manifest, _)| {
             let ahead = it.number.wrapping_sub(self.expected);
             it.stream == self.stream.id && ahead < span_segments(&context.config) as u64
@@ -154,30 +154,32 @@ impl Receiver {
         let is_taken = self.train.as_mut().is_some_and(|it| it.add(part));
         context.counters.frames_discarded += u64::from(!is_taken);
         let Some(train) = self.train.take_if(|it| it.is_whole()) else {
-            return Some(AckUrgency::Nothing);
+            return AckUrgency::Nothing;
         };
         let Arrival { manifest, tag, block, .. } = *train;
         let body = block.freeze(manifest.message.body_bytes as usize);
-        context
-            .signer
-            .train(self.stream, manifest.number, &manifest.fields(), &body)
-            .verify(&tag)
-            .ok()?;
+        let is_right = |context: &FlowContext, stream| {
+            let mac = context.signer.train(stream, manifest.number, &manifest.fields(), &body);
+            mac.verify(&tag).is_ok()
+        };
+        if !context.admits(self.stream, is_right) {
+            return AckUrgency::Nothing;
+        }
         let frames = manifest.frames();
         if manifest.number != self.expected || self.assembly.is_some() || !self.early.is_empty() {
             let each = |index| self.handle(now, context, &manifest.segment(index, &body), frame);
-            return (0..frames).map(each).max();
+            return (0..frames).map(each).fold(AckUrgency::Nothing, Ord::max);
         }
         let first = manifest.segment(0, &body);
         let skipped = self.note_arrival(now, context, &first, frame, (frames as u16, body.len()));
         self.largest_bytes = self.largest_bytes.max(manifest.segment(1, &body).payload.len());
         self.expected = self.expected.wrapping_add(frames as u64);
         self.deliver(context, TransportMessage { head: manifest.message.head, body: body.clone() });
-        Some(match self.ack_due {
+        match self.ack_due {
             true => AckUrgency::Nothing,
             false if !manifest.ask && skipped == 0 => AckUrgency::Soon,
             false => self.answer(&context.config, &first, skipped == 0),
-        })
+        }
     }
 
     /// Counts so many frames and bytes, from `segment` on, and returns how many serials they skipped.

@@ -13,7 +13,7 @@ use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES, seal_around};
 use graywire_wire::{FrameKind, Scale};
 
 use crate::outbound::LEAST_HOLE_BYTES;
-use crate::signer::{Signer, StreamId, TAG_BYTES};
+use crate::signer::{Salted, Signer, StreamId, TAG_BYTES};
 use crate::tuning::OPENING_BYTES;
 use crate::{HEAD_BYTES, MAX_BODY_BYTES, TransportConfig};
 
@@ -98,7 +98,7 @@ impl<'a> Segment<'a> {
         let body = &mut out[HEADER_BYTES..];
         let mut length = self.write_header(body);
         if self.is_tagged(config) {
-            let tag = signer.segment(stream, &body[..length], self.covered(config));
+            let tag = signer.segment(signer.salted(stream), &body[..length], self.covered(config));
             body[length..][..TAG_BYTES].copy_from_slice(&tag);
             length += TAG_BYTES;
         }
@@ -185,12 +185,7 @@ impl<'a> Segment<'a> {
 
 impl Unverified<'_> {
     /// Whether the tag, if one is due, was made for this segment of `stream`.
-    pub fn is_authentic(
-        &self,
-        config: &TransportConfig,
-        signer: &Signer,
-        stream: StreamId,
-    ) -> bool {
+    pub fn is_authentic(&self, config: &TransportConfig, signer: &Signer, stream: Salted) -> bool {
         let covered = self.segment.covered(config);
         self.tag.is_none_or(|tag| *tag == signer.segment(stream, self.header, covered))
     }

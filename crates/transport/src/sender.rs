@@ -396,7 +396,7 @@ impl Sender {
             first_bytes: first_bytes as u16,
             frame_bytes: config.frame_bytes as u16,
         };
-        let stream = *stream;
+        let (stream, salted) = (*stream, context.signer.salted(*stream));
         (self.active_at, self.interleaved, self.progress.unasked_bytes) = (now, 0, 0);
         self.repeats *= 1.0 - (frames as f32 / 1024.0).min(1.0);
         self.window.pace.charge(now, weight_bytes);
@@ -407,7 +407,7 @@ impl Sender {
         context.counters.bytes_sent += body.len() as u64;
         let path = if config.repath { self.path.choose(now, 0) } else { 0 };
         let tag =
-            context.signer.train(stream, manifest.number, &manifest.fields(), &body).finalize();
+            context.signer.train(salted, manifest.number, &manifest.fields(), &body).finalize();
         Some(Departure { token, stream, path, manifest, tag, body, next: 0 })
     }
 
@@ -493,8 +493,10 @@ impl Sender {
         let (first, end) = progress.flight.places();
         if expected > end {
             context.counters.frames_discarded += 1;
-        } else if !Ack::is_authentic(&context.signer, progress.stream, body) {
-            context.counters.frames_rejected += 1;
+        } else if !context
+            .admits(progress.stream, |it, salted| Ack::is_authentic(&it.signer, salted, body))
+        {
+            return false;
         } else if ack.incarnation > *progress.receiver.get_or_insert(ack.incarnation) {
             self.restart(context);
         } else if progress.receiver != Some(ack.incarnation) || expected < first {

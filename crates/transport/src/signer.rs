@@ -27,18 +27,50 @@ impl StreamId {
     }
 }
 
+/// A stream, with the salts of the two processes that its tags are tied to.
+#[derive(Clone, Copy)]
+pub(crate) struct Salted {
+    stream: StreamId,
+    source: u64,
+    destination: u64,
+}
+
+impl Salted {
+    fn name(self) -> [u8; 24] {
+        let mut name = [0; 24];
+        name[..16].copy_from_slice(&self.stream.to_bytes());
+        name[16..].copy_from_slice(&self.destination.to_le_bytes());
+        name
+    }
+}
+
 /// Makes tags with the job's key.
 pub(crate) struct Signer {
     key: Key,
     payload_key: [u64; 4],
     /// Of the endpoints whose processes have one.
     pub salts: FxHashMap<Rank, u64>,
+    /// Of the processes that those have replaced.
+    pub former_salts: FxHashMap<Rank, u64>,
 }
 
 impl Signer {
     pub fn new(key: Key) -> Self {
         let payload_key = [0, 1, 2, 3].map(|word| key.tag("payload key", &[&[word]]));
-        Self { key, payload_key, salts: FxHashMap::default() }
+        Self { key, payload_key, salts: FxHashMap::default(), former_salts: FxHashMap::default() }
+    }
+
+    /// The stream as it is between the present processes.
+    pub fn salted(&self, stream: StreamId) -> Salted {
+        let salt = |end| self.salts.get(&end).copied().unwrap_or(0);
+        Salted { stream, source: salt(stream.source), destination: salt(stream.destination) }
+    }
+
+    /// The stream as it was before one of its ends, or the other, was replaced.
+    pub fn formerly_salted(&self, stream: StreamId) -> impl Iterator<Item = Salted> {
+        let (present, former) = (self.salted(stream), |end| self.former_salts.get(&end).copied());
+        let to = former(stream.destination).map(|destination| Salted { destination, ..present });
+        to.into_iter().chain(former(stream.source).map(|source| Salted { source, ..present }))
     }
 
     /// The number of a stream's first segment. It is as good as random, so a segment of any other
@@ -48,13 +80,13 @@ impl Signer {
     }
 
     /// The tag of a segment's header and of as much payload as is to be covered.
-    pub fn segment(&self, stream: StreamId, header: &[u8], payload: &[u8]) -> [u8; TAG_BYTES] {
+    pub fn segment(&self, stream: Salted, header: &[u8], payload: &[u8]) -> [u8; TAG_BYTES] {
         // SipHash is the quicker to start, and HighwayHash by far the quicker on a payload.
         let digest = match payload {
             [] => 0,
             _ => HighwayHasher::new(highway::Key(self.payload_key)).hash64(payload),
         };
-        let parts = [&self.name_of(stream)[..], header, &digest.to_le_bytes()];
+        let parts = [&stream.name()[..], header, &digest.to_le_bytes()];
         self.key.tag("segment", &parts).to_le_bytes()
     }
 
@@ -64,12 +96,12 @@ impl Signer {
     /// number begins one train at most, since repairs never go in trains.
     pub fn train(
         &self,
-        stream: StreamId,
+        stream: Salted,
         number: u64,
         fields: &[u8],
         body: &[u8],
     ) -> Aegis128X4Mac<TRAIN_TAG_BYTES> {
-        let (name, salt) = (self.name_of(stream), self.salts.get(&stream.source).unwrap_or(&0));
+        let (name, salt) = (stream.name(), stream.source);
         let half =
             |half| u128::from(self.key.tag("train key", &[&name, &salt.to_le_bytes(), &[half]]));
         let key = (half(0) << 64 | half(1)).to_le_bytes();
@@ -85,15 +117,8 @@ impl Signer {
     }
 
     /// The tag of an acknowledgement of `stream`.
-    pub fn ack(&self, stream: StreamId, fields: &[u8]) -> [u8; TAG_BYTES] {
-        let parts = [&self.name_of(stream)[..], fields];
+    pub fn ack(&self, stream: Salted, fields: &[u8]) -> [u8; TAG_BYTES] {
+        let parts = [&stream.name()[..], fields];
         self.key.tag("ack", &parts).to_le_bytes()
-    }
-
-    fn name_of(&self, stream: StreamId) -> [u8; 24] {
-        let (salt, mut name) = (self.salts.get(&stream.destination).unwrap_or(&0), [0; 24]);
-        name[..16].copy_from_slice(&stream.to_bytes());
-        name[16..].copy_from_slice(&salt.to_le_bytes());
-        name
     }
 }

@@ -108,6 +108,39 @@ fn replayed_trains_deliver_nothing_twice_and_cost_nothing() {
     assert_eq!(sent, honest);
 }
 
+/// Either end is replaced while trains are on their way, and those arrive afterwards.
+#[test]
+fn trains_of_a_replaced_process_are_stale_and_only_changed_ones_are_forged() {
+    for replaced in [0, 1] {
+        let (mut peers, mut out, mut late) = (pair(), [0; 2048], Vec::new());
+        let mut now = Time::ZERO;
+        (0..100).for_each(|it| peers[0].endpoint.send(now, 1, it, message(it, PIECE), false));
+        while late.is_empty() {
+            now = now + MS / 10;
+            for from in [0, 1] {
+                while let Some((to, length)) = peers[from].poll_frame(now, true, &mut out) {
+                    match Frame::parse(&out[..length]).unwrap() {
+                        Frame { kind: FrameKind::Train, .. } => late.push(out[..length].to_vec()),
+                        frame => peers[to as usize].handle_frame(now, &frame),
+                    }
+                }
+            }
+        }
+        peers[replaced as usize].restart();
+        peers.iter_mut().for_each(|it| it.endpoint.set_salt(replaced, 7));
+        let received = peers[1].received.len();
+        let mut rejected = |frames: &[Vec<u8>]| {
+            frames.iter().for_each(|it| peers[1].handle_frame(now, &Frame::parse(it).unwrap()));
+            assert_eq!(peers[1].received.len(), received);
+            peers[1].endpoint.counters().frames_rejected
+        };
+        assert_eq!(rejected(&late), 0);
+        // A new receiver has no stream, so it assembles no train and checks no tag.
+        late[1][500] ^= 1;
+        assert_eq!(rejected(&late), u64::from(replaced == 0));
+    }
+}
+
 /// Whole trains of any shape, with the right stream and number, so that only the tag refuses them.
 #[test]
 fn trains_of_absurd_shapes_change_nothing() {

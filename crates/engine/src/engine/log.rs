@@ -158,17 +158,20 @@ impl Engine {
         }
         let is_news = self.track_process(&entry);
         self.review_doubles();
+        // Frames that were meant for this process's predecessor may still come.
+        if let LogEntry::Replaced { rank, incarnation, started, .. } = entry
+            && if rank == self.config.rank {
+                incarnation < self.config.incarnation
+            } else {
+                is_news
+            }
+        {
+            self.links.handle_start(self.config.map.endpoints_of(rank), started, &mut self.effects);
+        }
         if !is_news {
             return;
         }
-        if let LogEntry::Replaced { rank, started, .. } = entry {
-            if rank != self.config.rank {
-                self.links.handle_start(
-                    self.config.map.endpoints_of(rank),
-                    started,
-                    &mut self.effects,
-                );
-            }
+        if let LogEntry::Replaced { .. } = entry {
             // Only the log can bring a new process to the present epoch.
             self.effects.entries.extend(self.unconfirmed.take_held());
         }

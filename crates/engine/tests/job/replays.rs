@@ -47,3 +47,26 @@ fn a_recording_of_one_restart_changes_nothing_in_another_with_the_same_incarnati
     };
     assert_eq!(sums(&mut second, 2, replay), [3; 2]);
 }
+
+/// A network may do the same: what was on its way when a process died reaches the successor.
+#[test]
+fn late_frames_of_a_replaced_process_are_not_counted_as_forged() {
+    let mut job = Job::adjusted(2, 1, |job| job.config.policy.authenticate_data = true);
+    for restart in 1..=3 {
+        job.recordings = [(0, Vec::new()), (1, Vec::new())].into();
+        assert_eq!(sums(&mut job, 1000, |_| {}), [1001; 2]);
+        let late = std::mem::take(&mut job.recordings);
+        job.kill(1);
+        job.start(1);
+        job.run_for(MOMENT);
+        for (&rank, frames) in &late {
+            let now = job.now;
+            frames.iter().for_each(|frame| job.engine(rank).carrier(0).handle_frame(now, frame));
+        }
+        job.admit(WORLD, &[0, 1]);
+        assert_eq!(sums(&mut job, 2, |_| {}), [3; 2]);
+        let totals = [0, 1].map(|rank| job.engine(rank).snapshot().transport);
+        assert_eq!(totals.map(|it| it.frames_rejected), [0; 2], "after restart {restart}");
+        assert!(totals[1].frames_discarded > 0);
+    }
+}
