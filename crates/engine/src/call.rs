@@ -3,8 +3,10 @@
 use std::any::Any;
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use graywire_plan::{Collective, Member};
 use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::Rank;
@@ -55,6 +57,11 @@ pub trait Buffers: Any + Send {
         ""
     }
 
+    /// Where they are, if the processor cannot address them. Both slices are then empty.
+    fn device(&self) -> Option<Arc<dyn DeviceMemory>> {
+        None
+    }
+
     /// A driver calls this once the engine has let go, and before the request is seen to end.
     fn release(&mut self) {}
 
@@ -62,6 +69,13 @@ pub trait Buffers: Any + Send {
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         None
     }
+}
+
+/// A call's buffers on a device, which only that device's `Compute` can work on.
+pub trait DeviceMemory: Any + Send + Sync {
+    /// Returns the same block of the heap, by which a neighbour's device can now find the input.
+    /// The input stays intact for as long as anyone holds the block.
+    fn attach_input(&self, offer: Bytes) -> Bytes;
 }
 
 impl Buffers for SharedBuffer {

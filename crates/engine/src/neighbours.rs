@@ -10,6 +10,11 @@ pub trait Neighbours: Board {
         false
     }
 
+    /// Whether `peer`'s device can read the memory of this rank's.
+    fn has_mapped_device(&self, _peer: Rank) -> bool {
+        false
+    }
+
     /// Whether peers that can read this process can read `memory` in it.
     fn is_readable(&self, _memory: &[u8]) -> bool {
         false

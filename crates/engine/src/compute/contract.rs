@@ -1,5 +1,6 @@
 //! What every [`Compute`] promises the engine, as one test that each implementation runs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use graywire_plan::Action;
 use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
 use graywire_wire::Time;
 
-use super::{Compute, Finished, Halt, Job, JobId, Product, Purpose, Source};
+use super::{Compute, DeviceMemory, Finished, Halt, Job, JobId, Product, Purpose, Source};
 use crate::loan::Loan;
 use crate::{Buffers, GroupId};
 
@@ -31,7 +32,7 @@ pub trait Rig {
 /// # Panics
 /// If a promise is broken.
 pub fn check(rig: impl Rig) {
-    let mut trial = Trial { rig, now: Time::ZERO };
+    let mut trial = Trial { rig, now: Time::ZERO, device: None };
     for dtype in [Dtype::Bf16, Dtype::F16, Dtype::F32, Dtype::F64, Dtype::I32] {
         for (op, mode) in [(Op::Sum, SumMode::Exact), (Op::Avg, SumMode::Ordered)] {
             for elements in [1, 31, 4099] {
@@ -63,13 +64,15 @@ fn plain(bytes: &[u8]) -> Source {
 struct Trial<R> {
     rig: R,
     now: Time,
+    /// That of the latest loan.
+    device: Option<Arc<dyn DeviceMemory>>,
 }
 
 impl<R: Rig> Trial<R> {
     fn sums_have_the_processors_bits(&mut self, reduction: Reduction, elements: usize) {
         let bytes = elements * reduction.dtype.bytes();
         let (input, [second, third]) = (noise(2 * bytes, 1), [7, 90].map(|it| noise(bytes, it)));
-        let mut loan = Loan::new(self.rig.buffers(&input));
+        let mut loan = self.lend(&input);
         let own = || Source::Input(loan.claim().clone(), bytes..2 * bytes);
         let mut expected = vec![0; bytes];
         let operands = [&input[bytes..], &second, &third].map(Operand::Raw);
@@ -103,7 +106,7 @@ impl<R: Rig> Trial<R> {
     }
 
     fn a_source_that_does_not_fit_is_refused(&mut self) {
-        let loan = Loan::new(self.rig.buffers(&[0; 8]));
+        let loan = self.lend(&[0; 8]);
         let jobs = vec![
             (Action::Finish, vec![plain(&[0; 8]), plain(&[0; 7])]),
             (Action::Copy, vec![Source::Input(loan.claim().clone(), 1..9)]),
@@ -112,7 +115,7 @@ impl<R: Rig> Trial<R> {
     }
 
     fn a_recalled_input_is_left_alone(&mut self) {
-        let mut loan = Loan::new(self.rig.buffers(&[0; 8]));
+        let mut loan = self.lend(&[0; 8]);
         let jobs = vec![(Action::Copy, vec![Source::Input(loan.claim().clone(), 0..8)])];
         drop(loan.recall());
         assert_eq!(self.run(BYTES, 8, jobs), [Err(Halt::Recalled)]);
@@ -120,7 +123,7 @@ impl<R: Rig> Trial<R> {
 
     fn a_result_is_whole_when_its_buffers_return(&mut self) {
         let result = Bytes::from(noise(3 << 20, 5));
-        let mut loan = Loan::new(self.rig.buffers(&vec![0; result.len()]));
+        let mut loan = self.lend(&vec![0; result.len()]);
         let piece = |at: usize| (at, result.slice(at..result.len().min(at + 50_001)));
         loan.commit((0..result.len()).step_by(50_001).map(piece).collect());
         while let Some(pieces) = loan.claim().write(256 << 10) {
@@ -134,6 +137,12 @@ impl<R: Rig> Trial<R> {
             }
         };
         assert!(self.rig.contents(buffers) == result, "a result differs");
+    }
+
+    fn lend(&mut self, contents: &[u8]) -> Loan {
+        let buffers = self.rig.buffers(contents);
+        self.device = buffers.device();
+        Loan::new(buffers)
     }
 
     /// Begins all the jobs, and returns what came of each.
@@ -150,8 +159,8 @@ impl<R: Rig> Trial<R> {
                 purpose: Purpose::Collective { epoch: 0, number: 1 },
                 index: task,
             };
-            let (sources, packing) = (sources.into(), Packing::Quick);
-            let job = Job { id, action, sources, elements, reduction, packing };
+            let (sources, packing, device) = (sources.into(), Packing::Quick, self.device.clone());
+            let job = Job { id, action, sources, elements, reduction, packing, device, keep: None };
             ends.extend(self.rig.compute().start(self.now, job));
         }
         while ends.len() < count {

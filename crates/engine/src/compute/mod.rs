@@ -8,6 +8,7 @@ pub mod contract;
 mod processor;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use graywire_plan::Action;
@@ -15,8 +16,8 @@ use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
 use graywire_wire::Time;
 use smallvec::{SmallVec, smallvec};
 
-pub use self::processor::Processor;
-pub(crate) use self::processor::fill;
+pub use self::processor::{Processor, fill};
+pub use crate::call::DeviceMemory;
 pub use crate::group::Offered;
 pub use crate::loan::{Claim, Reading, Writing};
 use crate::{GroupId, Ticket};
@@ -72,6 +73,10 @@ pub struct Job {
     pub reduction: Reduction,
     /// Whether a partial sum should spare the processor or the links.
     pub packing: Packing,
+    /// Its collective's buffers, if they are on a device.
+    pub device: Option<Arc<dyn DeviceMemory>>,
+    /// The piece's byte offset in the output, if it is part of the result.
+    pub keep: Option<usize>,
 }
 
 impl Job {
@@ -84,6 +89,8 @@ impl Job {
             sources: smallvec![Source::Input(input.clone(), bytes)],
             reduction: Reduction { dtype: Dtype::U8, op: Op::Sum, mode: SumMode::Exact, ranks: 1 },
             packing: Packing::Quick,
+            device: None,
+            keep: None,
         }
     }
 }

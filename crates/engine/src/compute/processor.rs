@@ -133,7 +133,7 @@ fn make(job: &Job, operands: &[Operand<'_>], heap: &dyn Heap) -> Result<Option<P
 }
 
 /// Copies a caller's bytes to a block as long, where peers and NICs can read them.
-pub(crate) fn fill(mut block: Box<dyn Block>, bytes: &[u8]) -> Bytes {
+pub fn fill(mut block: Box<dyn Block>, bytes: &[u8]) -> Bytes {
     copy_into_cache((*block).as_mut(), bytes);
     block.freeze(bytes.len())
 }

@@ -11,17 +11,22 @@
 //!
 //! A reader that finds no secret, or that the kernel has stopped letting read, asks for the slice as a
 //! piece. If the owner still stands by the call it sends one, and stages its later calls for that reader.
+//!
+//! An input on a device is a copy that the caller never takes back, so it needs no lease. It lives
+//! as long as the offer's own body, which its reader has borrowed and holds.
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering, fence};
 
+use bytes::Bytes;
 use graywire_plan::{FlowClass, Input, Member, Task};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::Neighbours;
+use crate::{Buffers, Neighbours};
 
 /// With less than this for a peer, the system calls cost more than the copy that they save.
 pub(super) const LEAST_OFFERED_BYTES: usize = 8 << 10;
@@ -35,38 +40,42 @@ impl InputLease {
         Self(Box::new(AtomicU64::new(secret | 1)))
     }
 
-    /// Takes out of `tasks` those that would stage `input` for a peer that `takes` so many bytes as an
-    /// offer, and returns each peer's.
-    ///
-    /// A peer is offered all its slices or none. It feeds them in order, so a single one that was
-    /// staged would make the rest wait for this process to run.
-    pub fn offer(
-        &self,
-        tasks: &mut Vec<Task>,
-        input: &[u8],
-        element_bytes: usize,
-        takes: impl Fn(Member, usize) -> bool,
-    ) -> BTreeMap<Member, Offer> {
-        let mut totals = BTreeMap::<Member, usize>::new();
-        for (peer, elements) in tasks.iter().filter_map(staging) {
-            *totals.entry(peer).or_default() += elements.len() * element_bytes;
-        }
-        let takers = totals.into_iter().filter(|&(peer, bytes)| takes(peer, bytes));
-        let empty = |(peer, _)| (peer, Offer { guard: self.guard(), slices: Vec::new() });
-        let mut offers: BTreeMap<_, _> = takers.map(empty).collect();
-        tasks.retain(|task| {
-            let Some((peer, elements)) = staging(task) else { return true };
-            let Some(offer) = offers.get_mut(&peer) else { return true };
-            let slice = &input[elements.start * element_bytes..elements.end * element_bytes];
-            offer.slices.push((task.tag, slice.as_ptr() as u64, slice.len()));
-            false
-        });
-        offers
-    }
-
-    fn guard(&self) -> Guard {
+    pub fn guard(&self) -> Guard {
         Guard { address: self.0.as_ptr() as u64, secret: self.0.load(Ordering::Relaxed) }
     }
+}
+
+/// Takes out of `tasks` those that would stage the input at `base` for a peer that `takes` so many
+/// bytes as an offer, and returns each peer's.
+///
+/// A peer is offered all its slices or none. It feeds them in order, so a single one that was
+/// staged would make the rest wait for this process to run.
+pub(super) fn offer(
+    tasks: &mut Vec<Task>,
+    (base, guard): (usize, Option<Guard>),
+    element_bytes: usize,
+    takes: impl Fn(Member, usize) -> bool,
+) -> BTreeMap<Member, Offer> {
+    let mut totals = BTreeMap::<Member, usize>::new();
+    for (peer, elements) in tasks.iter().filter_map(staging) {
+        *totals.entry(peer).or_default() += elements.len() * element_bytes;
+    }
+    let takers = totals.into_iter().filter(|&(peer, bytes)| takes(peer, bytes));
+    let empty = |(peer, _)| (peer, Offer { guard, slices: Vec::new() });
+    let mut offers: BTreeMap<_, _> = takers.map(empty).collect();
+    tasks.retain(|task| {
+        let Some((peer, elements)) = staging(task) else { return true };
+        let Some(offer) = offers.get_mut(&peer) else { return true };
+        let address = base + elements.start * element_bytes;
+        offer.slices.push((task.tag, address as u64, elements.len() * element_bytes));
+        false
+    });
+    offers
+}
+
+/// What offers give as the address of an input's first byte.
+pub(super) fn base_of(buffers: &dyn Buffers) -> usize {
+    if buffers.device().is_some() { 0 } else { buffers.input().as_ptr().addr() }
 }
 
 /// The peer and the elements, if all that `task` does is stage some input for one peer.
@@ -99,7 +108,8 @@ pub(super) struct Guard {
 /// One collective's slices for one peer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Offer {
-    pub guard: Guard,
+    /// `None` for an input on a device, whose slices' addresses are offsets in that input.
+    pub guard: Option<Guard>,
     /// The tag of the piece that each stands for, its address, and its length in bytes.
     pub slices: Vec<(u32, u64, usize)>,
 }
@@ -108,16 +118,29 @@ pub(super) struct Offer {
 pub(super) type Unread = (u32, u64, usize);
 
 /// A slice of a peer's input.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Offered {
-    pub(super) owner: Rank,
     pub(super) address: u64,
-    pub(super) guard: Guard,
+    pub(super) hold: Hold,
+}
+
+/// What shows that an offered input is intact.
+#[derive(Clone)]
+pub(super) enum Hold {
+    Lease(Rank, Guard),
+    Offer(Arc<Bytes>),
 }
 
 impl Offered {
     /// Fills `out`, and says whether the owner still stood by it afterwards.
     pub fn fetch(&self, neighbours: &dyn Neighbours, out: &mut [u8]) -> bool {
-        neighbours.read(self.owner, self.address, out, self.guard.address, self.guard.secret)
+        let Hold::Lease(owner, guard) = self.hold else { return false };
+        neighbours.read(owner, self.address, out, guard.address, guard.secret)
+    }
+
+    /// If the input is on a device: the block that it is attached to, and the slice's offset in it.
+    pub fn on_device(&self) -> Option<(&[u8], usize)> {
+        let Hold::Offer(body) = &self.hold else { return None };
+        Some((body, self.address as usize))
     }
 }

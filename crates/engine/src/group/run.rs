@@ -15,9 +15,9 @@ use graywire_transport::Heap;
 use graywire_wire::Rank;
 
 use super::directory::{Directory, Name};
-use super::offer::{InputLease, Offer, Offered, Unread};
+use super::offer::{Hold, InputLease, Offer, Offered, Unread};
 use super::results::ResultBuffer;
-use crate::compute::{Claim, Halt, Job, JobId, Product, Source};
+use crate::compute::{Claim, DeviceMemory, Halt, Job, JobId, Product, Source};
 use crate::garbage::Garbage;
 use crate::loan::Pieces;
 
@@ -28,6 +28,7 @@ pub(crate) struct Terms {
     pub reduction: Reduction,
     /// `None` for a rendezvous, whose input is one byte of zero.
     pub input: Option<Claim>,
+    pub device: Option<Arc<dyn DeviceMemory>>,
     /// Whether the call is so small that it may leave rails idle.
     pub is_small: bool,
     pub is_compacted: bool,
@@ -237,13 +238,19 @@ impl Run {
         }
     }
 
-    pub(super) fn accept_offer(&mut self, from: Member, owner: Rank, body: &[u8]) -> Arrival {
+    pub(super) fn accept_offer(&mut self, from: Member, owner: Rank, body: &Bytes) -> Arrival {
         let Ok(Offer { guard, slices }) = postcard::from_bytes(body) else {
             return Arrival::Foreign;
         };
+        let hold =
+            guard.map_or_else(|| Hold::Offer(body.clone().into()), |it| Hold::Lease(owner, it));
         let arrivals = slices.into_iter().map(|(tag, address, bytes)| {
             let place = self.place(from, tag);
-            self.fill(place, Some(bytes), PieceSlot::Offered(Offered { owner, address, guard }))
+            self.fill(
+                place,
+                Some(bytes),
+                PieceSlot::Offered(Offered { address, hold: hold.clone() }),
+            )
         });
         arrivals.max().unwrap_or(Arrival::Foreign)
     }
@@ -317,9 +324,11 @@ impl Run {
 
     /// What must be computed for a task that has begun. `None` if its piece is there already.
     pub fn job(&self, id: JobId, packing: Packing) -> Option<Job> {
-        let (Task { action, elements, ref inputs, .. }, first_slot) = self.tasks[id.index];
+        let (Task { action, elements, keep, ref inputs, .. }, first_slot) = self.tasks[id.index];
         let (reduction, mut slots) = (self.terms.reduction, self.slots[first_slot..].iter());
         match (action, &inputs[..], slots.as_slice()) {
+            // The rank that brings a result to its server puts that result on the device.
+            _ if keep.is_some() && self.terms.device.is_some() => {}
             (Action::Copy, [Input::Piece { .. }], [PieceSlot::Filled(_), ..]) => return None,
             (Action::Copy, [Input::Own(_)], _) if self.lent.is_some() => return None,
             _ => {}
@@ -333,13 +342,14 @@ impl Run {
             }
             (Input::Piece { .. }, _) => match slots.next()? {
                 PieceSlot::Filled(piece) => Some(Source::Piece(piece.product.clone())),
-                PieceSlot::Offered(slice) => Some(Source::Offered(*slice)),
+                PieceSlot::Offered(slice) => Some(Source::Offered(slice.clone())),
                 PieceSlot::Awaited { .. } | PieceSlot::Used => None,
             },
         };
         // A job with no sources is malformed, as one that lacks any must be.
         let sources = inputs.iter().map(source).collect::<Option<_>>().unwrap_or_default();
-        Some(Job { id, action, sources, elements, reduction, packing })
+        let (device, keep) = (self.terms.device.clone(), keep.map(|it| self.range_of(it, 0).start));
+        Some(Job { id, action, sources, elements, reduction, packing, device, keep })
     }
 
     /// Ends a task with what came of its job, if it had one. `used` is told of each piece consumed.

@@ -29,7 +29,7 @@ pub struct Mood {
 }
 
 enum Work {
-    Job(Job),
+    Job(Box<Job>),
     Write(Writing),
 }
 
@@ -64,7 +64,7 @@ impl Compute for Late {
         {
             *self.mood.gripped.lock().unwrap() = claim.read();
         }
-        self.add(now, Work::Job(job));
+        self.add(now, Work::Job(job.into()));
         None
     }
 
@@ -75,7 +75,7 @@ impl Compute for Late {
     fn poll(&mut self, now: Time) -> Option<Finished> {
         while let Some(due) = self.queue.iter().position(|it| it.0 <= now && !self.is_stuck()) {
             match self.queue.swap_remove(due).1 {
-                Work::Job(job) => return self.processor.start(now, job),
+                Work::Job(job) => return self.processor.start(now, *job),
                 Work::Write(pieces) => self.processor.write(now, pieces),
             }
         }

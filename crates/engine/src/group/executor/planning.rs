@@ -3,12 +3,12 @@
 use graywire_plan::{Collective, Cursor, Member, Planner, Task};
 
 use super::{Budget, Executor, PendingCall};
-use crate::compute::fill;
+use crate::compute::{DeviceMemory, fill};
 use crate::entry::encode;
 use crate::group::bandwidths::Bandwidths;
 use crate::group::context::SendContext;
 use crate::group::membership::{Members, Membership};
-use crate::group::offer::{InputLease, LEAST_OFFERED_BYTES, Unread};
+use crate::group::offer::{self, InputLease, LEAST_OFFERED_BYTES, Unread, base_of};
 use crate::group::results::ResultBuffer;
 use crate::group::run::{Run, Terms};
 use crate::message::{Label, MessageKind};
@@ -75,7 +75,12 @@ impl Executor {
         }
         let run = match run {
             Some(mut run) => {
-                self.offer(number, run.lease.as_ref(), &mut tasks, context);
+                self.offer(
+                    number,
+                    (run.lease.as_ref(), run.terms.device.as_deref()),
+                    &mut tasks,
+                    context,
+                );
                 run.extend(tasks);
                 run
             }
@@ -126,7 +131,9 @@ impl Executor {
         let may_lend = is_only_share && has_input && call.collective == Collective::AllReduce;
         let lend = || buffers.alone(|it| it.as_shared().map(SharedBuffer::lend)).flatten();
         let lent = may_lend.then(lend).flatten();
+        let device = buffers.alone(|it| it.device()).flatten().filter(|_| has_input);
         let may_offer = lent.is_none()
+            && device.is_none()
             && !self.readers.is_empty()
             && input_bytes >= scale.shrink(LEAST_OFFERED_BYTES)
             && buffers.alone(|it| resources.neighbours.is_readable(it.input())) == Some(true);
@@ -134,7 +141,7 @@ impl Executor {
             let name = (id, context.epoch, number, me);
             InputLease::new(resources.key.tag("lease", &[&encode(&name)]))
         });
-        self.offer(number, lease.as_ref(), &mut tasks, context);
+        self.offer(number, (lease.as_ref(), device.as_deref()), &mut tasks, context);
         let owners = MOST_OWNERS.min(layout.servers() as usize);
         // Local peers share one copy of a result, which each would multiply by compacting it.
         let is_alone = layout.members_of(layout.server_of(*me)).len() == 1;
@@ -144,8 +151,10 @@ impl Executor {
             input: has_input.then(|| buffers.claim().clone()),
             is_small: scale.grow(input_bytes.max(output_bytes)) < owners * SMALL_CALL_BYTES,
             is_compacted: is_alone
+                && device.is_none()
                 && resources.options.processor_bound
                 && ResultBuffer::is_worth_compacting(output_bytes),
+            device,
         };
         let mut run = Box::new(Run::new(tasks, terms, &resources.heap));
         if lent.is_some() {
@@ -155,22 +164,33 @@ impl Executor {
         run
     }
 
-    /// Takes out of `tasks` those that the `lease`, if there is one, lets peers do by reading.
+    /// Takes out of `tasks` those that a `lease` or a `device` lets peers do by reading.
     fn offer(
         &self,
         number: u64,
-        lease: Option<&InputLease>,
+        (lease, device): (Option<&InputLease>, Option<&dyn DeviceMemory>),
         tasks: &mut Vec<Task>,
         context: &mut SendContext<'_>,
     ) {
-        let Some((lease, pending)) = lease.zip(self.get(number)) else { return };
+        let may_offer = lease.is_some() || device.is_some();
+        let Some(pending) = self.get(number).filter(|_| may_offer) else { return };
+        let Some(base) = pending.buffers.alone(|it| base_of(it)) else { return };
         let least_bytes = self.resources.network.scale.shrink(LEAST_OFFERED_BYTES);
-        let takes = |peer, bytes| bytes >= least_bytes && self.readers.contains(&peer);
+        let takes = |peer, bytes| match device {
+            None => bytes >= least_bytes && self.readers.contains(&peer),
+            Some(_) => {
+                self.resources.neighbours.has_mapped_device(context.membership.rank_of(peer))
+            }
+        };
         let (element_bytes, signature) = (pending.call.dtype.bytes(), pending.digest.signature);
-        let offers =
-            pending.buffers.alone(|it| lease.offer(tasks, it.input(), element_bytes, takes));
-        for (peer, offer) in offers.into_iter().flatten() {
-            context.send(peer, MessageKind::Offer { number, signature }, encode(&offer).into());
+        let input = (base, lease.map(InputLease::guard));
+        for (peer, offer) in offer::offer(tasks, input, element_bytes, takes) {
+            let body = encode(&offer);
+            let body = match device {
+                None => body.into(),
+                Some(it) => it.attach_input(fill(self.resources.heap.allocate(body.len()), &body)),
+            };
+            context.send(peer, MessageKind::Offer { number, signature }, body);
         }
     }
 
@@ -200,7 +220,7 @@ impl Executor {
         if let Some(PendingCall { buffers, digest, .. }) = self.get(number)
             && let Ok((tag, address, bytes)) = postcard::from_bytes::<Unread>(body)
             && let Some(reading) = buffers.claim().read()
-            && let Some(base) = reading.look(|it| it.input().as_ptr().addr())
+            && let Some(base) = reading.look(base_of)
             && let Some(start) = (address as usize).checked_sub(base)
             && buffers.lengths()[0].checked_sub(start).is_some_and(|rest| bytes <= rest)
             && let Some(slice) = reading.input_at(start..start + bytes, &mut vec![0; bytes])
