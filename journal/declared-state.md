@@ -64,3 +64,17 @@ ids, which containers that share `/dev/shm` cannot see of each other. If the wat
 ## Its size
 
 It was meant to stay under 1,000 lines. It has 1,630, of which 1,260 are code. The run's directory, the special cases for libraries and the mended holes are most of what the prototype lacked.
+
+## What a snapshot costs
+
+The seconds lost to a fault are mostly replay, and the default `every` follows from a snapshot's cost. A profile of `recovery.py cost --every 3`, with 195 MB a rank on busy cores, in ms for one snapshot and its commit:
+
+| | Files mapped anew each time | Kept mapped |
+|---|---|---|
+| Two digests of the state | 84 | 85 |
+| Finding, allocating and mapping the files | 54 | 8 |
+| Copying half of the state | 53 | 45 |
+| Pickles and the seal, which the profiler slows | 124 | 120 |
+| Waiting for the slowest rank | 77 | 52 |
+
+The pause before a snapshot's step fell from 275 to 332 ms to 206 to 227. The digests and the copy run at the speed of that machine's memory. The second digest is the price of comparing a replay's bits.

@@ -45,7 +45,10 @@ class Directory:
             name, pid, launch = None, 0, ""
         digest = hashlib.sha256(repr((os.getuid(), name or launch or job)).encode()).hexdigest()
         self.root = base / f"graywire-{'named' if name else 'run'}-{digest[:32]}"
+        #: The files that this process has filled, by name. To map one again costs more than to fill it.
+        self.mapped: dict[str, Bytes] = {}
         with contextlib.ExitStack() as stack:
+            stack.callback(self.mapped.clear)
             lock = _hold(self.root)
             stack.callback(os.close, lock)
             # Records are pickles, so nobody may put another directory in the place of this one.
@@ -67,7 +70,7 @@ class Directory:
         for file in self.path.glob("*-*"):
             data = self.read(file.name) if file.stat().st_size else np.empty(0, np.uint8)
             if name_of([data]) != file.name.removeprefix("record-"):
-                file.unlink()
+                self._remove(file)
             elif file.name.startswith("record-"):
                 records.append(pickle.loads(data.data))
             else:
@@ -86,13 +89,17 @@ class Directory:
         """Memory for a piece. Until that has been filled, :meth:`verify` takes it for damaged."""
         size, file = size_of(name), self.path / name
         # A spent piece's pages cost half as much to fill as new ones.
-        spent = list(self.path.glob("spent.*"))
-        if old := min(spent, key=lambda it: abs(it.stat().st_size - size), default=None):
-            old.replace(file)
-        with open(file, "ab") as opened:
-            opened.truncate(size)
-            os.posix_fallocate(opened.fileno(), 0, size)
-        return _map(file)
+        spent = (it for it in self.mapped if it.startswith("spent."))
+        if old := min(spent, key=lambda it: abs(len(self.mapped[it]) - size), default=None):
+            (self.path / old).replace(file)
+            self.mapped[name] = self.mapped.pop(old)
+        if not old or len(self.mapped[name]) != size:
+            self.mapped.pop(name, None)
+            with open(file, "ab") as opened:
+                opened.truncate(size)
+                os.posix_fallocate(opened.fileno(), 0, size)
+            self.mapped[name] = _map(file)
+        return self.mapped[name]
 
     def keep(self, record: Any, names: Collection[str]) -> None:
         """Writes the record, and then gives up all else but these pieces."""
@@ -101,10 +108,19 @@ class Directory:
         if record and not (self.path / name).exists():
             (self.path / name).write_bytes(data)
         for file in self.path.glob("spent.*"):
-            file.unlink()
+            self._remove(file)
         for at, file in enumerate(list(self.path.glob("*-*"))):
-            if file.name != name and file.name not in names:
+            if file.name == name or file.name in names:
+                continue
+            if file.name in self.mapped:
+                self.mapped[f"spent.{at}"] = self.mapped.pop(file.name)
                 file.replace(self.path / f"spent.{at}")
+            else:
+                file.unlink()
+
+    def _remove(self, file: Path) -> None:
+        self.mapped.pop(file.name, None)
+        file.unlink()
 
     def erase(self) -> None:
         shutil.rmtree(self.root, ignore_errors=True)
@@ -116,6 +132,8 @@ class Directory:
 def _map(file: Path) -> Bytes:
     with open(file, "r+b") as opened:
         mapped = mmap.mmap(opened.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)
+    # A data loader's workers would keep the pages after they have been erased.
+    mapped.madvise(mmap.MADV_DONTFORK)
     return np.frombuffer(mapped, np.uint8)
 
 
