@@ -77,6 +77,9 @@ class Drill:
                         shutil.rmtree(folder / f"memory{host}")
                     if what != "fail":
                         job.start(lambda index=index: self._main(index), *lost)
+                # Patience is for one script that hangs, and not for the sum of a hundred.
+                if index + 1 < len(self.scripts):
+                    self._await(job, folder / f"{index}-train-0")
             job.results()
         finally:
             job.end()
@@ -88,12 +91,12 @@ class Drill:
 
         return {it: (read(at, "train"), read(at, "plain")) for at, it in enumerate(self.names)}
 
-    def _await(self, job, fault, end):
+    def _await(self, job, fault, end=None):
         give_up = time.monotonic() + PATIENCE_S
         while not fault.exists():
             for rank, (_, pipe) in job._ranks.items():
-                assert not pipe.poll(), job.results(rank)
-            ended = end.exists() and end.read_text()
+                assert not pipe.poll() or fault.exists(), job.results(rank)
+            ended = end and end.exists() and end.read_text()
             assert not ended, f"{fault.name} never struck: {ended}"
             assert time.monotonic() < give_up, f"the job hangs before {fault.name}"
             time.sleep(0.005)
