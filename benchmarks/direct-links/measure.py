@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""How soon direct mode leaves a lossy link, and what a rank costs meanwhile, on real processes.
+"""How soon direct mode leaves a lossy link, and what a NIC costs meanwhile, on real processes.
 
 Each server is a network namespace, and this program's own namespace is the router, which drops
 datagrams by nftables. It needs root or user namespaces, and no packet leaves them.
 
     cargo build --release -p graywire --example watch_links
     benchmarks/direct-links/measure.py --load idle
-    GRAYWIRE_WATCH_IDLE_LINKS=true benchmarks/direct-links/measure.py --load idle
+    benchmarks/direct-links/measure.py --load idle --jobs 4 --ranks 8
 """
 
 import argparse
@@ -16,10 +16,12 @@ import os
 import queue
 import random
 import secrets
+import signal
 import socket
 import statistics
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -37,6 +39,7 @@ LOADS = {
     "waking": (200_003, "-"),
     "waking-small": (1, "-"),
 }
+PORTS = iter(range(10_000, 30_000, 2))
 PATIENCE_S = 5
 REST_S = 0.5
 
@@ -48,6 +51,11 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--alone", action="store_true", help="only the sick link's rank wakes")
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--nics", type=int, default=3)
+    parser.add_argument("--ranks", type=int, help="of each job on a server; one a NIC if not given")
+    parser.add_argument("--jobs", type=int, default=1, help="all but the first are idle")
+    parser.add_argument("--min-bytes", type=int, default=0, help="lose only packets of this size")
+    parser.add_argument("--onsets", type=int, help="stop after so many")
+    parser.add_argument("--pause", action="store_true", help="stop the link's owner at the onset")
     parser.add_argument("--loss", type=float, default=0.005)
     parser.add_argument("--burst", type=int, default=1, help="lose runs of so many, evenly spaced")
     parser.add_argument("--seconds", type=float, default=20)
@@ -68,7 +76,9 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--hogs", type=int, default=0, help="processes that only spin; confine all with taskset"
     )
-    return parser.parse_args()
+    args = parser.parse_args()
+    args.ranks = args.ranks or args.nics
+    return args
 
 
 def shell(script: str, inside: int | None = None) -> str:
@@ -100,9 +110,12 @@ def wire_up(server: int, args: argparse.Namespace) -> subprocess.Popen:
 
 def chance_of(args: argparse.Namespace) -> str:
     """The condition on which nftables drops a packet."""
+    size = f"meta length >= {args.min_bytes}"
+    if args.loss >= 1:
+        return size
     if args.burst > 1:
-        return f"numgen inc mod {round(args.burst / args.loss)} lt {args.burst}"
-    return f"numgen random mod 100000 lt {round(args.loss * 100_000)}" if args.loss < 1 else ""
+        return f"{size} numgen inc mod {round(args.burst / args.loss)} lt {args.burst}"
+    return f"{size} numgen random mod 100000 lt {round(args.loss * 100_000)}"
 
 
 def be_tenant(address: str, mbit_s: float) -> None:
@@ -120,36 +133,43 @@ def be_hog() -> None:
         pass
 
 
-class Job:
+class Jobs:
     def __init__(self, hosts: list[subprocess.Popen], args: argparse.Namespace):
         self.lines: queue.Queue[list[str]] = queue.Queue()
         self.leavers: dict[int, list[float]] = {}
         self.calls_ms: list[float] = []
         self.wakes, self.calls_alone = LOADS[args.load][1] == "-", args.alone
+        self.ranks: list[subprocess.Popen] = []
+        # The machines keep their verdicts here, so the next jobs owe no hold-down.
+        self.folder = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+        for job in range(args.jobs):
+            self.start(hosts, args, "idle" if job else args.load)
+        for _ in self.ranks:
+            self.lines.get(timeout=20)
+
+    def start(self, hosts: list[subprocess.Popen], args: argparse.Namespace, load: str) -> None:
         shared = os.environ | {
+            "TMPDIR": self.folder.name,
             "MASTER_ADDR": f"10.1.{args.nics}.2",
-            "MASTER_PORT": str(random.randrange(10_000, 30_000)),
-            "WORLD_SIZE": str(len(hosts) * args.nics),
+            "MASTER_PORT": str(next(PORTS)),
+            "WORLD_SIZE": str(len(hosts) * args.ranks),
             "GRAYWIRE_KEY": secrets.token_hex(16),
             "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_INTERFACES": ",".join(f"n{nic}" for nic in range(args.nics)),
         }
-        self.ranks = []
-        for rank in range(len(hosts) * args.nics):
-            server, nic = divmod(rank, args.nics)
-            place = {"RANK": str(rank), "LOCAL_RANK": str(nic), "GRAYWIRE_SERVER": str(server)}
+        for rank in range(len(hosts) * args.ranks):
+            server, local = divmod(rank, args.ranks)
+            place = {"RANK": str(rank), "LOCAL_RANK": str(local), "GRAYWIRE_SERVER": str(server)}
             command = f"nsenter -n -t {hosts[server].pid} {args.program}".split()
             if args.one_core:
                 cores = sorted(os.sched_getaffinity(0))
                 command = ["taskset", "-c", str(cores[server % len(cores)]), *command]
-            command += map(str, LOADS[args.load])
+            command += map(str, LOADS[load])
             process = subprocess.Popen(
                 command, env=shared | place, stdin=-1, stdout=-1, stderr=-3, text=True
             )
             self.ranks.append(process)
             threading.Thread(target=self.listen, args=[process], daemon=True).start()
-        for _ in self.ranks:
-            self.lines.get(timeout=20)
 
     def listen(self, process: subprocess.Popen) -> None:
         for word, *rest in map(str.split, process.stdout):
@@ -161,7 +181,7 @@ class Job:
                 self.lines.put([word])
 
     def cpu_percent(self, span_s: float) -> float:
-        """The mean of the ranks."""
+        """Of all the ranks together."""
 
         def used_ns() -> int:
             tasks = (Path(f"/proc/{rank.pid}/task").glob("*/schedstat") for rank in self.ranks)
@@ -169,32 +189,37 @@ class Job:
 
         before = used_ns()
         time.sleep(span_s)
-        return (used_ns() - before) / 1e7 / span_s / len(self.ranks)
+        return (used_ns() - before) / 1e7 / span_s
 
     def call(self, link: int) -> None:
         for rank in [self.ranks[link]] if self.calls_alone else self.ranks:
             print(file=rank.stdin, flush=True)
 
-    def time_to_leave_ms(self, link: int, port: str, way: str, chance: str) -> float:
+    def time_to_leave_ms(
+        self, link: int, port: str, way: str, chance: str, paused: list[subprocess.Popen]
+    ) -> float:
         """Until the last rank has left the link, from just before the rule is added or the call."""
         nft = subprocess.Popen(["nft", "-f", "-"], stdin=-1, text=True)
         time.sleep(random.uniform(0.05, 0.12) + (REST_S if self.wakes else 0))
-        onset = time.monotonic()
+        onset, running = time.monotonic(), len(self.ranks) - len(paused)
+        for rank in paused:
+            rank.send_signal(signal.SIGSTOP)
         nft.communicate(f"add rule ip faults {way} {way[0]}ifname {port} {chance} drop\n")
         if self.wakes:
             onset = time.monotonic()
             self.call(link)
-        while len(self.leavers.get(link, [])) < len(self.ranks):
+        while len(self.leavers.get(link, [])) < running:
             if time.monotonic() > onset + PATIENCE_S:
                 return float("inf")
             time.sleep(0.01)
-        return 1000 * (max(self.leavers[link][: len(self.ranks)]) - onset)
+        return 1000 * (max(self.leavers[link][:running]) - onset)
 
     def end(self) -> None:
         for rank in self.ranks:
             rank.kill()
         for rank in self.ranks:
             rank.wait()
+        self.folder.cleanup()
 
 
 def main() -> None:
@@ -212,24 +237,26 @@ def main() -> None:
         multiprocessing.Process(target=target, args=given, daemon=True).start()
     only_watches = args.congest or args.everywhere
     times, needless, cpu, until = [], 0, None, time.monotonic() + args.seconds
-    while time.monotonic() < until:
-        job, struck = Job(hosts, args), set()
+    while time.monotonic() < until and len(times) < (args.onsets or sys.maxsize):
+        job, struck = Jobs(hosts, args), set()
         try:
             # A job is known to be stepping once it has paused twice.
             time.sleep(1 if args.load == "slow-steps" else 0.2)
             if args.everywhere and args.loss:
                 shell(f"nft add rule ip faults out meta l4proto udp {chance_of(args)} drop")
             cpu = cpu or job.cpu_percent(args.seconds if only_watches else 1.5)
-            # A job that is started afresh owes no hold. One NIC a server is spared, for detours.
-            for nic in range(0 if only_watches else args.nics - 1):
+            # One NIC a server is spared, for detours.
+            for nic in range(0 if only_watches else 1 if args.pause else args.nics - 1):
                 server, way = random.randrange(args.servers), ("in", "out")[len(times) % 2]
                 struck.add(link := server * args.nics + nic)
-                times.append(job.time_to_leave_ms(link, f"s{server}n{nic}", way, chance_of(args)))
+                port, paused = f"s{server}n{nic}", [job.ranks[server * args.ranks]] * args.pause
+                times.append(job.time_to_leave_ms(link, port, way, chance_of(args), paused))
             needless += len(set(job.leavers) - struck)
         finally:
             job.end()
         shell("nft flush table ip faults")
-    print(f"{args.load}: a rank takes {cpu:.2f}% of a core; {needless} healthy links were left")
+    cpu /= args.servers * args.nics
+    print(f"{args.load}: a NIC takes {cpu:.2f}% of a core; {needless} healthy links were left")
     if args.congest:
         queues = json.loads(shell("tc -s -j qdisc"))
         print(sum(queue["drops"] for queue in queues if queue["kind"] == "pfifo"), "queue drops")

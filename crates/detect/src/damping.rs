@@ -150,6 +150,16 @@ impl Damping {
         changed
     }
 
+    /// Goes on from another's [`fault`](Self::fault), with the whole of its hold-down to serve.
+    pub fn adopt(&mut self, fault: Option<LinkFault>, tuning: &DetectorTuning) {
+        (self.finding, self.ticks_left) = (None, tuning.ticks_in(FORGIVE_AFTER));
+        if let Some(LinkFault { symptom, direction, loss_ppm, hold_ms, .. }) = fault {
+            self.removals = 0;
+            self.hold_for_at_least(Duration::from_millis(hold_ms.into()));
+            self.fail(Finding { symptom, direction, loss_ppm }, tuning);
+        }
+    }
+
     /// Makes the hold-down of a removal that is about to come last for `span`, as if there had been relapses.
     pub(crate) fn hold_for_at_least(&mut self, span: Duration) {
         let is_short = |&&hold_s: &&u8| Duration::from_secs(hold_s.into()) < span;

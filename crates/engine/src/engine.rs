@@ -162,6 +162,16 @@ impl Engine {
         self.links.send(&mut self.effects);
     }
 
+    /// Takes a verdict that this machine holds, and tells the job if the job believes otherwise.
+    pub fn handle_machine_verdict(&mut self, now: Time, verdict: Verdict) {
+        let known = self.links.multipath.health().verdict_of(verdict.link, verdict.judge);
+        if known.and_then(|it| it.fault) != verdict.fault {
+            self.effects.now = now;
+            self.links.multipath.handle_verdict(now, verdict);
+            self.links.send(&mut self.effects);
+        }
+    }
+
     /// The least version, from `wanted` up, that overrides the last order for `link` of which this rank knows.
     pub fn next_drain_version(&self, link: NicId, wanted: u64) -> u64 {
         let last = self.links.multipath.health().verdict_of(link, VerdictSource::Operator);

@@ -35,6 +35,7 @@ mod flight;
 mod fork;
 mod handle;
 mod join;
+mod machine;
 mod net;
 mod ports;
 mod private_dir;

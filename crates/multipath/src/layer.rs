@@ -167,18 +167,22 @@ impl<C: Carrier> Multipath<C> {
     /// The part of [`service`](Self::service) that acts on what the carriers have judged.
     pub fn poll_monitors(&mut self, now: Time) {
         let (mut firsthand, mut overheard) = (Vec::new(), Vec::new());
-        for index in 0..self.router.carriers.len() {
-            while let Some(event) = self.router.carriers[index].poll_health(now) {
-                match event {
-                    HealthEvent::Verdict(verdict) => {
-                        firsthand.push(HealthUpdate { verdict, is_fresh: true })
-                    }
-                    HealthEvent::Overheard(verdict) => {
-                        overheard.push(HealthUpdate { verdict, is_fresh: true })
-                    }
-                    HealthEvent::Resumed => self.health.note_resumption(now),
-                    HealthEvent::Signal(nic, signal) => self.pass_signal(now, nic, signal, true),
+        let mut index = 0;
+        while let Some(carrier) = self.router.carriers.get_mut(index) {
+            match carrier.poll_health(now) {
+                Some(HealthEvent::Verdict(verdict)) => {
+                    firsthand.push(HealthUpdate { verdict, is_fresh: true })
                 }
+                Some(HealthEvent::Overheard(verdict)) => {
+                    overheard.push(HealthUpdate { verdict, is_fresh: true })
+                }
+                Some(HealthEvent::Resumed) => self.health.note_resumption(now),
+                Some(HealthEvent::Signal(to, signal)) => {
+                    self.pass_signal(now, to, signal, true);
+                    // A monitor that has had its turn may now have an answer.
+                    index = self.router.carrier_of(to).map_or(index, |it| it.min(index));
+                }
+                None => index += 1,
             }
         }
         if !firsthand.is_empty() || !overheard.is_empty() {

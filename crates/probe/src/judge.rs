@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use graywire_detect::{Damping, DetectorTuning, Finding};
 use graywire_transport::TransportConfig;
-use graywire_wire::{Direction, Rank, Symptom, Time, Verdict, VerdictSource};
+use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
 
 use crate::sequential_test::{Hypotheses, SequentialTest};
 use crate::session::{Location, Outcome, Session};
@@ -34,6 +34,8 @@ pub(crate) struct Judge {
     pub sessions: Vec<Session>,
     pub siblings: Siblings,
     pub traffic: TrafficEvidence,
+    /// Whether it may begin tests and give verdicts.
+    pub is_on_duty: bool,
     tuning: DetectorTuning,
     tests: [Option<SequentialTest>; KINDS],
     /// The tests that a link which is out of service has yet to pass.
@@ -52,14 +54,16 @@ pub(crate) struct Judge {
 impl Judge {
     pub fn new(
         config: &TransportConfig,
+        link: Rank,
         tuning: DetectorTuning,
         sessions: Vec<Session>,
         siblings: Siblings,
     ) -> Self {
         let version = u64::from(config.incarnation) << 32;
-        let latest =
-            Verdict { link: config.rank, judge: VerdictSource::Host, version, fault: None };
+        let latest = Verdict { link, judge: VerdictSource::Host, version, fault: None };
+        let is_on_duty = link == config.rank;
         Self {
+            is_on_duty,
             sessions,
             siblings,
             traffic: TrafficEvidence::default(),
@@ -73,12 +77,43 @@ impl Judge {
             cleared_until: Time::ZERO,
             latest,
             // An earlier process may have left the link declared faulty, and only this one can lift that.
-            verdicts: (config.incarnation > 0).then_some(latest).into_iter().collect(),
+            verdicts: (is_on_duty && version > 0).then_some(latest).into_iter().collect(),
         }
     }
 
     pub fn is_in_service(&self) -> bool {
         self.damping.is_healthy()
+    }
+
+    /// Whether it needs rounds, even if it stands by.
+    pub fn has_work(&self) -> bool {
+        self.tests.iter().any(Option::is_some) || self.siblings.has_more_to_tell()
+    }
+
+    /// Whether probes have been lost that no test has yet made up for.
+    pub fn has_doubts(&self) -> bool {
+        self.owed.contains(&true) || self.tests.iter().flatten().any(SequentialTest::has_lost)
+    }
+
+    /// Takes another judge's verdict, if that is the later one. Its hold-down begins again.
+    pub fn adopt(&mut self, version: u64, fault: Option<LinkFault>) {
+        if version <= self.latest.version {
+            return;
+        }
+        (self.latest.version, self.latest.fault) = (version, fault);
+        self.verdicts.clear();
+        if fault != self.damping.fault() {
+            self.damping.adopt(fault, &self.tuning);
+            self.tests = Default::default();
+            // The verdict does not say which size was lost.
+            let is_lossy = |it: LinkFault| it.symptom == Symptom::Lossy;
+            self.owed = std::array::from_fn(|kind| {
+                fault.is_some_and(|it| {
+                    kind < 2 || is_lossy(it) && covers(it.direction, WAYS[kind % 2])
+                })
+            });
+            self.siblings.forget_all();
+        }
     }
 
     pub fn has_loopback(&self) -> bool {
@@ -254,7 +289,8 @@ impl Judge {
             let counts = outcome.counts[kind % 2];
             if is_trusted {
                 self.siblings.add(kind, target, counts);
-                if counts.lost > 0.0 && self.tests[kind].is_none() && self.open_kind(now, kind) {
+                let is_new = self.is_on_duty && counts.lost > 0.0 && self.tests[kind].is_none();
+                if is_new && self.open_kind(now, kind) {
                     opened = Some(WAYS[kind % 2]);
                 }
             } else if !self.tests[kind].iter().flat_map(|it| it.targets()).any(|it| it == target) {
@@ -377,7 +413,7 @@ impl Judge {
             let is_stuck = |test: &SequentialTest| {
                 self.is_lone(test) || test.targets().any(|it| is_gone(&self.sessions[it]))
             };
-            if self.tests[kind].as_ref().map_or(self.owed[kind], is_stuck) {
+            if self.tests[kind].as_ref().map_or(self.owed[kind] && self.is_on_duty, is_stuck) {
                 self.open_kind(now, kind);
             }
             self.decide(now, kind);
@@ -388,7 +424,7 @@ impl Judge {
     pub fn fail(&mut self, finding: Finding) {
         self.tests = Default::default();
         self.kinds(Size::Small, Direction::Both).for_each(|kind| self.owed[kind] = true);
-        if self.damping.fail(finding, &self.tuning) {
+        if self.is_on_duty && self.damping.fail(finding, &self.tuning) {
             self.announce();
         }
     }
@@ -397,7 +433,7 @@ impl Judge {
     pub fn credit(&mut self, now: Time) {
         let tick = self.tuning.tick;
         self.credited_until = self.credited_until.max(now - MOST_CREDITED_TICKS * tick);
-        while self.credited_until + tick <= now {
+        while self.is_on_duty && self.credited_until + tick <= now {
             self.credited_until = self.credited_until + tick;
             let is_cleared =
                 !self.owed.contains(&true) && !Size::BOTH.iter().any(|&it| self.is_promising(it));
@@ -411,7 +447,7 @@ impl Judge {
     }
 
     fn announce(&mut self) {
-        self.latest.version += 1;
+        self.latest.version = self.latest.version.saturating_add(1);
         self.latest.fault = self.damping.fault();
         self.verdicts.push_back(self.latest);
     }

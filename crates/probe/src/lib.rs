@@ -20,7 +20,7 @@
 //! | `speed` | Slow links |
 //! | `judge` | Verdicts, hold-downs and return to service |
 //! | `budget`, `activity` | How much may be probed, and how much need be |
-//! | `prober` | Input and output, and what to send next |
+//! | `prober` | Input and output, what to send next, and who is on duty |
 
 mod activity;
 mod base;
@@ -41,6 +41,6 @@ mod tolerance;
 mod traffic;
 
 pub use activity::Watch;
-pub use prober::Prober;
+pub use prober::{Claim, Clues, Prober};
 pub use signal::{Batching, LIVENESS_CHECK_BYTES};
 pub use targets::Reachability;

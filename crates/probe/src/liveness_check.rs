@@ -2,7 +2,7 @@
 //! that avoids both its link and the asker's.
 //!
 //! Silence alone cannot tell a dead link from peers that are paused, gone or not yet started. A liveness
-//! check can: it passes to another rank of this server, crosses to the rank at the same place in the
+//! check can: it passes to another NIC of this server, crosses to the NIC at the same place in the
 //! reflector's server, passes to the reflector, and returns the same way. To show that the reflector's link
 //! can be reached as well, it crosses at the reflector's own place.
 //!
@@ -12,11 +12,11 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use graywire_topology::Layout;
+use graywire_topology::{Layout, NicMap};
 use graywire_wire::{Rank, Time};
 
 use crate::signal::LIVENESS_CHECK_BYTES;
-use crate::targets::Scope;
+use crate::targets::{Scope, nic_of};
 
 /// In a silence, several rounds of probes go in this time.
 const LATELY: Duration = Duration::from_millis(20);
@@ -78,11 +78,13 @@ impl LivenessCheck {
         if crosses_link { Scope::BeyondTheLeaf } else { Scope::Everybody }
     }
 
-    /// Who gets it after `here`; `None` at its end, or if it makes no sense.
-    pub fn next_hop(&self, layout: &Layout, here: Rank) -> Option<Rank> {
-        let relay = |rank: Rank| {
-            let server = (rank < layout.size()).then(|| layout.server_of(rank))?;
-            layout.members_of(server).get(usize::from(self.place)).copied()
+    /// Who gets it after `here`; `None` at its end, or if it makes no sense. A rank that has
+    /// the other NIC too relays for itself, so that no third process need be running.
+    pub fn next_hop(&self, map: &NicMap, here: Rank) -> Option<Rank> {
+        let relay = |end: Rank| {
+            let server = map.nics().server_of(nic_of(map, end)?);
+            let nic = *map.nics().members_of(server).get(usize::from(self.place))?;
+            Some(map.endpoint_on(map.rank_of(end), nic).unwrap_or(nic))
         };
         let mut route = [self.asker, relay(self.asker)?, relay(self.reflector)?, self.reflector];
         if self.answered {

@@ -9,10 +9,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use graywire_topology::NicMap;
 use graywire_wire::{Rank, Time};
 
 use crate::session::Counts;
 use crate::signal::{KINDS, LIVENESS_CHECK_BYTES};
+use crate::targets::nic_of;
 
 /// The averages are over about this many probes, and none much older than `MEMORY`. The first follows an onset, the
 /// second is steadier, and the greater counts.
@@ -64,6 +66,10 @@ pub(crate) struct Siblings {
     asks: u8,
     /// What the other NICs last said, and whether each is excluded.
     others: BTreeMap<Rank, (Report, bool)>,
+    /// The endpoint that last spoke for each of those, if that was not its owner's.
+    stand_ins: BTreeMap<Rank, Rank>,
+    /// Whether somebody has missed the last report.
+    is_owed: bool,
 }
 
 impl Siblings {
@@ -71,8 +77,25 @@ impl Siblings {
         Self { others: nics.map(|nic| (nic, Default::default())).collect(), ..Self::default() }
     }
 
-    pub fn nics(&self) -> impl Iterator<Item = Rank> {
-        self.others.keys().copied()
+    /// Whom reports are for.
+    pub fn endpoints(&self) -> impl Iterator<Item = Rank> {
+        self.others.keys().chain(self.stand_ins.values()).copied()
+    }
+
+    /// Has the next report go, news or not.
+    pub fn repeat(&mut self) {
+        self.is_owed = true;
+    }
+
+    /// Whether a report is owed, or the last has yet to fade. The others would believe it for ever.
+    pub fn has_more_to_tell(&self) -> bool {
+        let Report { rates, delay, is_unsure, .. } = self.told;
+        self.is_owed || is_unsure || delay >= 2 || rates.iter().any(|&it| it >= 2.0 * RESOLUTION)
+    }
+
+    /// Drops the delay that its last trains met, since no more are to go.
+    pub fn forget_delay(&mut self) {
+        self.delay = Duration::ZERO;
     }
 
     pub fn set_excluded(&mut self, nic: Rank, is_excluded: bool) {
@@ -208,7 +231,8 @@ impl Siblings {
         let is_unsure = (self.uncounted.as_ref())
             .is_some_and(|it| now - it.end < UNSURE_FOR && now - it.start < MEMORY / 2);
         let base_bits = (u128::BITS - base.as_micros().leading_zeros()) as u8;
-        if self.asks == 0
+        if !std::mem::take(&mut self.is_owed)
+            && self.asks == 0
             && base_bits == self.told.base_bits
             && is_unsure == self.told.is_unsure
             && !rates.iter().zip(self.told.rates).any(is_news)
@@ -228,10 +252,16 @@ impl Siblings {
     }
 
     /// Takes `bytes` if they are another NIC's report, and returns the kinds that it asks for, one bit each.
-    pub fn handle_report(&mut self, bytes: [u8; LIVENESS_CHECK_BYTES]) -> Option<u8> {
+    pub fn handle_report(&mut self, bytes: [u8; LIVENESS_CHECK_BYTES], map: &NicMap) -> Option<u8> {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
-        let (Report { rates, delay, base_bits, is_unsure }, _) =
-            self.others.get_mut(&rest.get_u32_le())?;
+        let teller = rest.get_u32_le();
+        let nic = nic_of(map, teller)?;
+        let (Report { rates, delay, base_bits, is_unsure }, _) = self.others.get_mut(&nic)?;
+        if teller == nic {
+            self.stand_ins.remove(&nic);
+        } else {
+            self.is_owed |= self.stand_ins.insert(nic, teller) != Some(teller);
+        }
         rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
         let asks = rest.get_u8();
         (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u8(), rest.get_u8());

@@ -33,7 +33,7 @@ pub(crate) const SMALL_BYTES: usize = 32;
 pub(crate) const BALLAST_PARTS: usize = 8;
 
 /// Real faults may drop frames of one size only, so each size is tried apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Size {
     Small,
     Full,

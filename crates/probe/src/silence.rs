@@ -162,6 +162,11 @@ impl EchoTimeout {
         }
     }
 
+    /// Whether `reflector` has been seen to be running in this silence.
+    pub fn has_sighted(&self, reflector: Rank) -> bool {
+        self.sightings.iter().any(|it| it.reflector == reflector)
+    }
+
     pub fn is_alarmed(&self, now: Time) -> bool {
         self.alarm_at.is_some_and(|at| now >= at)
     }
@@ -181,6 +186,11 @@ impl EchoTimeout {
     /// The longest that probes have lately stood in queues.
     pub fn queueing(&self, now: Time) -> Duration {
         self.queueing.worst(now)
+    }
+
+    /// The longest that this process or its peers have lately been held up.
+    pub fn stall(&self, now: Time) -> Duration {
+        self.stalls.worst(now)
     }
 
     pub fn next_wake(&self) -> Time {

@@ -14,7 +14,7 @@
 
 use std::collections::BTreeSet;
 
-use graywire_topology::Layout;
+use graywire_topology::{EndpointId, Layout, NicId, NicMap};
 use graywire_wire::{Direction, Rank, Time};
 
 use crate::session::{Location, Session};
@@ -46,6 +46,11 @@ impl Scope {
     pub fn includes(self, location: Location) -> bool {
         self == Self::Everybody || location == Location::Beyond
     }
+}
+
+/// The NIC of an endpoint that a frame or a signal names, if the job has such a one.
+pub(crate) fn nic_of(map: &NicMap, endpoint: EndpointId) -> Option<NicId> {
+    (endpoint < map.endpoints()).then(|| map.nic_of(endpoint))
 }
 
 /// A session with each of the reflectors for `rank`, best first.

@@ -6,7 +6,7 @@ mod support;
 use std::sync::Arc;
 
 use graywire_probe::{Prober, Reachability};
-use graywire_topology::Layout;
+use graywire_topology::{Layout, NicMap};
 use graywire_transport::Recovery;
 use graywire_wire::Time;
 use support::{DIRECT, Fault, Job, Links, MS, down, up};
@@ -144,7 +144,8 @@ fn known_issue_among_links_that_all_lose_a_little_a_gray_one_is_sometimes_late()
 #[test]
 fn a_server_with_one_nic_sends_no_probes() {
     let (config, layout) = (DIRECT.config(0, Recovery::Selective), Layout::uniform(4, 1, 4));
-    let mut prober = Prober::new(config, Arc::new(layout), Reachability::default(), Time::ZERO);
+    let map = Arc::new(NicMap::one_each(Arc::new(layout)));
+    let mut prober = Prober::new(config, map, Reachability::default(), Time::ZERO);
     prober.handle_call(Time::ZERO);
     assert_eq!(prober.next_wake(true), Time::NEVER);
 }

@@ -486,6 +486,11 @@ impl Endpoint {
         self.context.outage.handle_heard(now);
     }
 
+    /// Takes silence for no outage, until [`handle_heard`](Self::handle_heard) is next called.
+    pub fn forget_outage(&mut self) {
+        self.context.outage = Default::default();
+    }
+
     /// Learns that the link's monitor has sent a frame, so that an idle NIC can tell an outage too.
     pub fn handle_probe(&mut self, now: Time) {
         self.context.outage.handle_probe(now);

@@ -52,6 +52,8 @@ pub enum DriverInput {
     Moved(Process, usize, SocketAddr),
     /// The fault that the agent now reports for the interface of this index, and that verdict's version.
     Agent(usize, Option<LinkFault>, u64),
+    /// What the machine's other ranks have for the interface of this index.
+    Machine(usize, Box<crate::machine::News>),
     Report(Box<graywire_engine::Report>),
     /// The engine was given a command, and may have work.
     Nudge,

@@ -199,6 +199,12 @@ pub fn write_no_rdma(interface: &str, peer: &str, cause: &str) {
     SINK.with(|sink| sink.say(Level::WARN, "no-rdma", fields));
 }
 
+/// Tells why a verdict or a drain will not outlast the machine's jobs.
+pub fn write_unkept_verdict(cause: &std::io::Error) {
+    let fields = vec![("cause", json!(cause.to_string()))];
+    SINK.with(|sink| sink.say(Level::WARN, "verdict-not-kept", fields));
+}
+
 thread_local!(static SINK: Sink = Sink::from_env());
 
 fn describe(name: &str, Verdict { judge, fault, .. }: Verdict) -> Fields {

@@ -36,6 +36,7 @@ use crate::join::membership::{self, JobMembership, RankInfo};
 use crate::join::place::{self, Ended, Place};
 use crate::join::presence::{Presence, Task};
 use crate::join::{self, Contact, Countdown, Process};
+use crate::machine::Machine;
 use crate::net::interface::{self, Interface};
 use crate::net::socket::DatagramSocket;
 use crate::net::{self, Destination, NicConfig, SocketSet};
@@ -77,6 +78,8 @@ struct Map {
     worker_routes: Vec<Destination>,
     datagram_bytes: usize,
     spin: Duration,
+    /// Whether this host poses as several servers.
+    is_posing: bool,
 }
 
 /// A process that holds its rank, and has no engine yet.
@@ -119,8 +122,11 @@ impl Driver {
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
-                ports.pin(membership, rank);
-                Map::of_membership(membership, rank)
+                let is_posing = ports.is_posing(membership, rank);
+                if !is_posing {
+                    ports.pin();
+                }
+                Map::of_membership(membership, rank, is_posing)
             }
             (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,
         };
@@ -286,17 +292,20 @@ impl Ports {
         Ok((ports, control_socket))
     }
 
-    /// Keeps a rail's traffic on its own interface, unless this host poses as several servers, whose
-    /// traffic must be free to loop back.
-    fn pin(&self, membership: &JobMembership, rank: Rank) {
+    /// Whether this host poses as several servers, whose traffic must be free to loop back.
+    fn is_posing(&self, membership: &JobMembership, rank: Rank) -> bool {
         let layout = membership.layout();
         let is_here = |contact: &Contact| {
             self.here.iter().any(|own| own.address == contact.liveness_connection.ip())
         };
-        let is_posing = (0..).zip(membership.contacts()).any(|(other, contact)| {
+        (0..).zip(membership.contacts()).any(|(other, contact)| {
             layout.server_of(other) != layout.server_of(rank) && is_here(contact)
-        });
-        if is_posing || self.rank_info.rail_bits.is_none() {
+        })
+    }
+
+    /// Keeps a rail's traffic on its own interface.
+    fn pin(&self) {
+        if self.rank_info.rail_bits.is_none() {
             return;
         }
         let threads = self.workers.iter().chain([&self.sockets]);
@@ -324,10 +333,11 @@ impl Map {
             datagram_bytes: rank_info.datagram_bytes,
             // The emulator needs the cores more, and its links take milliseconds.
             spin: Duration::ZERO,
+            is_posing: true,
         })
     }
 
-    fn of_membership(membership: &JobMembership, rank: Rank) -> Self {
+    fn of_membership(membership: &JobMembership, rank: Rank, is_posing: bool) -> Self {
         let cores = Cores::own().count;
         let nics = Arc::new(membership.map());
         let route = |sockets_of: &dyn Fn(&Contact) -> Vec<SocketAddr>| {
@@ -346,6 +356,7 @@ impl Map {
             worker_routes: (0..membership.workers()).map(worker_route).collect(),
             nics,
             network: membership.network(),
+            is_posing,
             datagram_bytes: membership.datagram_bytes,
             spin: if membership.ranks_beside(rank) <= cores { SPIN } else { Duration::ZERO },
         }
@@ -363,7 +374,7 @@ impl Registration {
     ) -> Result<Driver, Error> {
         let Self { settings, own, ended, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
-        let Map { nics, network, route, worker_routes, datagram_bytes, spin } = map;
+        let Map { nics, network, route, worker_routes, datagram_bytes, spin, is_posing } = map;
         let layout = nics.ranks().clone();
         let (key, Process { rank, incarnation }) = (bootstrap.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -464,7 +475,17 @@ impl Registration {
         let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);
         let completions = Completions::start().during("starting the callbacks' thread")?;
         let uses_udp = settings.fabric.is_none() && layout.servers() > 1;
+        // With no other server or no second NIC, a link is never left.
+        let rails = nics.nics().members_of(layout.server_of(rank)).len();
+        let machine = if uses_udp && rails > 1 && !is_posing {
+            let identity = (run_key.tag("machine", &[]), own);
+            Machine::join(&mut engine, &ports.interfaces, identity, inbox.clone())
+                .during("joining this machine's other ranks")?
+        } else {
+            None
+        };
         let parts = CoreParts {
+            machine,
             first_join: (uses_udp && incarnation == 0).then(|| FirstJoin::new(now())),
             restarts: Restarts::new(own, settings.join_timeout),
             bar: Bar::new(rank, local_ranks, placement),

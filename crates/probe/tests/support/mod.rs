@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_probe::{Batching, Prober, Reachability};
-use graywire_topology::Layout;
+use graywire_topology::{Layout, NicMap};
 use graywire_transport::{Endpoint, HEAD_BYTES, PrivateHeap, Recovery, TransportMessage};
 use graywire_wire::frame::{HEADER_BYTES, MAX_OVERHEAD_BYTES, seal_on_path};
 use graywire_wire::{Frame, FrameKind, Rank, Rate, Time, Verdict};
@@ -91,7 +91,7 @@ impl Nic {
             }
         }
         while self.transport.poll_event().is_some() {}
-        self.prober.observe(now, &mut self.transport, |peer| peer);
+        self.prober.observe(now, &mut self.transport);
     }
 }
 
@@ -154,14 +154,14 @@ impl Job {
     }
 
     pub fn with_loopbacks(steered: bool, links: Links, servers: u32, seed: u64) -> Self {
-        let layout = Arc::new(Layout::uniform(servers, 2, servers));
+        let map = Arc::new(NicMap::one_each(Arc::new(Layout::uniform(servers, 2, servers))));
         let nic = |rank| {
             let config = links.config(rank, Recovery::Selective);
             Nic {
                 transport: Endpoint::new(config, Arc::new(PrivateHeap)),
                 prober: Prober::new(
                     config,
-                    layout.clone(),
+                    map.clone(),
                     Reachability { cross_rail: false, steered },
                     Time::ZERO,
                 ),

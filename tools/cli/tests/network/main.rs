@@ -2,6 +2,7 @@
 //! These need root, and skip themselves without it.
 
 mod doctor;
+mod jobs;
 #[allow(dead_code)]
 #[path = "../agent/machine.rs"]
 mod machine;

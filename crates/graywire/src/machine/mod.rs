@@ -1,0 +1,176 @@
+//! One detector for a machine: the ranks of all of one user's jobs in a network namespace share
+//! the watching of their links, the verdicts on them, and their drains.
+//!
+//! For each link the [`election`] puts one rank's prober on duty. The others pass it the losses
+//! that they see, and each tells its own job the machine's [`word`]. There is no daemon, so nothing
+//! but the ranks can fail, and any of them can take over.
+
+mod device;
+mod election;
+mod mesh;
+mod word;
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use graywire_engine::{Claim, Engine, NicId};
+use graywire_wire::{Time, Verdict, VerdictSource};
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
+
+use crate::control::drain_version;
+use crate::driver::{DriverInbox, new_eventfd};
+use crate::join::Process;
+use crate::net::interface::Interface;
+use crate::now;
+use crate::shm::peers::ring;
+pub use election::News;
+use election::{Election, Post, TURN};
+use mesh::Mesh;
+use word::{SOURCES, Word, Words};
+
+/// One of the rank's links, as the election has last heard of it.
+struct Link {
+    nic: NicId,
+    claim: Option<Claim>,
+    words: Words,
+}
+
+/// The driver's end. Dropping it ends the thread, and so hands this rank's duties on.
+pub struct Machine {
+    links: Vec<Link>,
+    /// A replacement's start, by the time of day. Earlier drains may have been of another machine.
+    replaced_at: u64,
+    lease: Arc<TimerFd>,
+    lease_until: Time,
+    orders: Option<mpsc::Sender<(usize, News)>>,
+    eventfd: Arc<File>,
+}
+
+impl Machine {
+    /// Joins the machine's other ranks, if this one's `interfaces` are so many different devices.
+    /// `job` stands for its job.
+    pub fn join(
+        engine: &mut Engine,
+        interfaces: &[Interface],
+        (job, own): (u64, Process),
+        inbox: Arc<DriverInbox>,
+    ) -> io::Result<Option<Self>> {
+        let devices = device::of(interfaces)?;
+        if BTreeSet::from_iter(&devices).len() < interfaces.len() {
+            return Ok(None);
+        }
+        let ((orders, received), eventfd) = (mpsc::channel(), Arc::new(new_eventfd()?));
+        let replaced_at = if own.incarnation > 0 { drain_version() } else { 0 };
+        let lease = Arc::new(TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?);
+        let mut machine = Self {
+            links: Vec::new(),
+            replaced_at,
+            lease: lease.clone(),
+            lease_until: Time::NEVER,
+            orders: Some(orders),
+            eventfd: eventfd.clone(),
+        };
+        let post = |(index, device)| {
+            let (nic, mut words) = (engine.link_of(index), Words::load(device));
+            // What this machine says must replace what the job has from a predecessor's.
+            words.0[0].version = words.0[0].version.max(replaced_at);
+            let claim = engine.carrier(index).prober().and_then(|it| it.claim(now()));
+            machine.links.push(Link { nic, claim, words });
+            machine.tell_job(now(), engine, index);
+            Post { device, claim, is_on_duty: claim.is_some_and(|it| it.is_owner), words }
+        };
+        let posts = devices.into_iter().enumerate().map(post).collect();
+        machine.flush(now(), engine);
+        let mesh = Mesh::listen(Election::new((job, own.rank, own.incarnation), posts), lease)?;
+        let thread = std::thread::Builder::new().name("graywire-duty".into());
+        thread.spawn(move || mesh.run(&received, eventfd, &inbox))?;
+        Ok(Some(machine))
+    }
+
+    /// Takes what the election says of the link of this `index`.
+    pub fn handle_news(&mut self, now: Time, engine: &mut Engine, index: usize, news: News) {
+        let carrier = engine.carrier(index);
+        match news {
+            News::Duty(is_on_duty) => carrier.set_duty(now, is_on_duty),
+            News::Clues(clues) => _ = carrier.prober().map(|it| it.handle_clues(now, clues)),
+            News::Words(words) if self.links[index].words.merge(words) => {
+                self.tell_job(now, engine, index);
+            }
+            News::Words(_) | News::Claim(_) | News::Late => {}
+        }
+    }
+
+    /// Takes each verdict that the job hears. It is either news to the machine, or out of date.
+    pub fn handle_verdict(&mut self, now: Time, engine: &mut Engine, verdict: Verdict) {
+        let Verdict { link, judge, version, fault } = verdict;
+        let index = self.links.iter().position(|it| it.nic == link);
+        let Some((index, source)) = index.zip(SOURCES.iter().position(|&it| it == judge)) else {
+            return;
+        };
+        let is_inherited =
+            judge == VerdictSource::Operator && fault.is_some() && version < self.replaced_at;
+        let mut words = self.links[index].words;
+        words.0[source] = Word { version, fault };
+        if !is_inherited && self.links[index].words.merge(words) {
+            self.order(index, News::Words(self.links[index].words));
+        }
+        self.tell_job(now, engine, index);
+    }
+
+    /// Passes on what the probers have for the election, and renews their lease. Each turn calls it.
+    pub fn flush(&mut self, now: Time, engine: &mut Engine) {
+        let mut overdue_at = Time::NEVER;
+        for index in 0..self.links.len() {
+            let Some(prober) = engine.carrier(index).prober() else { continue };
+            overdue_at = overdue_at.min(prober.overdue_at(now));
+            if let Some(claim) = prober.poll_claim(now)
+                && self.links[index].claim.replace(claim) != Some(claim)
+            {
+                self.order(index, News::Claim(claim));
+            }
+            if let Some(clues) = prober.poll_clues(now) {
+                self.order(index, News::Clues(clues));
+            }
+        }
+        // A busy rank need not set the timer in every turn.
+        if overdue_at > self.lease_until || self.lease_until - overdue_at > TURN {
+            self.renew_lease(overdue_at + TURN / 4);
+        }
+    }
+
+    fn renew_lease(&mut self, until: Time) {
+        let end = Expiration::OneShot(Duration::from_nanos(until.0).into());
+        let _ = self.lease.set(end, TimerSetTimeFlags::TFD_TIMER_ABSTIME);
+        if std::mem::replace(&mut self.lease_until, until) <= now() {
+            self.order(0, News::Late);
+        }
+    }
+
+    /// A job that probes nothing could never end a hold-down, so it takes only drains.
+    fn tell_job(&self, now: Time, engine: &mut Engine, index: usize) {
+        let Link { nic: link, claim, words: Words(words) } = self.links[index];
+        if let Some(prober) = engine.carrier(index).prober() {
+            prober.adopt(words[0].version, words[0].fault);
+        }
+        for (judge, Word { version, fault }) in SOURCES.into_iter().zip(words) {
+            if claim.is_some() || judge == VerdictSource::Operator {
+                engine.handle_machine_verdict(now, Verdict { link, judge, version, fault });
+            }
+        }
+    }
+
+    fn order(&self, index: usize, news: News) {
+        self.orders.iter().for_each(|it| _ = it.send((index, news.clone())));
+        ring(&self.eventfd);
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        self.orders = None;
+        ring(&self.eventfd);
+    }
+}
