@@ -1,11 +1,11 @@
 # The longest stall when one NIC of four dies silently: the longest call among the twenty that follow
 # the first loss, half of them all-reduces of 256 KiB. The twenty before show what the emulator does
-# with no fault. Detection is off, since probes alone stall an emulated processor for seconds.
+# with no fault.
 #
-#   lab/rdma/rig benchmarks/rdma/dead.sh [TRIALS]
+#   lab/rdma/rig benchmarks/rdma/dead.sh [TRIALS [VARIABLE=VALUE]...]
 
 source benchmarks/rdma/times.sh
-SETTINGS+=" GRAYWIRE_DETECTION=off"
+SETTINGS+=" ${*:2}"
 
 # longest FIRST: the longest call of any kind from that number on.
 longest() { awk -v first="$1" '$1 == "call" && $2 >= first {print $5}' "$JOB"/[0-9] | sort -g | tail -n 1; }

@@ -12,6 +12,7 @@ ranks() { seq 0 $((HOSTS * RANKS_A_HOST - 1)); }
 host_of() { echo $(($1 / RANKS_A_HOST)); }
 
 # start_rank RANK COMMAND...: its output is added to $JOB/RANK, and its status put in $JOB/RANK.status.
+# A machine keeps its verdicts in TMPDIR, so each job has its own.
 start_rank() {
     local rank=$1 interfaces
     shift
@@ -20,7 +21,8 @@ start_rank() {
     touch "$JOB/$rank"
     {
         local status=0
-        on "$(host_of "$rank")" "echo \$BASHPID >rank$rank.pid; exec env RANK=$rank" \
+        on "$(host_of "$rank")" "echo \$BASHPID >rank$rank.pid; mkdir -p /tmp/$PORT;" \
+            "exec env TMPDIR=/tmp/$PORT RANK=$rank" \
             "WORLD_SIZE=$((HOSTS * RANKS_A_HOST)) LOCAL_RANK=$((rank % RANKS_A_HOST))" \
             "MASTER_ADDR=host0 MASTER_PORT=$PORT GRAYWIRE_KEY=$KEY GRAYWIRE_LAUNCH=$PORT" \
             "GRAYWIRE_INTERFACES=$interfaces $SETTINGS $*" >>"$JOB/$rank" || status=$?
@@ -31,8 +33,8 @@ start_rank() {
 
 # start_job COMMAND...
 start_job() {
-    local rank jobs=("$RUN"/job.*)
     JOB=$(mktemp -d "$RUN/job.XXXXXX")
+    local rank jobs=("$RUN"/job.*)
     COMMAND=("$@")
     PORT=$((20000 + 4 * ${#jobs[@]})) KEY=$(tr -d - </proc/sys/kernel/random/uuid)
     ln -sfn "$JOB" "$RUN/job.latest"

@@ -39,6 +39,9 @@ pub(crate) struct Budget {
     pub costs: [Duration; 2],
     /// The part of its share that it gets, which is less while hosts are behind.
     pub pace: f32,
+    /// The processor's time that sending one has lately taken. It limits only background probes,
+    /// so that a slow machine still ends its tests.
+    sending: Duration,
     is_measured: bool,
     has_timed_full: bool,
     /// How many small probes have the bytes of a full one.
@@ -55,6 +58,7 @@ impl Budget {
         Self {
             costs: rate.map_or([LEAST_COST, 2 * LEAST_COST], on_wire),
             pace: 1.0,
+            sending: Duration::ZERO,
             is_measured: rate.is_none(),
             has_timed_full: false,
             small_in_full: (full_bytes / SMALL_BYTES) as u32,
@@ -74,6 +78,15 @@ impl Budget {
         if self.is_measured {
             let most = if is_first { by_bytes.max(*cost) } else { *cost * 17 / 16 };
             *cost = spacing.clamp(*cost * 13 / 16, most).max(LEAST_COST);
+        }
+    }
+
+    /// Takes the processor's time that each probe of a train took to send. A NIC or a hypervisor that
+    /// delivers in batches hides that time from the echoes' spacing. This is a moving average, which
+    /// one long interrupt cannot raise by much.
+    pub fn measure_sending(&mut self, each: Duration) {
+        if self.is_measured {
+            self.sending = (7 * self.sending + each.min(4 * self.sending.max(LEAST_COST))) / 8;
         }
     }
 
@@ -110,7 +123,7 @@ impl Budget {
             Size::Small => 3.0 - 3.0 * spent,
             Size::Full => 1.0 - 8.0 * spent,
         };
-        let cost = self.costs[size as usize].max(Duration::from_nanos(1));
+        let cost = self.costs[size as usize].max(self.sending).max(Duration::from_nanos(1));
         part.clamp(0.0, 0.8) * self.share * interval.div_duration_f32(cost)
     }
 

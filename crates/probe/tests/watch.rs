@@ -51,6 +51,30 @@ fn one_call_does_not_end_the_rest_for_long() {
     assert!(job.star.hosts[0].probed_at.len() <= 1200);
 }
 
+/// The echoes come close together all the same, as from a NIC that delivers in batches.
+#[test]
+fn a_processor_that_is_slow_to_send_probes_less_and_tests_as_quickly() {
+    let each = MS / 4;
+    for (seed, fault) in gray_links().take(4) {
+        let slowed = |mut job: Job| {
+            for nic in &mut job.star.hosts {
+                (0..40).for_each(|_| nic.prober.handle_sending_time(each));
+            }
+            job.run(1000 * MS);
+            job
+        };
+        let sent = slowed(watched(DIRECT, 3, seed)).star.hosts[0].probed_at.len();
+        // An eighth of the time goes to its own probes, and as much to its echoes.
+        assert!(each * sent as u32 <= 250 * MS, "seed {seed}: {sent}");
+
+        let mut job = slowed(Job::new(DIRECT, 3, seed));
+        job.star.faults[0] = fault;
+        job.star.hosts[0].prober.handle_call(job.star.now);
+        job.run(100 * MS);
+        assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+    }
+}
+
 #[test]
 fn frames_that_are_only_out_of_order_cost_little_and_hide_no_loss() {
     let frames_sent = |job: &Job| job.star.hosts[0].probed_at.len();

@@ -136,6 +136,6 @@ impl Helper {
 }
 
 /// How long this thread has run, which no wait for a core adds to.
-fn processor_time() -> Duration {
+pub fn processor_time() -> Duration {
     ClockId::CLOCK_THREAD_CPUTIME_ID.now().map(Duration::from).unwrap_or_default()
 }

@@ -25,6 +25,7 @@ mod queue_pair;
 mod region;
 pub mod trial;
 
+pub use helper::processor_time;
 pub use nic::VerbsNic;
 pub use port::{Options, Rail};
 pub use region::{Kind, Region, Registrar};

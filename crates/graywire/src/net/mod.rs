@@ -9,6 +9,7 @@ mod batch;
 pub mod interface;
 mod ofi;
 pub mod rdma;
+mod send_time;
 pub mod shared;
 pub mod socket;
 mod sockets;
@@ -26,6 +27,7 @@ use crate::now;
 use crate::shm::heap::SharedHeap;
 use allowance::ReadAllowance;
 use batch::{Batch, DatagramPath};
+use send_time::SendTimer;
 use socket::{DatagramSocket, RecvBatch};
 pub use sockets::SocketSet;
 use source_ports::SourcePorts;
@@ -187,7 +189,7 @@ impl UdpNic {
         now: Time,
         most_bytes: usize,
     ) -> bool {
-        let (mut more, mut bytes) = (false, 0);
+        let (mut more, mut bytes, mut timer) = (false, 0, SendTimer::default());
         if matches!(route, Destination::Direct(_)) {
             engine.carrier(index).allow_trains();
         }
@@ -202,10 +204,13 @@ impl UdpNic {
                     to,
                     max_bytes: payload_bytes.map_or(usize::MAX, |it| it + LONGEST_HEADERS_BYTES),
                 });
+                timer.note(out);
                 Some((path, frame))
             });
         }
-        self.batch.send(&self.socket, &self.source_ports);
+        if let Some(each) = timer.time(|| self.batch.send(&self.socket, &self.source_ports)) {
+            engine.carrier(index).handle_sending_time(each);
+        }
         more || bytes >= most_bytes
     }
 
