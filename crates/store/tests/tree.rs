@@ -137,6 +137,18 @@ fn a_head_that_alone_is_cut_off_from_the_store_is_passed_by() {
     assert_eq!(last.read(1), ["a"]);
 }
 
+/// The gateway cannot reach the store again, and so gets no further if it has to ask for its head.
+#[test]
+fn a_gateway_leaves_it_to_its_head_to_find_the_store_again() {
+    let store = Embedded::start().unwrap();
+    let wires = [(); 2].map(|()| Relay::to(store.address));
+    let [_head, gateway] = [0, 1].map(|it| rank(&wires[it].address.to_string(), 8 * it as u32));
+    wires[1].cut();
+    wires[0].black_hole();
+    gateway.say("a");
+    assert_eq!(gateway.read(1), ["a"]);
+}
+
 /// Callers are still waiting at the old head when it comes back, and finds that it is one no more.
 #[test]
 fn a_head_that_has_been_deposed_leaves_no_caller_short_of_entries() {

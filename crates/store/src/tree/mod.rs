@@ -99,7 +99,19 @@ impl Tree {
         }
         let mut patience = PATIENCE;
         let (link, readers) = loop {
-            let store = dialer.dial().await;
+            patience = dialer.patience(patience);
+            let store = match self.seats.recall(patience).await {
+                // A head that runs is left to search, or a silent store would hear from every server.
+                Some(head) => tokio::select! {
+                    biased;
+                    answer = head.ping() => match answer {
+                        Ok(_) => break (Link::Relay(head), &self.block),
+                        Err(_) => dialer.dial().await,
+                    },
+                    store = dialer.dial_seldom() => store,
+                },
+                None => dialer.dial().await,
+            };
             patience = dialer.patience(patience);
             match self.seats.find(&store, may_serve, &mut patience).await {
                 Ok(Some(head)) => break (Link::Relay(head), &self.block),

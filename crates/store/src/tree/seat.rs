@@ -1,8 +1,10 @@
 //! Chooses a section's head: the gateway that has claimed its latest *seat* in the directory.
 //!
 //! A gateway asks the store who that is, and then hangs up. If the head does not answer, the gateway
-//! claims the next seat. Seats are not given back to a store that loses them, but claimed anew.
+//! claims the next seat. One that loses its connection calls the same head first.
+//! Seats are not given back to a store that loses them, but claimed anew.
 
+use std::cell::RefCell;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::ControlFlow::Break;
@@ -10,6 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use futures_util::future::select_ok;
 use graywire_wire::Key;
 use serde::{Deserialize, Serialize};
@@ -31,10 +34,12 @@ pub struct Seats {
     prefix: String,
     listen: Listen,
     pub post: PostSlot,
+    /// The head that this process last reached, and whether it has answered every call since.
+    last: RefCell<Option<(Head, bool)>>,
 }
 
 /// What a seat says of its holder.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Head {
     /// Its key derives from this, so whoever has the addresses next is not taken for it.
     nonce: [u8; 16],
@@ -47,7 +52,16 @@ type Seat = (u64, Option<Head>);
 impl Seats {
     pub fn new(key: Key, section: &Readers, listen: Listen) -> Self {
         let prefix = format!("seat/{}-{}/", section.start(), section.end());
-        Self { key, prefix, listen, post: PostSlot::default() }
+        Self { key, prefix, listen, post: PostSlot::default(), last: RefCell::default() }
+    }
+
+    /// The last head, if it still runs and holds its post. It may have lost the store.
+    pub async fn recall(&self, mut patience: Duration) -> Option<EmbeddedConnection> {
+        let (head, _) = self.last.borrow().clone().filter(|(_, has_answered)| *has_answered)?;
+        let call = call(&head.addresses, self.key_of(&head), patience);
+        let connection = within(&mut patience, call).await.ok();
+        self.last.replace(Some((head, connection.is_some())));
+        connection
     }
 
     /// A head that can reach the store, or `None` if this process is to keep its own connection.
@@ -66,9 +80,12 @@ impl Seats {
                     return Ok(None);
                 }
                 self.post.send_replace(None);
+                let has_failed = self.last.take() == Some((head.clone(), false));
                 let call = call(&head.addresses, key, *patience);
-                if let Ok(head) = within(patience, call).await {
-                    return Ok(Some(head));
+                let reach = call.and_then(async |it| it.ping().await.map(|_| it));
+                if !has_failed && let Ok(connection) = within(patience, reach).await {
+                    self.last.replace(Some((head, true)));
+                    return Ok(Some(connection));
                 }
             }
             let Some(Ok((post, own))) = may_serve.then(|| self.stand()) else { return Ok(None) };
@@ -119,7 +136,7 @@ impl Seats {
     }
 }
 
-/// Tries a head's addresses, begun one after another within `span`, until one leads to the store.
+/// Tries a head's addresses, begun one after another within `span`, until it answers at one.
 async fn call(
     addresses: &[SocketAddr],
     key: Key,
@@ -135,8 +152,7 @@ async fn call(
             }
             let stream = TcpStream::connect(address).await?;
             stream.set_nodelay(true)?;
-            let head = EmbeddedConnection::greet(stream, key).await?;
-            head.ping().await.map(|_| head)
+            EmbeddedConnection::greet(stream, key).await
         })
     });
     Ok(select_ok(attempts).await?.0)
