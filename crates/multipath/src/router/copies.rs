@@ -20,7 +20,7 @@ impl<C: Carrier> Router<C> {
         match self.map.rank_of(path.near) {
             rank if rank == self.rank => self.transmit(now, rank, message, path),
             relay => {
-                self.note_sent(now, path, 0);
+                self.note_sent(now, path, 0, false);
                 self.ask(relay, RelayOp::Relay(message, path));
             }
         }

@@ -14,8 +14,17 @@ use crate::health::{Health, Path};
 const STALE_AFTER: Duration = Duration::from_secs(2);
 /// Silence on so many rails is the peer's, or calls for a search. A third server's check has one.
 const MOST_SILENT_COPIES: usize = 2;
+/// The longest time between two reviews, in granularities.
+const SLOWEST_REVIEW: u32 = 16;
 
 impl<C: Carrier> Router<C> {
+    /// How soon to review paths that are answering. No copy is sent within two round trips, so to look
+    /// more often would only take time from a busy machine. A relay's reviews are also its heartbeat.
+    pub(super) fn review_interval(&self, now: Time, is_relaying: impl Fn() -> bool) -> Duration {
+        let interval = self.round_trip(now).min(self.granularity * SLOWEST_REVIEW);
+        if interval <= self.granularity || is_relaying() { self.granularity } else { interval }
+    }
+
     pub(super) fn review(&mut self, now: Time, health: &Health) {
         let (own, carriers) = (self.map.endpoints_of(self.rank), &self.carriers);
         let silent_since = |path: Path| {
@@ -23,7 +32,12 @@ impl<C: Carrier> Router<C> {
         };
         let has_trouble = self.scheduler.review(now, silent_since, health);
         // A carrier wakes its rank for each probe of a stalled path, and that is often enough.
-        self.review_at = now + self.granularity * if self.scheduler.is_active() { 1 } else { 16 };
+        let is_relaying = || self.transfers.values().any(|it| it.client != self.rank);
+        let interval = match self.scheduler.is_active() {
+            true => self.review_interval(now, is_relaying),
+            false => self.granularity * SLOWEST_REVIEW,
+        };
+        self.review_at = now + interval;
         if !has_trouble && !self.scheduler.is_idle() && self.searches.is_empty() {
             return;
         }

@@ -12,7 +12,7 @@ impl<C: Carrier> Router<C> {
         let Some(index) = self.carrier_of(path.near) else { return };
         let Routed { id, is_urgent, .. } = message;
         let (bytes, queued_at) = (message.body.len(), (!is_urgent).then_some(now));
-        self.note_sent(now, path, bytes);
+        self.note_sent(now, path, bytes, client != self.rank);
         self.next_token += 1;
         self.transfers.insert(self.next_token, Transfer { client, id, path, bytes, queued_at });
         let crowd = self.crowd_of(&message);
@@ -27,11 +27,11 @@ impl<C: Carrier> Router<C> {
         }
     }
 
-    pub(super) fn note_sent(&mut self, now: Time, path: Path, bytes: usize) {
+    pub(super) fn note_sent(&mut self, now: Time, path: Path, bytes: usize, is_relayed: bool) {
         self.scheduler.handle_sent(now, path, bytes);
         // Two servers of one NIC each have no other path to try.
         if self.map.nics().size() > 2 {
-            self.review_at = self.review_at.min(now + self.granularity);
+            self.review_at = self.review_at.min(now + self.review_interval(now, || is_relayed));
         }
     }
 

@@ -103,8 +103,8 @@ impl<C: Carrier> Router<C> {
         }
         // Most rounds are answered at once.
         let is_young = now - search.began_at < self.stuck_after;
-        self.review_at =
-            self.review_at.min(if is_young { now + self.granularity } else { turn.due_at });
+        let soon = now + self.review_interval(now, || false);
+        self.review_at = self.review_at.min(if is_young { soon } else { turn.due_at });
         if !is_needless {
             self.searches.insert(id, search);
         }
