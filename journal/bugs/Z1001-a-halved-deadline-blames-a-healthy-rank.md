@@ -21,9 +21,11 @@ Four scattered waits of 300 ms thus take 275 ms from a call with a deadline of 2
 A rank that is about to raise an early alarm also says so in its report. If the time that it took off is more than the heaviest stall, and that stall is over, the cause is `Cause::Shortened`, which gives the rank and the time and blames nobody.
 A rank that is still silent or late, or a NIC that reaches nobody, is named as before: at the early alarm nothing tells a pause from a loss.
 
+An alarm also comes early when the margin has grown, by waits for a core or by a large job's round trips. That time was left out of the report, so the error said that the deadline had passed. It now counts too.
+
 To let the starved rank fence itself, and leave the others their deadline, was rejected on paper. It gives its buffers back, so the step fails all the same unless it had voted.
 
-**Test.** `waits_that_came_far_apart_are_not_expected_in_one_call`, in `starvation.rs`, and `a_shortened_deadline_is_blamed_before_a_pause_that_is_over`, in `crates/engine/tests/job/lateness.rs`.
+**Test.** `waits_that_came_far_apart_are_not_expected_in_one_call`, in `starvation.rs`, and `a_shortened_deadline_is_blamed_before_a_pause_that_is_over` and `a_margin_that_has_grown_is_blamed_as_a_shortened_deadline_is`, in `crates/engine/tests/job/lateness.rs`.
 The run that found it has not been repeated: `audit/check/run --only types-ordered` on two busy cores. `audit/check/known.py` takes a failure for this one only if it came between 0.30 and 0.72 of its deadline, after stalls of over a tenth of it.
 
 **Cost.** Steps fail that would have finished. No result is wrong.

@@ -1,10 +1,14 @@
 # Z2201: Among 4,096 real ranks, the loss of the first server names nobody
 
-**State:** open.
+**State:** mended.
 
-**How it shows.** Server 0 of 512, which has the root and the store, was cut off and killed, with a deadline of 5 s. All 4,088 other ranks failed the same step within 3.2 s, but with the cause `Deadline`, which names no server.
-The silent server was sent up to 4,700 packets a second, where any other drew under 800. This is one run ([the figures](../real-ranks-at-size.md)). The simulator names the root's server rightly, with the store elsewhere.
+**How it showed.** Server 0 of 512, which has the root and the store, was cut off and killed, with a deadline of 5 s. All 4,088 other ranks failed the same step within 3.2 s, but with the cause `Deadline`, which names no server.
+The silent server was sent up to 4,700 packets a second, where any other drew under 800 ([the figures](../real-ranks-at-size.md)).
 
-**Cause.** Not traced. The ranks had 34 to a core, which had shortened their deadlines, and so the time to compare reports without the store. The packets are probably 512 gateways that dial the store.
+**Cause.** One rank's alarm came long before the others'. With no store, those that could see the silence never heard of its round of reports. And every gateway dialled the store.
 
-**Test.** None in the suite. `benchmarks/machines/spread` shows it with the event `power@0`.
+**Fix.** Members warn the deciders of a stall while it lasts, and gateways leave the search for the store to their heads. See [warnings.md](../warnings.md).
+
+**Test.** `the_server_with_the_root_and_the_store_is_named_at_one_ranks_early_alarm`, in `crates/engine/tests/job/starved.rs`, and `a_gateway_leaves_it_to_its_head_to_find_the_store_again`, in `crates/store/tests/tree.rs`.
+
+**Cost.** About 250 more frames at the busiest relay in a failure. A head that alone is cut off from the store is passed by later.

@@ -471,10 +471,10 @@ pub enum Cause {
          check that sends and receives match, and the links between the servers"
     )]
     Waiting,
-    /// A rank that is short of processor time brought the deadline forward by this much, so as to
+    /// A rank that is short of processor time, or whose peers are slow, brought the deadline forward by this much, so as to
     /// return in time, and no rank had stalled for as long. The step might have finished otherwise.
     #[error(
-        "{0} ended the step {1:.0?} early, to allow for its waits for a core or for copying results out, \
+        "{0} ended the step {1:.0?} early, to allow for its waits for a core or for answers, or for copying results out, \
          and every rank is running; give the job more cores or a longer deadline"
     )]
     Shortened(FailedRank, Duration),

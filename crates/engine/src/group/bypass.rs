@@ -18,6 +18,7 @@ use graywire_plan::Member;
 use graywire_wire::{Rank, Time};
 
 use super::Group;
+use super::diagnosis::NO_ROUND;
 use super::timing::store_patience;
 use crate::Cause;
 use crate::effects::Effects;
@@ -81,6 +82,14 @@ impl Group {
         }
     }
 
+    /// Sends this member's warning of a stall, if it has a new one.
+    pub(super) fn give_warning(&mut self, effects: &mut Effects) {
+        if let Some(warning) = self.epoch.diagnosis.warnings.unsent.take() {
+            let entry = self.membership.entry(self.epoch.number, LogRecord::Report(warning));
+            self.send_upward(Purpose::Tell, &entry, effects);
+        }
+    }
+
     /// Takes an entry that has come straight from a peer. Says whether it ended an epoch.
     pub fn handle_told(
         &mut self,
@@ -89,7 +98,7 @@ impl Group {
         entry: &LogEntry,
         effects: &mut Effects,
     ) -> bool {
-        let (Some(from), &LogEntry::LogRecord { epoch, ref log_record, .. }) =
+        let (Some(from), &LogEntry::LogRecord { epoch, by, ref log_record, .. }) =
             (self.membership.member_of(from), entry)
         else {
             return false;
@@ -131,6 +140,15 @@ impl Group {
                 return false;
             }
             (Purpose::Nominate | Purpose::Propose, _) => {}
+            (_, &LogRecord::Report(warning @ Report { round: NO_ROUND, .. })) => {
+                let warnings = &mut self.epoch.diagnosis.warnings;
+                if is_current
+                    && warnings.admit(effects.now, by, warning, &self.membership)
+                    && !self.is_decider()
+                {
+                    self.send_upward(Purpose::Tell, entry, effects);
+                }
+            }
             (_, LogRecord::Close(close)) if is_current && self.is_decider() => {
                 self.spread(close.clone(), effects)
             }
@@ -213,6 +231,14 @@ impl Group {
             // It may only just be back, and the others may have a close that the store has lost.
             return self.ripe_at(read) + 2 * patience;
         };
+        // They are several relays away, and only they have had the warnings. Whoever raised an
+        // earlier alarm will close sooner, if it must.
+        if self.membership.has_relays()
+            && !self.epoch.diagnosis.has_reason()
+            && !self.epoch.diagnosis.has_mismatch()
+        {
+            return call.alarm_at() + 2 * patience + call.extra_margin() / 2;
+        }
         if is_unanswered {
             return self.ripe_at(knew) + patience / 2;
         }

@@ -325,6 +325,7 @@ impl Group {
         let Epoch { executor, diagnosis, .. } = &mut self.epoch;
         diagnosis.advance(deadline, slots, executor, self_test, context);
         diagnosis.probe.advance(executor, context);
+        self.give_warning(effects);
         self.give_excuse(effects);
         self.ask_for_excuse(effects);
         self.terminate(effects);

@@ -68,6 +68,11 @@ impl PendingCall {
         usual.saturating_add(more).min(part(self.deadline, 2))
     }
 
+    /// How much sooner than usual its alarm comes.
+    pub fn extra_margin(&self) -> Duration {
+        self.margin().saturating_sub(settling_margin(self.deadline))
+    }
+
     /// When a write must be made if all are to read it before the fence, to judge by how long the first
     /// vote took to be read after the alarm.
     pub fn last_write_at(&self, first_vote_at: Time) -> Time {

@@ -102,6 +102,8 @@ pub struct Job {
     pub events: Vec<(Rank, Event)>,
     /// The most calls to the allocator that one turn has made.
     pub busiest_turn: u64,
+    /// How many turns each rank has had.
+    pub turns: BTreeMap<Rank, usize>,
     completions: BTreeMap<(Rank, Ticket), Ended>,
 }
 
@@ -207,6 +209,7 @@ impl Job {
             stuck: BTreeSet::new(),
             events: Vec::new(),
             busiest_turn: 0,
+            turns: BTreeMap::new(),
             completions: BTreeMap::new(),
         };
         adjust(&mut job);
@@ -419,6 +422,7 @@ impl Job {
             if self.due(rank) <= self.now {
                 let before = probes::allocator_calls();
                 self.turn(rank);
+                *self.turns.entry(rank).or_default() += 1;
                 self.busiest_turn = self.busiest_turn.max(probes::allocator_calls() - before);
             }
         }

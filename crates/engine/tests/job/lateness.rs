@@ -101,11 +101,25 @@ fn fail_at_half_the_deadline(pause: Duration, message: &str) {
 #[test]
 fn a_shortened_deadline_is_blamed_before_a_pause_that_is_over() {
     let message = "step 0 failed: rank 0 (server 0) ended the step 1s early, to allow for its waits for a core or \
-        for copying results out, and every rank is running; give the job more cores or a longer deadline";
+        for answers, or for copying results out, and every rank is running; give the job more cores or a longer deadline";
     fail_at_half_the_deadline(DEADLINE / 4, message);
 }
 
 #[test]
 fn but_not_before_one_that_goes_on() {
     fail_at_half_the_deadline(DEADLINE / 2, "step 0 failed: rank 2 (server 2) stopped answering");
+}
+
+/// The deadline stays, and the alarm comes 750 ms sooner.
+#[test]
+fn a_margin_that_has_grown_is_blamed_as_a_shortened_deadline_is() {
+    let mut job = Job::new(3, 1);
+    job.reading_time.insert(1, Duration::from_millis(1));
+    job.engine(0).handle_settling_delay(DEADLINE);
+    let tickets = Vec::from_iter((0..3).map(|rank| job.all_reduce(rank, 2_000_000)));
+    let result = job.wait(tickets[0]).result;
+    let Err(Error::Failed { cause: Cause::Shortened(who, by), .. }) = result else {
+        panic!("{result:?}")
+    };
+    assert_eq!((who.rank, by.as_millis()), (0, 750));
 }

@@ -39,6 +39,7 @@ mod rivals;
 mod settling;
 mod shrinks;
 mod splits;
+mod starved;
 mod succession;
 mod unheard;
 mod whole_steps;

@@ -13,7 +13,7 @@ use crate::rails::step;
 const N: usize = 2_000_000;
 
 /// Every rank has opened all of its server's `nics`, and each rail is a subnet of its own.
-fn job(servers: u32, ranks: u32, nics: usize, detection: Detection) -> Job {
+pub fn job(servers: u32, ranks: u32, nics: usize, detection: Detection) -> Job {
     Job::adjusted(servers, ranks, |job| {
         let opened = |rank| Interfaces {
             names: (0..nics).collect(),

@@ -4,6 +4,7 @@
 //! *before* its alarm, members write the worst that they have seen in the last deadline to the log, where
 //! [`reports`] weighs it. A report ends nothing, and a close names whom its writer has read of.
 //! It waits for no report, unless all that it has are from one server that reached nobody.
+//! The deciders of a large communicator have also had [`warnings`] by then.
 //!
 //! The member that is found may only have been kept away by another communicator. It has then given
 //! one of its [`excuses`], which names the rank at the end of its [`holdup`], or an earlier failure.
@@ -18,6 +19,7 @@ mod progress_probe;
 mod quota;
 mod reports;
 mod self_test;
+mod warnings;
 mod watch;
 
 use std::time::Duration;
@@ -32,6 +34,8 @@ use self::progress_probe::{ProgressProbe, STALLED};
 use self::quota::Quota;
 use self::reports::{Reports, weight};
 pub(crate) use self::self_test::SelfTest;
+pub(crate) use self::warnings::NO_ROUND;
+use self::warnings::Warnings;
 use super::context::SendContext;
 use super::executor::Executor;
 use super::membership::Membership;
@@ -74,6 +78,7 @@ pub(super) struct Diagnosis {
     holdup: Option<Holdup>,
     pub excuses: Excuses,
     pub quota: Quota,
+    pub warnings: Warnings,
 }
 
 impl Diagnosis {
@@ -182,10 +187,15 @@ impl Diagnosis {
     pub fn cause(&self, membership: &Membership) -> Cause {
         // A rank that gives up over a mismatch is not its cause, but a death outranks any guess.
         let mismatch = self.mismatch.as_ref();
+        let reports = self.earlier.as_ref().unwrap_or(&self.reports);
         (mismatch.and_then(|it| it.cause(membership)))
             .or_else(|| self.certain.clone())
             .or_else(|| mismatch.map(|it| it.cause_without_majority(membership)))
-            .or_else(|| self.earlier.as_ref().unwrap_or(&self.reports).cause(membership))
+            .or_else(|| {
+                reports
+                    .with(self.warnings.heaviest(), membership.rank_of(membership.me))
+                    .cause(membership)
+            })
             .unwrap_or(Cause::Deadline)
     }
 
@@ -270,8 +280,7 @@ impl Diagnosis {
             true => self.reported < self.round && !self.reports.is_full(),
             false => self.reports.is_empty(),
         };
-        if opens || turn.is_some() && is_wanted {
-            let round = self.round + u32::from(opens);
+        let look = || {
             // One with no link is silent whenever its relay is, so that one has the better claim.
             let discount = |it: Stall| match it.kind {
                 StallKind::Silent if context.effects.unlinked.contains(&it.rank) => {
@@ -282,8 +291,15 @@ impl Diagnosis {
             let peers = self.probe.stalls(&window, deadline, own, membership);
             let peer = worst(&mut peers.map(discount).rev(), least);
             let local = worst(&mut own.stalls(&window, deadline), least);
+            Report { round: NO_ROUND, is_reply: false, local, peer }
+        };
+        self.warnings.advance((window.start, now), deadline, look, membership);
+        if opens || turn.is_some() && is_wanted {
+            let round = self.round + u32::from(opens);
+            let Report { local, peer, .. } = look();
             // Its own stall matters only to explain its silence, and its reply will tell of that.
-            let lasted = context.effects.shortening;
+            let early = calls.pressing().map_or(Duration::ZERO, |it| it.extra_margin());
+            let lasted = context.effects.shortening + early;
             let is_own =
                 |it: Stall| (it.rank, it.kind) == (me, StallKind::Stopped) && it.lasted < lasted;
             let local = match opens && lasted > least && local.is_none_or(is_own) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use graywire_wire::Rank;
 
 use super::mismatch::SAMPLE;
-use super::reports::weight;
+use super::reports::heaviest_of;
 use crate::entry::{LogEntry, LogRecord, Report};
 use crate::group::membership::Membership;
 
@@ -60,8 +60,7 @@ impl Passed {
             let is_concerned = self.reporters.contains(&by) || self.reported.contains(&by);
             return is_concerned && self.repliers.insert(by);
         }
-        let stalls = report.local.iter().chain(&report.peer);
-        let weight = stalls.map(|it| weight(it, membership)).max().unwrap_or_default();
+        let weight = heaviest_of(&report, membership);
         let is_wanted = self.reporters.len() < FIRST_FEW || weight - weight / 8 > self.heaviest;
         let is_admitted = is_wanted && self.reporters.insert(by);
         if is_admitted {

@@ -5,6 +5,7 @@
 //! wrong in its own server. The silence is put down to a stall that is long enough to explain it, or to an
 //! end that did not reply, which takes both reading the log and writing to it. Failing that, both are named.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use crate::group::membership::Membership;
 const MOST_STALLS: usize = 64;
 const MOST_CROSS_CHECKS: usize = 8;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Reports {
     /// Each with the rank that reported it.
     stalls: Vec<(Rank, Stall)>,
@@ -34,6 +35,8 @@ pub(super) struct Reports {
     replies: BTreeMap<Rank, Option<Stall>>,
     /// The ranks that had replied when the first vote was frozen. Later replies race with the close.
     prompt: Option<Vec<Rank>>,
+    /// Whom the heaviest warning is about, unless its giver may be deaf. It stands for all like it.
+    warned_of: Option<Rank>,
 }
 
 /// A stall's time, discounted by the chance that it is another's fault or did the step no harm.
@@ -55,7 +58,26 @@ pub(super) fn weight(&Stall { rank, kind, lasted }: &Stall, membership: &Members
     if membership.member_of(rank).is_some() { weight } else { weight / 2 }
 }
 
+/// The [`weight`] of a report's heavier stall.
+pub(super) fn heaviest_of(report: &Report, membership: &Membership) -> Duration {
+    let stalls = report.local.iter().chain(&report.peer);
+    stalls.map(|it| weight(it, membership)).max().unwrap_or_default()
+}
+
 impl Reports {
+    /// These, and a `warning` that has reached rank `me`. It is too old to show that its giver runs.
+    pub fn with(&self, warning: Option<(Rank, Report)>, me: Rank) -> Cow<'_, Self> {
+        let Some((by, Report { local, peer, .. })) = warning else { return Cow::Borrowed(self) };
+        let mut all = self.clone();
+        all.writers.insert(me);
+        if self.stalls.iter().all(|it| it.0 != by) {
+            all.stalls.extend(local.into_iter().chain(peer).map(|stall| (by, stall)));
+        }
+        let can_hear = local.is_none_or(|it| it.kind == StallKind::Stopped);
+        all.warned_of = peer.filter(|_| can_hear).map(|it| it.rank);
+        Cow::Owned(all)
+    }
+
     pub fn add(&mut self, by: Rank, report: Report, is_logged: bool) {
         self.writers.insert(by);
         self.logged.extend(is_logged.then_some(by));
@@ -168,7 +190,8 @@ impl Reports {
         let reporters =
             self.silences().filter(|ends| ends[1] == silent).map(|ends| server(ends[0]));
         let is_widely_silent = BTreeSet::from_iter(reporters).len() > 2;
-        let is_missed = is_widely_silent && self.wants_reply(silent);
+        let is_missed =
+            (is_widely_silent || self.warned_of == Some(silent)) && self.wants_reply(silent);
         let is_gone =
             (is_missed || is_absent(silent, by)) && self.stalls.iter().all(|it| it.0 != silent);
         // If all of a NIC's targets are gone, it was they that could not be reached, and for as long.
