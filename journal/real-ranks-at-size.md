@@ -64,3 +64,8 @@ Deadlines were still shortened: the losses failed their steps after 2.6 to 3.9 s
 
 Ten starts and twenty losses; a shrink on the mended code; a mesh; any job with the hosts' detector, and so gray and dead links; PyTorch; 512 separate machines. Neither build had workers for ranks that share a server, whose ports enlarge the roster.
 The rig gives every namespace all 8 of its machine's cores, so a rank there still has one thread.
+
+## The next question
+
+The naming and the dials are mended in a [model of 72 ranks](warnings.md), and one machine holds too few real ranks to show the fault at all. On the same 16 machines, do ten starts and twenty losses now meet their aims, with the first server's among them?
+What do a shrink, a mesh, a sample of servers with the detector, and 1,024 ranks under PyTorch do at this size? If all that passes: does it hold on separate machines, which stall apart?

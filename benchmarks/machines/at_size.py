@@ -4,7 +4,7 @@
 Run it on every server, with the same arguments but for `--index`, or have `spread` do that in
 namespaces. Server 0 prints a line of JSON for each start, event and end. A job is
 
-    [N*]RANKS:BYTES:GAP_MS:DEADLINE_S:resync|shrink|mesh:EVENT,N*EVENT,...[:DETECTION=off]...
+    [N*]RANKS:BYTES:GAP_MS:DEADLINE_S:resync|shrink|mesh|torch:EVENT,N*EVENT,...[:DETECTION=off]...
 
 The last are variables, without `GRAYWIRE_`. `power@63` names an event's server. The events:
 
@@ -13,6 +13,9 @@ The last are variables, without `GRAYWIRE_`. `power@63` names an event's server.
     kill, pause   one rank, which is restarted after 2 s, or resumed 1 s after the deadline
     stall         all the ranks of one server are paused for 2 s
     power         one server is cut off and killed, and restarted 1 s after the deadline
+
+With `WATCHERS=N` only N servers probe their links, and the others merely answer. The events fall on
+those N. It needs a build with `sample.patch`, and is for hosts that cannot carry every server's probes.
 """
 
 import argparse
@@ -63,6 +66,8 @@ class Job:
         )
         each, size, gap_ms, deadline, self.mode, events, *settings = text.split(":")
         self.command = [machine.program("checked_steps"), size, gap_ms, self.mode]
+        if self.mode == "torch":
+            self.command = [machine.args.python, machine.program("torch_steps.py"), size, gap_ms]
         self.ranks_each, self.deadline, self.events = (
             int(each),
             float(deadline),
@@ -71,9 +76,14 @@ class Job:
         variables = {"JOIN_TIMEOUT": "600", "DEADLINE": deadline} | dict(
             it.split("=") for it in settings
         )
+        watchers = int(variables.pop("WATCHERS", 0))
         variables = {f"GRAYWIRE_{name}": it for name, it in variables.items()}
         machine.begin_job(WORLD_SIZE=str(machine.size * self.ranks_each), **variables)
         self.store_port = machine.port + 1
+        others = range(1, machine.size)
+        self.victims = random.Random(self.store_port).sample(others, watchers or len(others))
+        if watchers and machine.index not in self.victims:
+            machine.variables["ONLY_ANSWERS"] = "1"
         self.ranks: list[Rank] = []
         self.ended: list[Rank] = []
         self.faulty: set[int] = set()
@@ -205,7 +215,7 @@ class Job:
         is_well = self.wait_for_steps(began)
         event = {"event": "start", "servers": size, "job": self.text, "goes_on": is_well}
         self.report(event, {"onsets": [began]})
-        victims = itertools.cycle(random.Random(self.store_port).sample(range(1, size), size - 1))
+        victims = itertools.cycle(self.victims)
         for number, event in enumerate(self.events):
             kind, _, victim = event.partition("@")
             is_well = is_well and self.inject(number, kind, int(victim or next(victims)))
@@ -237,6 +247,7 @@ def main() -> None:
     )
     parser.add_argument("--keep", type=Path, help="where one rank's log of each server goes")
     parser.add_argument("--patience", type=float, default=60, help="for a start or a recovery")
+    parser.add_argument("--python", default="python3", help="one that has PyTorch and Graywire")
     parser.add_argument("jobs", nargs="+")
     parser.set_defaults(agents=False)
     args = parse_arguments(parser)
