@@ -3,8 +3,8 @@
     train.py plugin --plugin target/release/libnccl_net_graywire.so
 
 `plugin` is NCCL through the plugin, `socket` is NCCL on its own transport, and `graywire` and `gloo`
-take CUDA tensors themselves. Each rank is a namespace with an NCCL_HOSTID of its own, so one GPU serves
-them all, by turns.
+take CUDA tensors themselves. Each host is a namespace, and each rank has an NCCL_HOSTID of its own, so
+one GPU serves them all, by turns.
 """
 
 import argparse
@@ -26,6 +26,7 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("kind", choices=["plugin", "socket", "graywire", "gloo"])
 parser.add_argument("--plugin", type=Path)
 parser.add_argument("--hosts", type=int, default=3)
+parser.add_argument("--ranks", type=int, default=1, help="on each host")
 parser.add_argument("--rails", type=int, default=4)
 parser.add_argument("--mbits", type=int, default=2000, help="each NIC's rate, or 0 for no limit")
 parser.add_argument("--loss", type=float, nargs="*", default=[0.5, 5, 100], help="percents")
@@ -40,6 +41,9 @@ parser.add_argument(
 parser.add_argument(
     "--loopback", choices=["apart", "together"], help="on one server or not, with no NICs"
 )
+parser.add_argument(
+    "--gradients", type=int, help="times an all-reduce of so many random bf16 bytes"
+)
 parser.add_argument("--device", default="cuda")
 parser.add_argument("--give-up", type=float, default=300)
 args = parser.parse_args()
@@ -50,7 +54,7 @@ def launch(folder: str) -> int:
     variables = {
         "SITE": str(os.getpid()),
         "LOCAL_RANK": "0",
-        "WORLD_SIZE": str(args.hosts),
+        "WORLD_SIZE": str(args.hosts * args.ranks),
         "MASTER_ADDR": "10.0.0.1",
         "MASTER_PORT": "29500",
         "GLOO_SOCKET_IFNAME": ",".join(hosts.nics),
@@ -77,13 +81,13 @@ def launch(folder: str) -> int:
         }
     ranks = [
         subprocess.Popen(
-            [*hosts.within(0 if args.loopback else rank), sys.executable, "-u", *sys.argv],
+            [*hosts.within(0 if args.loopback else host), sys.executable, "-u", *sys.argv],
             env=os.environ
             | variables
             | {"RANK": str(rank), "NCCL_HOSTID": f"host{rank}"}
-            | {"GRAYWIRE_SERVER": "all" if args.loopback == "together" else f"host{rank}"},
+            | {"GRAYWIRE_SERVER": "all" if args.loopback == "together" else f"host{host}"},
         )
-        for rank in range(args.hosts)
+        for rank, host in enumerate(sorted([*range(args.hosts)] * args.ranks))
     ]
     end = time.monotonic() + args.give_up
     while time.monotonic() < end and any(rank.poll() is None for rank in ranks):
@@ -148,6 +152,28 @@ def time_all_reduce(size_bytes: int, device: str) -> None:
     )
 
 
+def time_gradients(size_bytes: int) -> None:
+    """Unlike whole numbers, these make partial sums of the usual length."""
+
+    def gradients(peer: int) -> torch.Tensor:
+        torch.manual_seed(peer)
+        return torch.randn(size_bytes // 2).bfloat16()
+
+    own, total, times = gradients(rank), sum(gradients(peer).float() for peer in range(size)), []
+    for _ in range(7):
+        values = own.clone()
+        dist.barrier()
+        start = settle()
+        dist.all_reduce(values)
+        times.append((settle() - start) * 1e3)
+        # Other libraries round after each term.
+        assert (values - total).abs().max() < size / 16
+    least, _, median, _, most = sorted(times[2:])
+    say(
+        f"all-reduce of {size_bytes} bytes of gradients: {median:.1f} ms ({least:.1f} to {most:.1f})"
+    )
+
+
 def train(wrap: str, loss: float) -> str:
     """Returns a digest of this rank's weights. The fault begins in the middle of a step."""
     torch.manual_seed(0)
@@ -200,6 +226,8 @@ if args.kind != "gloo":
 for size_bytes in args.sizes:
     for device in [args.device] if backend == "nccl" else sorted({args.device, "cpu"}):
         time_all_reduce(size_bytes, device)
+if args.gradients:
+    time_gradients(args.gradients)
 for wrap in args.wrap:
     twin = train(wrap, 0)
     for percent in args.loss:

@@ -5,7 +5,6 @@
 
 enum Kind : u32 { COPY, ORDERED, COMBINE, FINISH };
 enum Dtype : u32 { BF16, F16, F32 };
-enum Packing : u32 { PLAIN, QUICK, TIGHT };
 
 // Reported in place of a length.
 const u32 MALFORMED = ~0u;
@@ -33,5 +32,4 @@ struct Job {
   u32 divisor;
   Kind kind;
   Dtype dtype;
-  Packing packing;
 };

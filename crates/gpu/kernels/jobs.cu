@@ -108,7 +108,7 @@ CALLED u32 write_widely(const Job& job, u32 block, u8* out, bool& is_sound) {
   ROLLED for (u32 depth = 0; depth < layers; depth++) {
     u64 words[8];
     ROLLED for (u32 i = 0; i < 8; i++) words[i] = bits_of(sum.word(i, depth));
-    length += write_layer(words, count, job.packing, out ? out + length : out);
+    length += write_layer(words, count, out ? out + length : out);
   }
   return length;
 }
@@ -125,7 +125,7 @@ INLINE u32 make_partial(const Job& job, bool& is_sound) {
     auto write = [&](u8* out) {
       if (is_wide) return write_widely(job, block, out, is_sound);
       if (out && lane() == 0) out[0] = 1;
-      return 1 + write_layer(words, count_of(block, job.elements), job.packing, out ? out + 1 : out);
+      return 1 + write_layer(words, count_of(block, job.elements), out ? out + 1 : out);
     };
     if (block * BLOCK < job.elements) {
       Bounds<double> sum;

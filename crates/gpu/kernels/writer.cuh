@@ -1,4 +1,4 @@
-// Writes one layer of a partial sum, making the choices that the processor makes.
+// Writes one layer of a partial sum, with the bytes of the processor's tight packing.
 //
 // All the lanes of a warp call each function together. Each returns the layer's length, and only
 // measures the layer if `out` is null. The words past `count` are +0.
@@ -7,15 +7,12 @@
 #include "job.cuh"
 #include "layer.cuh"
 
-// More entries than this would cost a processor more time than their bytes save.
-const u32 MOST_ENTRIES = BLOCK / 8;
-
 INLINE void put(u8* out, u64 value, u32 bytes) {
   ROLLED for (u32 at = 0; at < bytes; at++, value >>= 8) out[at] = value;
 }
 
 // Bit `i` of `kept` says whether the lane's word `i` has an entry.
-CALLED u32 write_sparse(const u64* words, u32 kept, u8* out) {
+INLINE u32 write_sparse(const u64* words, u32 kept, u8* out) {
   Prefix entries(__popc(kept));
   if (out) {
     if (lane() == 0) put(out, SPARSE | entries.total << 8, 2);
@@ -30,22 +27,6 @@ CALLED u32 write_sparse(const u64* words, u32 kept, u8* out) {
 }
 
 INLINE u32 count_all(u32 marks) { return __reduce_add_sync(ALL_LANES, (u32)__popc(marks)); }
-
-INLINE u32 write_unpacked(const u64* words, u32 present, u32 count, u8* out) {
-  u32 most_entries = min(MOST_ENTRIES, count / 4), too_long = 0;
-  if (count_all(present) <= most_entries) return write_sparse(words, present, out);
-  EACH(i) too_long |= (__double2float_rn(double_of(words[i])) != double_of(words[i])) << i;
-  bool is_long = count_all(too_long) > most_entries;
-  u32 width = is_long ? 8 : 4, end = 1 + count * width;
-  if (out) {
-    if (lane() == 0) out[0] = is_long ? LONG : SHORT;
-    ROLLED for (u32 i = 0; i < 8 && 8 * lane() + i < count; i++) {
-      u64 bits = is_long ? words[i] : __float_as_uint(__double2float_rn(double_of(words[i])));
-      put(out + 1 + (8 * lane() + i) * width, bits, width);
-    }
-  }
-  return is_long ? end : end + write_sparse(words, too_long, out ? out + end : out);
-}
 
 // Chooses a table of four lengths. Lane `n` counts the words that need `n` nibbles. While there
 // are too many such classes, the class that wastes least by it joins the next longer class.
@@ -86,8 +67,9 @@ INLINE void interleave(const u8* values, u32 count, u32 bits, u32 bytes, u8* out
   }
 }
 
-INLINE u32 write_packed(const u64* words, u32 present, u32 count, Packing packing, u8* out) {
-  u32 least = 2047, most = 0;
+CALLED u32 write_layer(const u64* words, u32 count, u8* out) {
+  u32 present = 0, least = 2047, most = 0;
+  EACH(i) present |= (words[i] != 0) << i;
   EACH(i) if (words[i] << 1) {
     u32 exponent = words[i] << 1 >> 53;
     least = min(least, exponent);
@@ -97,10 +79,10 @@ INLINE u32 write_packed(const u64* words, u32 present, u32 count, Packing packin
   u32 base = max(min(__reduce_min_sync(ALL_LANES, least), most), 1u) - 1;
   Window window = {base, 32u - __clz(max(most - base, 1u))};
 
-  u32 nibbles[8], codes[8], spare = packing == TIGHT ? 3 : 7;
+  u32 nibbles[8], codes[8];
   EACH(i) {
     u64 narrow = window.narrow(words[i]);
-    u32 needed = narrow ? (65 - __ffsll(narrow) + spare & ~spare) / 4 : 0;
+    u32 needed = narrow ? 16 - (__ffsll(narrow) - 1) / 4 : 0;
     nibbles[i] = needed == 15 ? 16 : needed;
   }
   u32 table = choose_table(nibbles, count);
@@ -130,11 +112,4 @@ INLINE u32 write_packed(const u64* words, u32 present, u32 count, Packing packin
   interleave(first_nibbles[warp()], places.odd_words, 4, places.pair_bytes, out + places.pairs);
   __syncwarp();
   return places.end;
-}
-
-CALLED u32 write_layer(const u64* words, u32 count, Packing packing, u8* out) {
-  u32 present = 0;
-  EACH(i) present |= (words[i] != 0) << i;
-  if (packing == PLAIN) return write_unpacked(words, present, count, out);
-  return write_packed(words, present, count, packing, out);
 }

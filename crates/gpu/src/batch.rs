@@ -15,7 +15,7 @@ use bytemuck::{Pod, Zeroable};
 use bytes::Bytes;
 use cudarc::driver::result::stream::StreamKind;
 use cudarc::driver::{result, sys};
-use graywire_sum::{Dtype, Op, Packing, Reduction, SumMode};
+use graywire_sum::{Dtype, Op, Reduction, SumMode};
 
 use crate::memory::Mapping;
 use crate::{Device, Error, Span};
@@ -36,7 +36,6 @@ enum Kind {
 }
 
 const DTYPES: [Dtype; 3] = [Dtype::Bf16, Dtype::F16, Dtype::F32];
-const PACKINGS: [Packing; 3] = [Packing::Plain, Packing::Quick, Packing::Tight];
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
@@ -59,7 +58,7 @@ struct KernelJob {
     divisor: u32,
     kind: u32,
     dtype: u32,
-    packing: u32,
+    _padding: u32,
 }
 
 /// Something that the kernel can do with operands.
@@ -71,13 +70,12 @@ pub struct Work {
     elements: usize,
     divisor: u32,
     dtype: u32,
-    packing: u32,
 }
 
 impl Work {
     /// Copies so many `bytes`.
     pub fn copy(bytes: usize) -> Self {
-        Self { kind: Kind::Copy, bytes, elements: bytes, divisor: 1, dtype: 0, packing: 0 }
+        Self { kind: Kind::Copy, bytes, elements: bytes, divisor: 1, dtype: 0 }
     }
 
     /// As [`Reduction::finish`], for sums and averages of floats of 32 bits or fewer.
@@ -92,16 +90,14 @@ impl Work {
                 _ => return None,
             },
             dtype: DTYPES.iter().position(|&it| it == reduction.dtype)? as u32,
-            packing: 0,
         })
     }
 
-    /// As [`Reduction::combine`], for the same.
-    pub fn combine(reduction: Reduction, packing: Packing, elements: usize) -> Option<Self> {
+    /// As [`Reduction::combine`], for the same. The packing is tight, which spares PCIe.
+    pub fn combine(reduction: Reduction, elements: usize) -> Option<Self> {
         let work = Self::finish(reduction, elements)?;
         let kind = if work.kind == Kind::Finish { Kind::Combine } else { Kind::Ordered };
-        let packing = PACKINGS.iter().position(|&it| it == packing)? as u32;
-        Some(Self { kind, divisor: 1, packing, ..work })
+        Some(Self { kind, divisor: 1, ..work })
     }
 }
 
@@ -309,7 +305,7 @@ impl Batch {
             divisor: work.divisor,
             kind: work.kind as u32,
             dtype: work.dtype,
-            packing: work.packing,
+            _padding: 0,
         })
     }
 

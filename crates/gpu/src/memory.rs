@@ -119,12 +119,16 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
+        let Self { handle, address, bytes, .. } = *self;
         // SAFETY: no span is left. The driver refuses to undo a step that was never taken.
-        let _ = self.device.with(|| unsafe {
-            sys::cuMemUnmap(self.address, self.bytes);
-            sys::cuMemAddressFree(self.address, self.bytes);
-            sys::cuMemRelease(self.handle).result()
-        });
+        let undo = move || unsafe {
+            sys::cuMemUnmap(address, bytes);
+            sys::cuMemAddressFree(address, bytes);
+            sys::cuMemRelease(handle).result()
+        };
+        // The driver may wait for the GPU, and the last span's thread may have a deadline.
+        let device = self.device.clone();
+        let _ = std::thread::Builder::new().spawn(move || device.with(undo));
     }
 }
 
@@ -158,6 +162,12 @@ impl Arena {
     /// All of it.
     pub fn whole(&self) -> Span {
         self.mapping.clone().span()
+    }
+
+    /// Where a span begins, if it lies inside.
+    pub fn offset_of(&self, span: &Span) -> Option<u64> {
+        let offset = span.address.checked_sub(self.mapping.address)?;
+        (offset < self.mapping.bytes as u64).then_some(offset)
     }
 
     /// A descriptor for neighbours.

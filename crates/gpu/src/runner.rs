@@ -93,7 +93,7 @@ impl Runner {
         let work = match (job.action, &job.sources[..]) {
             (Action::Copy, [Source::Piece(piece)]) if piece.partial => None,
             (Action::Copy, sources) => (sources.len() == 1).then(|| Work::copy(bytes)),
-            (Action::Combine, _) => Work::combine(job.reduction, job.packing, job.elements),
+            (Action::Combine, _) => Work::combine(job.reduction, job.elements),
             (Action::Finish, _) => Work::finish(job.reduction, job.elements),
         };
         let Some(work) = work else { return self.hand_back(job, places) };

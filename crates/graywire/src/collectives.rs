@@ -10,7 +10,7 @@ use graywire_sum::Op;
 
 use crate::borrowed::block_on;
 use crate::buffers::Owned;
-use crate::{Communicator, Element, Error, Pending, SharedVec};
+use crate::{Communicator, Element, Error, GpuMemory, Pending, SharedVec};
 
 impl Communicator {
     /// Returns once every member has called it.
@@ -27,6 +27,12 @@ impl Communicator {
     /// memory could hold so many.
     pub fn allocate<T: Element>(&self, elements: usize) -> SharedVec<T> {
         SharedVec::new(Arc::clone(&self.driver().identity().heap), elements)
+    }
+
+    /// For bindings: the memory of [`Settings::gpu_mib`](crate::Settings::gpu_mib), if there is any.
+    #[doc(hidden)]
+    pub fn gpu(&self) -> Option<Arc<GpuMemory>> {
+        self.driver().identity().gpu.upgrade()
     }
 
     /// As [`all_reduce`](Self::all_reduce), and quicker for large `data`. Other members may use either.

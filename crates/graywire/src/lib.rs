@@ -55,6 +55,8 @@ pub use handle::{Handle, Pending};
 pub use join::{bootstrap::Reservation, host::neighbourhood};
 pub use join::{spawn::set_store_command, store_daemon::serve_store};
 pub use settings::{Attachment, RdmaSettings, Settings, Socket, derive_key, fresh_key, read_key};
+#[doc(hidden)]
+pub use {graywire_engine::compute::DeviceMemory, graywire_gpu::GpuBuffers, shm::gpu::GpuMemory};
 
 pub use graywire_engine::{
     Buffers, Call, CarrierKind, Cause, Detection, Detour, Done, Event, FailedRank, FencedCall,

@@ -94,6 +94,13 @@ pub struct Settings {
     pub libfabric: Option<String>,
     /// How packets are marked, and how much memory RDMA NICs are given. The policy chooses the carrier.
     pub rdma: RdmaSettings,
+    /// How much of its GPU's memory a rank takes in order to sum CUDA tensors there: twice the
+    /// tensors of the all-reduces that it has open at once. With 0, the processor sums them.
+    ///
+    /// It gains PCIe's time and the processor's: among 2 servers of 8 ranks, 0.21 of a
+    /// tensor crosses each way, in place of all. It is off because it has run only on an emulator.
+    /// Turn it on once `scripts/test-gpu` has passed on your GPUs. See `journal/gpu-sums.md`.
+    pub gpu_mib: u32,
     /// How long a call may take.
     pub deadline: Duration,
     /// How long to wait for the other ranks, at the start and in recovery.
@@ -178,6 +185,7 @@ impl Settings {
             ports: None,
             libfabric: None,
             rdma: RdmaSettings::default(),
+            gpu_mib: 0,
             deadline: Duration::from_secs(300),
             join_timeout: Duration::from_secs(600),
             sum: SumMode::default(),
@@ -244,6 +252,7 @@ impl Settings {
             join_timeout: env.seconds("GRAYWIRE_JOIN_TIMEOUT")?.unwrap_or(base.join_timeout),
             sum: env.get("GRAYWIRE_SUM")?.unwrap_or(base.sum),
             rdma: RdmaSettings::read(env, policy.carrier)?,
+            gpu_mib: env.get("GRAYWIRE_GPU_MIB")?.unwrap_or(base.gpu_mib),
             policy,
             trusts_network: env.get("GRAYWIRE_AUTHENTICATE_DATA")? == Some(false),
             predecessors_stopped: env.get("GRAYWIRE_PREDECESSORS_STOPPED")? == Some(true),
@@ -283,6 +292,7 @@ impl Settings {
             ("GRAYWIRE_DEADLINE", show(self.deadline.as_secs_f64())),
             ("GRAYWIRE_JOIN_TIMEOUT", show(self.join_timeout.as_secs_f64())),
             ("GRAYWIRE_SUM", show(self.sum)),
+            ("GRAYWIRE_GPU_MIB", show(self.gpu_mib)),
             ("GRAYWIRE_SCHEDULE", show(policy.schedule)),
             ("GRAYWIRE_STRIPING", show(policy.striping)),
             ("GRAYWIRE_TRANSPORT", show(policy.transport)),
@@ -346,6 +356,8 @@ impl Settings {
             && (self.libfabric.is_some() || self.fabric.is_some())
         {
             "GRAYWIRE_CARRIER=verbs cannot be used with libfabric or the emulated fabric".into()
+        } else if self.policy.carrier == CarrierKind::Verbs && self.gpu_mib > 0 {
+            "GRAYWIRE_CARRIER=verbs cannot be used with GRAYWIRE_GPU_MIB".into()
         } else if let Some(problem) = self.rdma.problem() {
             problem
         } else if self.workers.is_some_and(|it| !(1..=1 + MOST_WORKERS).contains(&it)) {

@@ -237,6 +237,12 @@ impl Communicator {
         self.checked(Request::Collective(call, buffers), deadline)
     }
 
+    /// Memory for one all-reduce of so many `bytes`, if this rank has room on the GPU of that `index`.
+    fn gpu_memory(&self, py: Python<'_>, index: i32, bytes: usize) -> Option<Memory> {
+        let gpu = self.0.gpu().filter(|gpu| gpu.arena().device().index == index)?;
+        Some(Memory::on_gpu(py, gpu.buffers(bytes)?))
+    }
+
     /// A collective of PyTorch's, from its input and its output, if it is valid and needs no copy.
     fn of_tensors(
         &self,

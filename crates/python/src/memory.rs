@@ -6,8 +6,9 @@ use std::any::Any;
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr::{NonNull, null, with_exposed_provenance_mut};
+use std::sync::Arc;
 
-use graywire::Buffers;
+use graywire::{Buffers, DeviceMemory, GpuBuffers};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyMemoryView;
@@ -31,6 +32,14 @@ pub struct Memory {
     bytes: usize,
     writable: bool,
     _owner: Py<PyAny>,
+    /// In place of those bytes, which are then empty: one call's input and its result on a GPU.
+    gpu: Option<GpuBuffers>,
+}
+
+impl Memory {
+    pub fn on_gpu(py: Python<'_>, buffers: GpuBuffers) -> Self {
+        Self { address: 0, bytes: 0, writable: true, _owner: py.None(), gpu: Some(buffers) }
+    }
 }
 
 #[pymethods]
@@ -51,6 +60,7 @@ impl Memory {
             bytes: bytes.unsigned_abs(),
             writable: !view.getattr(intern!(py, "readonly"))?.is_truthy()?,
             _owner: view.into_any().unbind(),
+            gpu: None,
         })
     }
 
@@ -65,7 +75,17 @@ impl Memory {
         if address == 0 && bytes > 0 {
             return Err(PyValueError::new_err("the tensor has no storage"));
         }
-        Ok(Self { address, bytes, writable: true, _owner: owner })
+        Ok(Self { address, bytes, writable: true, _owner: owner, gpu: None })
+    }
+
+    /// Those of the input and of the result, if it is on a GPU.
+    fn gpu_addresses(&self) -> Vec<u64> {
+        self.gpu.iter().flat_map(GpuBuffers::spans).map(|span| span.address()).collect()
+    }
+
+    /// Whether a whole result lies at the second.
+    fn has_gpu_result(&self) -> bool {
+        self.gpu.as_ref().is_some_and(GpuBuffers::has_result)
     }
 }
 
@@ -105,6 +125,10 @@ impl PinnedBuffers {
         self
     }
 
+    fn gpu(&self) -> Option<&GpuBuffers> {
+        self.input.as_ref()?.get().gpu.as_ref()
+    }
+
     /// Claims these `buffers` for a request that is starting, and says whether they were free.
     pub fn claim(py: Python<'_>, buffers: &mut dyn Any) -> bool {
         buffers.downcast_mut().is_none_or(|Self { input, output, claims, .. }| {
@@ -139,6 +163,22 @@ impl Buffers for PinnedBuffers {
     fn output(&mut self) -> &mut [u8] {
         // SAFETY: as above; `new` checked that they are writable, and `&mut self` excludes other views.
         unsafe { bytes_of(self.output.as_ref()).as_mut() }
+    }
+
+    fn lengths(&mut self) -> [usize; 2] {
+        let on_gpu = self.gpu().cloned().map(|mut gpu| gpu.lengths());
+        on_gpu.unwrap_or([self.input().len(), self.output().len()])
+    }
+
+    fn input_at<'a>(&'a self, bytes: Range<usize>, room: &'a mut [u8]) -> Option<&'a [u8]> {
+        match self.gpu() {
+            Some(gpu) => gpu.input_at(bytes, room),
+            None => self.input().get(bytes),
+        }
+    }
+
+    fn device(&self) -> Option<Arc<dyn DeviceMemory>> {
+        self.gpu()?.device()
     }
 
     fn meaning(&self) -> &str {

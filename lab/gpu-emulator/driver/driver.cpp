@@ -3,6 +3,7 @@
 // it may: when it is waited for.
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 #include <sys/mman.h>
 #include <unistd.h>
@@ -13,7 +14,7 @@
 
 enum Result { SUCCESS, INVALID_VALUE, OUT_OF_MEMORY, NO_CONTEXT = 201, NO_PEER = 217, FAULT = 719 };
 enum Condition { HEALTHY, STUCK, FAILED, ISOLATED };
-using Stream = std::vector<std::function<void()>>;
+using Stream = std::vector<std::function<bool()>>;
 
 const size_t GRANULE_BYTES = 2 << 20, DEVICE_BYTES = 1 << 30;
 
@@ -31,8 +32,24 @@ template <class Value> static Result give(Value* place, Value value) {
   return SUCCESS;
 }
 
-static Result enqueue(Stream* stream, std::function<void()> work) {
+static Result enqueue(Stream* stream, std::function<bool()> work) {
   return in_context([&] { return stream->push_back(work), true; });
+}
+
+// Moves each partial sum to the end of pages of its own, so that to read further than `job.cuh`
+// allows is a fault. Returns those pages.
+static auto isolate_partials(const Job& job) {
+  std::vector<std::shared_ptr<u8>> pages;
+  for (u32 k = job.plain; k < job.plain + job.partials; k++) {
+    Operand& partial = const_cast<Operand&>(job.operands[k]);
+    size_t readable = (partial.bytes + 31) / 16 * 16;
+    size_t open = (readable / GRANULE_BYTES + 1) * GRANULE_BYTES, all = open + GRANULE_BYTES;
+    u8* start = (u8*)mmap(nullptr, all, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    require(mprotect(start, open, PROT_READ | PROT_WRITE) == 0, "the host's memory is short");
+    pages.emplace_back(start, [all](u8* it) { munmap(it, all); });
+    partial.data = (u8*)memcpy(start + open - readable, partial.data, readable);
+  }
+  return pages;
 }
 
 extern "C" {
@@ -114,15 +131,13 @@ Result cuStreamDestroy_v2(Stream* stream) {
   return in_context([&] { return delete stream, true; });
 }
 Result cuStreamSynchronize(Stream* stream) {
-  while (condition == STUCK) usleep(1000);
-  Stream queued = std::move(*stream);
-  if (condition == FAILED) return FAULT;
-  for (auto& work : queued) work();
+  for (auto& work : Stream(std::move(*stream)))
+    if (!work()) return FAULT;
   return SUCCESS;
 }
 
 Result cuMemcpyHtoDAsync_v2(void* to, const void* from, size_t bytes, Stream* stream) {
-  return enqueue(stream, [=] { memcpy(to, from, bytes); });
+  return enqueue(stream, [=] { return memcpy(to, from, bytes); });
 }
 Result cuMemcpyDtoHAsync_v2(void* to, const void* from, size_t bytes, Stream* stream) {
   return cuMemcpyHtoDAsync_v2(to, from, bytes, stream);
@@ -130,10 +145,17 @@ Result cuMemcpyDtoHAsync_v2(void* to, const void* from, size_t bytes, Stream* st
 Result cuLaunchKernel(u64, unsigned blocks, unsigned, unsigned, unsigned threads, unsigned,
                       unsigned, unsigned, Stream* stream, void** arguments, void**) {
   if (blocks == 0 || threads != 32 * WARPS) return INVALID_VALUE;
-  auto body = std::bind(run_jobs, *(Job**)arguments[0], *(u32**)arguments[1]);
+  const Job* jobs = *(Job**)arguments[0];
+  auto body = std::bind(run_jobs, jobs, *(u32**)arguments[1]);
   return enqueue(stream, [=] {
+    while (condition == STUCK) usleep(1000);
+    if (condition == FAILED) return false;
     std::lock_guard lock(multiprocessor);
-    for (unsigned block : shuffled(blocks)) run_block(block, threads, body);
+    for (unsigned block : shuffled(blocks)) {
+      auto pages = isolate_partials(jobs[block]);
+      run_block(block, threads, body);
+    }
+    return true;
   });
 }
 }

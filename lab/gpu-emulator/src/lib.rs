@@ -34,9 +34,9 @@ pub fn install() {
 pub enum Condition {
     /// As it should.
     Healthy,
-    /// No wait for a stream ends until the condition changes.
+    /// No kernel runs until the condition changes.
     Stuck,
-    /// Every stream loses its work, and reports an error.
+    /// Every kernel faults.
     Failed,
     /// It cannot map another process's memory.
     Isolated,

@@ -5,6 +5,8 @@ before anything depends on it. So once a call has finished, its result is there 
 
 It is the host that waits for the caller's stream. All groups share these streams, and one that waited
 there would hold up the others.
+
+For a call that GPUs sum, the rank's arena takes the place of the host's memory.
 """
 
 import functools

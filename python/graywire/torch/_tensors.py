@@ -116,18 +116,14 @@ class Flat:
             # The caller may reuse its list, or point a tensor elsewhere, before the call ends.
             # Unlike `detach`, this keeps a result from counting as a new version for autograd.
             self._tensors = [tensor.data for tensor in tensors]
-            counts = [tensor.numel() for tensor in tensors]
-            self._copy = flat = torch.empty(
-                sum(counts), dtype=first.dtype, device="cpu", pin_memory=first.is_cuda
-            )
-            runs = zip(self._tensors, self._copy.split(counts), strict=True)
-            self._runs = [(it, run.view(it.shape)) for it, run in runs]
+            self._copy = flat = self._allocate(first, sum(tensor.numel() for tensor in tensors))
+            self._runs = self._runs_in(flat)
             self.is_copy = True
         self.views = [_view(tensor) for tensor in tensors if tensor.numel()]
         dtype, parts = carried(flat)
         if first.dtype not in _DTYPES:
             meaning = f"as {first.dtype} {meaning}".strip()
-        self.buffer = Buffer(Memory.of_tensor(flat), flat.numel() * parts, dtype, False, meaning)
+        self.buffer = Buffer(self._memory_of(flat), flat.numel() * parts, dtype, False, meaning)
 
     @property
     def spans(self) -> list[Span]:
@@ -159,6 +155,16 @@ class Flat:
         if self._runs:
             self._move(self._runs, to_buffer=False)
             self._runs.clear()
+
+    def _allocate(self, like: Tensor, count: int) -> Tensor:
+        return torch.empty(count, dtype=like.dtype, device="cpu", pin_memory=like.is_cuda)
+
+    def _memory_of(self, flat: Tensor) -> Memory:
+        return Memory.of_tensor(flat)
+
+    def _runs_in(self, flat: Tensor) -> list[tuple[Tensor, Tensor]]:
+        runs = flat.split([tensor.numel() for tensor in self._tensors])
+        return [(it, run.view(it.shape)) for it, run in zip(self._tensors, runs, strict=True)]
 
     def _move(self, pairs: list[tuple[Tensor, Tensor]], *, to_buffer: bool) -> None:
         with _any_thread():

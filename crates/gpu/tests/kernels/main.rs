@@ -36,7 +36,7 @@ fn download(span: &Span) -> Vec<u8> {
     bytes
 }
 
-/// One local reduction. It finishes unless it has a packing.
+/// One local reduction. It finishes unless it has a packing, which only the processor heeds.
 #[derive(Clone, Copy, Debug)]
 struct Fold {
     reduction: Reduction,
@@ -75,7 +75,7 @@ impl Fold {
     fn work(self) -> Work {
         match self.packing {
             None => Work::finish(self.reduction, self.elements).unwrap(),
-            Some(packing) => Work::combine(self.reduction, packing, self.elements).unwrap(),
+            Some(_) => Work::combine(self.reduction, self.elements).unwrap(),
         }
     }
 

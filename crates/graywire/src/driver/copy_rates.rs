@@ -27,7 +27,7 @@ pub struct Output {
 
 impl Output {
     pub fn of(buffers: &mut dyn Buffers) -> Option<Self> {
-        if buffers.lengths()[1] < LEAST_COUNTED_BYTES {
+        if buffers.lengths()[1] < LEAST_COUNTED_BYTES || buffers.device().is_some() {
             return None;
         }
         // To ask for a shared buffer's output might make it copy itself.

@@ -23,6 +23,7 @@ use super::sleep::{self, Poller, SocketInterest};
 use crate::join::{Contact, Process};
 use crate::net::SocketSet;
 use crate::now;
+use crate::shm::gpu::GpuMemory;
 use crate::shm::heap::SharedHeap;
 use crate::shm::peers::{Link, Peers, ring};
 use crate::tuning::{RETRY, SEND_RETRY, SWEEP_INTERVAL};
@@ -68,13 +69,16 @@ impl Crew {
     pub fn add(
         &mut self,
         engine: &mut Engine,
-        (sockets, heap): (SocketSet, SharedHeap),
+        (sockets, heap, gpu): (SocketSet, SharedHeap, Option<&Arc<GpuMemory>>),
         (peers, bell): (Peers, Arc<File>),
         inbox: Arc<DriverInbox>,
         may_poll: bool,
     ) -> io::Result<()> {
         let worker = engine.add_worker(Arc::new(heap.clone()), now());
-        let worker = worker.ok_or_else(|| io::Error::other("there are too many workers"))?;
+        let mut worker = worker.ok_or_else(|| io::Error::other("there are too many workers"))?;
+        if let Some(gpu) = gpu {
+            worker.set_compute(gpu.compute(&heap)?);
+        }
         let (letters, mail) = channel();
         let (poller, interest, _) = sleep::create_pollers(&sockets, sockets.others(), &bell)?;
         let spin = if may_poll { SPIN } else { Duration::ZERO };

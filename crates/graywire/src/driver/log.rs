@@ -156,6 +156,11 @@ impl Log {
         self.say(Level::WARN, "no-rdma", fields);
     }
 
+    /// Tells that the processor sums CUDA tensors, though the GPU was asked to.
+    pub fn no_gpu(&self, cause: &std::io::Error) {
+        self.say(Level::WARN, "no-gpu", vec![("cause", json!(cause.to_string()))]);
+    }
+
     pub fn breakdown(&self, reason: &str, panic: &Panic) {
         let mut fields = vec![("cause", json!(reason))];
         fields.extend(panic.origin.as_ref().map(|origin| ("at", json!(origin))));

@@ -4,11 +4,13 @@
 //! promise alive. So however the engine ends, by panic included, every waiter is woken, and none
 //! while the engine can still touch its memory.
 
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
 
+use graywire_engine::compute::DeviceMemory;
 use graywire_engine::{Buffers, Done, Request, SharedBuffer};
 use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
@@ -138,6 +140,15 @@ impl Buffers for LentBuffers {
     }
     fn output(&mut self) -> &mut [u8] {
         self.buffers.as_mut().map_or(&mut [], |buffers| buffers.output())
+    }
+    fn lengths(&mut self) -> [usize; 2] {
+        self.buffers.as_mut().map_or([0; 2], |buffers| buffers.lengths())
+    }
+    fn input_at<'a>(&'a self, bytes: Range<usize>, room: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.buffers.as_ref()?.input_at(bytes, room)
+    }
+    fn device(&self) -> Option<Arc<dyn DeviceMemory>> {
+        self.buffers.as_ref()?.device()
     }
     fn meaning(&self) -> &str {
         self.buffers.as_ref().map_or("", |buffers| buffers.meaning())

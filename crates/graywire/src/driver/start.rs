@@ -40,6 +40,7 @@ use crate::machine::Machine;
 use crate::net::interface::{self, Interface};
 use crate::net::socket::DatagramSocket;
 use crate::net::{self, Destination, NicConfig, SocketSet};
+use crate::shm::gpu::GpuMemory;
 use crate::shm::heap::SharedHeap;
 use crate::shm::peers::Peers;
 use crate::tuning::{LINGER, PATIENCE};
@@ -381,6 +382,11 @@ impl Registration {
         let (heap, heap_file) =
             SharedHeap::create(local_ranks.len()).during("making shared memory")?;
         let verbs = VerbsNics::open(&settings, &ports.interfaces, &nics, &heap)?;
+        let (log, size) = (Log::new(rank, nics.clone()), settings.size);
+        let place = local_ranks.iter().filter(|&&other| other < rank).count();
+        let gpu =
+            (settings.gpu_mib > 0).then(|| GpuMemory::new(own, place, settings.gpu_mib, &heap));
+        let gpu = gpu.and_then(|gpu| gpu.inspect_err(|error| log.no_gpu(error)).ok());
         let callers_heap = Arc::new(heap.downgrade());
         let mut eventfds = vec![inbox.eventfd.clone()];
         for _ in &worker_routes {
@@ -392,6 +398,7 @@ impl Registration {
                 local_ranks,
                 heap.clone(),
                 heap_file,
+                gpu.clone(),
                 eventfds.clone(),
                 settings.fabric.is_some_and(|it| it.reads_in_place),
             ),
@@ -455,6 +462,10 @@ impl Registration {
                 VerbsRails::default(),
             ),
         };
+        if let Some(gpu) = &gpu {
+            peers.peer_view().gpu.get_or_init(|| gpu.clone());
+            engine.set_compute(gpu.compute(&heap).during("starting the GPU's thread")?);
+        }
         let mut crew = Crew::new(local_ranks.len() > 1);
         for (thread, (sockets, route)) in (1..).zip(ports.workers.into_iter().zip(worker_routes)) {
             let heap = heap.sibling();
@@ -464,13 +475,18 @@ impl Registration {
             if settings.ports.is_none() {
                 sockets.vary_source_ports();
             }
-            crew.add(&mut engine, (sockets, heap), peers, inbox.clone(), !spin.is_zero())
-                .during("starting a worker's thread")?;
+            crew.add(
+                &mut engine,
+                (sockets, heap, gpu.as_ref()),
+                peers,
+                inbox.clone(),
+                !spin.is_zero(),
+            )
+            .during("starting a worker's thread")?;
         }
         if network.has_wires {
             engine.reserve_workers(now());
         }
-        let (log, size) = (Log::new(rank, nics.clone()), settings.size);
         let recorder = Recorder::new(&settings, key, own, &nics);
         let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);
         let completions = Completions::start().during("starting the callbacks' thread")?;
@@ -517,6 +533,7 @@ impl Registration {
                 cross_rail: network.cross_rail,
                 incarnation,
                 heap: callers_heap,
+                gpu: gpu.as_ref().map(Arc::downgrade).unwrap_or_default(),
             },
             core: ProcessLocal::new(Mutex::new(Some(Core::new(parts)))),
             driver_lock: ProcessLocal::new(Mutex::new(poller)),

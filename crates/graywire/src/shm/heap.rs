@@ -145,6 +145,10 @@ impl SharedHeap {
         self.0.space.is_retired.store(true, SeqCst);
     }
 
+    pub fn is_retired(&self) -> bool {
+        self.0.space.is_retired.load(SeqCst)
+    }
+
     /// Returns the pages of some blocks that crowd out other sizes, and says whether there are more.
     pub fn trim(&self) -> bool {
         self.0.trim(&mut self.0.free_lists.lock())

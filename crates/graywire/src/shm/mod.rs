@@ -7,9 +7,11 @@
 //! Since nobody writes another's memory and nobody takes a lock, a rank that is killed or paused at
 //! any instruction can neither corrupt nor block its neighbours.
 
+pub mod gpu;
 pub mod heap;
 pub mod mapping;
 pub mod peers;
 mod private_block;
 pub mod reach;
 pub mod ring_pair;
+mod table;

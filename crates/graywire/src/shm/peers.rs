@@ -12,9 +12,9 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use graywire_engine::{
@@ -24,6 +24,7 @@ use graywire_wire::Rank;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::gpu::GpuMemory;
 use super::heap::SharedHeap;
 use super::mapping::Mapping;
 use super::private_block::PrivateBlock;
@@ -138,6 +139,7 @@ pub struct PeerView {
     rank: Rank,
     heap: SharedHeap,
     lenders: Mutex<FxHashMap<Rank, Arc<Lender>>>,
+    pub gpu: OnceLock<Arc<GpuMemory>>,
 }
 
 impl Board for PeerView {
@@ -161,6 +163,10 @@ impl Board for PeerView {
 impl Neighbours for PeerView {
     fn can_read(&self, peer: Rank) -> bool {
         self.reach(peer).is_some()
+    }
+
+    fn has_mapped_device(&self, peer: Rank) -> bool {
+        self.gpu.get().is_some_and(|gpu| gpu.is_mapped_by(peer))
     }
 
     fn is_readable(&self, memory: &[u8]) -> bool {
@@ -192,8 +198,8 @@ pub struct Peers {
 
 impl Peers {
     pub fn new(rank: Rank, thread: usize, heap: SharedHeap) -> Self {
-        let lenders = Default::default();
-        let peer_view = Arc::new(PeerView { rank, heap: heap.clone(), lenders });
+        let (lenders, gpu) = Default::default();
+        let peer_view = Arc::new(PeerView { rank, heap: heap.clone(), lenders, gpu });
         let unmapping = Background::new("graywire-unmap", usize::MAX);
         Self {
             thread,

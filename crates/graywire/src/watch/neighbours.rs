@@ -27,6 +27,7 @@ use crate::control::local::{connect_to_own, is_same_user};
 use crate::driver::{DriverInbox, DriverInput};
 use crate::fork::Unshared;
 use crate::join::Process;
+use crate::shm::gpu::GpuMemory;
 use crate::shm::heap::{HEADER_BYTES, SharedHeap};
 use crate::shm::mapping::Mapping;
 use crate::shm::peers::Link;
@@ -35,8 +36,8 @@ use crate::shm::ring_pair::{HALF_BYTES, RingPair};
 use crate::tuning::{MAX_READS, POLL_INTERVAL};
 
 /// Rank, incarnation, the offset of the sender's half of the ring pair, proof of the key, and the address of
-/// its landmark.
-type Offer = [u64; 5];
+/// its landmark. Then the two words of its [`GpuMemory`], or zeros. That memory's file is the last.
+type Offer = [u64; 7];
 
 /// Where a process takes greetings. It is opened before the process greets anyone.
 pub struct PeerListener {
@@ -50,6 +51,7 @@ pub struct LocalPeers {
     ranks: Vec<Rank>,
     heap: SharedHeap,
     heap_file: Unshared<OwnedFd>,
+    gpu: Option<Arc<GpuMemory>>,
     /// One for each thread. All of a job's ranks have as many.
     eventfds: Vec<Arc<File>>,
     /// Whether ranks may [`reach`] into each other's private memory.
@@ -87,6 +89,7 @@ impl LocalPeers {
         ranks: &[Rank],
         heap: SharedHeap,
         heap_file: OwnedFd,
+        gpu: Option<Arc<GpuMemory>>,
         eventfds: Vec<Arc<File>>,
         reads_in_place: bool,
     ) -> Self {
@@ -95,6 +98,7 @@ impl LocalPeers {
             listener,
             heap,
             heap_file: Unshared::new(heap_file),
+            gpu,
             eventfds,
             reads_in_place,
             greeted: BTreeMap::new(),
@@ -156,15 +160,20 @@ impl LocalPeers {
 
     fn offer(&self, socket: &UnixStream, to: Process, half: usize) -> io::Result<()> {
         let PeerListener { key, own, .. } = &self.listener;
+        let (gpu_file, gpu_words) = self.gpu.as_deref().map(GpuMemory::greeting).unzip();
+        let gpu_words = gpu_words.unwrap_or_default();
         let offer: Offer = [
             own.rank.into(),
             own.incarnation.into(),
             half as u64,
             proof(key, *own, to),
             if self.reads_in_place { reach::admit_siblings() } else { 0 },
+            gpu_words[0],
+            gpu_words[1],
         ];
         let mut files = vec![self.heap_file.as_raw_fd()];
         files.extend(self.eventfds.iter().map(AsRawFd::as_raw_fd));
+        files.extend(gpu_file.map(AsRawFd::as_raw_fd));
         let (body, rights) =
             ([IoSlice::new(bytemuck::bytes_of(&offer))], [ControlMessage::ScmRights(&files)]);
         socket::sendmsg::<()>(socket.as_raw_fd(), &body, &rights, MsgFlags::MSG_NOSIGNAL, None)?;
@@ -206,6 +215,7 @@ impl LocalPeers {
             }
             (Ok(None) | Err(Errno::ECONNRESET), Some(process)) => {
                 self.greeted.remove(&process);
+                self.gpu.iter().for_each(|gpu| gpu.remove_neighbour(process));
                 inbox.post(DriverInput::NeighbourExit(process));
                 false
             }
@@ -230,6 +240,7 @@ impl LocalPeers {
         }
         // The kernel leaves out those that there is no room for.
         let (mut files, threads) = (files.into_iter(), self.eventfds.len());
+        let gpu_file = if offer[5] == 0 { None } else { files.next_back() };
         let heap = files.next().filter(|_| files.len() == threads).ok_or(Errno::EMFILE)?;
         // Otherwise it has exited already, as its socket is about to say.
         if let Some(ours) = self.greet(process)? {
@@ -240,6 +251,9 @@ impl LocalPeers {
             let theirs = offer[2] as usize;
             inbox.post(match map_heap(heap, theirs, threads).map(Arc::new) {
                 Ok(mapping) => {
+                    if let Some((gpu, file)) = self.gpu.as_ref().zip(gpu_file) {
+                        gpu.add_neighbour(process, mapping.clone(), (file, [offer[5], offer[6]]));
+                    }
                     let link = |(eventfd, offset): (OwnedFd, usize)| Link {
                         process,
                         mapping: mapping.clone(),
@@ -272,7 +286,7 @@ fn map_heap(file: OwnedFd, half: usize, threads: usize) -> io::Result<Mapping> {
 fn peek_offer(socket: &UnixStream) -> nix::Result<Option<(Offer, Vec<OwnedFd>)>> {
     let (mut offer, mut space) = (
         Offer::default(),
-        [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2 + MOST_WORKERS))],
+        [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3 + MOST_WORKERS))],
     );
     let mut body = [IoSliceMut::new(bytemuck::bytes_of_mut(&mut offer))];
     let mut control = RecvAncillaryBuffer::new(&mut space);
