@@ -336,6 +336,7 @@ impl Engine {
         groups.compact();
         self.processes.report(effects);
         links.send(effects);
+        self.measure_demand();
     }
 
     /// The next packet for a rank of this server. Its body may lie outside this rank's heap.

@@ -7,7 +7,7 @@ use graywire_multipath::Carrier;
 use graywire_nic::contract::{self, Rig};
 use graywire_nic::{FrameCarrier, Monitoring};
 use graywire_topology::{EndpointId, Layout, NicMap};
-use graywire_transport::{PrivateHeap, Recovery, TransportConfig};
+use graywire_transport::{PrivateHeap, Recovery, TrainId, TransportConfig};
 use graywire_wire::{Key, Time};
 
 const DELAY: Duration = Duration::from_micros(50);
@@ -15,8 +15,8 @@ const DELAY: Duration = Duration::from_micros(50);
 struct Link {
     ends: [FrameCarrier; 2],
     now: Time,
-    /// Each frame that is on its way, and the end that it is for.
-    frames: Vec<(usize, Vec<u8>)>,
+    /// What is on its way, the end that it is for, and its train if it is cargo.
+    frames: Vec<(usize, Option<TrainId>, Vec<u8>)>,
     is_cut: bool,
     loss: f32,
     random: fastrand::Rng,
@@ -57,16 +57,22 @@ impl Rig for Link {
 
     fn step(&mut self) -> Time {
         self.now = self.now + DELAY;
-        for (to, frame) in self.frames.drain(..) {
+        for (to, train, frame) in self.frames.drain(..) {
             if !self.is_cut && self.random.f32() >= self.loss {
-                self.ends[to].handle_frame(self.now, &frame);
+                match train {
+                    Some(train) => self.ends[to].handle_cargo(self.now, train, &frame),
+                    None => self.ends[to].handle_frame(self.now, &frame),
+                }
             }
         }
         let mut out = [0; 2048];
         for end in &mut self.ends {
             while let Some(frame) = end.poll_frame(self.now, &mut out) {
+                let cargo = frame.cargo.clone().unwrap_or_default();
                 let (to, length) = frame.fill(&mut out);
-                self.frames.push((to as usize, out[..length].to_vec()));
+                let (to, train) = (to as usize, TrainId::of(&out[..length]));
+                self.frames.push((to, None, out[..length].to_vec()));
+                self.frames.extend(cargo.chunks(1326).map(|it| (to, train, it.to_vec())));
             }
         }
         self.now

@@ -27,7 +27,7 @@ use crate::segment::Segment;
 use crate::sender::Sender;
 use crate::shares::CreditAllocator;
 use crate::signer::{Signer, StreamId};
-use crate::train::{Departure, TrainFrame};
+use crate::train::{Manifest, TrainId};
 use crate::{
     Counters, FlowId, Heap, MAX_BODY_BYTES, Outbound, Queue, TransportConfig, TransportEvent,
     TransportMessage,
@@ -99,8 +99,6 @@ pub struct Endpoint {
     scheduler: Scheduler,
     acks_due: VecDeque<FlowId>,
     held: DelayedAcks,
-    /// The train of which the driver has taken only some frames.
-    departure: Option<Departure>,
     queued: u64,
     /// The peers whose links are a bottleneck.
     bottlenecks: BTreeSet<Rank>,
@@ -135,7 +133,6 @@ impl Endpoint {
             scheduler: Scheduler::default(),
             acks_due: VecDeque::new(),
             held: DelayedAcks::default(),
-            departure: None,
             queued: 0,
             bottlenecks: BTreeSet::new(),
         }
@@ -254,7 +251,6 @@ impl Endpoint {
                 });
             });
         }
-        self.departure.take_if(|it| tokens.contains(&it.token));
         tokens
     }
 
@@ -263,7 +259,7 @@ impl Endpoint {
         let taken = match frame.kind {
             _ if frame.destination != self.context.config.rank => None,
             FrameKind::Data | FrameKind::PathCheck => self.handle_segment(now, frame),
-            FrameKind::Train => self.handle_train(now, frame),
+            FrameKind::Train => self.open_train(frame),
             FrameKind::Ack if is_ack_copy(frame.body) => self.handle_copy(now, frame.body),
             FrameKind::Ack => self.handle_ack(now, frame.source, frame.body, true),
             _ => None,
@@ -304,18 +300,23 @@ impl Endpoint {
     }
 
     /// Likewise. A train never begins a stream, so only a receiver that exists can want one.
-    fn handle_train(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
-        let (id, part) =
-            (FlowId { peer: frame.source, urgent: false }, TrainFrame::parse(frame.body)?);
-        let Some(receiver) = self.receivers.get_mut(&id) else {
-            self.context.counters.frames_discarded += 1;
-            return Some(());
-        };
-        let urgency = receiver.handle_train(now, &mut self.context, &part, frame);
+    fn open_train(&mut self, frame: &Frame<'_>) -> Option<()> {
+        let manifest = Manifest::parse(frame.body)?;
+        match self.receivers.get_mut(&FlowId { peer: frame.source, urgent: false }) {
+            Some(receiver) => receiver.open_train(&mut self.context, manifest, frame),
+            None => self.context.counters.frames_discarded += 1,
+        }
+        Some(())
+    }
+
+    /// Takes the next bytes that have followed the head of `train`.
+    pub fn handle_cargo(&mut self, now: Time, train: TrainId, cargo: &[u8]) {
+        let id = FlowId { peer: train.source, urgent: false };
+        let Some(receiver) = self.receivers.get_mut(&id) else { return };
+        let urgency = receiver.handle_cargo(now, &mut self.context, train.number, cargo);
         if urgency != AckUrgency::Nothing {
             self.follow_arrival(now, id, urgency);
         }
-        Some(())
     }
 
     fn follow_arrival(&mut self, now: Time, id: FlowId, urgency: AckUrgency) {
@@ -373,17 +374,8 @@ impl Endpoint {
 
     /// As [`poll_frame`](Self::poll_frame), but a large payload is not copied.
     pub fn poll_outbound(&mut self, now: Time, data: bool, out: &mut [u8]) -> Option<Outbound> {
-        if let Some(departure) = &mut self.departure {
-            let (frame, is_last) = departure.write(out);
-            if is_last {
-                // The last datagram often has room for an acknowledgement, which saves a packet.
-                self.departure = None;
-                self.acks_due.extend(self.held.due(now, Some(frame.to)));
-            }
-            return Some(frame);
-        }
         if let Some(id) = self.acks_due.take_next() {
-            return self.write_ack(id, out);
+            return self.write_ack(id, None, out);
         }
         if let Some(frame) = self.context.detours.poll(self.context.config.rank, out) {
             return Some(frame);
@@ -393,27 +385,25 @@ impl Endpoint {
         } else {
             None
         };
-        let has_train = |id: &FlowId| {
-            self.senders.get(id).is_some_and(|it| it.sender.has_train(now, &self.context))
-        };
-        if let Some(id) = next.filter(has_train).filter(|_| !self.held.is_overdue(now)) {
-            self.departure = Some(self.with_sender(id, |sender, it| sender.poll_train(now, it))??);
-            self.held.handle_segment(now);
-            return self.poll_outbound(now, data, out);
-        }
+        let sender = next.and_then(|id| self.senders.get(&id)).map(|it| &it.sender);
+        let train_path = sender.filter(|it| it.has_train(now, &self.context)).map(Sender::path);
         // One that shares a datagram goes in front, since only a datagram's end can be sent by reference.
         if let Some(id) = self.held.due(now, next.map(|id| id.peer)) {
-            return self.write_ack(id, out);
+            // Each path has a source port, so only one on the train's own path can ride with it.
+            return self.write_ack(id, train_path, out);
         }
-        let frame = self.with_sender(next?, |sender, context| sender.poll(now, context, out))?;
+        let frame = self.with_sender(next?, |sender, context| match train_path {
+            Some(_) => sender.poll_train(now, context, out),
+            None => sender.poll(now, context, out),
+        })?;
         self.held.handle_segment(now);
         frame
     }
 
-    fn write_ack(&mut self, id: FlowId, out: &mut [u8]) -> Option<Outbound> {
+    fn write_ack(&mut self, id: FlowId, path: Option<u8>, out: &mut [u8]) -> Option<Outbound> {
         self.held.release(id);
         let (receiver, context) = (self.receivers.get_mut(&id)?, &mut self.context);
-        let (to, length) = receiver.write_ack(context, out);
+        let (to, length) = receiver.write_ack(context, path, out);
         if receiver.wants_detour {
             let (from, ack) = (context.config.rank, &out[HEADER_BYTES..length - TRAILER_BYTES]);
             let copy = AckCopy { from, to, ack }.encode(&context.signer);
@@ -544,10 +534,7 @@ impl Endpoint {
 
     /// When `poll_frame` next has something to do with this `data`; in the past if it has now.
     pub fn next_wake(&self, data: bool) -> Time {
-        if !self.acks_due.is_empty()
-            || self.departure.is_some()
-            || self.context.detours.has_output()
-        {
+        if !self.acks_due.is_empty() || self.context.detours.has_output() {
             return Time::ZERO;
         }
         let deadline = self.next_deadline().map_or(Time::NEVER, |(deadline, _)| deadline);

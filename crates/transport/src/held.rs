@@ -48,11 +48,6 @@ impl DelayedAcks {
         self.until.remove(&id).is_some_and(|until| self.queue.remove(&(until, id)))
     }
 
-    /// Whether one has waited as long as it may.
-    pub fn is_overdue(&self, now: Time) -> bool {
-        self.queue.first().is_some_and(|&(until, _)| until <= now)
-    }
-
     /// One that must go now. `next` is the peer that a segment is about to be sent to, if any.
     pub fn due(&self, now: Time, next: Option<Rank>) -> Option<FlowId> {
         let &(until, oldest) = self.queue.first()?;

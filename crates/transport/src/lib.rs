@@ -79,6 +79,7 @@ pub use outbound::Outbound;
 pub use path::reverse as reverse_path;
 pub use queue::Queue;
 pub use segment::{MAX_SEGMENT_OVERHEAD_BYTES, original_bytes};
+pub use train::TrainId;
 
 /// The size of a message's head.
 pub const HEAD_BYTES: usize = 48;

@@ -21,9 +21,17 @@ pub struct Outbound {
     pub length: usize,
     /// What belongs in the [`hole`](Self::hole), if it has one.
     pub payload: Option<Bytes>,
+    /// What must follow the frame as bare bytes, if the frame is a train's head. Only a driver that
+    /// [allows trains](crate::Endpoint::allow_trains) is given any.
+    pub cargo: Option<Bytes>,
 }
 
 impl Outbound {
+    /// Its length and its cargo's.
+    pub fn whole_bytes(&self) -> usize {
+        self.length + self.cargo.as_ref().map_or(0, Bytes::len)
+    }
+
     /// The part of the frame that was not written.
     pub fn hole(&self) -> Range<usize> {
         let end = self.length.saturating_sub(TRAILER_BYTES);
@@ -43,6 +51,6 @@ impl Outbound {
 impl From<(Rank, usize)> for Outbound {
     /// A whole frame of this destination and length.
     fn from((to, length): (Rank, usize)) -> Self {
-        Self { to, length, payload: None }
+        Self { to, length, payload: None, cargo: None }
     }
 }

@@ -16,7 +16,7 @@ use crate::losses::Loss;
 use crate::segment::{MessageHeader, Segment};
 use crate::shares::Claim;
 use crate::signer::StreamId;
-use crate::train::{Arrival, Manifest, TrainFrame};
+use crate::train::{Arrival, Manifest};
 use crate::tuning::PRESUMED_SENDERS;
 use crate::{
     Block, HEAD_BYTES, Recovery, TransportConfig, TransportEvent, TransportMessage, base_rtt, path,
@@ -135,34 +135,38 @@ impl Receiver {
         self.answer(&context.config, segment, is_new && skipped == 0)
     }
 
-    /// Takes a frame of a train, and says what that calls for.
-    pub fn handle_train(
+    /// Takes a train's head, which was parsed from `frame`.
+    pub fn open_train(&mut self, context: &mut FlowContext, manifest: Manifest, frame: &Frame<'_>) {
+        let ahead = manifest.number.wrapping_sub(self.expected);
+        if manifest.stream != self.stream.id || ahead >= span_segments(&context.config) as u64 {
+            context.counters.frames_discarded += 1;
+        } else if context.admits(self.stream, |it, salted| {
+            Manifest::is_authentic(&it.signer, salted, frame.body)
+        }) {
+            self.train = Some(Box::new(Arrival::new(manifest, frame)));
+        }
+    }
+
+    /// Takes the next `cargo` of the train of this `number`, and says what that calls for.
+    pub fn handle_cargo(
         &mut self,
         now: Time,
         context: &mut FlowContext,
-        part: &TrainFrame<'_>,
-        frame: &Frame<'_>,
+        number: u64,
+        cargo: &[u8],
     ) -> AckUrgency {
-        let is_wanted = |(it, _): &(Manifest, _)| {
-            let ahead = it.number.wrapping_sub(self.expected);
-            it.stream == self.stream.id && ahead < span_segments(&context.config) as u64
-        };
-        if let Some((manifest, tag)) = part.opening.filter(is_wanted) {
-            let block = context.heap.allocate(manifest.message.body_bytes as usize);
-            self.train = Some(Box::new(Arrival { manifest, tag, block, next: 0 }));
-        }
-        let is_taken = self.train.as_mut().is_some_and(|it| it.add(part));
-        context.counters.frames_discarded += u64::from(!is_taken);
-        let Some(train) = self.train.take_if(|it| it.is_whole()) else {
+        let Some(train) = self.train.as_mut().filter(|it| it.manifest.number == number) else {
+            context.counters.frames_discarded += 1;
             return AckUrgency::Nothing;
         };
-        let Arrival { manifest, tag, block, .. } = *train;
-        let body = block.freeze(manifest.message.body_bytes as usize);
-        let is_right = |context: &FlowContext, stream| {
-            let mac = context.signer.train(stream, manifest.number, &manifest.fields(), &body);
-            mac.verify(&tag).is_ok()
-        };
-        if !context.admits(self.stream, is_right) {
+        let Some(body) = train.add(cargo, &*context.heap) else { return AckUrgency::Nothing };
+        let (manifest, frame) = (train.manifest, &{ train.frame });
+        self.train = None;
+        let mac = context.signer.cargo(context.signer.salted(self.stream), number, &body);
+        if mac.verify(&manifest.cargo_tag).is_err() {
+            // That shows no forgery: datagrams get out of order, and the memory of a message that
+            // has been withdrawn is used again.
+            context.counters.frames_discarded += 1;
             return AckUrgency::Nothing;
         }
         let frames = manifest.frames();
@@ -172,7 +176,6 @@ impl Receiver {
         }
         let first = manifest.segment(0, &body);
         let skipped = self.note_arrival(now, context, &first, frame, (frames as u16, body.len()));
-        self.largest_bytes = self.largest_bytes.max(manifest.segment(1, &body).payload.len());
         self.expected = self.expected.wrapping_add(frames as u64);
         self.deliver(context, TransportMessage { head: manifest.message.head, body: body.clone() });
         match self.ack_due {
@@ -312,8 +315,13 @@ impl Receiver {
         context.events.push_back(TransportEvent::Received(self.stream.source, message));
     }
 
-    /// Writes the acknowledgement that is due.
-    pub fn write_ack(&mut self, context: &FlowContext, out: &mut [u8]) -> (Rank, usize) {
+    /// Writes the acknowledgement that is due, for its usual path unless `path` is given.
+    pub fn write_ack(
+        &mut self,
+        context: &FlowContext,
+        path: Option<u8>,
+        out: &mut [u8],
+    ) -> (Rank, usize) {
         let mut held = [0; MAX_HELD_BYTES];
         for (index, early) in self.early.iter().enumerate() {
             held[index / 8] |= u8::from(early.is_some()) << (index % 8);
@@ -337,6 +345,6 @@ impl Receiver {
         };
         (self.arrivals, self.marked, self.ack_due) = (0, 0, false);
         self.unanswered_bytes = 0;
-        ack.write(&context.signer, self.stream, path::reverse(self.path), out)
+        ack.write(&context.signer, self.stream, path.unwrap_or(path::reverse(self.path)), out)
     }
 }

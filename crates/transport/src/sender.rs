@@ -17,7 +17,7 @@ use crate::path::PathSelector;
 use crate::rtt::RttEstimator;
 use crate::segment::{MessageHeader, Segment};
 use crate::signer::StreamId;
-use crate::train::{self, Departure, Manifest};
+use crate::train::{self, Manifest};
 use crate::window::CongestionWindow;
 use crate::{FlowId, HEAD_BYTES, Outbound, Recovery, TransportConfig, TransportEvent};
 
@@ -328,6 +328,7 @@ impl Sender {
                 out,
             ),
             payload: segment.leaves_hole().then(|| self.outbox.share(cut)),
+            cargo: None,
         })
     }
 
@@ -356,47 +357,57 @@ impl Sender {
             })
     }
 
-    /// Counts as sent the train that it [has](Self::has_train), and tags it.
-    pub fn poll_train(&mut self, now: Time, context: &mut FlowContext) -> Option<Departure> {
-        let QueuedMessage { token, message, .. } = self.outbox.unbegun()?;
-        let (token, head, body) = (*token, message.head, message.body.clone());
+    /// The path that its latest frame took.
+    pub fn path(&self) -> u8 {
+        self.path.current()
+    }
+
+    /// Writes the head of the train that it [has](Self::has_train).
+    pub fn poll_train(
+        &mut self,
+        now: Time,
+        context: &mut FlowContext,
+        out: &mut [u8],
+    ) -> Option<Outbound> {
+        let QueuedMessage { message, .. } = self.outbox.unbegun()?;
+        let (head, body) = (message.head, message.body.clone());
         let (config, StreamState { stream, origin, flight, unasked_train_bytes, .. }) =
             (&context.config, &mut self.progress);
         if flight.flying_bytes() == 0 {
             self.awaited_since = now;
         }
         let (mut first, mut frames, flying_bytes) = (None, 0, flight.flying_bytes());
-        while let Some(cut) =
-            self.outbox.cut(config.frame_bytes, train::OPENING_BYTES.min(config.frame_bytes / 2))
-        {
+        while let Some(cut) = self.outbox.cut(config.frame_bytes, 0) {
             let place = flight.push(cut, weight_bytes(config, cut));
             let (_, serial) = flight.transmit(now, now.max(context.link_free_at), place);
-            first = first.or(Some((place, serial, cut.bytes)));
+            first = first.or(Some((place, serial)));
             frames += 1;
             if cut.last {
                 break;
             }
         }
-        let ((place, serial, first_bytes), weight_bytes) =
-            (first?, flight.flying_bytes() - flying_bytes);
+        let ((place, serial), weight_bytes) = (first?, flight.flying_bytes() - flying_bytes);
         *unasked_train_bytes = flying_bytes.min(*unasked_train_bytes) + weight_bytes;
         let ask = *unasked_train_bytes > train::MOST_UNASKED_BYTES
             || !self.window.admits(flight.flying_bytes() + 2 * weight_bytes)
             || !context.coupled.admits(3 * weight_bytes);
         *unasked_train_bytes *= usize::from(!ask);
+        let (stream, number) = (*stream, origin.wrapping_add(place));
         let manifest = Manifest {
             ask,
-            number: origin.wrapping_add(place),
+            number,
             serial,
             stream: stream.id,
             backlogged: flight.flying_bytes() + self.outbox.uncut_bytes()
                 > self.window.even_bytes(),
             detour: context.detours.is_wanted(self.id.peer),
             message: MessageHeader { body_bytes: body.len() as u32, head },
-            first_bytes: first_bytes as u16,
+            cargo_tag: context
+                .signer
+                .cargo(context.signer.salted(stream), number, &body)
+                .finalize(),
             frame_bytes: config.frame_bytes as u16,
         };
-        let (stream, salted) = (*stream, context.signer.salted(*stream));
         (self.active_at, self.interleaved, self.progress.unasked_bytes) = (now, 0, 0);
         self.repeats *= 1.0 - (frames as f32 / 1024.0).min(1.0);
         self.window.pace.charge(now, weight_bytes);
@@ -406,9 +417,8 @@ impl Sender {
         context.counters.frames_sent += frames;
         context.counters.bytes_sent += body.len() as u64;
         let path = if config.repath { self.path.choose(now, 0) } else { 0 };
-        let tag =
-            context.signer.train(salted, manifest.number, &manifest.fields(), &body).finalize();
-        Some(Departure { token, stream, path, manifest, tag, body, next: 0 })
+        let length = manifest.write(&context.signer, stream, path, out);
+        Some(Outbound { to: self.id.peer, length, payload: None, cargo: Some(body) })
     }
 
     /// A padded frame, if the search for the path's MTU wants one. The next acknowledgement tells its fate.
@@ -445,6 +455,7 @@ impl Sender {
             to: self.id.peer,
             length,
             payload: segment.leaves_hole().then(|| padding.into()),
+            cargo: None,
         })
     }
 

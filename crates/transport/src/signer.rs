@@ -90,15 +90,14 @@ impl Signer {
         self.key.tag("segment", &parts).to_le_bytes()
     }
 
-    /// The MAC of the train that begins with segment `number`: AEGIS-128X4, at memory's speed.
+    /// The MAC of the cargo of the train that begins with segment `number`: AEGIS-128X4.
     ///
     /// No nonce is repeated under a key. Each stream of each process has a key of its own, and a
     /// number begins one train at most, since repairs never go in trains.
-    pub fn train(
+    pub fn cargo(
         &self,
         stream: Salted,
         number: u64,
-        fields: &[u8],
         body: &[u8],
     ) -> Aegis128X4Mac<TRAIN_TAG_BYTES> {
         let (name, salt) = (stream.name(), stream.source);
@@ -107,8 +106,12 @@ impl Signer {
         let key = (half(0) << 64 | half(1)).to_le_bytes();
         let mut mac = Aegis128X4Mac::new_with_nonce(&key, &u128::from(number).to_le_bytes());
         mac.update(body);
-        mac.update(fields);
         mac
+    }
+
+    /// The tag of a train's head, whose `fields` include the cargo's tag.
+    pub fn train_head(&self, stream: Salted, fields: &[u8]) -> [u8; TAG_BYTES] {
+        self.key.tag("train head", &[&stream.name(), fields]).to_le_bytes()
     }
 
     /// The tag of an acknowledgement's copy.

@@ -2,7 +2,8 @@
 
 mod support;
 
-use graywire_transport::{Recovery, TransportConfig};
+use graywire_transport::{Recovery, TrainId, TransportConfig};
+use graywire_wire::frame::seal;
 use graywire_wire::{Frame, FrameKind, Time};
 use support::star::{Host, Links};
 use support::{MS, Peer, message};
@@ -25,11 +26,49 @@ fn pair() -> [Peer; 2] {
     })
 }
 
+/// What the link carries and loses: a frame, or a frame's worth of this train's cargo.
+#[derive(Clone)]
+struct Item(Option<TrainId>, Vec<u8>);
+
+impl Item {
+    fn kind(&self) -> Option<FrameKind> {
+        self.0.map_or(FrameKind::of(&self.1), |_| Some(FrameKind::Train))
+    }
+
+    /// The same, with the CRC made right if this is a head.
+    fn resealed(mut self) -> Self {
+        if self.0.is_none() {
+            let body_bytes = self.1.len() - 10;
+            seal(&mut self.1, FrameKind::Train, 0, 1, body_bytes);
+        }
+        self
+    }
+
+    fn give_to(&self, peer: &mut Peer, now: Time) {
+        match self.0 {
+            Some(train) => peer.endpoint.handle_cargo(now, train, &self.1),
+            None => _ = Frame::parse(&self.1).inspect(|it| peer.handle_frame(now, it)),
+        }
+        peer.take_events();
+    }
+}
+
+/// All that `peer` has to send now.
+fn output(peer: &mut Peer, now: Time) -> Vec<Item> {
+    let (mut items, mut out) = (Vec::new(), [0; 2048]);
+    while let Some(frame) = peer.endpoint.poll_outbound(now, true, &mut out) {
+        let (head, cargo) = (&out[..frame.length], frame.cargo.unwrap_or_default());
+        items.push(Item(None, head.to_vec()));
+        items.extend(cargo.chunks(1326).map(|it| Item(TrainId::of(head), it.to_vec())));
+    }
+    items
+}
+
 /// Two endpoints on a link that `tamper` may do anything to, until `count` pieces have been delivered.
-/// Returns how many frames of trains and of single segments were sent, and how long it all took.
-fn transfer(count: u64, mut tamper: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) -> ([usize; 2], Time) {
+/// Returns how many items of trains and single segments were sent, and how long it all took.
+fn transfer(count: u64, mut tamper: impl FnMut(Item) -> Vec<Item>) -> ([usize; 2], Time) {
     let mut peers = pair();
-    let (mut now, mut sent, mut out, mut queued) = (Time::ZERO, [0; 2], [0; 2048], 0);
+    let (mut now, mut sent, mut queued) = (Time::ZERO, [0; 2], 0);
     while peers[0].delivered.len() < count as usize {
         now = now + MS / 10;
         assert!(now < Time::ZERO + 2000 * MS, "the flow has stalled");
@@ -38,13 +77,11 @@ fn transfer(count: u64, mut tamper: impl FnMut(Vec<u8>) -> Vec<Vec<u8>>) -> ([us
             queued += 1;
         }
         for from in [0, 1] {
-            while let Some((to, length)) = peers[from].poll_frame(now, true, &mut out) {
-                let kind = FrameKind::of(&out);
-                sent[0] += usize::from(kind == Some(FrameKind::Train));
-                sent[1] += usize::from(kind == Some(FrameKind::Data));
-                let frame = out[..length].to_vec();
-                for frame in if from == 0 { tamper(frame) } else { vec![frame] } {
-                    Frame::parse(&frame).inspect(|it| peers[to as usize].handle_frame(now, it));
+            for item in output(&mut peers[from], now) {
+                sent[0] += usize::from(item.kind() == Some(FrameKind::Train));
+                sent[1] += usize::from(item.kind() == Some(FrameKind::Data));
+                for item in if from == 0 { tamper(item) } else { vec![item] } {
+                    item.give_to(&mut peers[1 - from], now);
                 }
             }
         }
@@ -72,23 +109,23 @@ fn a_flow_that_begins_to_lose_frames_repairs_them_one_by_one() {
     }
 }
 
-/// A stranger sees each frame, and gets a changed copy in first. The payload's CRC is no obstacle.
+/// A stranger sees each item, and gets a changed copy in first. A head's CRC is no obstacle.
 #[test]
 fn forged_frames_change_nothing_and_stall_nothing() {
     let (_, honest) = transfer(100, |frame| vec![frame]);
     for (seed, odds) in (0..40).zip([1.0, 0.1, 0.01, 0.001].into_iter().cycle()) {
         let mut random = fastrand::Rng::with_seed(seed);
         let (_, time) = transfer(100, |frame| {
-            if FrameKind::of(&frame) != Some(FrameKind::Train) || random.f32() > odds {
+            if frame.kind() != Some(FrameKind::Train) || random.f32() > odds {
                 return vec![frame];
             }
-            let (mut forged, end) = (frame.clone(), frame.len() - 4);
+            let (mut forged, end) = (frame.clone(), frame.1.len() - 4);
             let reach = if random.bool() { end.min(100) } else { end };
             match random.u8(..4) {
-                0 => drop(forged.drain(random.usize(6..end)..end)),
-                _ => forged[random.usize(6..reach)] ^= 1 << random.u8(..8),
+                0 => drop(forged.1.drain(random.usize(6..end)..end)),
+                _ => forged.1[random.usize(6..reach)] ^= 1 << random.u8(..8),
             }
-            vec![forged, frame]
+            vec![forged.resealed(), frame]
         });
         assert!(time < honest + 50 * MS, "seed {seed} took until {time:?}");
     }
@@ -100,7 +137,7 @@ fn replayed_trains_deliver_nothing_twice_and_cost_nothing() {
     let (sent, _) = transfer(100, |frame| {
         recording.push(frame.clone());
         let old = recording.len().checked_sub(200).map(|at| recording[at].clone());
-        old.filter(|it| FrameKind::of(it) == Some(FrameKind::Train))
+        old.filter(|it: &Item| it.kind() == Some(FrameKind::Train))
             .into_iter()
             .chain([frame])
             .collect()
@@ -112,16 +149,16 @@ fn replayed_trains_deliver_nothing_twice_and_cost_nothing() {
 #[test]
 fn trains_of_a_replaced_process_are_stale_and_only_changed_ones_are_forged() {
     for replaced in [0, 1] {
-        let (mut peers, mut out, mut late) = (pair(), [0; 2048], Vec::new());
+        let (mut peers, mut late) = (pair(), Vec::new());
         let mut now = Time::ZERO;
         (0..100).for_each(|it| peers[0].endpoint.send(now, 1, it, message(it, PIECE), false));
         while late.is_empty() {
             now = now + MS / 10;
             for from in [0, 1] {
-                while let Some((to, length)) = peers[from].poll_frame(now, true, &mut out) {
-                    match Frame::parse(&out[..length]).unwrap() {
-                        Frame { kind: FrameKind::Train, .. } => late.push(out[..length].to_vec()),
-                        frame => peers[to as usize].handle_frame(now, &frame),
+                for item in output(&mut peers[from], now) {
+                    match item.kind() {
+                        Some(FrameKind::Train) => late.push(item),
+                        _ => item.give_to(&mut peers[1 - from], now),
                     }
                 }
             }
@@ -129,14 +166,15 @@ fn trains_of_a_replaced_process_are_stale_and_only_changed_ones_are_forged() {
         peers[replaced as usize].restart();
         peers.iter_mut().for_each(|it| it.endpoint.set_salt(replaced, 7));
         let received = peers[1].received.len();
-        let mut rejected = |frames: &[Vec<u8>]| {
-            frames.iter().for_each(|it| peers[1].handle_frame(now, &Frame::parse(it).unwrap()));
+        let mut rejected = |frames: &[Item]| {
+            frames.iter().for_each(|it| it.give_to(&mut peers[1], now));
             assert_eq!(peers[1].received.len(), received);
             peers[1].endpoint.counters().frames_rejected
         };
         assert_eq!(rejected(&late), 0);
         // A new receiver has no stream, so it assembles no train and checks no tag.
-        late[1][500] ^= 1;
+        late[0].1[50] ^= 1;
+        late[0] = late[0].clone().resealed();
         assert_eq!(rejected(&late), u64::from(replaced == 0));
     }
 }
@@ -144,27 +182,24 @@ fn trains_of_a_replaced_process_are_stale_and_only_changed_ones_are_forged() {
 /// Whole trains of any shape, with the right stream and number, so that only the tag refuses them.
 #[test]
 fn trains_of_absurd_shapes_change_nothing() {
-    // Where a first frame has its index, its three sizes and its payload.
-    let (index_at, sizes_at, payload_at) = (14, 27, 99);
+    // Where a head has its two sizes.
+    let sizes_at = 25;
     let (mut random, mut forged_trains) = (fastrand::Rng::with_seed(1), 0);
     let (honest, _) = transfer(1000, |frame| vec![frame]);
     let (sent, _) = transfer(1000, |frame| {
-        if FrameKind::of(&frame) != Some(FrameKind::Train) || frame[index_at..][..2] != [0, 0] {
+        if frame.0.is_some() || frame.kind() != Some(FrameKind::Train) {
             return vec![frame];
         }
         let mut size =
             || random.choice([0, 1, 2, 63, 1326, 4000, 65_535, 1 << 18, u32::MAX]).unwrap();
-        let (body, first, each) = (size(), size() as u16, size() as u16);
-        let mut header = frame[..payload_at].to_vec();
-        let sizes = [&body.to_le_bytes()[..], &first.to_le_bytes(), &each.to_le_bytes()];
-        header[sizes_at..][..8].copy_from_slice(&sizes.concat());
-        let (mut frames, mut left) = (Vec::new(), body as usize);
-        for index in 0..70_u16 {
-            let bytes = left.min(if index == 0 { first } else { each }.into());
+        let (body, each, mut head) = (size(), size() as u16, frame.clone());
+        let sizes = [&body.to_le_bytes()[..], &each.to_le_bytes()];
+        head.1[sizes_at..][..6].copy_from_slice(&sizes.concat());
+        let (mut frames, mut left) = (vec![head.resealed()], body as usize);
+        for _ in 0..70 {
+            let bytes = left.min(each.into());
             left -= bytes;
-            header[index_at..][..2].copy_from_slice(&index.to_le_bytes());
-            frames.push([&header[..], &vec![0; bytes], &frame[frame.len() - 4..]].concat());
-            header.truncate(index_at + 2);
+            frames.push(Item(TrainId::of(&frame.1), vec![0; bytes]));
         }
         forged_trains += 1;
         frames.push(frame);
@@ -175,9 +210,9 @@ fn trains_of_absurd_shapes_change_nothing() {
 
 /// Each end sends a piece every 300 µs, and is idle in between.
 #[test]
-fn acknowledgements_leave_behind_the_trains_that_go_the_other_way() {
+fn acknowledgements_leave_with_the_trains_that_go_the_other_way() {
     let mut peers = pair();
-    let (mut out, mut token, mut acks) = ([0; 2048], 0, [0; 2]);
+    let (mut token, mut acks) = (0, [0; 2]);
     for tick in 0..1000 {
         let now = Time::ZERO + tick * MS / 10;
         for (from, to) in [(0, 1), (1, 0)] {
@@ -186,13 +221,12 @@ fn acknowledgements_leave_behind_the_trains_that_go_the_other_way() {
                 token += 1;
                 peers[from].endpoint.send(now, to, token, message(token, PIECE), false);
             }
-            let mut follows_train = false;
-            while let Some((_, length)) = peers[from].poll_frame(now, true, &mut out) {
-                let frame = Frame::parse(&out[..length]).unwrap();
-                acks[usize::from(follows_train)] +=
-                    u32::from(tick > 100 && frame.kind == FrameKind::Ack);
-                follows_train = frame.kind == FrameKind::Train;
-                peers[to as usize].handle_frame(now, &frame);
+            let items = output(&mut peers[from], now);
+            for (at, item) in items.iter().enumerate() {
+                let has_train = items.get(at + 1).and_then(Item::kind) == Some(FrameKind::Train);
+                acks[usize::from(has_train)] +=
+                    u32::from(tick > 100 && item.kind() == Some(FrameKind::Ack));
+                item.give_to(&mut peers[to as usize], now);
             }
         }
     }

@@ -47,8 +47,7 @@ pub enum FrameKind {
     Broadcast = 9,
     /// As `Data`, for a message that only tests a path. It has no payload, so it may enter a faulty link.
     PathCheck = 10,
-    /// Part of a message that has one tag over all its frames, so the CRC covers only the header. Only
-    /// direct mode has these.
+    /// The head of a message whose body follows as bare bytes. Only direct mode has these.
     Train = 11,
 }
 
@@ -253,9 +252,8 @@ pub fn set_train(probe: &mut [u8], count: u16) {
 /// The CRC of a frame that begins with `start` and goes on with `rest`.
 #[inline]
 fn check_of(start: &[u8], rest: &[u8]) -> u32 {
-    match (start.first_chunk::<HEADER_BYTES>(), rest) {
-        (Some(header), _) if header[0] == FrameKind::Train as u8 => crc32c(header),
-        (_, []) => crc32c(start),
+    match rest {
+        [] => crc32c(start),
         _ => extend(crc32c(start), rest),
     }
 }

@@ -160,7 +160,17 @@ impl<R: Rig> Trial<R> {
                 index: task,
             };
             let (sources, packing, device) = (sources.into(), Packing::Quick, self.device.clone());
-            let job = Job { id, action, sources, elements, reduction, packing, device, keep: None };
+            let job = Job {
+                id,
+                action,
+                sources,
+                elements,
+                reduction,
+                packing,
+                is_for_others: true,
+                device,
+                keep: None,
+            };
             ends.extend(self.rig.compute().start(self.now, job));
         }
         while ends.len() < count {

@@ -73,6 +73,8 @@ pub struct Job {
     pub reduction: Reduction,
     /// Whether a partial sum should spare the processor or the links.
     pub packing: Packing,
+    /// Whether the piece goes to another rank, so that a NIC or another core will read it.
+    pub is_for_others: bool,
     /// Its collective's buffers, if they are on a device.
     pub device: Option<Arc<dyn DeviceMemory>>,
     /// The piece's byte offset in the output, if it is part of the result.
@@ -89,6 +91,7 @@ impl Job {
             sources: smallvec![Source::Input(input.clone(), bytes)],
             reduction: Reduction { dtype: Dtype::U8, op: Op::Sum, mode: SumMode::Exact, ranks: 1 },
             packing: Packing::Quick,
+            is_for_others: true,
             device: None,
             keep: None,
         }

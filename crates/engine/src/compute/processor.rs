@@ -1,4 +1,4 @@
-//! Sums and copies on the thread that asks, so that a piece is still in its cache when it is sent.
+//! Sums and copies on the thread that asks, while the operands are still in its cache.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_plan::Action;
-use graywire_sum::{Operand, Packing, copy_into_cache};
+use graywire_sum::{Operand, Packing, copy_into_cache, copy_past_cache};
 use graywire_transport::{Block, Heap, PrivateHeap};
 use graywire_wire::{Time, prefetch};
 use smallvec::SmallVec;
@@ -17,12 +17,19 @@ use crate::Neighbours;
 /// How soon to ask a full heap again, if no other turn comes first. Any thread may free a block.
 const ROOM_RETRY: Duration = Duration::from_millis(1);
 
+/// A piece of this size for another rank is written past the cache. Its block was last read by
+/// another core, and an ordinary store waits for that core to give up each line, which can take ten
+/// times as long. See `journal/data-path.md`.
+const LEAST_STREAMED_BYTES: usize = 32 << 10;
+
 /// The [`Compute`] for memory that the processor can address. A job waits only for room in the heap.
 pub struct Processor {
     heap: Arc<dyn Heap>,
     neighbours: Option<Arc<dyn Neighbours>>,
     /// Where offered slices are fetched to.
     scratch: Vec<u8>,
+    /// Where a sum is made before it is written past the cache.
+    sum: Vec<u8>,
     waiting: VecDeque<Job>,
     retry_at: Time,
 }
@@ -30,8 +37,8 @@ pub struct Processor {
 impl Processor {
     /// It makes pieces in `heap`, and reads what `neighbours` offer.
     pub fn new(heap: Arc<dyn Heap>, neighbours: Option<Arc<dyn Neighbours>>) -> Self {
-        let (scratch, waiting) = Default::default();
-        Self { heap, neighbours, scratch, waiting, retry_at: Time::NEVER }
+        let (scratch, sum, waiting) = Default::default();
+        Self { heap, neighbours, scratch, sum, waiting, retry_at: Time::NEVER }
     }
 
     /// `Ok(None)` if the heap has no room.
@@ -60,6 +67,9 @@ impl Processor {
         });
         let operands: SmallVec<[_; 16]> = operands.collect::<Option<_>>().ok_or(Halt::Malformed)?;
         match unread.is_empty() {
+            true if job.is_for_others && bytes >= LEAST_STREAMED_BYTES => {
+                stream(job, &operands, &mut self.sum, &*self.heap)
+            }
             true => make(job, &operands, &*self.heap),
             false => Err(Halt::Unreadable(unread)),
         }
@@ -98,38 +108,70 @@ impl Compute for Processor {
 }
 
 fn make(job: &Job, operands: &[Operand<'_>], heap: &dyn Heap) -> Result<Option<Product>, Halt> {
-    let Job { reduction, elements, packing, .. } = *job;
-    let native_bytes = elements * reduction.dtype.bytes();
-    let plain = |bytes| Product { bytes, partial: false };
-    match (job.action, operands) {
-        (Action::Copy, [Operand::Raw(source)]) => {
-            Ok(heap.try_allocate(source.len()).map(|block| plain(fill(block, source))))
+    let (mut room, partial) = (likely_bytes(job), job.action == Action::Combine);
+    while let Some(mut block) = heap.try_allocate(room) {
+        let length = write(job, operands, (*block).as_mut())?;
+        if length <= room {
+            return Ok(Some(Product { bytes: block.freeze(length), partial }));
         }
-        (Action::Copy, _) => Err(Halt::Malformed),
-        (Action::Finish, ..) => {
-            let Some(mut block) = heap.try_allocate(native_bytes) else { return Ok(None) };
-            reduction.finish(operands, (*block).as_mut())?;
-            Ok(Some(plain(block.freeze(native_bytes))))
-        }
-        (Action::Combine, ..) => {
-            // A second try costs a whole reduction, so leave room for data that is wider than usual.
-            let usual_bytes =
-                native_bytes * reduction.partial_percent(reduction.ranks) as usize / 100;
-            let mut room = 256
-                + match packing {
-                    Packing::Plain if usual_bytes > native_bytes => native_bytes * 17 / 8,
-                    _ => usual_bytes + (usual_bytes - native_bytes.min(usual_bytes)),
-                };
-            while let Some(mut block) = heap.try_allocate(room) {
-                let length = reduction.combine(packing, operands, elements, (*block).as_mut())?;
-                if length <= room {
-                    return Ok(Some(Product { bytes: block.freeze(length), partial: true }));
-                }
-                room = length;
+        room = length;
+    }
+    Ok(None)
+}
+
+/// As [`make`], but the piece is written past the cache, by way of `sum` unless it is a copy.
+fn stream(
+    job: &Job,
+    operands: &[Operand<'_>],
+    sum: &mut Vec<u8>,
+    heap: &dyn Heap,
+) -> Result<Option<Product>, Halt> {
+    let mut length = likely_bytes(job);
+    let bytes = match (job.action, operands) {
+        (Action::Copy, &[Operand::Raw(source)]) => source,
+        _ => loop {
+            sum.resize(sum.len().max(length), 0);
+            length = write(job, operands, sum)?;
+            if length <= sum.len() {
+                break &sum[..length];
             }
-            Ok(None)
+        },
+    };
+    Ok(heap.try_allocate(bytes.len()).map(|mut block| {
+        copy_past_cache((*block).as_mut(), bytes);
+        Product { bytes: block.freeze(bytes.len()), partial: job.action == Action::Combine }
+    }))
+}
+
+/// The room to try first.
+fn likely_bytes(&Job { action, reduction, elements, packing, .. }: &Job) -> usize {
+    let native_bytes = elements * reduction.dtype.bytes();
+    if action != Action::Combine {
+        return native_bytes;
+    }
+    // A second try costs a whole reduction, so leave room for data that is wider than usual.
+    let usual_bytes = native_bytes * reduction.partial_percent(reduction.ranks) as usize / 100;
+    256 + match packing {
+        Packing::Plain if usual_bytes > native_bytes => native_bytes * 17 / 8,
+        _ => usual_bytes + (usual_bytes - native_bytes.min(usual_bytes)),
+    }
+}
+
+/// Returns the piece's length, and writes the piece if `out` has that much room. `out` must have
+/// [`likely_bytes`] at least.
+fn write(job: &Job, operands: &[Operand<'_>], out: &mut [u8]) -> Result<usize, Halt> {
+    let native_bytes = job.elements * job.reduction.dtype.bytes();
+    match (job.action, operands) {
+        (Action::Copy, [Operand::Raw(source)]) if source.len() == native_bytes => {
+            copy_into_cache(out, source)
+        }
+        (Action::Copy, _) => return Err(Halt::Malformed),
+        (Action::Finish, _) => job.reduction.finish(operands, &mut out[..native_bytes])?,
+        (Action::Combine, _) => {
+            return Ok(job.reduction.combine(job.packing, operands, job.elements, out)?);
         }
     }
+    Ok(native_bytes)
 }
 
 /// Copies a caller's bytes to a block as long, where peers and NICs can read them.

@@ -8,7 +8,7 @@ use graywire_wire::Time;
 use super::Engine;
 use crate::Snapshot;
 use crate::compute::{Compute, Finished};
-use crate::worker::{Command, Demand, Fragments, News, Order, Report, Worker};
+use crate::worker::{Command, Demand, Fragments, Load, News, Order, Report, Worker};
 
 /// The most workers that an engine can have.
 pub const MOST_WORKERS: usize = graywire_plan::MOST_SHARES - 1;
@@ -36,10 +36,10 @@ impl Engine {
         Some(worker)
     }
 
-    /// Leaves the workers idle, and packs partial sums, until the links have proved fast. That must come
-    /// before any other input, and every rank of the job must do the same.
-    pub fn reserve_workers(&mut self, now: Time) {
-        self.effects.orders.demand = Demand::Unproven(now, 0);
+    /// Leaves the workers idle, and packs partial sums, unless the processor proves to be the limit.
+    /// That must come before any other input, and every rank of the job must do the same.
+    pub fn reserve_workers(&mut self) {
+        self.effects.orders.demand = Demand::Unproven;
     }
 
     /// The next order, and the worker that it is for, counted in the order in which they were made.
@@ -75,18 +75,28 @@ impl Engine {
 
     /// Takes the jobs that have finished, and ends the requests whose buffers nothing touches any more.
     pub(super) fn collect_work(&mut self) {
-        let Self { config, links, effects, .. } = self;
-        let ranks = config.layout().members_of(config.layout().server_of(config.rank)).len() as u32;
-        let sent_bytes =
-            || links.multipath.carriers().iter().map(|it| it.counters().bytes_sent).sum();
-        effects
-            .orders
-            .demand
-            .measure(effects.now, ranks, || (!links.is_link_bound()).then(sent_bytes));
         while let Some(finished) = self.effects.compute.poll(self.effects.now) {
             self.handle_finished(finished);
         }
         self.effects.completions.extend(self.effects.returns.poll());
+    }
+
+    /// Follows a turn's sending.
+    pub(super) fn measure_demand(&mut self) {
+        let Self { config, links, effects, .. } = self;
+        let threads = match effects.orders.demand {
+            Demand::Presumed => return,
+            Demand::Unproven => 1,
+            Demand::Proven => 1 + effects.orders.workers(),
+        };
+        let ranks = config.layout().members_of(config.layout().server_of(config.rank)).len();
+        let load = Load {
+            totals: links.multipath.carriers().iter().map(|it| it.counters()).sum(),
+            is_loaded: links.multipath.exceeds(3 * config.network.piece_bytes()),
+            has_queue: links.is_link_bound(),
+        };
+        let found = effects.orders.meter.measure(effects.now, (ranks * threads) as u32, load);
+        effects.orders.demand = found.unwrap_or(effects.orders.demand);
     }
 
     /// Tells the workers if this process has been superseded.

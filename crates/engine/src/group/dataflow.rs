@@ -251,7 +251,7 @@ impl Dataflow {
                 continue;
             };
             let is_read = matches!(kind, MessageKind::Offer { .. })
-                || self.get(number).is_some_and(|it| it.results.is_compacted());
+                || self.get(number).is_some_and(|it| it.results.is_copied());
             let touched_bytes = if is_read { body.len() } else { HANDLING_BYTES };
             budget.work_bytes = budget.work_bytes.saturating_sub(touched_bytes);
             self.handle(from, kind, body, context);
@@ -298,7 +298,7 @@ impl Dataflow {
             }
             packing => packing,
         };
-        let outcome = match run.job(id, packing) {
+        let outcome = match run.job(id, context.membership.me, packing) {
             None => Ok(None),
             Some(job) => match context.effects.compute.start(context.effects.now, job) {
                 Some(finished) => finished.outcome.map(Some),
@@ -337,13 +337,13 @@ impl Dataflow {
                 return;
             }
         };
-        let (is_compacted, is_lent) = (run.results.is_compacted(), run.lent.is_some());
+        let (is_copied, is_lent) = (run.results.is_copied(), run.lent.is_some());
         let (staged, task, length) = (run.is_staged(task), run.task(task), product.bytes.len());
         let is_own = matches!(task.inputs[0], Input::Own(_));
         let is_new = task.action != Action::Copy || is_own && !is_lent;
         // A lent piece is still read soon, for its checksums, unless it stays in the server.
         let is_only_lent = task.pace == FlowClass::Stage && !staged;
-        let touched_bytes = if is_new || is_compacted && !is_only_lent {
+        let touched_bytes = if is_new || is_copied && !is_only_lent {
             length * task.inputs.len()
         } else {
             HANDLING_BYTES

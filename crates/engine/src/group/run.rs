@@ -11,7 +11,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use graywire_plan::{Action, FlowClass, Input, Member, Task};
 use graywire_sum::{Packing, Reduction};
-use graywire_transport::Heap;
 use graywire_wire::Rank;
 
 use super::directory::{Directory, Name};
@@ -31,7 +30,6 @@ pub(crate) struct Terms {
     pub device: Option<Arc<dyn DeviceMemory>>,
     /// Whether the call is so small that it may leave rails idle.
     pub is_small: bool,
-    pub is_compacted: bool,
 }
 
 /// A task's product, where it is an operand.
@@ -104,11 +102,7 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub fn new(tasks: Vec<Task>, terms: Terms, heap: &Arc<dyn Heap>) -> Self {
-        let results = match terms.is_compacted {
-            true => ResultBuffer::compacted_in(Arc::clone(heap)),
-            false => ResultBuffer::default(),
-        };
+    pub fn new(tasks: Vec<Task>, terms: Terms) -> Self {
         let finals = tasks.iter().filter(|task| is_final(task)).count();
         let count = tasks.iter().flat_map(pieces).count() - finals;
         let mut run = Self {
@@ -126,7 +120,7 @@ impl Run {
             begun_bytes: 0,
             lease: None,
             lent: None,
-            results,
+            results: ResultBuffer::default(),
         };
         run.results.expect(tasks.iter().filter(|task| task.keep.is_some()).count());
         let mut paced = Vec::with_capacity(tasks.len() - finals);
@@ -323,7 +317,7 @@ impl Run {
     }
 
     /// What must be computed for a task that has begun. `None` if its piece is there already.
-    pub fn job(&self, id: JobId, packing: Packing) -> Option<Job> {
+    pub fn job(&self, id: JobId, me: Member, packing: Packing) -> Option<Job> {
         let (Task { action, elements, keep, ref inputs, .. }, first_slot) = self.tasks[id.index];
         let (reduction, mut slots) = (self.terms.reduction, self.slots[first_slot..].iter());
         match (action, &inputs[..], slots.as_slice()) {
@@ -349,7 +343,8 @@ impl Run {
         // A job with no sources is malformed, as one that lacks any must be.
         let sources = inputs.iter().map(source).collect::<Option<_>>().unwrap_or_default();
         let (device, keep) = (self.terms.device.clone(), keep.map(|it| self.range_of(it, 0).start));
-        Some(Job { id, action, sources, elements, reduction, packing, device, keep })
+        let is_for_others = self.task(id.index).to.iter().any(|&to| to != me);
+        Some(Job { id, action, sources, elements, reduction, packing, is_for_others, device, keep })
     }
 
     /// Ends a task with what came of its job, if it had one. `used` is told of each piece consumed.

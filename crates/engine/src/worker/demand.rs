@@ -1,46 +1,110 @@
-//! Finds out whether the links are fast enough to need workers, and plain partial sums.
+//! Finds out whether the processor is the limit, so that workers and plain partial sums are needed.
 //!
-//! One thread fills a slower link. Several would only send smaller packets, wake more often, and
-//! leave TCP less. A link's speed seldom changes, so the finding is kept. See `journal/workers.md`.
+//! One thread fills a slow link. Several would only send smaller packets, wake more often, and leave
+//! TCP less. A link that is the limit shows it by a queue or by losses, however slow the processor
+//! is. See `journal/workers.md`.
 
 use std::time::Duration;
 
+use graywire_transport::Counters;
 use graywire_wire::Time;
 
-/// So much in so short a time is 3.4 Gbit/s, and is more than a slow link's queue holds.
+/// More than a slow link's queue holds.
 const SAMPLE_BYTES: u64 = 4 << 20;
-const SAMPLE_TIME: Duration = Duration::from_millis(10);
+/// A link that carries a sample in this time, at 3.4 Gbit/s, is too much for one thread.
+const FAST_TIME: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Demand {
     /// Every call is dealt, from the first.
     #[default]
     Presumed,
-    /// When the present sample began, and how much had been sent by then.
-    Unproven(Time, u64),
+    Unproven,
     Proven,
 }
 
-impl Demand {
-    /// Takes the count of all that has been sent. That is `None` while a link has a standing queue.
-    /// The more `ranks` a server has, the less each sends of what it handles, and so the longer a sample is.
-    pub fn measure(&mut self, now: Time, ranks: u32, sent_bytes: impl FnOnce() -> Option<u64>) {
-        let Self::Unproven(began, before) = *self else { return };
-        match sent_bytes() {
-            Some(bytes) if now - began > SAMPLE_TIME * ranks => *self = Self::Unproven(now, bytes),
-            Some(bytes) if bytes.saturating_sub(before) >= SAMPLE_BYTES => *self = Self::Proven,
-            Some(_) => {}
-            None => *self = Self::Unproven(began, u64::MAX),
+/// What the engine's own links show in one turn.
+pub(crate) struct Load {
+    pub totals: Counters,
+    /// Whether so much is on its way that a slow link would have a queue.
+    pub is_loaded: bool,
+    pub has_queue: bool,
+}
+
+/// Judges each [`SAMPLE_BYTES`] that are sent under load.
+#[derive(Default)]
+pub(crate) struct DemandMeter {
+    /// The last turn, and the totals then.
+    last: (Time, Counters),
+    was_loaded: bool,
+    sample: Sample,
+}
+
+#[derive(Default)]
+struct Sample {
+    time: Duration,
+    bytes: u64,
+    /// Those that were sent into a standing queue.
+    queued_bytes: u64,
+    has_repeats: bool,
+}
+
+impl DemandMeter {
+    /// Returns the demand, if a sample has ended and shows it. The server's links carry about so
+    /// many `times` what this thread sends.
+    pub fn measure(&mut self, now: Time, times: u32, load: Load) -> Option<Demand> {
+        let (then, before) = std::mem::replace(&mut self.last, (now, load.totals));
+        let was_loaded = std::mem::replace(&mut self.was_loaded, load.is_loaded);
+        let (sample, bytes) =
+            (&mut self.sample, load.totals.bytes_sent.saturating_sub(before.bytes_sent));
+        if was_loaded {
+            sample.time += now - then;
+            sample.bytes += bytes;
+            sample.queued_bytes += bytes * u64::from(load.has_queue);
+            sample.has_repeats |= load.totals.frames_resent > before.frames_resent;
         }
+        let sample = (sample.bytes >= SAMPLE_BYTES).then(|| std::mem::take(sample))?;
+        let is_fast = sample.time <= FAST_TIME * times;
+        if sample.queued_bytes == 0 && (is_fast || !sample.has_repeats) {
+            return Some(Demand::Proven);
+        }
+        (!is_fast && 2 * sample.queued_bytes > sample.bytes).then_some(Demand::Unproven)
     }
 }
 
-#[test]
-fn only_a_fast_link_needs_workers() {
-    let is_proven = |mbits: u64| {
-        let mut demand = Demand::Unproven(Time::ZERO, 0);
-        (0..1000).for_each(|ms| demand.measure(Time(ms * 1_000_000), 1, || Some(ms * mbits * 125)));
-        demand == Demand::Proven
-    };
-    assert_eq!([200, 1000, 2500, 5000].map(is_proven), [false, false, false, true]);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The last finding in a second of sending so fast, with so many repeats in each millisecond.
+    fn finding(mbits: u64, is_loaded: bool, has_queue: bool, repeats: u64) -> Option<Demand> {
+        let mut meter = DemandMeter::default();
+        (0..1000).fold(None, |last, ms| {
+            let (bytes_sent, frames_resent) = (ms * mbits * 125, ms * repeats);
+            let totals = Counters { bytes_sent, frames_resent, ..Counters::default() };
+            meter.measure(Time(ms * 1_000_000), 1, Load { totals, is_loaded, has_queue }).or(last)
+        })
+    }
+
+    #[test]
+    fn a_slow_thread_needs_workers_if_its_links_keep_up() {
+        assert_eq!(finding(200, true, false, 0), Some(Demand::Proven));
+    }
+
+    #[test]
+    fn a_trickle_of_small_calls_proves_nothing() {
+        assert_eq!(finding(200, false, false, 0), None);
+    }
+
+    #[test]
+    fn only_a_fast_link_needs_workers_if_it_drops_frames() {
+        let found = [200, 1000, 2500, 5000].map(|mbits| finding(mbits, true, false, 1));
+        assert_eq!(found, [None, None, None, Some(Demand::Proven)]);
+    }
+
+    #[test]
+    fn a_queue_takes_the_workers_from_a_slow_link_only() {
+        let found = [1000, 5000].map(|mbits| finding(mbits, true, true, 0));
+        assert_eq!(found, [Some(Demand::Unproven), None]);
+    }
 }

@@ -19,7 +19,7 @@ use graywire_nic::FrameCarrier;
 use graywire_transport::{Heap, Outbound};
 use graywire_wire::{Key, Rank, Time};
 
-pub(crate) use self::demand::Demand;
+pub(crate) use self::demand::{Demand, DemandMeter, Load};
 use self::errands::Errands;
 pub(crate) use self::errands::{LEAST_SHARED_BYTES, worker_for};
 use self::orders::Totals;
@@ -39,7 +39,6 @@ use crate::{Config, GroupId};
 pub struct Worker {
     index: usize,
     config: Config,
-    heap: Arc<dyn Heap>,
     links: Links,
     /// Each communicator's latest epoch in which this worker has had a share.
     groups: BTreeMap<GroupId, (Epoch, Dataflow)>,
@@ -66,9 +65,8 @@ impl Worker {
         let compute = Box::new(Processor::new(Arc::clone(&heap), None));
         Self {
             index,
-            links: Links::following(&config, Arc::clone(&heap), board, now),
+            links: Links::following(&config, heap, board, now),
             config,
-            heap,
             groups: BTreeMap::new(),
             ended_before: BTreeMap::new(),
             premature: Vec::new(),
@@ -213,7 +211,7 @@ impl Worker {
         let new = || (epoch, Dataflow::new(&self.config.network));
         let (_, dataflow) = self.groups.entry(group).or_insert_with(new);
         dataflow.suit(bandwidths);
-        dataflow.add(number, Box::new(Run::new(tasks, terms, &self.heap)));
+        dataflow.add(number, Box::new(Run::new(tasks, terms)));
         let is_due = |it: &mut Message| (it.group, it.epoch) == (group, epoch_number);
         for message in Vec::from_iter(self.premature.extract_if(.., is_due)) {
             self.handle_message(message);

@@ -8,7 +8,7 @@ use graywire_topology::EndpointId;
 use graywire_transport::Counters;
 use graywire_wire::{Rank, Time};
 
-use super::Demand;
+use super::{Demand, DemandMeter};
 use crate::GroupId;
 use crate::compute::{Finished, Job};
 use crate::group::{Bandwidths, Membership, Terms};
@@ -97,6 +97,7 @@ pub(crate) struct Orders {
     /// One for each worker.
     pub totals: Vec<Totals>,
     pub demand: Demand,
+    pub meter: DemandMeter,
     queue: VecDeque<(usize, Order)>,
 }
 

@@ -373,8 +373,7 @@ fn messages_keep_their_order_when_copies_finish_late_and_time_out_when_they_neve
 fn workers_in_reserve_get_shares_only_once_the_links_have_proved_fast() {
     let reserved = || {
         let mut job = crewed(3, 1);
-        let now = job.now;
-        (0..3).for_each(|rank| job.engine(rank).reserve_workers(now));
+        (0..3).for_each(|rank| job.engine(rank).reserve_workers());
         job
     };
     let needs_workers = |job: &mut Job| {

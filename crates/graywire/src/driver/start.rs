@@ -485,7 +485,7 @@ impl Registration {
             .during("starting a worker's thread")?;
         }
         if network.has_wires {
-            engine.reserve_workers(now());
+            engine.reserve_workers();
         }
         let recorder = Recorder::new(&settings, key, own, &nics);
         let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);

@@ -11,14 +11,16 @@ use std::ops::Range;
 use bytes::Bytes;
 use graywire_engine::{Batching, Outbound};
 use graywire_wire::datagram::{Addressee, ENVELOPE_BYTES, Envelope, MAX_BYTES, PREFIX_BYTES};
-use graywire_wire::frame::path_of;
+use graywire_wire::frame::{MAX_OVERHEAD_BYTES, path_of};
 use graywire_wire::{Key, Time};
 use smallvec::SmallVec;
 
+use super::cargo;
 use super::socket::{DatagramSocket, Outgoing, Sent};
 use super::source_ports::SourcePorts;
 use super::splice::{DatagramParts, Splicer};
 use crate::now;
+use crate::shm::heap::SharedHeap;
 use crate::tuning::SEND_PATIENCE;
 
 /// Enough to share out the cost of a system call, and little enough to stay in cache.
@@ -33,6 +35,11 @@ const OPEN_TRAINS: usize = 32;
 pub struct DatagramPath {
     pub to: SocketAddr,
     pub max_bytes: usize,
+}
+
+/// The payload of a frame that fills a datagram.
+pub fn frame_bytes(datagram_bytes: usize) -> usize {
+    datagram_bytes.saturating_sub(ENVELOPE_BYTES + PREFIX_BYTES + MAX_OVERHEAD_BYTES)
 }
 
 enum Span {
@@ -50,6 +57,8 @@ struct GsoBatch {
     /// The size of every datagram but the last, once there are two.
     segment_bytes: usize,
     last_bytes: usize,
+    /// Whether it ends in a message's cargo, after which no frame may follow.
+    has_cargo: bool,
 }
 
 /// Where a frame goes in a train.
@@ -72,7 +81,8 @@ pub struct Batch {
     datagram_bytes: usize,
     frame_room: usize,
     max_segments: usize,
-    splicer: Option<Splicer>,
+    /// With the only memory that the kernel may go on reading after a send.
+    splicer: Option<(Splicer, SharedHeap)>,
 }
 
 impl Batch {
@@ -93,8 +103,13 @@ impl Batch {
             datagram_bytes,
             frame_room,
             max_segments,
-            splicer: (max_segments > 1).then(|| Splicer::new(frame_room)).flatten(),
+            splicer: None,
         }
+    }
+
+    /// Sends large payloads that lie in `heap` by reference.
+    pub fn splice_from(&mut self, heap: SharedHeap) {
+        self.splicer = (self.max_segments > 1).then(Splicer::new).flatten().zip(Some(heap));
     }
 
     pub fn set_receipt(&mut self, receipt: Option<u16>) {
@@ -116,21 +131,65 @@ impl Batch {
         ports: &SourcePorts,
         mut poll: impl FnMut(&mut [u8]) -> Option<(Option<DatagramPath>, Outbound)>,
     ) -> bool {
-        let mut free = 0..self.arena.len();
-        while free.len() >= PREFIX_BYTES + self.frame_room + ENVELOPE_BYTES {
+        let (mut free, mut cargo_bytes) = (0..self.arena.len(), 0);
+        while free.len() >= cargo_bytes + PREFIX_BYTES + self.frame_room + ENVELOPE_BYTES {
             let (prefix, out) = self.arena[free.start..].split_at_mut(PREFIX_BYTES);
-            let Some((to, frame)) = poll(&mut out[..self.frame_room]) else {
+            let Some((to, mut frame)) = poll(&mut out[..self.frame_room]) else {
                 return false;
             };
             let from = ports.index_of(path_of(out));
             prefix.copy_from_slice(&(frame.length as u16).to_le_bytes());
             let span = free.start..free.start + PREFIX_BYTES + frame.length;
             free.start = span.end;
-            if let Some(to) = to {
-                self.place(from, to, &span, &mut free).append_frame(span, frame);
+            cargo_bytes += frame.whole_bytes() - frame.length;
+            match (to, frame.cargo.take()) {
+                (Some(to), None) => {
+                    self.place(from, to, &span, &mut free).append_frame(span, frame)
+                }
+                (Some(to), Some(cargo)) => self.place_cargo((from, to.to), span, cargo, &mut free),
+                (None, _) => {}
             }
         }
         true
+    }
+
+    /// Adds the `head` at this place in the arena, and its `cargo` in as few messages as can be.
+    fn place_cargo(
+        &mut self,
+        (from, to): (usize, SocketAddr),
+        head: Range<usize>,
+        mut cargo: Bytes,
+        free: &mut Range<usize>,
+    ) {
+        // A full frame's datagram is larger, so a path that carries those carries these.
+        let segment_bytes = frame_bytes(self.datagram_bytes) + ENVELOPE_BYTES;
+        let most_bytes = self.max_segments.min((MAX_BYTES - 20) / segment_bytes) * segment_bytes;
+        // Small frames that were just written, such as acknowledgements, ride in front.
+        let shares = |it: &mut GsoBatch| {
+            (it.from, it.to, it.datagrams, it.has_cargo) == (from, to, 1, false)
+                && cargo::start_after(it.bytes + head.len()) <= segment_bytes
+        };
+        let mut train = self.trains.pop_if(shares).unwrap_or_else(|| GsoBatch::new(from, to));
+        if train.datagrams == 0 {
+            train.append(self.write_envelope(free));
+        }
+        train.append(head);
+        train.refer(Bytes::from_static(&[0; 64][..cargo::start_after(train.bytes) - train.bytes]));
+        while !cargo.is_empty() {
+            let bytes = Splicer::most_bytes(&cargo, false).min(most_bytes - train.bytes);
+            train.refer(cargo.split_to(bytes));
+            (train.datagrams, train.has_cargo) = (train.bytes.div_ceil(segment_bytes), true);
+            train.segment_bytes = if train.datagrams > 1 { segment_bytes } else { 0 };
+            self.trains.push(std::mem::replace(&mut train, GsoBatch::new(from, to)));
+        }
+    }
+
+    fn write_envelope(&mut self, free: &mut Range<usize>) -> Range<usize> {
+        free.end -= ENVELOPE_BYTES;
+        let place = free.end..free.end + ENVELOPE_BYTES;
+        let sealed = self.seal.map(|(key, to)| self.envelope.sealed(&key, to));
+        self.arena[place.clone()].copy_from_slice(&sealed.unwrap_or(self.envelope).to_bytes());
+        place
     }
 
     /// A train whose last datagram has room for the frame at this place in the arena.
@@ -152,24 +211,12 @@ impl Batch {
             Some((index, self.fit(train, frame.len(), max_bytes, batching)?))
         });
         let (index, fit) = found.unwrap_or_else(|| {
-            self.trains.push(GsoBatch {
-                to,
-                from,
-                spans: SmallVec::new(),
-                bytes: 0,
-                datagrams: 0,
-                segment_bytes: 0,
-                last_bytes: 0,
-            });
+            self.trains.push(GsoBatch::new(from, to));
             (self.trains.len() - 1, Fit::NewDatagram)
         });
+        let envelope = matches!(fit, Fit::NewDatagram).then(|| self.write_envelope(free));
         let train = &mut self.trains[index];
-        if let Fit::NewDatagram = fit {
-            free.end -= ENVELOPE_BYTES;
-            let envelope = free.end..free.end + ENVELOPE_BYTES;
-            let sealed = self.seal.map(|(key, to)| self.envelope.sealed(&key, to));
-            self.arena[envelope.clone()]
-                .copy_from_slice(&sealed.unwrap_or(self.envelope).to_bytes());
+        if let Some(envelope) = envelope {
             train.segment_bytes = std::mem::take(&mut train.last_bytes);
             train.datagrams += 1;
             train.append(envelope);
@@ -187,6 +234,7 @@ impl Batch {
     ) -> Option<Fit> {
         // A probe that is too large for the path must take nothing with it.
         if batching == Batching::OwnMessage
+            || train.has_cargo
             || train.last_bytes > max_bytes
             || train.bytes + ENVELOPE_BYTES + bytes > MAX_BYTES - 20
             || train.spans.len() >= MAX_SPANS
@@ -235,26 +283,37 @@ impl Batch {
 
     /// `None` if the next train must be copied after all.
     fn splice_next(&mut self, socket: &DatagramSocket) -> Option<Sent> {
-        let (splicer, train) = (self.splicer.as_mut()?, &self.trains[self.sent]);
-        if !train.is_for_splicing() {
-            return None;
-        }
-        let slices: SmallVec<[_; 8]> = train.slices(&self.arena).map(IoSlice::new).collect();
-        let [head @ .., payload, trailer] = &slices[..] else { return None };
-        let trailer = (**trailer).try_into().ok()?;
-        let sent = splicer.send(socket, train.to, DatagramParts { head, payload, trailer });
+        let train = Some(&self.trains[self.sent]).filter(|it| self.is_for_splicing(it))?;
+        let mut slices: SmallVec<[_; 8]> = train.slices(&self.arena).map(IoSlice::new).collect();
+        let (trailer, segment_bytes) = match train.has_cargo {
+            true => (None, train.segment_bytes),
+            false => (Some((*slices.pop()?).try_into().ok()?), 0),
+        };
+        let segment_bytes = if segment_bytes > 0 { segment_bytes } else { train.bytes };
+        let (payload, head) = slices.split_last()?;
+        let parts = DatagramParts { head, payload, trailer, segment_bytes };
+        let sent = self.splicer.as_mut()?.0.send(socket, train.to, parts);
         if sent.is_none() {
             self.splicer = None;
         }
         sent
     }
 
+    fn is_for_splicing(&self, train: &GsoBatch) -> bool {
+        let payload = match &train.spans[..] {
+            [.., Span::Payload(cargo)] => cargo,
+            [.., Span::Payload(payload), Span::Arena(_)] if train.datagrams == 1 => payload,
+            _ => return false,
+        };
+        Splicer::suits(payload, !train.has_cargo)
+            && self.splicer.as_ref().is_some_and(|it| it.1.mapping().offset_of(payload).is_some())
+    }
+
     /// Sends the next train, and all that follow it until one that is for splicing or from another port.
     fn copy_next(&self, socket: &DatagramSocket) -> Sent {
         let (next, later) = self.trains[self.sent..].split_at(1);
-        let is_copied = |train: &&GsoBatch| {
-            train.from == next[0].from && (self.splicer.is_none() || !train.is_for_splicing())
-        };
+        let is_copied =
+            |train: &&GsoBatch| train.from == next[0].from && !self.is_for_splicing(train);
         socket.send(next.iter().chain(later.iter().take_while(is_copied)).map(|train| Outgoing {
             to: train.to,
             spans: train.slices(&self.arena),
@@ -264,20 +323,24 @@ impl Batch {
 }
 
 impl GsoBatch {
+    fn new(from: usize, to: SocketAddr) -> Self {
+        let (spans, bytes, datagrams, segment_bytes, last_bytes, has_cargo) = Default::default();
+        Self { to, from, spans, bytes, datagrams, segment_bytes, last_bytes, has_cargo }
+    }
+
     /// `span` is the frame's place in the arena, with its prefix.
     fn append_frame(&mut self, span: Range<usize>, frame: Outbound) {
         let (hole, start) = (frame.hole(), span.start + PREFIX_BYTES);
         let Some(payload) = frame.payload else { return self.append(span) };
         self.append(span.start..start + hole.start);
-        self.bytes += payload.len();
-        self.last_bytes += payload.len();
-        self.spans.push(Span::Payload(payload));
+        self.refer(payload);
         self.append(start + hole.end..span.end);
     }
 
-    fn is_for_splicing(&self) -> bool {
-        let [.., Span::Payload(payload), Span::Arena(_)] = &self.spans[..] else { return false };
-        self.datagrams == 1 && Splicer::suits(payload)
+    fn refer(&mut self, payload: Bytes) {
+        self.bytes += payload.len();
+        self.last_bytes += payload.len();
+        self.spans.push(Span::Payload(payload));
     }
 
     fn slices<'a>(&'a self, arena: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
@@ -316,7 +379,7 @@ mod tests {
                 let (&(port, length), number) = source.next()?;
                 out[..length].fill(number);
                 let payload = (number % 2 == 0 && length > 20).then(|| vec![number; length - 20].into());
-                let frame = Outbound { to: 0, length, payload };
+                let frame = Outbound { to: 0, length, payload, cargo: None };
                 out[frame.hole()].fill(!number);
                 Some((Some(DatagramPath { to: ([127, 0, 0, 1], port).into(), max_bytes: usize::MAX }), frame))
             });

@@ -6,6 +6,7 @@
 
 mod allowance;
 mod batch;
+mod cargo;
 pub mod interface;
 mod ofi;
 pub mod rdma;
@@ -20,12 +21,13 @@ use std::net::SocketAddr;
 
 use graywire_engine::{EndpointId, Engine, FrameCarrier, Outbound, Worker};
 use graywire_wire::datagram::{self, Addressee, CarrierStalls, Envelope, Gaps};
-use graywire_wire::frame::{KEEPALIVE_BYTES, MAX_OVERHEAD_BYTES};
+use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Key, Rank, Time};
 
 use crate::now;
 use crate::shm::heap::SharedHeap;
 use allowance::ReadAllowance;
+pub use batch::frame_bytes;
 use batch::{Batch, DatagramPath};
 use send_time::SendTimer;
 use socket::{DatagramSocket, RecvBatch};
@@ -95,12 +97,6 @@ pub fn datagram_bytes(mtu: usize, address: SocketAddr) -> usize {
     mtu.min(u16::MAX.into()).saturating_sub(headers)
 }
 
-/// The payload of a frame that fills a datagram.
-pub fn frame_bytes(datagram_bytes: usize) -> usize {
-    datagram_bytes
-        .saturating_sub(datagram::ENVELOPE_BYTES + datagram::PREFIX_BYTES + MAX_OVERHEAD_BYTES)
-}
-
 impl UdpNic {
     fn new(
         socket: DatagramSocket,
@@ -113,15 +109,17 @@ impl UdpNic {
             Destination::Direct(_) => (wiring.endpoint, socket.max_segments(), None),
         };
         socket.date_arrivals();
-        let envelope = Envelope { link, boot: wiring.incarnation, ..Envelope::default() };
+        let envelope =
+            Envelope { link, boot: wiring.incarnation, tag: cargo::MARK, ..Envelope::default() };
         let frame_room = wiring.frame_bytes + MAX_OVERHEAD_BYTES;
         let mut batch = Batch::new(envelope, wiring.datagram_bytes, frame_room, segments);
+        batch.splice_from(heap.clone());
         batch.seal = leaf.map(|leaf| (wiring.key, Addressee::Leaf(leaf)));
         Self {
             batch,
             socket,
             source_ports: SourcePorts::default(),
-            recv_batch: RecvBatch::new(heap, wiring.frame_bytes),
+            recv_batch: RecvBatch::new(heap),
             cable: Cable {
                 key: wiring.key,
                 rank: wiring.endpoint,
@@ -165,7 +163,7 @@ impl UdpNic {
                         }
                         let is_by_this_nic = self.socket.leaves_by(arrival.interface);
                         carrier.handle_arrival(arrival.at.unwrap_or(time), is_by_this_nic);
-                        arrival.datagrams().for_each(|datagram| from_peer(carrier, time, datagram));
+                        arrival.parts(|part| part.give_to(carrier, time));
                     }
                 }
             });
@@ -198,7 +196,7 @@ impl UdpNic {
             more = self.batch.fill(&self.source_ports, |out| {
                 let frame =
                     (bytes < most_bytes).then(|| engine.poll_outbound(now, index, out))??;
-                bytes += frame.length;
+                bytes += frame.whole_bytes();
                 let payload_bytes = engine.carrier(index).path_frame_bytes(frame.to);
                 let path = route.address_of(frame.to).map(|to| DatagramPath {
                     to,
@@ -266,21 +264,6 @@ impl Cable {
             carrier.handle_carrier(now, self.carrier);
         }
         frames.for_each(|frame| carrier.handle_frame(now, frame));
-    }
-}
-
-/// Anyone can forge an envelope, so nothing in one is believed. Nor is anything after a frame that is invalid, of which
-/// one datagram could hold thousands.
-fn from_peer(carrier: &mut FrameCarrier, now: Time, datagram: &[u8]) {
-    let mut frames = Envelope::open(datagram).into_iter().flat_map(|(_, frames)| frames).peekable();
-    if frames.peek().is_none() {
-        // So that it is counted as invalid.
-        carrier.handle_frame(now, &[]);
-    }
-    let invalid = carrier.frames_invalid;
-    while let Some(frame) = frames.next_if(|_| carrier.frames_invalid == invalid) {
-        // Only a switch sends a frame with no header.
-        carrier.handle_frame(now, if frame.len() < KEEPALIVE_BYTES { &[] } else { frame });
     }
 }
 

@@ -7,8 +7,9 @@ use graywire_wire::datagram::{Envelope, PREFIX_BYTES};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use rustc_hash::FxHashMap;
 
+use super::cargo::from_peer;
 use super::socket::LEAST_KEPT_BYTES;
-use super::{Carriers, Destination, NicConfig, ReadAllowance, from_peer};
+use super::{Carriers, Destination, NicConfig, ReadAllowance};
 use crate::now;
 use crate::shm::heap::SharedHeap;
 

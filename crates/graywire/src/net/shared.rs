@@ -11,8 +11,9 @@ use graywire_wire::datagram::Envelope;
 use graywire_wire::{Key, Time};
 
 use super::allowance::ReadAllowance;
+use super::cargo::Part;
 use super::socket::DatagramSocket;
-use super::{Carriers, Destination, NicConfig, UdpNic, frame_bytes, from_peer};
+use super::{Carriers, Destination, NicConfig, UdpNic, frame_bytes};
 use crate::now;
 use crate::shm::heap::SharedHeap;
 
@@ -26,11 +27,11 @@ pub struct FarEnd {
     pub datagram_bytes: usize,
 }
 
-/// A datagram that has been read.
+/// Frames or cargo that have been read.
 pub struct Arrival<'a> {
     /// The session that it claims to be for.
     pub number: u32,
-    datagram: &'a [u8],
+    part: Part<'a>,
     arrived_at: Time,
     read_at: Time,
 }
@@ -67,11 +68,13 @@ impl SharedSockets {
             let (is_drained, read_at) = (socket.receive(recv_batch), now());
             recv_batch.drain(|run| {
                 let arrived_at = run.at.unwrap_or(read_at);
-                for datagram in run.datagrams() {
-                    if let Some((Envelope { boot: number, .. }, _)) = Envelope::open(datagram) {
-                        take(Arrival { number, datagram, arrived_at, read_at });
-                    }
-                }
+                run.parts(|part| {
+                    let number = match part {
+                        Part::Frames(datagram) => Envelope::open(datagram).map(|it| it.0.boot),
+                        Part::Cargo(number, ..) => Some(number),
+                    };
+                    number.inspect(|&number| take(Arrival { number, part, arrived_at, read_at }));
+                });
             });
             if is_drained || !allowance.lasts(began, read_at) {
                 break;
@@ -97,7 +100,7 @@ impl Arrival<'_> {
     pub fn give_to(self, carrier: &mut FrameCarrier) {
         // Only a prober asks by which NIC a datagram came, and sessions have none.
         carrier.handle_arrival(self.arrived_at, true);
-        from_peer(carrier, self.read_at, self.datagram);
+        self.part.give_to(carrier, self.read_at);
     }
 }
 

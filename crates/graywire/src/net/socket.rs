@@ -21,6 +21,7 @@ use nix::sys::socket::{
 };
 use parking_lot::Mutex;
 
+use super::cargo::{LatestTrains, Part, SKEW_BYTES};
 use crate::fork::Unshared;
 use crate::now;
 use crate::shm::heap::SharedHeap;
@@ -29,9 +30,6 @@ use crate::shm::heap::SharedHeap;
 const BUFFER_BYTES: usize = 8 << 20;
 const RECV_BATCH_SLOTS: usize = 4;
 const SLOT_BYTES: usize = 1 << 16;
-/// Where in its slot a datagram begins. That puts the payload of a message's first frame at the
-/// start of a cache line, and just leaves room for the largest datagram.
-const SKEW_BYTES: usize = 25;
 /// An arrival this large fills enough of its slot to be worth keeping there.
 pub(super) const LEAST_KEPT_BYTES: usize = SLOT_BYTES / 4 * 3;
 
@@ -68,16 +66,16 @@ pub enum Sent {
     CannotSegment,
 }
 
-/// Room for one call's arrivals. It is in the heap, so that a message of one frame need not be copied.
+/// Room for one call's arrivals. It is in the heap, so that a message of one packet need not be copied.
 pub struct RecvBatch {
     heap: SharedHeap,
-    has_large_frames: bool,
+    trains: LatestTrains,
     slots: [Box<dyn Block>; RECV_BATCH_SLOTS],
     arrived: Vec<Details>,
 }
 
 struct Details {
-    from: Option<SockaddrStorage>,
+    from: Option<SocketAddr>,
     bytes: usize,
     segment_bytes: usize,
     overflows: Option<u32>,
@@ -87,7 +85,8 @@ struct Details {
 
 /// Datagrams that came from one sender together.
 pub struct ReceivedRun<'a> {
-    from: Option<&'a SockaddrStorage>,
+    from: Option<SocketAddr>,
+    trains: &'a mut LatestTrains,
     bytes: &'a [u8],
     segment_bytes: usize,
     /// How many arrivals have found the socket full, ever.
@@ -388,8 +387,9 @@ unsafe fn details(header: &libc::mmsghdr, (date, now): (SystemTime, Time)) -> De
     // SAFETY: the kernel's lengths are true, and each kind of control message holds what is read.
     unsafe {
         let from = SockaddrStorage::from_raw(header.msg_name.cast(), Some(header.msg_namelen));
+        let v4 = from.and_then(|it| Some(SocketAddr::from(*it.as_sockaddr_in()?)));
         let mut details = Details {
-            from,
+            from: v4.or_else(|| Some((*from?.as_sockaddr_in6()?).into())),
             bytes,
             segment_bytes: bytes,
             overflows: None,
@@ -422,9 +422,9 @@ unsafe fn details(header: &libc::mmsghdr, (date, now): (SystemTime, Time)) -> De
 }
 
 impl RecvBatch {
-    pub fn new(heap: SharedHeap, frame_bytes: usize) -> Self {
+    pub fn new(heap: SharedHeap) -> Self {
         let slots = std::array::from_fn(|_| heap.allocate(SLOT_BYTES));
-        Self { heap, has_large_frames: frame_bytes >= LEAST_KEPT_BYTES, slots, arrived: Vec::new() }
+        Self { heap, trains: LatestTrains::default(), slots, arrived: Vec::new() }
     }
 
     /// Shows `take` each arrival. A large one's slot is up for adoption meanwhile, and is replaced.
@@ -434,7 +434,8 @@ impl RecvBatch {
             let mut take = |slot: &[u8]| {
                 let bytes = &slot[SKEW_BYTES..][..bytes];
                 take(ReceivedRun {
-                    from: from.as_ref(),
+                    from,
+                    trains: &mut self.trains,
                     bytes,
                     segment_bytes,
                     overflows,
@@ -442,7 +443,7 @@ impl RecvBatch {
                     interface,
                 });
             };
-            if !self.has_large_frames || segment_bytes < LEAST_KEPT_BYTES {
+            if bytes < LEAST_KEPT_BYTES {
                 take((**slot).as_mut());
             } else {
                 let full = std::mem::replace(slot, Box::new(Vec::new())).freeze(SLOT_BYTES);
@@ -453,9 +454,14 @@ impl RecvBatch {
     }
 }
 
-impl ReceivedRun<'_> {
+impl<'a> ReceivedRun<'a> {
+    /// Shows `take` the frames and the cargo that a peer has sent, in order.
+    pub fn parts(self, take: impl FnMut(Part<'a>)) {
+        self.trains.split(self.from, (self.bytes, self.segment_bytes.max(1)), take);
+    }
+
     pub fn is_from(&self, address: SocketAddr) -> bool {
-        self.from == Some(&address.into())
+        self.from == Some(address)
     }
 
     pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
@@ -473,7 +479,7 @@ mod tests {
     fn an_arrival_says_whether_it_came_by_the_sockets_own_interface() {
         let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
         socket.date_arrivals();
-        let mut recv_batch = RecvBatch::new(SharedHeap::create(1).unwrap().0, 1400);
+        let mut recv_batch = RecvBatch::new(SharedHeap::create(1).unwrap().0);
         for interface in [None, Some("lo")] {
             socket.leave_by(interface);
             socket.udp.send_to(&[0], socket.address().unwrap()).unwrap();

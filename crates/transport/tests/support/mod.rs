@@ -46,11 +46,8 @@ impl Peer {
         self.config.incarnation += 1;
         self.endpoint = Self::new(self.config).endpoint;
     }
-}
 
-impl Host for Peer {
-    fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
-        self.endpoint.handle_frame(now, frame);
+    pub fn take_events(&mut self) {
         while let Some(event) = self.endpoint.poll_event() {
             match event {
                 TransportEvent::Delivered(token) => assert!(self.delivered.insert(token)),
@@ -63,6 +60,13 @@ impl Host for Peer {
                 }
             }
         }
+    }
+}
+
+impl Host for Peer {
+    fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
+        self.endpoint.handle_frame(now, frame);
+        self.take_events();
     }
 
     fn poll_frame(&mut self, now: Time, spare: bool, out: &mut [u8]) -> Option<(Rank, usize)> {

@@ -143,20 +143,14 @@ impl Executor {
         });
         self.offer(number, (lease.as_ref(), device.as_deref()), &mut tasks, context);
         let owners = MOST_OWNERS.min(layout.servers() as usize);
-        // Local peers share one copy of a result, which each would multiply by compacting it.
-        let is_alone = layout.members_of(layout.server_of(*me)).len() == 1;
         let terms = Terms {
             signature: pending.digest.signature,
             reduction: call.reduction(context.membership),
             input: has_input.then(|| buffers.claim().clone()),
             is_small: scale.grow(input_bytes.max(output_bytes)) < owners * SMALL_CALL_BYTES,
-            is_compacted: is_alone
-                && device.is_none()
-                && resources.options.processor_bound
-                && ResultBuffer::is_worth_compacting(output_bytes),
             device,
         };
-        let mut run = Box::new(Run::new(tasks, terms, &resources.heap));
+        let mut run = Box::new(Run::new(tasks, terms));
         if lent.is_some() {
             run.results = ResultBuffer::gathered_in(resources.heap.allocate(output_bytes));
         }

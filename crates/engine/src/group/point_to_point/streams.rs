@@ -115,7 +115,7 @@ impl Streams {
             // What a neighbour had posted must be read before its exit, which only the engine sees to.
             let workers = match context.effects.orders.demand {
                 _ if context.membership.is_local(peer) => 0,
-                Demand::Unproven(..) => 0,
+                Demand::Unproven => 0,
                 Demand::Presumed | Demand::Proven => context.effects.orders.workers(),
             };
             let stream = self.streams.get_mut(&peer);
