@@ -14,6 +14,7 @@
 //! - A `Meter` turns one kind of count into samples for the `Score` that the emulated switch uses too.
 //! - A [`Message`] is what agents say to each other, under a key that they share.
 //! - [`run`] drives the ports on Linux, and [`submit`] gives a running agent another system's verdict.
+//! - For switches that run no agent, it drives `graywire_gnmi`, and tells their hosts' agents the verdicts.
 
 mod daemon;
 mod hook;
@@ -26,15 +27,20 @@ mod silences;
 mod standing;
 mod submission;
 mod subscribers;
+mod switch_word;
+mod switches;
 mod watched;
 
 pub use daemon::{Config, DEFAULT_PORT, run};
 pub use linux::colours::MAX_PORTS;
 #[doc(hidden)]
 pub use linux::netlink::exercise as exercise_netlink;
-pub use message::{Address, Card, Counts, Message, Query, Report, Response, Submission, read_key};
+pub use message::{
+    Account, Address, Card, Counts, Inquiry, Message, Query, Report, Response, Submission, read_key,
+};
 pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, TICK};
-pub use submission::submit;
+pub use submission::{resolve, submit};
+pub use switches::SwitchesConfig;
 pub use watched::STATE_BYTES;
 
 /// Writes one line to standard error, in one write, and does not mind a reader that has gone.

@@ -10,7 +10,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::time::Duration;
 
+use graywire_gnmi::{Ground, HostCounts};
 use graywire_wire::{Key, LinkFault};
 use serde::{Deserialize, Serialize};
 
@@ -113,6 +115,45 @@ pub enum Message {
     Report(Report),
     /// The `ticket` with which the port `to` is to report again. Each is good for one report.
     ReportTicket { to: Address, ticket: u64 },
+    /// Sent by UDP, by an agent that watches a switch, to a host under that switch.
+    Inquiry(Inquiry),
+    /// The answer, if the host watches the interface.
+    Account(Account),
+}
+
+/// Asks for a NIC's counts, and tells what its switch's counters have shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// Who asks. It is random, so it does not outlive that agent.
+    pub watcher: u64,
+    /// The asker's own number for the port, and its clock. An account counts only if that is later
+    /// than the last one's.
+    pub echo: (usize, Duration),
+    /// From the last account. With any other, it is answered but not believed.
+    pub ticket: u64,
+    /// The NIC's name, MAC address or IP address.
+    pub interface: String,
+    /// The switch's name.
+    pub switch: String,
+    /// Its port's.
+    pub port: String,
+    /// `Up` is the direction in which the NIC sends.
+    pub verdict: Option<(LinkFault, Ground)>,
+}
+
+/// The answer to an [`Inquiry`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Account {
+    /// As in the inquiry.
+    pub watcher: u64,
+    /// Likewise.
+    pub echo: (usize, Duration),
+    /// For the next inquiry.
+    pub ticket: u64,
+    /// The NIC's name.
+    pub interface: String,
+    /// Read after the inquiry arrived.
+    pub counts: Option<HostCounts>,
 }
 
 /// Tells whichever agent now watches the far end of a link that the link is silent.
@@ -162,7 +203,7 @@ pub fn read_key(path: &Path) -> io::Result<Key> {
 /// A verdict on one link. It replaces any earlier submission for that link, and none of the agent's own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Submission {
-    /// The name of an interface that the agent watches, or one of its IP addresses.
+    /// The name of an interface that the agent watches, its MAC address, or one of its IP addresses.
     pub interface: String,
     /// What is wrong, or `None` to withdraw the last. `Up` is the direction in which that interface sends.
     /// It lapses after `hold_ms`, so a submitter that dies cannot keep a link out.

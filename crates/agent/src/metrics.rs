@@ -38,8 +38,12 @@ const COUNTS: [&str; 4] = ["probes", "colours", "counters", "nic-errors"];
 /// Scrapes wait here for the detector's thread, which answers each with the text.
 pub type Scrapes = mpsc::Receiver<mpsc::Sender<String>>;
 
-/// Anyone may have taken the port, so it waits for that to be free.
-pub fn serve(address: SocketAddr) -> io::Result<Scrapes> {
+/// Anyone may have taken the port, so it waits for that to be free. `more` gives the metrics
+/// that another thread keeps.
+pub fn serve(
+    address: SocketAddr,
+    more: impl Fn() -> String + Send + 'static,
+) -> io::Result<Scrapes> {
     let mut listener = match TcpListener::bind(address) {
         Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
             log(format_args!("no metrics until {address} is free"));
@@ -59,32 +63,45 @@ pub fn serve(address: SocketAddr) -> io::Result<Scrapes> {
         graywire_exporter::serve(&listener, || {
             let (answer, text) = mpsc::channel();
             let _ = scrapes.send(answer);
-            text.recv().unwrap_or_default()
+            text.recv().unwrap_or_default() + more().as_str()
         })
     };
     std::thread::Builder::new().name("metrics".into()).spawn(serve)?;
     Ok(waiting)
 }
 
-pub fn expose(ports: &[Watched], subscribers: usize) -> String {
-    let mut text = String::new();
-    let mut family = |name: &str, help: &str, samples: &mut dyn Iterator<Item = (String, f64)>| {
+/// The text of a scrape.
+#[derive(Default)]
+pub struct Exposition(pub String);
+
+impl Exposition {
+    /// Each sample has its labels, with no braces.
+    pub fn family(&mut self, name: &str, help: &str, samples: impl Iterator<Item = (String, f64)>) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
         let name = format!("graywire_agent_{name}");
-        let _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}");
-        samples.for_each(|(labels, value)| _ = writeln!(text, "{name}{labels} {value}"));
-    };
-    let label = |it: &Watched| {
-        format!("interface=\"{}\"", it.interface.name.replace('\\', "\\\\").replace('"', "\\\""))
-    };
+        let _ = writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}");
+        for (labels, value) in samples {
+            let labels = if labels.is_empty() { labels } else { format!("{{{labels}}}") };
+            let _ = writeln!(self.0, "{name}{labels} {value}");
+        }
+    }
+}
+
+pub fn label(name: &str, value: &str) -> String {
+    format!("{name}=\"{}\"", value.replace('\\', "\\\\").replace('"', "\\\""))
+}
+
+pub fn expose(ports: &[Watched], subscribers: usize) -> String {
+    let mut text = Exposition::default();
+    let label = |it: &Watched| label("interface", &it.interface.name);
     for (name, help, value) in [
         ("state_bytes", "The detector's state, were there 128 ports.", STATE_BYTES),
         ("subscribers", "Programs, such as ranks, that are told of verdicts.", subscribers),
     ] {
-        family(name, help, &mut std::iter::once((String::new(), value as f64)));
+        text.family(name, help, std::iter::once((String::new(), value as f64)));
     }
     for (name, help, value) in OF_PORTS {
-        family(name, help, &mut ports.iter().map(|it| (format!("{{{}}}", label(it)), value(it))));
+        text.family(name, help, ports.iter().map(|it| (label(it), value(it))));
     }
     for (which, name, help) in [
         (0, "frames_total", "Frames sent, by each count; for nic-errors, frames received."),
@@ -95,11 +112,11 @@ pub fn expose(ports: &[Watched], subscribers: usize) -> String {
             "Frames that arrived after all, or that only the receiver counted.",
         ),
     ] {
-        let mut samples = ports.iter().flat_map(|it| {
-            let labels = move |count| format!("{{{},count=\"{count}\"}}", label(it));
+        let samples = ports.iter().flat_map(|it| {
+            let labels = move |count| format!("{},count=\"{count}\"", label(it));
             COUNTS.into_iter().map(labels).zip(it.totals.counted.map(|pair| pair[which] as f64))
         });
-        family(name, help, &mut samples);
+        text.family(name, help, samples);
     }
-    text
+    text.0
 }

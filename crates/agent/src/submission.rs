@@ -4,14 +4,14 @@
 //! one that is recorded cannot be used again, and no clocks need agree.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::time::{Duration, Instant};
 
 use graywire_wire::Key;
 
-use crate::Message;
 use crate::message::MAX_BYTES;
 use crate::message::Submission;
+use crate::{DEFAULT_PORT, Message};
 
 const RETRY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -47,6 +47,14 @@ pub fn submit(addresses: &[SocketAddr], key: Key, submission: &Submission) -> io
         }
     }
     Err(failure)
+}
+
+/// The addresses of the agent on `host`, which may have a port.
+pub fn resolve(host: &str) -> io::Result<Vec<SocketAddr>> {
+    match host.contains(':') && host.parse::<IpAddr>().is_err() {
+        true => host.to_socket_addrs().map(Vec::from_iter),
+        false => (host, DEFAULT_PORT).to_socket_addrs().map(Vec::from_iter),
+    }
 }
 
 fn exchange(to: SocketAddr, key: Key, nonce: u64, it: &Submission) -> io::Result<Option<String>> {

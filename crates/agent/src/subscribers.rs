@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use graywire_wire::{AGENT_SOCKET, LinkFault};
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use nix::unistd::geteuid;
+use serde::Serialize;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::{fresh, log};
@@ -32,8 +33,18 @@ pub struct Subscribers {
     /// Each with its user, the oldest first.
     sockets: Vec<(Socket, u32)>,
     has_evicted: bool,
-    faulty: BTreeMap<String, LinkFault>,
+    faulty: BTreeMap<String, Entry>,
     told_at: Instant,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    #[serde(flatten)]
+    fault: LinkFault,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    switch: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    port: Option<String>,
 }
 
 fn address(name: &str) -> io::Result<SockAddr> {
@@ -86,9 +97,15 @@ impl Subscribers {
         self.sockets.len()
     }
 
-    pub fn set(&mut self, interface: &str, fault: Option<LinkFault>) {
+    pub fn set(
+        &mut self,
+        interface: &str,
+        fault: Option<LinkFault>,
+        far_end: Option<(String, String)>,
+    ) {
+        let (switch, port) = far_end.unzip();
         match fault {
-            Some(fault) => self.faulty.insert(interface.into(), fault),
+            Some(fault) => self.faulty.insert(interface.into(), Entry { fault, switch, port }),
             None => self.faulty.remove(interface),
         };
         self.tell();

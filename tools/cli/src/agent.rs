@@ -1,13 +1,14 @@
 //! `graywire agent`, and `graywire agent submit`.
 
 use std::io::ErrorKind;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand, ValueEnum};
 use graywire_agent::{Config, DEFAULT_PORT, Submission};
 use graywire_wire::{Direction, Key, LinkFault, Symptom};
 
+use crate::gnmi::Gnmi;
 use crate::{Failure, say};
 
 #[derive(Args)]
@@ -43,6 +44,8 @@ pub struct Agent {
     /// Where to remember which links are dead
     #[arg(long, value_name = "DIRECTORY", default_value = "/run/graywire-agent")]
     state: PathBuf,
+    #[command(flatten)]
+    gnmi: Box<Gnmi>,
 }
 
 #[derive(Args)]
@@ -68,7 +71,7 @@ enum Command {
 
 #[derive(Args)]
 struct Submit {
-    /// An interface that the agent watches, by its name or one of its IP addresses
+    /// An interface that the agent watches, by its name, its MAC address or one of its IP addresses
     interface: String,
     /// The share of frames that its link loses, as in 0.005; 1 if it is dead
     #[arg(long, value_name = "SHARE", required_unless_present = "clear", value_parser = share)]
@@ -118,9 +121,15 @@ impl Agent {
             metrics,
             hook,
             state,
+            gnmi,
         } = self;
         if let Some(Command::Submit(submit)) = command {
             return submit.execute();
+        }
+        let switches = gnmi.config()?;
+        if let Some(switches) = switches.as_ref().filter(|_| gnmi.gnmi_check) {
+            say(format_args!("{}", switches.settings.to_string().trim_end()));
+            return Ok(0);
         }
         let (key, colours) = (secret.read()?, counting == Counting::Colours);
         let probes_per_s = probe_rate;
@@ -133,6 +142,7 @@ impl Agent {
             metrics,
             hook,
             state,
+            switches,
         })?;
         Ok(0)
     }
@@ -142,10 +152,7 @@ impl Submit {
     fn execute(self) -> Result<u8, Failure> {
         let mut addresses = Vec::new();
         for host in &self.to {
-            let found = match host.contains(':') && host.parse::<IpAddr>().is_err() {
-                true => host.to_socket_addrs(),
-                false => (host.as_str(), DEFAULT_PORT).to_socket_addrs(),
-            };
+            let found = graywire_agent::resolve(host);
             addresses
                 .extend(found.map_err(|error| Failure::input(format!("--to {host}: {error}")))?);
         }

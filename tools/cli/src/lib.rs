@@ -11,6 +11,7 @@ mod demo;
 mod doctor;
 mod failure;
 mod fault;
+mod gnmi;
 mod operate;
 mod options;
 mod print;

@@ -1,5 +1,6 @@
 //! The agent's one loop: it waits for a message or the next tick, and gives either to the ports.
 
+mod outsiders;
 mod reports;
 mod roster;
 
@@ -9,7 +10,7 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use graywire_wire::Key;
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -30,8 +31,10 @@ use crate::silences::Silences;
 use crate::standing::Standing;
 use crate::subscribers::Subscribers;
 use crate::watched::STATE_BYTES;
-use crate::watched::{Machine, Watched};
-use crate::{Card, Colouring, Device, Message, PortConfig, Submission, TICK, fresh, log};
+use crate::watched::{Machine, Watched, log_fields};
+use crate::{
+    Card, Colouring, Device, Message, PortConfig, SwitchesConfig, TICK, fresh, log, switches,
+};
 
 const _: () = assert!(STATE_BYTES <= 32_256);
 /// The UDP port that agents listen on unless they are told otherwise.
@@ -64,6 +67,8 @@ pub struct Config {
     pub hook: Option<PathBuf>,
     /// A directory for the verdicts that must outlast it.
     pub state: PathBuf,
+    /// Switches to watch by gNMI.
+    pub switches: Option<SwitchesConfig>,
 }
 
 struct Daemon {
@@ -167,10 +172,15 @@ impl Daemon {
             };
             loaded.inspect_err(say).ok()
         });
-        let serve =
-            |address| metrics::serve(address).map_err(during(format!("listening on {address}")));
+        let port_config = PortConfig::new(config.probes_per_s);
+        let watch = |it| switches::start(it, config.key, &port_config);
+        let switches = config.switches.clone().map(watch).transpose()?;
+        let more = move || switches.as_ref().map(|it| it.scrape()).unwrap_or_default();
+        let serve = |address| {
+            metrics::serve(address, more).map_err(during(format!("listening on {address}")))
+        };
         let mut daemon = Self {
-            port_config: PortConfig::new(config.probes_per_s),
+            port_config,
             id: fresh()? as u32,
             card: Card::default(),
             silences: Silences::open(config.state.join("silent"), namespace_cookie(&udp))?,
@@ -212,6 +222,7 @@ impl Daemon {
             if let Some(watched) = find(&mut self.ports, it.index) {
                 watched.port.handle_nic_errors(it.frames, it.corrupt);
                 watched.totals.count(3, it.frames, it.corrupt);
+                watched.handles.nic_counts_all = it.is_all;
             }
         }
         self.renew_colours();
@@ -332,6 +343,10 @@ impl Daemon {
                 Some(Message::Submit { nonce, .. }) => {
                     Message::Ticket { nonce, ticket: self.ticket }
                 }
+                Some(Message::Inquiry(inquiry)) => {
+                    let Some(account) = self.answer(inquiry) else { continue };
+                    Message::Account(account)
+                }
                 Some(Message::Report(report)) => {
                     self.handle_report(report, Route::Udp(from));
                     continue;
@@ -344,25 +359,6 @@ impl Daemon {
             };
             let _ = self.machine.udp.send_to(&reply.seal(key), from);
         }
-    }
-
-    /// Returns the name of the interface, if it is one of those watched.
-    fn accept(&mut self, Submission { interface, fault }: Submission) -> Option<String> {
-        let name = match interface.parse::<IpAddr>() {
-            Ok(address) => self.addresses.iter().find(|it| it.1 == address)?.0.clone(),
-            Err(_) => interface,
-        };
-        let watched = self.ports.iter_mut().find(|it| it.interface.name == name)?;
-        // Its neighbour may have gone for good.
-        if fault.is_none() && watched.port.silence().is_some() {
-            watched.port.forget_silence();
-        }
-        watched.trial.is_unplugged_for_good |= fault.is_none();
-        watched.submitted = fault.map(|mut it| {
-            it.loss_ppm = it.loss_ppm.min(1_000_000);
-            (it, Instant::now() + Duration::from_millis(it.hold_ms.into()))
-        });
-        Some(name)
     }
 
     /// Tells jobs, then the log and the hook, of each verdict that has changed.
@@ -387,14 +383,18 @@ impl Daemon {
         if (verdict, standing) == (watched.told, watched.standing) {
             return;
         }
-        self.subscribers.set(&watched.interface.name, verdict.map(|(fault, _)| fault));
+        self.subscribers.set(
+            &watched.interface.name,
+            verdict.map(|(fault, _)| fault),
+            watched.far_end(),
+        );
         watched.totals.verdicts += u64::from(watched.told.is_none() && verdict.is_some());
         (watched.told, watched.standing) = (verdict, standing);
-        let fields = watched.fields();
-        let pairs: Vec<_> = fields.iter().map(|(name, value)| format!("{name}={value}")).collect();
+        let mut fields = watched.fields();
+        fields.push(("host", self.card.host.clone()));
         // The hook hears of a healthy link too, since an earlier agent may have stopped while it was faulty.
         if watched.totals.verdicts > 0 {
-            log(format_args!("{}", pairs.join(" ")));
+            log_fields(&fields);
         }
         if let Some(hook) = &self.hook {
             hook.call(fields);

@@ -13,6 +13,7 @@ use crate::linux::packet::PortSocket;
 use crate::linux::strays::Strays;
 use crate::linux::survey::Survey;
 use crate::standing::{Standing, Trial};
+use crate::switch_word::SwitchWord;
 use crate::watched::{Handles, Totals, Watched};
 use crate::{Address, Port, fresh, log};
 
@@ -116,6 +117,7 @@ impl Daemon {
             interface,
             handles,
             submitted: None,
+            switch_word: SwitchWord::new(report_ticket),
             report_ticket,
             told: None,
             standing: None,

@@ -48,6 +48,8 @@ pub struct Arrivals {
     pub index: u32,
     pub frames: u32,
     pub corrupt: u32,
+    /// Whether the driver counts all that the wire brings, and not only what reaches the kernel.
+    pub is_all: bool,
 }
 
 /// The thread's handle. It ends when this is dropped.
@@ -144,7 +146,9 @@ impl Nic {
             let largest = if counter.is_error { &mut corrupt } else { &mut good };
             *largest = change.try_into().unwrap_or(u32::MAX).max(*largest);
         }
-        Arrivals { index: self.index, frames: good.saturating_add(corrupt), corrupt }
+        let is_all =
+            self.counters.iter().any(|it| !it.is_error && matches!(it.source, Source::Driver(_)));
+        Arrivals { index: self.index, frames: good.saturating_add(corrupt), corrupt, is_all }
     }
 }
 
@@ -209,10 +213,10 @@ mod tests {
         count(50, 7000, 40);
         assert!(Nic::open(sysfs.path(), (8, "fake0".into())).is_none());
         let mut nic = Nic::open(sysfs.path(), (9, "fake0".into())).unwrap();
-        assert_eq!(nic.read(), Arrivals { index: 9, frames: 0, corrupt: 0 });
+        assert_eq!(nic.read(), Arrivals { index: 9, frames: 0, corrupt: 0, is_all: false });
         count(60, 307_000, 43);
-        assert_eq!(nic.read(), Arrivals { index: 9, frames: 300_003, corrupt: 3 });
+        assert_eq!(nic.read(), Arrivals { index: 9, frames: 300_003, corrupt: 3, is_all: false });
         count(0, 0, 0);
-        assert_eq!(nic.read(), Arrivals { index: 9, frames: 0, corrupt: 0 });
+        assert_eq!(nic.read(), Arrivals { index: 9, frames: 0, corrupt: 0, is_all: false });
     }
 }

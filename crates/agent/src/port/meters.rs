@@ -45,6 +45,10 @@ pub enum Evidence {
     Neighbour,
     /// Another system says so.
     Submitted,
+    /// A switch's count of corrupt frames, by gNMI.
+    SwitchErrors,
+    /// The difference between a switch's count of frames, by gNMI, and the other end's.
+    SwitchCounters,
 }
 
 #[derive(Clone, Copy, Debug, Default)]

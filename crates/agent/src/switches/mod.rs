@@ -1,0 +1,216 @@
+//! Drives a [`Rack`] of switches that run no agent, on a thread of its own.
+//!
+//! One exchange with a host's agent serves both ways: the [`Inquiry`] carries the verdict on the
+//! link, and the [`Account`] that answers it carries the NIC's counts.
+
+mod hosts;
+mod telling;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use graywire_gnmi::{Event, Ground, Neighbour, Rack, Settings, TICK, Topic};
+use graywire_wire::{Key, LinkFault};
+
+use self::hosts::Hosts;
+use crate::hook::Hook;
+use crate::message::{Account, Inquiry};
+use crate::switch_word::LEASE;
+use crate::{PortConfig, fresh};
+
+/// Beyond so many, the switches' streams have to wait.
+const BACKLOG: usize = 4096;
+/// How often a verdict is sent again within its lease.
+const RENEWALS: u32 = 8;
+/// A host that has answered nothing for so many samples counts as absent.
+const ABSENT_SAMPLES: u32 = 3;
+
+/// The switches that an agent watches.
+#[derive(Clone, Debug)]
+pub struct SwitchesConfig {
+    /// Which, and how.
+    pub settings: Settings,
+    /// A program to run for each verdict on one of their ports.
+    pub hook: Option<PathBuf>,
+}
+
+enum Input {
+    Switch(usize, Topic, Event),
+    Account(Account),
+    Addresses(String, Vec<SocketAddr>),
+    Scrape(mpsc::Sender<String>),
+}
+
+/// The way to the thread. Each input is stamped as it is posted.
+#[derive(Clone)]
+pub struct Inputs {
+    start: Instant,
+    queue: mpsc::SyncSender<(Duration, Input)>,
+}
+
+/// What is kept beside each of the rack's ports.
+#[derive(Default)]
+struct Link {
+    neighbour: Option<Neighbour>,
+    /// Since when it has had that neighbour.
+    since: Duration,
+    /// The verdict that was last announced, and how many there have been.
+    told: Option<(LinkFault, Ground)>,
+    verdicts: u64,
+    ticket: u64,
+    asked_at: Duration,
+    /// When the latest inquiry that has been answered was sent.
+    answered: Duration,
+    /// What the host calls the NIC, while its agent answers for one.
+    interface: Option<String>,
+    has_complained: bool,
+}
+
+struct Switches {
+    id: u64,
+    start: Instant,
+    rack: Rack,
+    links: Vec<Link>,
+    /// Whether each switch's counters are coming.
+    streaming: Vec<bool>,
+    hosts: Hosts,
+    hook: Option<Hook>,
+}
+
+/// Starts the threads, which run for as long as the process does.
+pub fn start(config: SwitchesConfig, key: Key, ports: &PortConfig) -> io::Result<Inputs> {
+    let ((queue, waiting), start) = (mpsc::sync_channel(BACKLOG), Instant::now());
+    let inputs = Inputs { start, queue };
+    let switches = Switches {
+        id: fresh()?,
+        start,
+        rack: Rack::new(config.settings.clone(), ports.tuning),
+        links: Vec::new(),
+        streaming: vec![false; config.settings.switches.len()],
+        hosts: Hosts::open(key, &inputs)?,
+        hook: config.hook.map(Hook::start).transpose()?,
+    };
+    std::thread::Builder::new().name("switches".into()).spawn(move || switches.run(&waiting))?;
+    let own = inputs.clone();
+    let tell = move |switch, topic, event| own.post(Input::Switch(switch, topic, event));
+    graywire_gnmi::subscribe(config.settings, tell).map(|()| inputs)
+}
+
+impl Inputs {
+    fn post(&self, input: Input) {
+        let _ = self.queue.send((self.start.elapsed(), input));
+    }
+
+    /// Waits for the switches' metrics.
+    pub fn scrape(&self) -> String {
+        let (answer, text) = mpsc::channel();
+        self.post(Input::Scrape(answer));
+        text.recv().unwrap_or_default()
+    }
+}
+
+impl Switches {
+    fn run(mut self, inputs: &mpsc::Receiver<(Duration, Input)>) {
+        let mut tick_at = Duration::ZERO;
+        loop {
+            let due = self.rack.next_question_at().map_or(tick_at, |at| at.min(tick_at));
+            if let Ok((at, input)) = inputs.recv_timeout(due.saturating_sub(self.start.elapsed())) {
+                self.handle(input, at);
+                // A tick takes for whole all that has arrived before it.
+                if at < due {
+                    continue;
+                }
+            }
+            let now = self.start.elapsed();
+            while let Some(place) = self.rack.poll_question(now) {
+                self.inquire(place);
+            }
+            if now >= tick_at {
+                self.tick(now);
+                tick_at = now + TICK;
+            }
+        }
+    }
+
+    fn handle(&mut self, input: Input, at: Duration) {
+        match input {
+            Input::Switch(switch, _, Event::Batch(batch)) => {
+                self.rack.handle_batch(switch, batch, at);
+                self.links.resize_with(self.rack.ports().len(), Link::default);
+            }
+            Input::Switch(switch, topic, Event::Synced) => self.tell_of_stream(switch, topic, None),
+            Input::Switch(switch, topic, Event::Failed(why)) => {
+                self.tell_of_stream(switch, topic, Some(why));
+            }
+            Input::Account(account) => self.handle_account(account, at),
+            Input::Addresses(agent, addresses) => self.hosts.handle_addresses(agent, addresses, at),
+            Input::Scrape(answer) => _ = answer.send(self.metrics()),
+        }
+    }
+
+    fn handle_account(&mut self, account: Account, now: Duration) {
+        let Account { watcher, echo: (place, asked), ticket, interface, counts } = account;
+        let is_news =
+            |link: &&mut Link| watcher == self.id && asked > link.answered.max(link.since);
+        let Some(link) = self.links.get_mut(place).filter(is_news) else { return };
+        (link.answered, link.ticket, link.has_complained) = (asked, ticket, false);
+        if link.interface.replace(interface).is_none() {
+            self.tell_of_neighbour(place);
+        }
+        if let Some(counts) = counts {
+            self.rack.handle_host(place, counts, asked, now);
+        }
+    }
+
+    fn tick(&mut self, now: Duration) {
+        self.rack.tick(now);
+        let patience = ABSENT_SAMPLES * self.rack.settings().interval;
+        for place in 0..self.links.len() {
+            let (port, link) = (&self.rack.ports()[place], &mut self.links[place]);
+            let (verdict, is_host) = (port.verdict(), port.host().is_some());
+            let is_new = link.neighbour != port.neighbour;
+            if is_new {
+                (link.neighbour, link.since) = (port.neighbour.clone(), now);
+                (link.interface, link.has_complained) = (None, false);
+            }
+            let is_absent = link.asked_at > link.answered.max(link.since) + patience
+                && now > link.asked_at + TICK;
+            if is_host && is_absent && !std::mem::replace(&mut link.has_complained, true) {
+                link.interface = None;
+                self.tell_of_absence(place);
+            } else if is_new && !is_host {
+                self.tell_of_neighbour(place);
+            }
+            let link = &mut self.links[place];
+            if verdict != link.told {
+                link.verdicts += u64::from(std::mem::replace(&mut link.told, verdict).is_none());
+                self.inquire(place);
+                self.tell_of_verdict(place);
+            } else if verdict.is_some() && now >= link.asked_at + LEASE / RENEWALS {
+                self.inquire(place);
+            }
+        }
+    }
+
+    fn inquire(&mut self, place: usize) {
+        let (port, link) = (&self.rack.ports()[place], &mut self.links[place]);
+        let Some(host) = port.host() else { return };
+        let as_the_host_sees = |(fault, ground): (LinkFault, Ground)| {
+            (LinkFault { direction: fault.direction.reversed(), ..fault }, ground)
+        };
+        link.asked_at = self.start.elapsed();
+        let inquiry = Inquiry {
+            watcher: self.id,
+            echo: (place, link.asked_at),
+            ticket: link.ticket,
+            interface: host.interface.clone(),
+            switch: self.rack.settings().switches[port.switch].name.clone(),
+            port: port.name.clone(),
+            verdict: link.told.map(as_the_host_sees),
+        };
+        self.hosts.send(&host.agent, inquiry, link.interface.is_some(), link.asked_at);
+    }
+}
