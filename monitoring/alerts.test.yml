@@ -141,3 +141,44 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, job: graywire-agent, instance: b }
             exp_annotations: { summary: The agent on b is down }
+
+  - name: a link is named by both its ends, and one job's long wait pages for no other job's rank
+    interval: 1m
+    input_series:
+      - series: 'graywire_link_sick{link="s5.n3", host="h", interface="e3", switch="l", port="p", drained="false"}'
+        values: 1x5
+      - { series: 'graywire_rank_trouble{job_name="a", rank="7", state="late"}', values: 1x5 }
+      - { series: 'graywire_waiting_seconds{job_name="b"}', values: 45x5 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: GraywireRankHoldsJobUp }
+      - eval_time: 3m
+        alertname: GraywireLinkSick
+        exp_alerts:
+          - exp_labels: { severity: ticket, link: s5.n3, host: h, interface: e3, switch: l, port: p }
+            exp_annotations: { summary: "Link s5.n3 (h:e3) to l port p is faulty" }
+
+  - name: two watchers of a switch make one alert, and the loss of one of them makes none
+    interval: 1m
+    input_series:
+      - { series: 'graywire_agent_port_sick{instance="a", switch="l", port="p", neighbour="h", neighbour_interface="e3"}', values: 1x15 }
+      - { series: 'graywire_agent_port_sick{instance="b", switch="l", port="p", neighbour="h", neighbour_interface="e3"}', values: 1x15 }
+      - { series: 'graywire_agent_port_verdicts_total{instance="a", switch="l", port="q"}', values: 0+1x15 }
+      - { series: 'graywire_agent_switch_up{instance="a", switch="l"}', values: 1x15 }
+      - { series: 'graywire_agent_switch_up{instance="b", switch="l"}', values: 0x15 }
+      - { series: 'graywire_agent_switch_up{instance="a", switch="m"}', values: 0x15 }
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: GraywirePortSick
+        exp_alerts:
+          - exp_labels: { severity: ticket, switch: l, port: p, neighbour: h, neighbour_interface: e3 }
+            exp_annotations: { summary: "The link of l port p (to h:e3) is faulty" }
+      - eval_time: 15m
+        alertname: GraywirePortFlaps
+        exp_alerts:
+          - exp_labels: { severity: ticket, switch: l, port: q }
+            exp_annotations: { summary: The link of l port q keeps failing }
+      - eval_time: 15m
+        alertname: GraywireSwitchNotWatched
+        exp_alerts:
+          - exp_labels: { severity: ticket, switch: m }
+            exp_annotations: { summary: No agent gets the counters of m }

@@ -6,10 +6,10 @@ groups:
       - alert: GraywireRankHoldsJobUp
         # The wait is the library's own measure, so ranks that are briefly late at every step, or
         # that end before the others, never match.
-        expr: graywire_rank_trouble and on (instance) graywire_waiting_seconds > 30
+        expr: graywire_rank_trouble and on (instance, job_name) graywire_waiting_seconds > 30
         labels: { severity: page }
         annotations:
-          summary: "Rank {{ $labels.rank }} on server {{ $labels.server }} is {{ $labels.state }}"
+          summary: "Rank {{ $labels.rank }} on server {{ $labels.server }}{{ with $labels.host }} ({{ . }}){{ end }} is {{ $labels.state }}"
 
       - alert: GraywireRankNotReplaced
         expr: graywire_rank_trouble{state="exited"}
@@ -29,7 +29,7 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "Server {{ $labels.server }} has no clean link, and sets the job's pace"
+          summary: "Server {{ $labels.server }}{{ with $labels.host }} ({{ . }}){{ end }} has no clean link, and sets the job's pace"
 
       - alert: GraywireSwitchSick
         expr: graywire_switch_sick
@@ -44,20 +44,20 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: "Link {{ $labels.link }} is faulty"
+          summary: "Link {{ $labels.link }}{{ with $labels.interface }} ({{ $labels.host }}:{{ . }}){{ end }}{{ with $labels.switch }} to {{ . }} port {{ $labels.port }}{{ end }} is faulty"
 
       - alert: GraywireLinkFlaps
         expr: increase(graywire_nic_reroutes_total[1h]) >= 3
         labels: { severity: ticket }
         annotations:
-          summary: "Link {{ $labels.link }} keeps leaving service"
+          summary: "Link {{ $labels.link }}{{ with $labels.interface }} ({{ $labels.host }}:{{ . }}){{ end }}{{ with $labels.switch }} to {{ . }} port {{ $labels.port }}{{ end }} keeps leaving service"
 
       - alert: GraywireDrainForgotten
         expr: max without (symptom, direction, drained, part_of) (graywire_link_sick{drained="true"})
         for: 4h
         labels: { severity: ticket }
         annotations:
-          summary: "Link {{ $labels.link }} is still drained"
+          summary: "Link {{ $labels.link }}{{ with $labels.interface }} ({{ $labels.host }}:{{ . }}){{ end }}{{ with $labels.switch }} to {{ . }} port {{ $labels.port }}{{ end }} is still drained"
 
       - alert: GraywireJobNotSeen
         expr: graywire_job_found == 0 or up{job="graywire"} == 0
@@ -98,3 +98,24 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The agent on {{ $labels.instance }} is down"
+
+      - alert: GraywirePortSick
+        # Two agents may watch one switch.
+        expr: max without (instance) (graywire_agent_port_sick) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The link of {{ $labels.switch }} port {{ $labels.port }}{{ with $labels.neighbour }} (to {{ . }}:{{ $labels.neighbour_interface }}){{ end }} is faulty"
+
+      - alert: GraywirePortFlaps
+        expr: max without (instance) (increase(graywire_agent_port_verdicts_total[1h])) >= 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "The link of {{ $labels.switch }} port {{ $labels.port }}{{ with $labels.neighbour }} (to {{ . }}:{{ $labels.neighbour_interface }}){{ end }} keeps failing"
+
+      - alert: GraywireSwitchNotWatched
+        expr: max without (instance) (graywire_agent_switch_up) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No agent gets the counters of {{ $labels.switch }}"

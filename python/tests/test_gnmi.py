@@ -6,16 +6,15 @@ Nothing here depends on speed, which `benchmarks/agent/gnmi.py` measures.
 import json
 import os
 import shutil
+import socket
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE_S
-
-sys.path.append(str(Path(__file__).parents[2] / "benchmarks/agent"))
 from closed_switch import ADDRESS, PASSWORD, ClosedSwitch, make_credentials
+from conftest import PATIENCE_S
 from network import Way
 from programs import stop
 
@@ -139,6 +138,14 @@ def test_a_job_leaves_a_link_with_frame_errors_for_as_long_as_either_watcher_say
     eventually(lambda: switch.said("watcher", f"{names} verdict=sick"))
     eventually(lambda: switch.said("watcher", "leaf1 p2n1 sick"))
     eventually(lambda: switch.said(2, "evidence=switch-errors switch=leaf1 port=p2n1"))
+    place = socket.gethostname(), "n1", "leaf1", "p2n1"
+    eventually(
+        lambda: "({}) NIC 1 ({}), rank 1, {} port {}".format(*place) in ask(switch, "status")
+    )
+    sample = 'link_sick{{link="s1.n1",host="{}",interface="{}",switch="{}",port="{}"'.format(*place)
+    eventually(lambda: sample in ask(switch, "metrics"))
+    line = "host={} interface={} switch={} port={}".format(*place)
+    eventually(lambda: line in (switch.folder / "rank1.log").read_text())
     if shutil.which("promtool"):
         subprocess.run(
             ["promtool", "check", "metrics"], input=switch.metrics(), text=True, check=True
@@ -147,6 +154,14 @@ def test_a_job_leaves_a_link_with_frame_errors_for_as_long_as_either_watcher_say
     stop([switch.agents.pop(who) for who in ("watcher", 1)])
     eventually(lambda: left_links(switch) == [])
     assert all("p2n1" in line for _, _, line in switch.log if "verdict=sick" in line)
+
+
+def test_a_healthy_link_is_drained_by_its_switch_and_port(switch, job):
+    switch.start_agent("watcher", [])
+    done = (
+        f"s1.n0 ({socket.gethostname()}:n0, leaf1 port p2n0) is drained; its traffic moved to s1.n1"
+    )
+    eventually(lambda: done in ask(switch, "drain", "leaf1:p2n0"))
 
 
 def test_a_silent_loss_toward_a_host_is_found_on_a_port_that_the_map_names(switch, job):

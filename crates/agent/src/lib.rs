@@ -17,6 +17,7 @@
 //! - For switches that run no agent, it drives `graywire_gnmi`, and tells their hosts' agents the verdicts.
 
 mod daemon;
+mod far_ends;
 mod hook;
 mod linux;
 mod message;

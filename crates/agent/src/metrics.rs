@@ -6,6 +6,8 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::mpsc;
 use std::time::Duration;
 
+use graywire_exporter::label;
+
 use crate::watched::Watched;
 use crate::{STATE_BYTES, log};
 
@@ -85,10 +87,6 @@ impl Exposition {
             let _ = writeln!(self.0, "{name}{labels} {value}");
         }
     }
-}
-
-pub fn label(name: &str, value: &str) -> String {
-    format!("{name}=\"{}\"", value.replace('\\', "\\\\").replace('"', "\\\""))
 }
 
 pub fn expose(ports: &[Watched], subscribers: usize) -> String {

@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 use graywire_wire::{AGENT_SOCKET, LinkFault};
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use nix::unistd::geteuid;
-use serde::Serialize;
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::{fresh, log};
@@ -33,18 +32,8 @@ pub struct Subscribers {
     /// Each with its user, the oldest first.
     sockets: Vec<(Socket, u32)>,
     has_evicted: bool,
-    faulty: BTreeMap<String, Entry>,
+    faulty: BTreeMap<String, LinkFault>,
     told_at: Instant,
-}
-
-#[derive(Serialize)]
-struct Entry {
-    #[serde(flatten)]
-    fault: LinkFault,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    switch: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    port: Option<String>,
 }
 
 fn address(name: &str) -> io::Result<SockAddr> {
@@ -55,10 +44,20 @@ fn open() -> io::Result<Socket> {
     Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)
 }
 
-fn listen(name: &str) -> io::Result<Socket> {
+pub fn listen(name: &str) -> io::Result<Socket> {
     let listener = open()?;
     listener.bind(&address(name)?)?;
     listener.listen(MAX_SUBSCRIBERS as i32).map(|()| listener)
+}
+
+/// The connections that wait, or as many as one turn may take.
+pub fn newcomers(listener: &Socket) -> impl Iterator<Item = Socket> {
+    std::iter::from_fn(|| Some(listener.accept().ok()?.0)).take(MAX_NEWCOMERS)
+}
+
+/// It never waits, and returns whether the packet went.
+pub fn send(to: &Socket, packet: &[u8]) -> bool {
+    to.send_with_flags(packet, libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL).is_ok()
 }
 
 fn user_of(socket: &Socket) -> Option<u32> {
@@ -97,15 +96,9 @@ impl Subscribers {
         self.sockets.len()
     }
 
-    pub fn set(
-        &mut self,
-        interface: &str,
-        fault: Option<LinkFault>,
-        far_end: Option<(String, String)>,
-    ) {
-        let (switch, port) = far_end.unzip();
+    pub fn set(&mut self, interface: &str, fault: Option<LinkFault>) {
         match fault {
-            Some(fault) => self.faulty.insert(interface.into(), Entry { fault, switch, port }),
+            Some(fault) => self.faulty.insert(interface.into(), fault),
             None => self.faulty.remove(interface),
         };
         self.tell();
@@ -120,11 +113,8 @@ impl Subscribers {
             self.is_displaced = false;
         }
         let known = self.sockets.len();
-        let newcomers = self
-            .listeners
-            .iter()
-            .flat_map(|listener| std::iter::from_fn(|| listener.accept().ok()).take(MAX_NEWCOMERS));
-        self.sockets.extend(newcomers.filter_map(|(it, _)| user_of(&it).map(|user| (it, user))));
+        let newcomers = self.listeners.iter().flat_map(newcomers);
+        self.sockets.extend(newcomers.filter_map(|it| user_of(&it).map(|user| (it, user))));
         let is_due = !self.faulty.is_empty() && self.told_at.elapsed() >= REPEAT;
         if self.sockets.len() > known || is_due {
             self.tell();
@@ -153,8 +143,7 @@ impl Subscribers {
     /// Hangs up on those that have gone, or have long stopped reading. They may connect again.
     fn tell(&mut self) {
         let packet = serde_json::to_vec(&self.faulty).unwrap_or_default();
-        let flags = libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL;
-        self.sockets.retain(|(socket, _)| socket.send_with_flags(&packet, flags).is_ok());
+        self.sockets.retain(|(socket, _)| send(socket, &packet));
         self.told_at = Instant::now();
     }
 }

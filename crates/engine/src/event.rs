@@ -92,4 +92,7 @@ pub struct GroupSnapshot {
     pub step: Option<u64>,
     /// When the oldest unfinished call was made.
     pub waiting_since: Option<Time>,
+    /// The peer of the oldest send or receive that the caller waits for, and when that was made.
+    #[serde(default)]
+    pub awaited_peer: Option<(Rank, Time)>,
 }

@@ -61,6 +61,11 @@ struct Connection {
     response: Option<(Rc<str>, usize)>,
 }
 
+/// One label of a sample, with its value escaped.
+pub fn label(name: &str, value: &str) -> String {
+    format!("{name}=\"{}\"", value.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n"))
+}
+
 /// Serves `/metrics` for ever. `expose` gives the text, once for all the scrapes that are waiting.
 pub fn serve(listener: &TcpListener, mut expose: impl FnMut() -> String) -> ! {
     let mut connections = VecDeque::new();

@@ -22,7 +22,9 @@ pub use key::Key;
 pub use scale::Scale;
 pub use time::{Rate, Time};
 pub use topology::{Topology, Wiring};
-pub use verdict::{AGENT_SOCKET, Direction, LinkFault, Symptom, Verdict, VerdictSource};
+pub use verdict::{
+    AGENT_SOCKET, Direction, FAR_ENDS_SOCKET, LinkFault, Symptom, Verdict, VerdictSource,
+};
 
 /// A process's number in the job. On the emulated fabric each rank has one NIC, so its number also
 /// names that NIC and its access link. Elsewhere `graywire-topology` numbers them apart.

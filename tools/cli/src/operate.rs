@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use graywire::control::Job;
-use graywire_console::{Status, Survey, drain, live, metrics, trace};
+use graywire_console::{Jobs, Status, Survey, drain, live, metrics, trace};
 
 use crate::options::read_key;
 use crate::{Failure, say};
@@ -36,13 +36,16 @@ pub struct Show {
     /// Keep it on the screen, and refresh it every second
     #[arg(long, short, visible_alias = "live", conflicts_with = "json")]
     watch: bool,
+    /// All your jobs on this machine, whatever their directories
+    #[arg(long, conflicts_with_all = ["job", "store"])]
+    all: bool,
     #[command(flatten)]
     whose: Whose,
 }
 
 #[derive(Args)]
 pub struct Drain {
-    /// s5.n3 or rank43, or several with commas
+    /// HOST:INTERFACE, SWITCH:PORT, s5.n3 or rank43, or several with commas
     link: String,
     #[command(flatten)]
     whose: Whose,
@@ -53,6 +56,9 @@ pub struct Metrics {
     /// Serve /metrics here, as in 127.0.0.1:9464, for this job and those that follow it
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
+    /// All your jobs on this machine, whatever their directories
+    #[arg(long, conflicts_with_all = ["job", "store"])]
+    all: bool,
     #[command(flatten)]
     whose: Whose,
 }
@@ -69,16 +75,23 @@ pub struct Trace {
 }
 
 impl Whose {
-    fn find(&self) -> io::Result<Job> {
-        let Some(store) = &self.store else {
-            let variable = std::env::var("GRAYWIRE_JOB").ok().filter(|it| !it.is_empty());
-            return Job::find(self.job.as_deref().or(variable.as_deref()));
-        };
-        Job::at(store, read_key("--store", self.key_file.as_deref())?)
+    fn wanted(&self) -> Option<String> {
+        self.job.clone().or(std::env::var("GRAYWIRE_JOB").ok().filter(|it| !it.is_empty()))
     }
 
-    fn survey(&self) -> io::Result<Survey> {
-        Survey::take(&self.find()?)
+    fn find(&self) -> io::Result<Job> {
+        match &self.store {
+            Some(store) => Job::at(store, read_key("--store", self.key_file.as_deref())?),
+            None => Job::find(self.wanted().as_deref()),
+        }
+    }
+
+    /// Every job that these arguments could mean, or else `all` of this machine's.
+    fn survey(&self, all: bool) -> io::Result<Jobs> {
+        Jobs::survey(match self.store {
+            Some(_) => vec![self.find()],
+            None => Job::find_all(self.wanted().filter(|_| !all).as_deref(), all)?,
+        })
     }
 }
 
@@ -91,14 +104,18 @@ fn blame(error: io::Error) -> Failure {
 
 impl Show {
     pub fn execute(self) -> Result<u8, Failure> {
-        let look = move || Ok(Status::of(&self.whose.survey()?));
-        match (self.watch, self.json) {
+        let Self { json, watch, all, whose } = self;
+        match (watch, json) {
             (true, _) if !io::stdout().is_terminal() => {
                 return Err(Failure::input("--watch needs a terminal"));
             }
-            (true, _) => live::watch(look)?,
-            (_, true) => say(look().map_err(blame)?.to_json()),
-            _ => say(look().map_err(blame)?.text()),
+            (true, _) => live::watch(move || Ok(whose.survey(all)?.text()))?,
+            (_, true) if all => say(whose.survey(all).map_err(blame)?.to_json()),
+            (_, true) => {
+                let survey = whose.find().and_then(|job| Survey::take(&job)).map_err(blame)?;
+                say(Status::of(&survey).to_json());
+            }
+            _ => say(whose.survey(all).map_err(blame)?.text()),
         }
         Ok(0)
     }
@@ -106,19 +123,25 @@ impl Show {
 
 impl Drain {
     pub fn execute(self, drained: bool) -> Result<u8, Failure> {
-        let job = self.whose.find().map_err(blame)?;
-        say(drain::order(&job, &self.link, drained).map_err(blame)?);
+        let jobs = match drain::are_physical(&self.link) {
+            true => self.whose.survey(self.whose.wanted().is_none()),
+            false => Jobs::survey(vec![self.whose.find()]),
+        };
+        say(drain::order(&jobs.map_err(blame)?, &self.link, drained).map_err(blame)?);
         Ok(0)
     }
 }
 
 impl Metrics {
     pub fn execute(self) -> Result<u8, Failure> {
-        match self.listen {
-            None => say(metrics::expose(Some(&self.whose.survey().map_err(blame)?))),
+        let Self { listen, all, whose } = self;
+        match listen {
+            None => say(metrics::expose(Some(&whose.survey(all).map_err(blame)?), all)),
             Some(address) => {
                 let announce = |bound| say(format_args!("serving http://{bound}/metrics"));
-                metrics::serve(address, announce, || self.whose.survey().ok())?;
+                metrics::serve(address, announce, || {
+                    metrics::expose(whose.survey(all).ok().as_ref(), all)
+                })?;
             }
         }
         Ok(0)

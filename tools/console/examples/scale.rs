@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use graywire::control::{ControlSocket, EventCounts, Job, Overview, Question, Vitals};
 use graywire::{Rank, Snapshot};
-use graywire_console::{Status, Survey, metrics};
+use graywire_console::{Jobs, metrics};
 
 const RANKS: u32 = 4096;
 
@@ -19,6 +19,7 @@ fn answer(rank: Rank, question: Question) -> Option<Vec<u8>> {
         host: format!("host{}", rank / 8),
         pid: 0,
         interfaces: Vec::new(),
+        far_ends: Default::default(),
         monitor: None,
         now: graywire::now(),
         snapshot: Some(Snapshot::default()),
@@ -52,10 +53,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let endpoints = (0..RANKS).map(open).collect::<Result<Vec<_>, _>>()?;
         for _ in 0..5 {
             let began = Instant::now();
-            let survey = Survey::take(&Job::find(Some(name))?)?;
-            let (text, took) = (Status::of(&survey).text().to_string(), began.elapsed());
-            let samples =
-                metrics::expose(Some(&survey)).lines().filter(|it| !it.starts_with('#')).count();
+            let jobs = Jobs::survey(vec![Job::find(Some(name))])?;
+            let (text, took) = (jobs.text().to_string(), began.elapsed());
+            let samples = metrics::expose(Some(&jobs), false)
+                .lines()
+                .filter(|it| !it.starts_with('#'))
+                .count();
             println!(
                 "{name}: {took:.0?}, {samples} samples; {}",
                 text.lines().last().unwrap_or_default()

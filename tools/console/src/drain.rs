@@ -5,26 +5,64 @@ use std::io::{Error, ErrorKind, Result};
 use std::time::{Duration, Instant};
 
 use graywire::control::{Job, Question, drain_version};
+use graywire_scenario::Link;
 use graywire_wire::Rank;
 
+use crate::status::Place;
 use crate::survey::FOLLOW_UP;
-use crate::{Status, Survey};
+use crate::{Jobs, Status, Survey};
 
 /// How long the order may take to reach the observers that were not given it.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Drains or undrains `names`, which have commas between them, and describes what came of it.
-pub fn order(job: &Job, names: &str, drained: bool) -> Result<String> {
-    let survey = Survey::take(job)?;
+///
+/// Every job that uses a link is told, and none is unless all of them can do without it.
+pub fn order(jobs: &Jobs, names: &str, drained: bool) -> Result<String> {
+    let mut links = vec![Vec::new(); jobs.surveys.len()];
+    for name in names.split(',').map(str::trim) {
+        let mut is_known = false;
+        for (survey, links) in jobs.surveys.iter().zip(&mut links) {
+            let link = resolve(survey, name)?;
+            is_known |= link.is_some();
+            links.extend(link);
+        }
+        if !is_known {
+            return Err(unknown(&jobs.surveys[0], name));
+        }
+    }
+    let prefix =
+        |it: &Survey| if jobs.are_several() { format!("job {}: ", it.name) } else { String::new() };
+    let touched = || jobs.jobs.iter().zip(&jobs.surveys).zip(&links).filter(|it| !it.1.is_empty());
+    let in_job = |survey, it: Error| Error::new(it.kind(), format!("{}{it}", prefix(survey)));
+    for ((_, survey), links) in touched() {
+        check(survey, links, drained).map_err(|it| in_job(survey, it))?;
+    }
+    let mut lines = Vec::from_iter(jobs.troubles.iter().map(|it| format!("not told: {it}")));
+    for ((job, survey), links) in touched() {
+        let outcomes = tell(job, survey, links, drained).map_err(|it| in_job(survey, it))?;
+        lines.extend(outcomes.iter().map(|line| format!("{}{line}", prefix(survey))));
+    }
+    Ok(lines.join("\n"))
+}
+
+/// Whether these names mean the same links in every job, as `HOST:INTERFACE` and `SWITCH:PORT` do.
+pub fn are_physical(names: &str) -> bool {
+    names.split(',').all(|name| name.contains(':'))
+}
+
+fn check(survey: &Survey, links: &[Rank], drained: bool) -> Result<()> {
     if survey.overview.is_under_nccl {
         return Err(Error::new(ErrorKind::InvalidInput, "links cannot be drained under NCCL"));
     }
-    let links =
-        names.split(',').map(|name| resolve(&survey, name.trim())).collect::<Result<Vec<_>>>()?;
     if drained {
-        spare_a_path(&survey, &links)?;
-        spare_a_rail(&survey, &links)?;
+        spare_a_path(survey, links)?;
+        spare_a_rail(survey, links)?;
     }
+    Ok(())
+}
+
+fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec<String>> {
     let version = drain_version();
     let (observers, until) = (survey.observers(job), Instant::now() + PATIENCE);
     // One rank is told, and the news must spread to the others as any verdict does. If it does not,
@@ -37,7 +75,7 @@ pub fn order(job: &Job, names: &str, drained: bool) -> Result<String> {
         let status = Status::of(&Survey::take(job)?);
         let outcome = |&link: &Rank| outcome(&status, &survey.link_name(link), drained);
         if let Some(lines) = links.iter().map(outcome).collect::<Option<Vec<_>>>() {
-            return Ok(lines.join("\n"));
+            return Ok(lines);
         }
     }
     Err(Error::new(
@@ -46,17 +84,30 @@ pub fn order(job: &Job, names: &str, drained: bool) -> Result<String> {
     ))
 }
 
-fn resolve(survey: &Survey, name: &str) -> Result<Rank> {
-    let count = survey.overview.nics.len() as Rank;
-    let by_rank = (0..survey.size)
-        .find(|rank| format!("rank{rank}") == name)
-        .map(|rank| survey.home_of(rank));
-    (0..count).find(|&nic| survey.link_name(nic) == name).or(by_rank).ok_or_else(|| {
-        let last = survey.link_name(count.saturating_sub(1));
-        let problem =
-            format!("{name} is none of this job's access links, which are s0.n0 to {last}");
-        Error::new(ErrorKind::InvalidInput, problem)
-    })
+fn resolve(survey: &Survey, name: &str) -> Result<Option<Rank>> {
+    let by_rank = (0..survey.size).find(|rank| format!("rank{rank}") == name);
+    let is_named = |&nic: &Rank| {
+        survey.link_name(nic) == name || Place::of(survey, Link::Access(nic)).is_called(name)
+    };
+    match Vec::from_iter((0..survey.overview.nics.len() as Rank).filter(is_named))[..] {
+        [] => Ok(by_rank.map(|rank| survey.home_of(rank))),
+        [nic] => Ok(Some(nic)),
+        [one, other, ..] => {
+            let [one, other] = [one, other].map(|nic| survey.link_name(nic));
+            let problem = format!("{name} could be {one} or {other}; give one of those names");
+            Err(Error::new(ErrorKind::InvalidInput, problem))
+        }
+    }
+}
+
+fn unknown(survey: &Survey, name: &str) -> Error {
+    let last = (survey.overview.nics.len() as Rank).saturating_sub(1);
+    let physical = Place::of(survey, Link::Access(last)).near_name();
+    let physical = physical.map_or(String::new(), |it| format!(" ({it})"));
+    let last = survey.link_name(last);
+    let problem =
+        format!("{name} is none of this job's access links, which are s0.n0 to {last}{physical}");
+    Error::new(ErrorKind::InvalidInput, problem)
 }
 
 /// Ranks never give up a server's last link, so to say that it was drained would be a trap.
@@ -103,7 +154,10 @@ fn spare_a_rail(survey: &Survey, links: &[Rank]) -> Result<()> {
 
 /// `None` until the job shows the order carried out.
 fn outcome(status: &Status, name: &str, drained: bool) -> Option<String> {
-    match (status.faulty_links.iter().find(|faulty| faulty.link == name), drained) {
+    let faulty = status.faulty_links.iter().find(|faulty| faulty.link == name);
+    let place = status.links.iter().find(|it| it.link == name).and_then(|it| it.place.in_words());
+    let name = place.map_or(name.into(), |place| format!("{name} ({place})"));
+    match (faulty, drained) {
         (Some(faulty), true) if faulty.drained && !faulty.in_use => Some(format!(
             "{name} is drained; its traffic moved to {}",
             faulty.traffic_moved_to.join(", ")

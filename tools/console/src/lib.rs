@@ -5,6 +5,7 @@
 //! job that failed leaves flight records, which [`trace`] merges, and a judged run becomes a [`page`].
 
 pub mod drain;
+mod jobs;
 pub mod live;
 pub mod metrics;
 pub mod page;
@@ -13,5 +14,6 @@ mod survey;
 pub mod trace;
 mod words;
 
+pub use jobs::Jobs;
 pub use status::{Health, Status, Text};
 pub use survey::Survey;

@@ -11,7 +11,7 @@ use ratatui::text::Line;
 use ratatui::widgets::{Block, Padding, Paragraph, Wrap};
 use ratatui::{DefaultTerminal, Frame};
 
-use crate::{Health, Status, Text};
+use crate::{Health, Text};
 
 const REFRESH: Duration = Duration::from_secs(1);
 const KEY_POLL: Duration = Duration::from_millis(100);
@@ -26,11 +26,11 @@ struct View {
 }
 
 /// Shows what `look` finds, again and again, until the user quits.
-pub fn watch(look: impl Fn() -> io::Result<Status> + Send + 'static) -> io::Result<()> {
+pub fn watch(look: impl Fn() -> io::Result<Text> + Send + 'static) -> io::Result<()> {
     // A silent rank makes a survey take a second, which must not hold up the keys.
     let (sender, findings) = mpsc::channel();
     std::thread::spawn(move || {
-        while sender.send(look().map(|status| status.text())).is_ok() {
+        while sender.send(look()).is_ok() {
             std::thread::sleep(REFRESH);
         }
     });
@@ -71,7 +71,10 @@ impl View {
     }
 
     fn draw(&self, frame: &mut Frame<'_>) {
-        let heights = [Constraint::Length(1), Constraint::Fill(1), Constraint::Length(2)];
+        let footer_lines = self.text.as_ref().map_or(0, |it| it.footer.len());
+        let footer_lines = footer_lines.min((frame.area().height / 2).into()) as u16;
+        let heights =
+            [Constraint::Length(1), Constraint::Fill(1), Constraint::Length(footer_lines)];
         let [top, middle, bottom] = Layout::vertical(heights).areas(frame.area());
         let (title, colour) = match (&self.trouble, &self.text) {
             (Some(trouble), _) => (&trouble[..], Color::Gray),

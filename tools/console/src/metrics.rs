@@ -10,9 +10,11 @@ use std::net::{SocketAddr, TcpListener};
 
 use graywire::Snapshot;
 use graywire::control::Vitals;
+use graywire_exporter::label;
 use graywire_scenario::Link;
 
-use crate::{Status, Survey};
+use crate::status::Place;
+use crate::{Jobs, Status, Survey};
 
 type Count<T> = (&'static str, &'static str, fn(&T) -> u64);
 
@@ -39,19 +41,29 @@ const NIC_COUNTERS: [Count<Snapshot>; 12] = [
 
 /// A name that ends in `_total` is a counter, and any other a gauge.
 #[derive(Default)]
-struct Families(BTreeMap<String, String>);
+struct Families {
+    texts: BTreeMap<String, String>,
+    /// The label of the job whose samples are being added, if jobs must be told apart.
+    job_label: String,
+}
+
+/// The labels for a link's ends. Prometheus takes an empty one for none.
+fn place_labels(Place { host, interface, switch, port }: &Place) -> String {
+    let port = port.as_ref().map(ToString::to_string);
+    let each = [("host", host), ("interface", interface), ("switch", switch), ("port", &port)];
+    each.map(|(name, value)| label(name, value.as_deref().unwrap_or_default())).join(",")
+}
 
 impl Families {
-    /// Labels hold only numbers and Graywire's own names, so nothing needs escaping.
     fn add(&mut self, name: &str, help: &str, labels: &str, value: f64) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        let family = self.0.entry(name.into());
+        let family = self.texts.entry(name.into());
         let family = family.or_insert_with(|| {
             format!("# HELP graywire_{name} {help}\n# TYPE graywire_{name} {kind}\n")
         });
-        let _ = match labels {
+        let _ = match format!("{labels},{}", self.job_label).trim_matches(',') {
             "" => writeln!(family, "graywire_{name} {value}"),
-            _ => writeln!(family, "graywire_{name}{{{labels}}} {value}"),
+            labels => writeln!(family, "graywire_{name}{{{labels}}} {value}"),
         };
     }
 
@@ -77,7 +89,8 @@ impl Families {
             lists.iter().flat_map(|(state, ranks)| ranks.iter().map(move |who| (state, who)))
         {
             let server = who.server.map(|server| server.to_string()).unwrap_or_default();
-            let labels = format!(r#"rank="{}",server="{server}",state="{state}""#, who.rank);
+            let host = label("host", who.host.as_deref().unwrap_or_default());
+            let labels = format!(r#"rank="{}",server="{server}",{host},state="{state}""#, who.rank);
             self.add("rank_trouble", "Present while a rank holds the job up.", &labels, 1.0);
         }
     }
@@ -88,7 +101,7 @@ impl Families {
             self.add("switch_sick", "Present while a whole switch is to blame.", &labels, 1.0);
         }
         for load in &status.links {
-            let labels = format!(r#"link="{}""#, load.link);
+            let labels = format!(r#"link="{}",{}"#, load.link, place_labels(&load.place));
             self.add(
                 "link_delivery_seconds",
                 "How long a link's messages take.",
@@ -100,10 +113,9 @@ impl Families {
         }
         for link in &status.faulty_links {
             let labels = format!(
-                r#"link="{}",switch="{}",port="{}",symptom={},direction={},drained="{}",part_of="{}""#,
+                r#"link="{}",{},symptom={},direction={},drained="{}",part_of="{}""#,
                 link.link,
-                link.switch.as_deref().unwrap_or_default(),
-                link.port.map(|port| port.to_string()).unwrap_or_default(),
+                place_labels(&link.place),
                 serde_json::json!(link.link_problem.symptom),
                 serde_json::json!(link.link_problem.direction),
                 link.drained,
@@ -127,7 +139,8 @@ impl Families {
             answers.entry(survey.server_of(rank)).or_default().push(&reply.answer);
         }
         for (server, nics) in survey.servers() {
-            let labels = format!(r#"server="{server}""#);
+            let host = label("host", survey.hosts.get(&server).map_or("", String::as_str));
+            let labels = format!(r#"server="{server}",{host}"#);
             let answers = answers.remove(&Some(server)).unwrap_or_default();
             let clean = nics.iter().filter(|nic| !faulty.contains(nic)).count();
             self.add("server_links", "Access links.", &labels, nics.len() as f64);
@@ -164,16 +177,19 @@ impl Families {
                 );
             }
             for vitals in answers {
-                self.nic(&labels, &survey.link_name(survey.home_of(vitals.rank)), vitals);
+                self.nic(survey, server, vitals);
             }
         }
     }
 
-    fn nic(&mut self, server_labels: &str, link: &str, vitals: &Vitals) {
+    fn nic(&mut self, survey: &Survey, server: u32, vitals: &Vitals) {
         let Some(snapshot) = &vitals.snapshot else {
             return;
         };
-        let labels = format!(r#"{server_labels},link="{link}",rank="{}""#, vitals.rank);
+        let home = survey.home_of(vitals.rank);
+        let (link, place) =
+            (survey.link_name(home), place_labels(&Place::of(survey, Link::Access(home))));
+        let labels = format!(r#"server="{server}",link="{link}",{place},rank="{}""#, vitals.rank);
         for (name, help, count) in NIC_COUNTERS {
             self.add(&format!("nic_{name}_total"), help, &labels, count(snapshot) as f64);
         }
@@ -232,29 +248,33 @@ impl Families {
     }
 }
 
-/// What a scrape returns. `None` is for a job that was not found.
-pub fn expose(survey: Option<&Survey>) -> String {
+/// What a scrape returns. `None` is for when no job was found. Each sample has its job's name if there
+/// are several jobs, or if that is `always_named`.
+pub fn expose(jobs: Option<&Jobs>, always_named: bool) -> String {
     let mut families = Families::default();
-    families.add("job_found", "Whether the exporter found its job.", "", survey.is_some().into());
-    if let Some(survey) = survey {
-        let status = Status::of(survey);
+    families.add("job_found", "Whether the exporter found its job.", "", jobs.is_some().into());
+    let surveys = jobs.map_or(&[][..], |it| &it.surveys);
+    for (survey, status) in surveys.iter().zip(Status::of_all(surveys)) {
+        if always_named || jobs.is_some_and(Jobs::are_several) {
+            families.job_label = label("job_name", &survey.name);
+        }
         families.job(&status);
         families.troubled_ranks(&status);
         families.fault(&status);
         families.servers(survey);
         families.switches(survey);
     }
-    families.0.into_values().collect()
+    families.texts.into_values().collect()
 }
 
-/// Answers scrapes for ever, from a new survey each time.
+/// Answers scrapes for ever, with a new text each time.
 pub fn serve(
     address: SocketAddr,
     announce: impl FnOnce(String),
-    survey: impl Fn() -> Option<Survey>,
+    scrape: impl Fn() -> String,
 ) -> io::Result<()> {
     let listener = TcpListener::bind(address)
         .map_err(|error| io::Error::other(format!("{address}: {error}")))?;
     announce(listener.local_addr()?.to_string());
-    graywire_exporter::serve(&listener, || expose(survey().as_ref()))
+    graywire_exporter::serve(&listener, scrape)
 }

@@ -30,6 +30,8 @@ pub struct Survey {
     /// Whether a rank that did not answer has since taken part in a collective, as all ranks did.
     pub(crate) is_stepping: bool,
     pub(crate) overview: Overview,
+    /// Each server's machine, if any of its ranks answered.
+    pub(crate) hosts: BTreeMap<u32, String>,
     /// Each switch's clock and ports.
     pub(crate) switches: BTreeMap<SwitchId, (Time, Vec<PortTelemetry>)>,
 }
@@ -64,7 +66,16 @@ impl Survey {
         for reply in readings.map_err(|_| io::ErrorKind::Other)??.into_values() {
             survey.read(reply.answer);
         }
+        let host =
+            |it: &Reply<Vitals>| Some((survey.server_of(it.answer.rank)?, it.answer.host.clone()));
+        survey.hosts = survey.ranks.values().filter_map(host).collect();
         Ok(survey)
+    }
+
+    /// The answers of the ranks that the job has not shrunk away.
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Reply<Vitals>> {
+        let left_out = BTreeSet::from_iter(&self.overview.left_out);
+        self.ranks.values().filter(move |it| !left_out.contains(&it.answer.rank))
     }
 
     /// Whether all ranks have committed a call that this one had not yet made at the roll call.

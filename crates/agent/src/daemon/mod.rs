@@ -17,6 +17,7 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 
 use self::reports::Route;
+use crate::far_ends::FarEnds;
 use crate::hook::Hook;
 use crate::linux::colours::Colours;
 use crate::linux::colours::MAX_PORTS;
@@ -84,6 +85,7 @@ struct Daemon {
     ports: Vec<Watched>,
     nic_errors: NicErrors,
     subscribers: Subscribers,
+    far_ends: FarEnds,
     silences: Silences,
     hook: Option<Hook>,
     scrapes: Option<Scrapes>,
@@ -197,6 +199,7 @@ impl Daemon {
             ports: Vec::new(),
             nic_errors: NicErrors::start("/sys/class/net".into())?,
             subscribers,
+            far_ends: FarEnds::default(),
             hook: config.hook.clone().map(Hook::start).transpose()?,
             scrapes: None,
             ticket: fresh()?,
@@ -241,6 +244,7 @@ impl Daemon {
         }
         if self.ticks.is_multiple_of(SUBSCRIBER_TICKS) {
             self.subscribers.serve();
+            self.far_ends.serve(&self.ports);
             if let Some(scrape) = self.scrapes.as_ref().and_then(|it| it.try_recv().ok()) {
                 let _ = scrape.send(metrics::expose(&self.ports, self.subscribers.count()));
             }
@@ -383,11 +387,7 @@ impl Daemon {
         if (verdict, standing) == (watched.told, watched.standing) {
             return;
         }
-        self.subscribers.set(
-            &watched.interface.name,
-            verdict.map(|(fault, _)| fault),
-            watched.far_end(),
-        );
+        self.subscribers.set(&watched.interface.name, verdict.map(|(fault, _)| fault));
         watched.totals.verdicts += u64::from(watched.told.is_none() && verdict.is_some());
         (watched.told, watched.standing) = (verdict, standing);
         let mut fields = watched.fields();

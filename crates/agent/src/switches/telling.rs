@@ -1,9 +1,10 @@
 //! What the log, the hook and the metrics say of the watched switches.
 
+use graywire_exporter::label;
 use graywire_gnmi::{Ground, Neighbour, Topic};
 
 use super::{Link, Switches};
-use crate::metrics::{Exposition, label};
+use crate::metrics::Exposition;
 use crate::standing::Standing;
 use crate::watched::{fields_of, log_fields, name_of};
 use crate::{Evidence, log};

@@ -392,6 +392,7 @@ impl Group {
             committed: self.epoch.seq(oldest.map_or(executor.next_number(), |(number, _)| number)),
             step: self.last_step,
             waiting_since: oldest.map(|(_, call)| call.called_at),
+            awaited_peer: self.awaited_peer(),
         }
     }
 

@@ -22,6 +22,7 @@ use crate::fork::Unshared;
 use crate::join::host;
 use crate::net::interface::Interface;
 use crate::private_dir::private_root;
+use crate::watch::far_ends::far_ends;
 use crate::{Settings, fresh_key, now};
 
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -78,6 +79,7 @@ pub(super) fn serve(
         host: nix::unistd::gethostname()?.to_string_lossy().into(),
         pid: std::process::id(),
         interfaces: interfaces.iter().map(|it| it.name.clone()).collect(),
+        far_ends: Default::default(),
         monitor: None,
         now: now(),
         snapshot: None,
@@ -98,8 +100,10 @@ pub(super) fn serve(
                     committed: 0,
                     step: None,
                     waiting_since: None,
+                    awaited_peer: None,
                 });
                 postcard::to_allocvec(&Vitals {
+                    far_ends: far_ends(),
                     now: now(),
                     snapshot: Some(snapshot),
                     ..own.clone()

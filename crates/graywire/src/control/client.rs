@@ -61,7 +61,38 @@ impl Job {
     /// `wanted` is its name, or the id of one of its processes. Without that there must be only one
     /// job, or only one that runs in the current directory.
     pub fn find(wanted: Option<&str>) -> Result<Self, Error> {
-        let (name, mut listeners) = choose(ControlListener::all()?, wanted)?;
+        let jobs = choose(ControlListener::all()?, wanted, false)?;
+        let [(name, listeners)] =
+            jobs.try_into().map_err(|jobs: Vec<(_, Vec<ControlListener>)>| {
+                let each =
+                    jobs.iter().map(|(name, all)| format!("{name} (process {})", all[0].pid));
+                let listed = each.collect::<Vec<_>>().join(", ");
+                let problem = format!("several jobs are running; pick one with --job: {listed}");
+                Error::new(ErrorKind::InvalidInput, problem)
+            })?;
+        Self::reach(name, listeners, wanted)
+    }
+
+    /// All the jobs among which [`find`](Self::find) would have to choose, or if it is to look `everywhere`, also
+    /// those of other directories. Each is reached on a thread of its own, and may fail by itself.
+    pub fn find_all(
+        wanted: Option<&str>,
+        everywhere: bool,
+    ) -> Result<Vec<Result<Self, Error>>, Error> {
+        let jobs = choose(ControlListener::all()?, wanted, everywhere)?;
+        std::thread::scope(|scope| {
+            let reach =
+                |(name, listeners)| scope.spawn(move || Self::reach(name, listeners, wanted));
+            let threads = Vec::from_iter(jobs.into_iter().map(reach));
+            threads.into_iter().map(|it| it.join().map_err(|_| ErrorKind::Other.into())).collect()
+        })
+    }
+
+    fn reach(
+        name: String,
+        mut listeners: Vec<ControlListener>,
+        wanted: Option<&str>,
+    ) -> Result<Self, Error> {
         let (access, store) = enter(&listeners).ok_or_else(|| {
             let pids: Vec<_> = listeners.iter().take(8).map(|listener| listener.pid).collect();
             Error::new(
@@ -254,7 +285,9 @@ mod tests {
         let post = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "").unwrap();
         let _endpoint = post.open(None, Some(0), key, store, |_| None);
         let (_, listeners) =
-            choose(ControlListener::all().unwrap(), Some(&job_name(None, key))).unwrap();
+            choose(ControlListener::all().unwrap(), Some(&job_name(None, key)), false)
+                .unwrap()
+                .remove(0);
         let (access, store) = (0..100).find_map(|_| enter(&listeners)).unwrap();
         let ca = Some(std::env::current_dir().unwrap().join("ca.pem"));
         assert_eq!((&store[..], access.credentials), ("etcd://one:1", Credentials { ca, ..given }));

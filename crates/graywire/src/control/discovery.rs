@@ -14,10 +14,13 @@ use crate::tuning::SHORT_PATIENCE;
 /// Any one welcome will do, but some of a machine's processes may be stopped.
 const MAX_KNOCKS: usize = 64;
 
+/// The jobs that are `wanted`, of which there is at least one, each with its name and listeners. Unless it is to
+/// look `everywhere`, those that run in the current directory are preferred.
 pub fn choose(
     listeners: Vec<ControlListener>,
     wanted: Option<&str>,
-) -> Result<(String, Vec<ControlListener>), Error> {
+    everywhere: bool,
+) -> Result<Vec<(String, Vec<ControlListener>)>, Error> {
     let mut jobs: BTreeMap<_, Vec<ControlListener>> = BTreeMap::new();
     for listener in listeners {
         jobs.entry((listener.job.clone(), listener.mark)).or_default().push(listener);
@@ -29,24 +32,13 @@ pub fn choose(
     }
     let is_here =
         |listeners: &[ControlListener]| super::local::is_in_this_directory(listeners[0].pid);
-    if jobs.values().any(|listeners| is_here(listeners)) {
+    if !everywhere && jobs.values().any(|listeners| is_here(listeners)) {
         jobs.retain(|_, listeners| is_here(listeners));
-    }
-    if jobs.len() > 1 {
-        let each = jobs
-            .iter()
-            .map(|((name, _), listeners)| format!("{name} (process {})", listeners[0].pid));
-        let listed = each.collect::<Vec<_>>().join(", ");
-        return Err(Error::new(
-            ErrorKind::InvalidInput,
-            format!("several jobs are running; pick one with --job: {listed}"),
-        ));
     }
     let missing =
         "found no such job of yours on this machine; for one elsewhere, give --store and its key";
-    jobs.pop_first()
-        .map(|((name, _), listeners)| (name, listeners))
-        .ok_or(Error::new(ErrorKind::NotFound, missing))
+    let jobs = Vec::from_iter(jobs.into_iter().map(|((name, _), listeners)| (name, listeners)));
+    Some(jobs).filter(|it| !it.is_empty()).ok_or(Error::new(ErrorKind::NotFound, missing))
 }
 
 /// The first welcome from any of the listeners.

@@ -17,6 +17,7 @@ mod listener;
 pub mod local;
 mod packet;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -24,6 +25,7 @@ use graywire_engine::{Cause, NicId, NicMap, Snapshot};
 use graywire_wire::{Rank, Time, Topology, Verdict};
 use serde::{Deserialize, Serialize};
 
+pub use crate::watch::far_ends::FarEnd;
 pub use client::{Job, Reply};
 pub use endpoint::{ControlEndpoint, ControlSocket};
 pub(crate) use listener::describe_store;
@@ -80,6 +82,8 @@ pub struct Vitals {
     pub pid: u32,
     /// Its interfaces, in direct mode.
     pub interfaces: Vec<String>,
+    /// What each interface of its machine leads to, as far as the agent there knows.
+    pub far_ends: BTreeMap<String, FarEnd>,
     /// Who knows about its machine's emulated switches.
     pub monitor: Option<SocketAddr>,
     /// Its clock, on which the snapshot's times are.

@@ -13,6 +13,7 @@ use crate::control::{
 use crate::error::During;
 use crate::join::bootstrap::Bootstrap;
 use crate::tuning::LINGER;
+use crate::watch::far_ends::far_ends;
 use crate::{Error, Settings, now};
 
 /// The driver, once there is one. A rank answers before that, so that a job which never gathers
@@ -33,6 +34,7 @@ pub fn open(
         host: host.to_string_lossy().into(),
         pid: std::process::id(),
         interfaces,
+        far_ends: Default::default(),
         monitor: std::env::var(MONITOR_VARIABLE).ok().and_then(|text| text.parse().ok()),
         now: now(),
         snapshot: None,
@@ -56,10 +58,18 @@ impl Driver {
     fn answer(&self, own: &Vitals, question: Question) -> Option<Vec<u8>> {
         match question {
             Question::Vitals => {
+                let far_ends = far_ends();
                 let (snapshot, tally) = self.vitals().ok()?;
                 let (faulty, excluded, exited) = Default::default();
                 let snapshot = Some(Snapshot { faulty, excluded, exited, ..snapshot });
-                postcard::to_allocvec(&Vitals { now: now(), snapshot, tally, ..own.clone() }).ok()
+                postcard::to_allocvec(&Vitals {
+                    now: now(),
+                    snapshot,
+                    tally,
+                    far_ends,
+                    ..own.clone()
+                })
+                .ok()
             }
             Question::Overview => postcard::to_allocvec(&self.overview()?).ok(),
             Question::Drain { link, drained, version } => {

@@ -18,7 +18,9 @@ use tracing::Level;
 
 use super::panics::Panic;
 use crate::background::Background;
+use crate::net::interface::Interface;
 use crate::tuning::SWEEP_INTERVAL;
+use crate::watch::far_ends::{FarEnd, far_ends};
 
 /// How many lines may wait to be written.
 const MAX_LINES: usize = 1024;
@@ -35,6 +37,8 @@ struct Sink {
 pub struct Log {
     rank: Rank,
     map: Arc<NicMap>,
+    /// The names of this rank's interfaces, in direct mode.
+    interfaces: Vec<String>,
     sink: Sink,
     /// The first epoch to end since each join, until it fails a call here. When a job ends, the first exit ends
     /// its last epoch, and that is no failure.
@@ -44,10 +48,11 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(rank: Rank, map: Arc<NicMap>) -> Self {
+    pub fn new(rank: Rank, map: Arc<NicMap>, interfaces: &[Interface]) -> Self {
         Self {
             rank,
             map,
+            interfaces: interfaces.iter().map(|it| it.name.clone()).collect(),
             sink: Sink::from_env(),
             unfelt: BTreeMap::new(),
             heap_warning_at: Time::ZERO,
@@ -68,7 +73,12 @@ impl Log {
                 if is_first_of(self.map.nics().server_of(verdict.link)) =>
             {
                 let level = verdict.fault.map_or(Level::INFO, |_| Level::WARN);
-                self.say(level, "verdict", describe(&self.map.name_of(verdict.link), verdict));
+                let mut fields = describe(&self.map.name_of(verdict.link), verdict);
+                fields.push(("rank", json!(self.rank)));
+                let mut own = self.interfaces.iter().enumerate();
+                let interface =
+                    own.find(|it| engine.link_of(it.0) == verdict.link).map(|it| it.1.clone());
+                self.sink.say_with(level, "verdict", fields, move || locate(interface));
             }
             Event::NoCleanPath { server } if is_first_of(server) => {
                 self.say(Level::WARN, "no-clean-link", vec![("server", json!(server))]);
@@ -212,6 +222,19 @@ pub fn write_unkept_verdict(cause: &std::io::Error) {
 
 thread_local!(static SINK: Sink = Sink::from_env());
 
+/// Names one of this machine's links as an operator knows it. It waits for the agent.
+fn locate(interface: Option<String>) -> Fields {
+    let host = nix::unistd::gethostname().unwrap_or_default();
+    let mut fields = vec![("host", json!(host.to_string_lossy()))];
+    if let Some(interface) = interface {
+        fields.push(("interface", json!(interface)));
+        if let Some(FarEnd { switch, port }) = far_ends().remove(&interface) {
+            fields.extend([("switch", json!(switch)), ("port", json!(port))]);
+        }
+    }
+    fields
+}
+
 fn describe(name: &str, Verdict { judge, fault, .. }: Verdict) -> Fields {
     let mut fields = vec![("link", json!(name)), ("judge", json!(judge))];
     match fault {
@@ -232,7 +255,18 @@ impl Sink {
         Self { style, writer: Background::new("graywire-log", MAX_LINES), dropped: Cell::new(0) }
     }
 
-    fn say(&self, level: Level, event: &str, mut fields: Fields) {
+    fn say(&self, level: Level, event: &str, fields: Fields) {
+        self.say_with(level, event, fields, Fields::new);
+    }
+
+    /// `more` gives the line's last fields, on the writer's thread.
+    fn say_with(
+        &self,
+        level: Level,
+        event: &str,
+        mut fields: Fields,
+        more: impl FnOnce() -> Fields + Send + 'static,
+    ) {
         let dropped = self.dropped.get();
         fields.insert(0, ("event", json!(event)));
         fields.extend((dropped > 0).then(|| ("lines_dropped", json!(dropped))));
@@ -240,17 +274,19 @@ impl Sink {
             "off" => true,
             "" if tracing::dispatcher::has_been_set() => {
                 let subscriber = tracing::dispatcher::get_default(Clone::clone);
-                self.writer.add(|| move || trace(&subscriber, level, &logfmt(&fields)))
+                self.writer
+                    .add(|| move || trace(&subscriber, level, &logfmt(&[fields, more()].concat())))
             }
             style => {
                 let (time, level) =
                     (format!("{:.3}", jiff::Timestamp::now()), level.as_str().to_lowercase());
                 fields.splice(..0, [("time", json!(time)), ("level", json!(level))]);
-                let line = match style {
-                    "json" => format!("{}\n", Value::from_iter(fields)),
-                    _ => format!("graywire {}\n", logfmt(&fields)),
+                let is_json = style == "json";
+                let line = move |fields| match is_json {
+                    true => format!("{}\n", Value::from_iter(fields)),
+                    false => format!("graywire {}\n", logfmt(&fields)),
                 };
-                self.writer.add(|| move || print(line.as_bytes()))
+                self.writer.add(|| move || print(line([fields, more()].concat()).as_bytes()))
             }
         };
         self.dropped.set(if is_taken { 0 } else { dropped + 1 });

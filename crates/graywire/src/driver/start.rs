@@ -382,7 +382,7 @@ impl Registration {
         let (heap, heap_file) =
             SharedHeap::create(local_ranks.len()).during("making shared memory")?;
         let verbs = VerbsNics::open(&settings, &ports.interfaces, &nics, &heap)?;
-        let (log, size) = (Log::new(rank, nics.clone()), settings.size);
+        let (log, size) = (Log::new(rank, nics.clone(), &ports.interfaces), settings.size);
         let place = local_ranks.iter().filter(|&&other| other < rank).count();
         let gpu =
             (settings.gpu_mib > 0).then(|| GpuMemory::new(own, place, settings.gpu_mib, &heap));

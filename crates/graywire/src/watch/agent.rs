@@ -24,7 +24,7 @@ const RETRY: Duration = Duration::from_secs(1);
 /// The list of a machine's sockets may be long, so reading it gets one part in this many of the time.
 const SEARCH_SHARE: u32 = 1000;
 /// Enough for 128 faulty interfaces.
-const MAX_BYTES: usize = 32 << 10;
+pub(super) const MAX_BYTES: usize = 32 << 10;
 
 type Faults = BTreeMap<String, LinkFault>;
 
@@ -120,7 +120,7 @@ impl Agent {
 }
 
 /// Anyone may bind an abstract socket, so only root's is believed, or this user's own.
-fn connect(name: &str) -> Option<Unshared<OwnedFd>> {
+pub(super) fn connect(name: &str) -> Option<Unshared<OwnedFd>> {
     let to = Unshared::new(local::connect(name, SockType::SeqPacket).ok()?);
     let user = socket::getsockopt(&*to, PeerCredentials).ok()?.uid();
     (user == 0 || user == geteuid().as_raw()).then_some(to)

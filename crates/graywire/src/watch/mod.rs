@@ -8,6 +8,7 @@
 
 mod agent;
 mod carrier;
+pub mod far_ends;
 pub mod handshake;
 pub mod liveness_connection;
 pub mod neighbours;

@@ -9,7 +9,7 @@ use graywire_wire::{Direction, LinkFault, Rank, Symptom, Topology, VerdictSource
 use jiff::Timestamp;
 use serde::Serialize;
 
-use super::ranks;
+use super::Place;
 use crate::Survey;
 use crate::words::millis;
 
@@ -19,10 +19,8 @@ pub struct FaultyLink {
     pub rank: Option<Rank>,
     pub server: Option<u32>,
     pub nic: Option<u32>,
-    pub host: Option<String>,
-    pub interface: Option<String>,
-    pub switch: Option<String>,
-    pub port: Option<u32>,
+    #[serde(flatten)]
+    pub place: Place,
     #[serde(flatten)]
     pub link_problem: LinkProblem,
     pub drained: bool,
@@ -78,7 +76,7 @@ type LinkProblems = BTreeMap<Link, Vec<LinkProblem>>;
 
 pub fn diagnose(survey: &Survey) -> (Vec<FaultySwitch>, Vec<FaultyLink>) {
     let link_problems = link_problems(survey);
-    let (hosts, servers) = (ranks::hosts(survey), survey.servers());
+    let servers = survey.servers();
     let overview = &survey.overview;
     let avoided: BTreeSet<_> =
         overview.excluded.iter().copied().chain(survey.unattended()).collect();
@@ -86,7 +84,6 @@ pub fn diagnose(survey: &Survey) -> (Vec<FaultySwitch>, Vec<FaultyLink>) {
         let mut faulty = FaultyLink::new(survey, link, own);
         match (link, overview.topology) {
             (Link::Access(rank), _) => {
-                faulty.host = faulty.server.and_then(|it| hosts.get(&it)).map(|&host| host.into());
                 faulty.in_use = !avoided.contains(&rank);
                 if let Some(nics) =
                     faulty.server.and_then(|it| servers.get(&it)).filter(|_| !faulty.in_use)
@@ -161,18 +158,12 @@ impl FaultyLink {
             Link::Uplink { .. } => (None, topology.map(|it| link.name(&it)).unwrap_or_default()),
         };
         let place = nic.and_then(|nic| survey.overview.nics.get(nic as usize));
-        let end = topology.map(|topology| link.leaf_port(&topology));
         Self {
             link: name,
             rank: place.map(|it| it.owner),
             server: place.map(|it| it.server),
             nic: place.map(|it| it.rail),
-            host: None,
-            interface: place.and_then(|it| {
-                survey.ranks.get(&it.owner)?.answer.interfaces.get(it.interface as usize).cloned()
-            }),
-            switch: end.map(|(leaf, _)| SwitchId::Leaf(leaf).to_string()),
-            port: end.map(|(_, port)| port),
+            place: Place::of(survey, link),
             link_problem: link_problems[0],
             drained: link_problems.iter().any(|it| it.judge == VerdictSource::Operator),
             in_use: false,

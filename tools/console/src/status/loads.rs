@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
+use graywire_scenario::Link;
 use serde::Serialize;
 
-use super::FaultyLink;
+use super::{FaultyLink, Place};
 use crate::Survey;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LinkLoad {
     pub link: String,
+    #[serde(flatten)]
+    pub place: Place,
     /// Its part of what its server has sent lately.
     pub share: f64,
     /// How long its messages take, from being queued to being acknowledged.
@@ -80,6 +83,7 @@ pub fn of(survey: &Survey, faulty: &[FaultyLink]) -> Vec<LinkLoad> {
                     reason
                 },
                 link,
+                place: Place::of(survey, Link::Access(*nic)),
             });
         }
     }

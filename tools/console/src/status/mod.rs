@@ -2,6 +2,7 @@
 
 mod links;
 mod loads;
+mod place;
 mod ranks;
 #[cfg(test)]
 mod tests;
@@ -13,6 +14,8 @@ use serde::Serialize;
 use crate::Survey;
 use crate::words::millis;
 pub(crate) use links::{FaultyLink, FaultySwitch};
+pub(crate) use place::Place;
+pub(crate) use text::Problem;
 pub use text::Text;
 
 /// A call that has waited this long is worth a word.
@@ -74,8 +77,20 @@ pub(crate) struct Failure {
 impl Status {
     /// Works out who and what is at fault.
     pub fn of(survey: &Survey) -> Self {
+        Self::of_all(std::slice::from_ref(survey)).remove(0)
+    }
+
+    /// The same for several jobs, whose ranks may share processes, as they do under torchft.
+    pub fn of_all(surveys: &[Survey]) -> Vec<Self> {
+        let late = waits::late_ranks(surveys);
+        let each = surveys.iter().enumerate().map(|(job, survey)| {
+            Self::new(survey, ranks::Roll::of(survey, |rank| late.get(&(job, rank)).copied()))
+        });
+        each.collect()
+    }
+
+    fn new(survey: &Survey, roll: ranks::Roll) -> Self {
         let vitals = || survey.ranks.values().map(|reply| &reply.answer);
-        let roll = ranks::Roll::of(survey);
         let (faulty_switches, faulty_links) = links::diagnose(survey);
         let failures = vitals()
             .filter_map(|it| Some((it.now, it.tally.last_failure.as_ref()?, it.tally.failures)));

@@ -1,12 +1,12 @@
 //! Who holds the job up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use graywire_wire::Rank;
 use serde::Serialize;
 
-use super::waits::{Waits, groups};
+use super::waits::groups;
 use crate::Survey;
 
 #[derive(Clone, Debug, Serialize)]
@@ -33,9 +33,10 @@ pub struct Roll {
 }
 
 impl Roll {
-    pub fn of(survey: &Survey) -> Self {
+    /// `late` says by how long a rank is late, if it is to blame.
+    pub fn of(survey: &Survey, late: impl Fn(Rank) -> Option<Duration>) -> Self {
         let left_out = BTreeSet::from_iter(&survey.overview.left_out);
-        let replies = || survey.ranks.values().filter(|it| !left_out.contains(&it.answer.rank));
+        let replies = || survey.members();
         let busiest = |reply| groups(reply).max_by_key(|group| (group.joined, group.called));
         let mut roll = Self {
             step: replies().filter_map(|reply| busiest(reply)?.step).max(),
@@ -43,15 +44,15 @@ impl Roll {
                 && !survey.ranks.is_empty(),
             ..Self::default()
         };
-        let waits = Waits::of(replies());
-        let late = waits.late_ranks(replies());
-        roll.longest_wait = waits.longest;
-        let hosts = hosts(survey);
+        let waits = replies().flat_map(|reply| {
+            groups(reply).filter_map(|it| Some(reply.answer.now - it.waiting_since?))
+        });
+        roll.longest_wait = waits.max();
         let exited = BTreeSet::from_iter(&survey.overview.exited);
         let last_located = survey.located.last().map_or(0, |rank| rank + 1);
         for rank in 0..survey.size.max(last_located) {
             let (reply, server) = (survey.ranks.get(&rank), survey.server_of(rank));
-            let late_ms = late.get(&rank).copied().map(super::millis);
+            let late_ms = late(rank).map(super::millis);
             let list = match reply {
                 _ if left_out.contains(&rank) => &mut roll.left_out,
                 Some(_) if late_ms.is_some() => &mut roll.late,
@@ -63,16 +64,9 @@ impl Roll {
                 None if survey.located.contains(&rank) => &mut roll.silent,
                 None => &mut roll.missing,
             };
-            let host = server.and_then(|server| hosts.get(&server)).map(|&host| host.into());
+            let host = server.and_then(|server| survey.hosts.get(&server)).cloned();
             list.push(Who { rank, server, host, late_ms });
         }
         roll
     }
-}
-
-/// Each server's machine.
-pub fn hosts(survey: &Survey) -> BTreeMap<u32, &str> {
-    let each = survey.ranks.iter();
-    each.filter_map(|(&rank, reply)| Some((survey.server_of(rank)?, &reply.answer.host[..])))
-        .collect()
 }

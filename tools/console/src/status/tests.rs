@@ -50,6 +50,7 @@ fn survey(late: Rank, wait: Duration) -> Survey {
             committed: 7,
             step: Some(6 + u64::from(rank != late)),
             waiting_since: (rank != late).then_some(NOW - wait),
+            awaited_peer: None,
         };
         let answer = Vitals {
             rank,
@@ -57,6 +58,7 @@ fn survey(late: Rank, wait: Duration) -> Survey {
             host: format!("host{}", rank / 8),
             pid: 1,
             interfaces: Vec::new(),
+            far_ends: Default::default(),
             monitor: None,
             now: NOW,
             snapshot: Some(Snapshot { groups: vec![group], ..Snapshot::default() }),

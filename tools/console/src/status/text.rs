@@ -78,11 +78,7 @@ impl Status {
         }));
         Text {
             health: self.health,
-            title: format!(
-                "job {} is {} {step}{wait}",
-                self.job,
-                format!("{:?}", self.health).to_uppercase()
-            ),
+            title: format!("job {} is {} {step}{wait}", self.job, self.health),
             problems: problems.collect(),
             footer,
         }
@@ -144,13 +140,14 @@ fn of_link(link: &FaultyLink) -> Problem {
         Symptom::NoCarrier => "has no carrier".into(),
         Symptom::Drained => "is drained".into(),
     };
-    let interface = link.interface.as_ref().map_or(String::new(), |name| format!(" ({name})"));
+    let interface =
+        link.place.interface.as_ref().map_or(String::new(), |name| format!(" ({name})"));
     let ends = [
         link.server
             .zip(link.nic)
-            .map(|(it, nic)| format!("{} NIC {nic}{interface}", server(it, &link.host))),
+            .map(|(it, nic)| format!("{} NIC {nic}{interface}", server(it, &link.place.host))),
         link.rank.map(|rank| format!("rank {rank}")),
-        link.switch.as_ref().zip(link.port).map(|(switch, port)| format!("{switch} port {port}")),
+        link.place.far_name(),
     ];
     let traffic = match link.in_use {
         true if !link_problem.symptom.is_failure() => {
@@ -187,9 +184,10 @@ fn of_load(load: &LinkLoad) -> Option<Problem> {
         load.share * 100.0,
         span(load.delivery_ms)
     );
+    let place = load.place.in_words().map(|it| ("where", it));
     Some(Problem {
         headline: format!("link {} {what}", load.link),
-        details: vec![("traffic", share)],
+        details: place.into_iter().chain([("traffic", share)]).collect(),
         is_severe: false,
     })
 }
@@ -216,6 +214,12 @@ fn returns(link_problem: &LinkProblem) -> String {
     match link_problem.returns_after_clean_ms {
         0 => "by itself, once it is clean".into(),
         ms => format!("by itself, once it has been clean for {}", span(ms.into())),
+    }
+}
+
+impl fmt::Display for Health {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&format!("{self:?}").to_uppercase())
     }
 }
 

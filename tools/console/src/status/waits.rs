@@ -1,4 +1,5 @@
-//! Follows the ranks' waits, from one communicator to the next, to the ranks that are late.
+//! Follows the ranks' waits to the ranks that are late: from one communicator to the next, through
+//! sends and receives, and from one job to another that has a rank in the same process.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -7,71 +8,113 @@ use graywire::control::{Reply, Vitals};
 use graywire::{GroupId, GroupSnapshot};
 use graywire_wire::Rank;
 
+use crate::Survey;
+
 /// Ranks never call at quite the same time, and less than this is not worth a word.
 const LATE_AFTER: Duration = Duration::from_millis(250);
 
-/// A communicator, its epoch, and a collective's number.
-type Call = (GroupId, u32, u64);
+/// A job's place among the surveys, and a rank of that job.
+pub type Member = (usize, Rank);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Wait {
+    /// A job, its communicator, that one's epoch, and a collective's number.
+    Call(usize, GroupId, u32, u64),
+    /// A send or a receive, with this peer.
+    Message(Member),
+}
 
 #[derive(Default)]
-pub struct Waits {
-    pub longest: Option<Duration>,
-    /// Since when somebody has waited for each call.
-    since: BTreeMap<Call, Instant>,
-    /// The calls in which each rank has waited long.
-    of_rank: BTreeMap<Rank, Vec<Call>>,
+struct Waits {
+    /// Since when somebody has been in each wait.
+    since: BTreeMap<Wait, Instant>,
+    /// The waits in which each member's process has long been.
+    of_member: BTreeMap<Member, Vec<Wait>>,
+    /// Those who keep each wait from ending, and by how long each is late.
+    awaited: BTreeMap<Wait, Vec<Member>>,
+    late: BTreeMap<Member, Duration>,
 }
 
 pub fn groups(reply: &Reply<Vitals>) -> impl Iterator<Item = &GroupSnapshot> {
     reply.answer.snapshot.iter().flat_map(|snapshot| &snapshot.groups)
 }
 
-impl Waits {
-    pub fn of<'a>(replies: impl Iterator<Item = &'a Reply<Vitals>>) -> Self {
-        let mut waits = Self::default();
-        for (reply, group) in replies.flat_map(|reply| groups(reply).map(move |it| (reply, it))) {
-            let Some(wait) = group.waiting_since.map(|since| reply.answer.now - since) else {
-                continue;
-            };
-            waits.longest = waits.longest.max(Some(wait));
-            let call = (group.group, group.epoch, group.committed);
-            let since = reply.heard.checked_sub(wait).unwrap_or(reply.heard);
-            let earliest = waits.since.entry(call).or_insert(since);
-            *earliest = since.min(*earliest);
-            if wait >= LATE_AFTER {
-                waits.of_rank.entry(reply.answer.rank).or_default().push(call);
+/// The ranks that hold up a collective, each with by how long. One that is itself waiting is left
+/// out, unless its waits lead only into a circle.
+pub fn late_ranks(surveys: &[Survey]) -> BTreeMap<Member, Duration> {
+    let each = surveys.iter().enumerate();
+    let replies =
+        each.flat_map(|(job, it)| it.members().map(move |it| ((job, it.answer.rank), it)));
+    let (replies, mut waits) = (BTreeMap::from_iter(replies), Waits::default());
+    waits.gather(&replies);
+    for (&member @ (job, _), reply) in &replies {
+        for group in groups(reply) {
+            let call = |number| Wait::Call(job, group.group, group.epoch, number);
+            let unmade = waits.since.range(call(group.called)..=call(u64::MAX));
+            for call in Vec::from_iter(unmade.map(|(&call, _)| call)) {
+                waits.blame(call, member, &replies);
             }
         }
-        waits
     }
+    waits.excuse()
+}
 
-    /// The ranks that have not made a call which others wait in, each with by how long. One that is
-    /// itself waiting is left out, unless its waits lead only into a circle.
-    pub fn late_ranks<'a>(
-        &self,
-        replies: impl Iterator<Item = &'a Reply<Vitals>>,
-    ) -> BTreeMap<Rank, Duration> {
-        let (mut late, mut missing) = (BTreeMap::new(), BTreeMap::<Call, Vec<Rank>>::new());
-        for (reply, group) in replies.flat_map(|reply| groups(reply).map(move |it| (reply, it))) {
-            let call = |number| (group.group, group.epoch, number);
-            for (&call, &since) in self.since.range(call(group.called)..=call(u64::MAX)) {
-                // The answers are not of one instant, so this is the least that it can be late by.
-                let by = reply.asked.saturating_duration_since(since);
-                if by >= LATE_AFTER {
-                    let most = late.entry(reply.answer.rank).or_insert(by);
-                    *most = by.max(*most);
-                    missing.entry(call).or_default().push(reply.answer.rank);
+impl Waits {
+    fn gather(&mut self, replies: &BTreeMap<Member, &Reply<Vitals>>) {
+        let mut processes = BTreeMap::<_, Vec<Member>>::new();
+        for (&member, Reply { answer, .. }) in replies {
+            processes.entry((&answer.host, answer.pid)).or_default().push(member);
+        }
+        for (&member @ (job, _), reply @ Reply { answer, heard, .. }) in replies {
+            let own = groups(reply).flat_map(|it| {
+                let call = Wait::Call(job, it.group, it.epoch, it.committed);
+                let message = it.awaited_peer.map(|(peer, at)| (Wait::Message((job, peer)), at));
+                [it.waiting_since.map(|at| (call, at)), message]
+            });
+            for (wait, age) in own.flatten().map(|(wait, at)| (wait, answer.now - at)) {
+                let since = heard.checked_sub(age).unwrap_or(*heard);
+                let earliest = self.since.entry(wait).or_insert(since);
+                *earliest = since.min(*earliest);
+                // Two ranks of one job in a process each have a thread.
+                let is_held = |it: &&Member| age >= LATE_AFTER && (**it == member || it.0 != job);
+                for &held in processes[&(&answer.host, answer.pid)].iter().filter(is_held) {
+                    self.of_member.entry(held).or_default().push(wait);
                 }
             }
         }
-        // A wait is explained if it leads to a rank that waits for nothing, or to no late rank at all.
+    }
+
+    /// A pipeline's stages wait for messages at every step, so such a wait is followed only from a
+    /// rank that holds up a collective.
+    fn blame(&mut self, call: Wait, member: Member, replies: &BTreeMap<Member, &Reply<Vitals>>) {
+        let mut due = vec![(call, member)];
+        while let Some((wait, member)) = due.pop() {
+            // The answers are not of one instant, so this is the least that it can be late by.
+            let by = replies.get(&member).map(|it| it.asked.duration_since(self.since[&wait]));
+            let Some(by) = by.filter(|&it| it >= LATE_AFTER) else { continue };
+            self.awaited.entry(wait).or_default().push(member);
+            let most = self.late.entry(member).or_insert_with(|| {
+                let own = self.of_member.get(&member).into_iter().flatten();
+                due.extend(own.filter_map(|&it| match it {
+                    Wait::Message(peer) => Some((it, peer)),
+                    Wait::Call(..) => None,
+                }));
+                by
+            });
+            *most = by.max(*most);
+        }
+    }
+
+    /// A wait is explained if it leads to a rank that waits for nothing, or to no late rank at all.
+    fn excuse(self) -> BTreeMap<Member, Duration> {
+        let Self { of_member, awaited, mut late, .. } = self;
         loop {
-            let is_end = |rank| !late.contains_key(rank) || !self.of_rank.contains_key(rank);
-            let in_circles = missing.iter().filter(|(_, ranks)| !ranks.iter().any(is_end));
-            let unexplained = BTreeSet::from_iter(in_circles.map(|(call, _)| call));
+            let is_end = |it| !late.contains_key(it) || !of_member.contains_key(it);
+            let in_circles = awaited.iter().filter(|(_, members)| !members.iter().any(is_end));
+            let unexplained = BTreeSet::from_iter(in_circles.map(|(wait, _)| wait));
             let count = late.len();
-            late.retain(|rank, _| {
-                self.of_rank.get(rank).into_iter().flatten().all(|it| unexplained.contains(it))
+            late.retain(|member, _| {
+                of_member.get(member).into_iter().flatten().all(|it| unexplained.contains(it))
             });
             if late.len() == count {
                 return late;

@@ -103,6 +103,16 @@ impl Group {
         members.map(|(member, deadline)| (self.membership.rank_of(member), deadline))
     }
 
+    /// The peer of the oldest transfer that has a deadline, and when that transfer was made.
+    pub fn awaited_peer(&self) -> Option<(Rank, Time)> {
+        let PointToPoint { outbox, mailbox, .. } = &self.point_to_point;
+        let sends = outbox.senders().map(|it| (it.called_at, it.peer, it.expires_at()));
+        let receives =
+            mailbox.waiting().filter_map(|it| Some((it.called_at, it.peer?, it.expires_at())));
+        let (called_at, peer, _) = sends.chain(receives).filter(|it| it.2 < Time::NEVER).min()?;
+        Some((self.membership.rank_of(peer), called_at))
+    }
+
     /// The sends and receives that the caller is waiting for.
     pub fn waits(&mut self, now: Time) -> impl Iterator<Item = Wait> {
         let Self { point_to_point: PointToPoint { outbox, mailbox, .. }, membership, .. } = self;

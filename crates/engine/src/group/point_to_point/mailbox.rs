@@ -169,6 +169,10 @@ impl Mailbox {
         self.waiting.iter_mut()
     }
 
+    pub fn waiting(&self) -> impl Iterator<Item = &Receiver> {
+        self.waiting.iter()
+    }
+
     pub fn has_receivers(&self) -> bool {
         !self.waiting.is_empty()
     }

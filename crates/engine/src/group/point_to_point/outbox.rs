@@ -243,7 +243,7 @@ impl Outbox {
         self.is_empty() && self.broken.is_empty()
     }
 
-    fn senders(&self) -> impl Iterator<Item = &Sender> {
+    pub fn senders(&self) -> impl Iterator<Item = &Sender> {
         self.copying.iter().map(|it| &it.sender).chain(self.confirming.iter().map(|it| &it.0))
     }
 

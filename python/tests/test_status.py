@@ -1,0 +1,103 @@
+"""`graywire status`, `metrics` and `drain` find the one culprit, and cover several jobs at once."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+from network import Machine
+from programs import stop
+from test_gnmi import GRAYWIRE, eventually
+
+#: Three hosts, of which the first two make up the job "outer", and the last two the job "inner".
+TWO_JOBS = """
+import graywire, numpy, os, socket, sys, time
+host = int(sys.argv[1])
+socket.sethostname(f"node{host}.example")
+def join(name, port, rank):
+    os.environ.update(GRAYWIRE_JOB=name, GRAYWIRE_LAUNCH=name, MASTER_PORT=port)
+    os.environ.update(WORLD_SIZE="2", RANK=str(rank), GRAYWIRE_SERVER=str(rank))
+    return graywire.init()
+inner = [join("inner", "9100", host - 1)] if host > 0 else []
+outer = [join("outer", "9200", host)] if host < 2 else []
+if host == 2:
+    time.sleep(600)
+for job in inner + outer:
+    job.all_reduce(numpy.ones(1))
+"""
+
+#: Rank 0 waits in a collective for rank 1, which waits for a message from 2, which waits for 3's.
+PIPELINE = """
+import graywire, numpy, os, sys, time
+os.environ.update(GRAYWIRE_LAUNCH="one", MASTER_PORT="9100", WORLD_SIZE="4", RANK=sys.argv[1])
+world = graywire.init()
+pair = world.rank < 2 and world.subgroup("pair", [0, 1])
+if world.rank == 3:
+    time.sleep(600)
+if world.rank > 0:
+    world.receive(numpy.ones(1), world.rank + 1)
+pair.all_reduce(numpy.ones(1))
+"""
+
+
+@pytest.fixture
+def start(tmp_path):
+    """Starts a script's processes where they see no other test's, and gives a way to ask them."""
+    if os.geteuid() != 0:
+        pytest.skip("it needs root")
+    machine, processes = Machine(), []
+    for name, subnet in ("a", 1), ("b", 2):
+        machine.shell(f"ip link add name {name} up type veth peer name {name}-far")
+        machine.shell(f"ip link set {name}-far up; ip address add 10.7.{subnet}.1/24 dev {name}")
+    variables = os.environ | {
+        "TMPDIR": str(tmp_path),
+        "MASTER_ADDR": "10.7.1.1",
+        "GRAYWIRE_KEY": os.urandom(16).hex(),
+        "GRAYWIRE_INTERFACES": "a,b",
+        "GRAYWIRE_DETECTION": "off",
+        "GRAYWIRE_DEADLINE": "600",
+    }
+
+    def ask(*words):
+        command = machine.start([GRAYWIRE, *words], env=variables, stderr=subprocess.STDOUT)
+        return command.communicate()[0]
+
+    def start(script, count):
+        for number in range(count):
+            command = ["unshare", "--uts", sys.executable, "-c", script, str(number)]
+            processes.append(machine.start(command, env=variables))
+        return ask
+
+    yield start
+    stop([*processes, machine.holder])
+
+
+def late_ranks(ask):
+    said = ask("status", "--all", "--json")
+    jobs = json.loads(said)["jobs"] if said.startswith("{") else []
+    return [(job["job"], it["rank"]) for job in jobs for it in job["late"]]
+
+
+def test_a_wait_is_followed_into_another_job_and_a_drain_reaches_both(start):
+    ask = start(TWO_JOBS, 3)
+    eventually(lambda: ask("status").count("waiting for") == 2)
+    eventually(lambda: late_ranks(ask) == [("inner", 1)])
+    headline = "2 jobs on this machine, 1 BLOCKED\n\n! job inner: rank 1: late"
+    eventually(lambda: ask("status").startswith(headline))
+    sample = 'rank_trouble{rank="1",server="1",host="node2.example",state="late",job_name="inner"}'
+    eventually(lambda: sample in ask("metrics"))
+
+    assert "several jobs are running" in ask("drain", "s0.n1")
+    assert "none of this job's access links" in ask("drain", "node1:c")
+    drained = [
+        "job inner: s0.n1 (node1.example:b) is drained; its traffic moved to s0.n0",
+        "job outer: s1.n1 (node1.example:b) is drained; its traffic moved to s1.n0",
+    ]
+    eventually(lambda: ask("drain", "node1:b").splitlines() == drained)
+    eventually(lambda: "no clean link" in ask("drain", "node1:a"))
+
+
+def test_a_wait_is_followed_through_receives(start):
+    ask = start(PIPELINE, 4)
+    eventually(lambda: [rank for _, rank in late_ranks(ask)] == [3])
