@@ -68,7 +68,7 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
     // One rank is told, and the news must spread to the others as any verdict does. If it does not,
     // that rank may be cut off, and the next is told.
     for observer in observers.iter().cycle().take_while(|_| Instant::now() < until) {
-        for &link in &links {
+        for &link in links {
             job.ask::<()>(&[*observer], Question::Drain { link, drained, version }, FOLLOW_UP)?;
         }
         std::thread::sleep(Duration::from_millis(200));
