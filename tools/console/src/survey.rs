@@ -66,9 +66,6 @@ impl Survey {
         for reply in readings.map_err(|_| io::ErrorKind::Other)??.into_values() {
             survey.read(reply.answer);
         }
-        let host =
-            |it: &Reply<Vitals>| Some((survey.server_of(it.answer.rank)?, it.answer.host.clone()));
-        survey.hosts = survey.ranks.values().filter_map(host).collect();
         Ok(survey)
     }
 
@@ -109,6 +106,7 @@ impl Survey {
             all.iter().map(|other| other.symmetric_difference(&own).count()).sum()
         };
         self.overview = overviews.into_iter().min_by_key(dissent).unwrap_or_default();
+        self.find_hosts();
     }
 
     pub(crate) fn read(&mut self, Readings { topology, now, switches }: Readings) {
@@ -116,6 +114,13 @@ impl Survey {
         self.overview.homes = (0..self.size).collect();
         self.overview.nics = NicPlace::one_each(topology.servers, topology.nics);
         self.switches.extend(switches.into_iter().map(|(id, ports)| (id, (now, ports))));
+        self.find_hosts();
+    }
+
+    fn find_hosts(&mut self) {
+        let host =
+            |it: &Reply<Vitals>| Some((self.server_of(it.answer.rank)?, it.answer.host.clone()));
+        self.hosts = self.ranks.values().filter_map(host).collect();
     }
 
     /// `s5.n3`, or `rank43` in a job that has not gathered.

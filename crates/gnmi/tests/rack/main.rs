@@ -19,7 +19,7 @@ fn worlds(seeds: u64, lag_ms: Option<u64>) -> impl Iterator<Item = World> {
 #[test]
 fn frame_errors_of_half_a_percent_on_a_busy_link_are_named_within_three_seconds() {
     for (rate, busy_ms, most_ms) in
-        [(10.0, 1237, 2900), (33_000.0, 1237, 2900), (1000.0, 100, 3250)]
+        [(10.0, 1237, 2900), (33_000.0, 1237, 2900), (1000.0, 100, 3000)]
     {
         for seed in 0..100 {
             let mut world = World::new(seed, seed % 2 == 1, None);
