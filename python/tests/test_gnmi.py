@@ -244,6 +244,7 @@ def test_a_port_map_is_read_however_it_was_saved(check, ports):
         ("leaf2 e1 node1 eth0", [], "leaf2, is none of the switches: leaf1"),
         ("leaf1 e1 node1 eth0\nleaf1 e1 node2 eth0", [], "line 2: leaf1 e1 is given twice"),
         ("leaf1 e1 node1 eth0\nleaf1 e2 node1 eth0", [], "line 2: node1 eth0 is given twice"),
+        ("switch,host,port,interface", [], "in this order: switch, port, host, interface"),
         ("", [], "it lists nothing"),
         ("leaf1 e1 a b", ["--gnmi", "localhost"], "is not HOST:PORT"),
         ("leaf1 e1 a b", ["--gnmi", "me:horse@localhost:1"], "an address takes no login"),

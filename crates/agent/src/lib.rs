@@ -32,7 +32,7 @@ mod switch_word;
 mod switches;
 mod watched;
 
-pub use daemon::{Config, DEFAULT_PORT, run};
+pub use daemon::{Config, run};
 pub use linux::colours::MAX_PORTS;
 #[doc(hidden)]
 pub use linux::netlink::exercise as exercise_netlink;
@@ -40,7 +40,7 @@ pub use message::{
     Account, Address, Card, Counts, Inquiry, Message, Query, Report, Response, Submission, read_key,
 };
 pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, TICK};
-pub use submission::{resolve, submit};
+pub use submission::{DEFAULT_PORT, resolve, submit};
 pub use switches::SwitchesConfig;
 pub use watched::STATE_BYTES;
 

@@ -9,9 +9,12 @@ use std::time::{Duration, Instant};
 
 use graywire_wire::Key;
 
+use crate::Message;
 use crate::message::MAX_BYTES;
 use crate::message::Submission;
-use crate::{DEFAULT_PORT, Message};
+
+/// The UDP port that agents listen on unless they are told otherwise.
+pub const DEFAULT_PORT: u16 = 7478;
 
 const RETRY: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(2);

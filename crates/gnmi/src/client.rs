@@ -15,9 +15,10 @@ use http::uri::PathAndQuery;
 use tokio::time::{sleep, timeout};
 use tonic::client::Grpc;
 use tonic::metadata::MetadataMap;
-use tonic::{Extensions, Request, Status};
+use tonic::{Extensions, Request};
 use tonic_prost::ProstCodec;
 
+use crate::credentials::explain;
 use crate::messages::{
     Path, PathElem, SAMPLE, SubscribeRequest, SubscribeResponse, Subscription, SubscriptionList,
 };
@@ -156,14 +157,5 @@ impl Stream<'_> {
                 (self.tell)(self.switch, self.topic, Event::Synced);
             }
         }
-    }
-}
-
-/// The innermost cause, since the outer ones say only "transport error".
-pub fn explain(error: &(dyn Error + 'static)) -> String {
-    match (error.source(), error.downcast_ref::<Status>()) {
-        (Some(cause), _) => explain(cause),
-        (None, Some(status)) => format!("{:?}: {}", status.code(), status.message()),
-        (None, None) => error.to_string(),
     }
 }

@@ -8,11 +8,11 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use tonic::Status;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::transport::{ClientTlsConfig, Endpoint, Identity};
 
-use crate::client::explain;
-use crate::settings::read_text;
+use crate::table::read_text;
 
 /// Files that are read for each connection, so they may be rotated.
 #[derive(Clone, Debug, Default)]
@@ -121,5 +121,14 @@ impl ServerCertVerifier for Verifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.usual.supported_verify_schemes()
+    }
+}
+
+/// The innermost cause, since the outer ones say only "transport error".
+pub fn explain(error: &(dyn std::error::Error + 'static)) -> String {
+    match (error.source(), error.downcast_ref::<Status>()) {
+        (Some(cause), _) => explain(cause),
+        (None, Some(status)) => format!("{:?}: {}", status.code(), status.message()),
+        (None, None) => error.to_string(),
     }
 }

@@ -6,7 +6,7 @@
 use serde_json::Value;
 
 use crate::messages::{Notification, TypedValue};
-use crate::settings::is_name;
+use crate::table::is_name;
 use crate::{Counter, LldpField};
 
 /// What one notification said.

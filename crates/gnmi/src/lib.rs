@@ -22,6 +22,7 @@ mod messages;
 mod port;
 mod rack;
 mod settings;
+mod table;
 
 pub use client::{Event, Topic, subscribe};
 pub use counters::Counter;

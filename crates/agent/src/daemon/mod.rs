@@ -38,8 +38,6 @@ use crate::{
 };
 
 const _: () = assert!(STATE_BYTES <= 32_256);
-/// The UDP port that agents listen on unless they are told otherwise.
-pub const DEFAULT_PORT: u16 = 7478;
 
 /// So many packets are read from one socket before anything else has a turn.
 const MAX_READS: usize = 4 * MAX_PORTS;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use graywire_wire::Key;
 
-use super::{Input, Inputs};
+use super::inputs::{Input, Inputs};
 use crate::message::{Inquiry, MAX_BYTES};
 use crate::{Message, resolve};
 

@@ -4,25 +4,24 @@
 //! link, and the [`Account`] that answers it carries the NIC's counts.
 
 mod hosts;
+mod inputs;
 mod telling;
 
 use std::io;
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use graywire_gnmi::{Event, Ground, Neighbour, Rack, Settings, TICK, Topic};
+use graywire_gnmi::{Event, Ground, Neighbour, Rack, Settings, TICK};
 use graywire_wire::{Key, LinkFault};
 
 use self::hosts::Hosts;
+use self::inputs::{Input, Inputs};
 use crate::hook::Hook;
 use crate::message::{Account, Inquiry};
 use crate::switch_word::LEASE;
 use crate::{PortConfig, fresh};
 
-/// Beyond so many, the switches' streams have to wait.
-const BACKLOG: usize = 4096;
 /// How often a verdict is sent again within its lease.
 const RENEWALS: u32 = 8;
 /// A host that has answered nothing for so many samples counts as absent.
@@ -35,20 +34,6 @@ pub struct SwitchesConfig {
     pub settings: Settings,
     /// A program to run for each verdict on one of their ports.
     pub hook: Option<PathBuf>,
-}
-
-enum Input {
-    Switch(usize, Topic, Event),
-    Account(Account),
-    Addresses(String, Vec<SocketAddr>),
-    Scrape(mpsc::Sender<String>),
-}
-
-/// The way to the thread. Each input is stamped as it is posted.
-#[derive(Clone)]
-pub struct Inputs {
-    start: Instant,
-    queue: mpsc::SyncSender<(Duration, Input)>,
 }
 
 /// What is kept beside each of the rack's ports.
@@ -82,11 +67,10 @@ struct Switches {
 
 /// Starts the threads, which run for as long as the process does.
 pub fn start(config: SwitchesConfig, key: Key, ports: &PortConfig) -> io::Result<Inputs> {
-    let ((queue, waiting), start) = (mpsc::sync_channel(BACKLOG), Instant::now());
-    let inputs = Inputs { start, queue };
+    let (inputs, waiting) = Inputs::new();
     let switches = Switches {
         id: fresh()?,
-        start,
+        start: inputs.start,
         rack: Rack::new(config.settings.clone(), ports.tuning),
         links: Vec::new(),
         streaming: vec![false; config.settings.switches.len()],
@@ -97,19 +81,6 @@ pub fn start(config: SwitchesConfig, key: Key, ports: &PortConfig) -> io::Result
     let own = inputs.clone();
     let tell = move |switch, topic, event| own.post(Input::Switch(switch, topic, event));
     graywire_gnmi::subscribe(config.settings, tell).map(|()| inputs)
-}
-
-impl Inputs {
-    fn post(&self, input: Input) {
-        let _ = self.queue.send((self.start.elapsed(), input));
-    }
-
-    /// Waits for the switches' metrics.
-    pub fn scrape(&self) -> String {
-        let (answer, text) = mpsc::channel();
-        self.post(Input::Scrape(answer));
-        text.recv().unwrap_or_default()
-    }
 }
 
 impl Switches {

@@ -25,7 +25,6 @@ use graywire_engine::{Cause, NicId, NicMap, Snapshot};
 use graywire_wire::{Rank, Time, Topology, Verdict};
 use serde::{Deserialize, Serialize};
 
-pub use crate::watch::far_ends::FarEnd;
 pub use client::{Job, Reply};
 pub use endpoint::{ControlEndpoint, ControlSocket};
 pub(crate) use listener::describe_store;
@@ -93,6 +92,15 @@ pub struct Vitals {
     pub snapshot: Option<Snapshot>,
     /// What it has been through.
     pub tally: EventCounts,
+}
+
+/// The other end of an interface's link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FarEnd {
+    /// The switch's name.
+    pub switch: String,
+    /// Its port's.
+    pub port: String,
 }
 
 /// Running totals of one rank's events.

@@ -18,9 +18,10 @@ use tracing::Level;
 
 use super::panics::Panic;
 use crate::background::Background;
+use crate::control::FarEnd;
 use crate::net::interface::Interface;
 use crate::tuning::SWEEP_INTERVAL;
-use crate::watch::far_ends::{FarEnd, far_ends};
+use crate::watch::far_ends::far_ends;
 
 /// How many lines may wait to be written.
 const MAX_LINES: usize = 1024;

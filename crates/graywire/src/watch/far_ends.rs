@@ -6,21 +6,12 @@ use std::os::fd::{AsFd, AsRawFd};
 use graywire_wire::FAR_ENDS_SOCKET;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{MsgFlags, recv};
-use serde::{Deserialize, Serialize};
 
 use super::agent::{MAX_BYTES, connect};
+use crate::control::FarEnd;
 
 /// The agent answers within 32 ms, unless it has been stopped.
 const PATIENCE_MS: u8 = 100;
-
-/// The other end of an interface's link.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FarEnd {
-    /// The switch's name.
-    pub switch: String,
-    /// Its port's.
-    pub port: String,
-}
 
 /// Those that the agent knows, by interface. It blocks, so the engine's thread must not call it.
 pub fn far_ends() -> BTreeMap<String, FarEnd> {
