@@ -59,6 +59,7 @@ def switch(tmp_path):
 def job(switch):
     """A rank on each host. Their own detection is off, so what they leave is the switch's doing."""
     shared = os.environ | {
+        "TMPDIR": str(switch.folder),
         "MASTER_ADDR": "10.8.0.1",
         "MASTER_PORT": "9100",
         "WORLD_SIZE": "2",
