@@ -197,6 +197,10 @@ fn gather_late(delay: Fault) {
             spans.iter().for_each(|span| gpu.arena().write(span, &[0xff; BYTES]).unwrap());
             sleep(Duration::from_millis(50));
         }
+        // The arena of a neighbour that has left is not read, so one neighbour stays.
+        while world.rank() == 0 && !world.snapshot().unwrap().exited.contains(&LAGGARD) {
+            sleep(Duration::from_millis(10));
+        }
     });
 }
 
