@@ -42,6 +42,17 @@ template <class Type> INLINE u32 nearest(Type, double value) {
   return Type::nearest(__uint_as_float(__float_as_uint(cut) | (cut != value)));
 }
 
+// Pieces begin at any element, so 16 bytes may have to come from the five words that they touch.
+INLINE Quad load_quad(const u8* start) {
+  if ((u64)start % 16 == 0) return *(const Quad*)start;
+  u32 skew = (u64)start % 4;
+  const u32* words = (const u32*)(start - skew);
+  Quad quad;
+  UNROLLED for (u32 i = 0; i < 4; i++)
+    quad.word[i] = __funnelshift_r(words[i], i < 3 || skew ? words[i + 1] : 0, 8 * skew);
+  return quad;
+}
+
 CALLED Quad load_ragged(const u8* data, u32 at, u32 end) {
   Quad quad = {};
   EACH(i) if (at + 2 * i < end) quad.word[i / 2] |= (u32)((const u16*)(data + at))[i] << i % 2 * 16;
@@ -50,10 +61,6 @@ CALLED Quad load_ragged(const u8* data, u32 at, u32 end) {
 
 CALLED void store_ragged(u8* data, u32 at, u32 end, Quad quad) {
   EACH(i) if (at + 2 * i < end) ((u16*)(data + at))[i] = quad.word[i / 2] >> i % 2 * 16;
-}
-
-INLINE bool is_whole_quad(const u8* data, u32 at, u32 end) {
-  return (u64)data % 16 == 0 && at + 16 <= end;
 }
 
 // The bits of a lane's elements in one block. Elements past the end are read as +0.
@@ -73,15 +80,14 @@ template <class Type> struct Elements {
   INLINE void load(const u8* data, u32 block, u32 elements) {
     UNROLLED for (u32 j = 0; j < QUADS; j++) {
       u32 at = offset(block, j), end = elements * Type::BYTES;
-      if (is_whole_quad(data, at, end)) quads[j] = *(const Quad*)(data + at);
-      else quads[j] = load_ragged(data, at, end);
+      quads[j] = at + 16 <= end ? load_quad(data + at) : load_ragged(data, at, end);
     }
   }
 
   INLINE void store(u8* data, u32 block, u32 elements) const {
     UNROLLED for (u32 j = 0; j < QUADS; j++) {
       u32 at = offset(block, j), end = elements * Type::BYTES;
-      if (is_whole_quad(data, at, end)) *(Quad*)(data + at) = quads[j];
+      if ((u64)data % 16 == 0 && at + 16 <= end) *(Quad*)(data + at) = quads[j];
       else store_ragged(data, at, end, quads[j]);
     }
   }
@@ -91,14 +97,27 @@ template <class Type> struct Elements {
   }
 };
 
-// Adds one block of each plain operand to `sum`, in order. `AHEAD` loads are in flight at a time.
+// Adds one block of each plain operand to `sum`, in order. If the block is whole and aligned,
+// nothing lies between the loads of `AHEAD` operands, so those are in flight together.
 template <u32 AHEAD, class Type, class Sum>
 INLINE void add_plain(Type, const Job& job, u32 block, Sum& sum) {
-  ROLLED for (u32 first = 0; first < job.plain; first += AHEAD) {
+  auto add = [&](const Elements<Type>& terms) { EACH(i) sum.add(i, Type::widen(terms.get(i))); };
+  const Operand *next = job.operands, *end = next + job.plain;
+  ROLLED while (AHEAD > 1 && next < end && count_of(block, job.elements) == BLOCK) {
+    u32 count = min((u32)(end - next), AHEAD);
+    u64 starts[AHEAD], all_starts = 0;
+    UNROLLED for (u32 k = 0; k < AHEAD; k++)
+      all_starts |= starts[k] = k < count ? (u64)next[k].data : 0;
+    if (all_starts % 16) break;
     Elements<Type> terms[AHEAD];
     UNROLLED for (u32 k = 0; k < AHEAD; k++)
-      if (first + k < job.plain) terms[k].load(job.operands[first + k].data, block, job.elements);
+      if (k < count) terms[k] = *(const Elements<Type>*)(starts[k] + terms[k].offset(block, 0));
     UNROLLED for (u32 k = 0; k < AHEAD; k++)
-      if (first + k < job.plain) EACH(i) sum.add(i, Type::widen(terms[k].get(i)));
+      if (k < count) add(terms[k]);
+    next += count;
+  }
+  ROLLED for (Elements<Type> terms; next < end; next++) {
+    terms.load(next->data, block, job.elements);
+    add(terms);
   }
 }

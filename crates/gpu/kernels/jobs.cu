@@ -151,10 +151,13 @@ INLINE u32 make_partial(const Job& job, bool& is_sound) {
   return end + 1;
 }
 
+// It writes whole quads wherever it can, since PCIe is slow at small writes.
 CALLED void copy(u8* to, const u8* from, u32 bytes) {
-  u32 quads = ((u64)to | (u64)from) % 16 == 0 ? bytes / 16 : 0;
-  for (u32 at = threadIdx.x; at < quads; at += 32 * WARPS) ((Quad*)to)[at] = ((const Quad*)from)[at];
-  for (u32 at = 16 * quads + threadIdx.x; at < bytes; at += 32 * WARPS) to[at] = from[at];
+  u32 head = min((u32)-(u64)to % 16, bytes), tail = bytes - (bytes - head) % 16, own = threadIdx.x;
+  for (u32 at = head + 16 * own; at < tail; at += 16 * 32 * WARPS)
+    *(Quad*)(to + at) = load_quad(from + at);
+  if (own < head) to[own] = from[own];
+  if (tail + own < bytes) to[tail + own] = from[tail + own];
 }
 
 // Sets each job's entry in `lengths` to the length of what the job makes, or to `MALFORMED`.

@@ -91,6 +91,9 @@ static unsigned __float_as_uint(float a) { return same_bits<unsigned>(a); }
 static float __uint_as_float(unsigned a) { return same_bits<float>(a); }
 static long long __double_as_longlong(double a) { return same_bits<long long>(a); }
 static double __longlong_as_double(long long a) { return same_bits<double>(a); }
+static unsigned __funnelshift_r(unsigned low, unsigned high, unsigned by) {
+  return ((unsigned long long)high << 32 | low) >> by % 32;
+}
 static int __popc(unsigned a) { return __builtin_popcount(a); }
 static int __ffs(unsigned a) { return __builtin_ffs(a); }
 static int __ffsll(long long a) { return __builtin_ffsll(a); }

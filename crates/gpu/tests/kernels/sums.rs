@@ -195,6 +195,20 @@ fn a_batch_on_the_device_writes_its_products_and_nothing_else_at_any_alignment()
 }
 
 #[test]
+fn a_copy_is_kept_and_fetched_from_any_byte_to_any_byte() {
+    let (mut batch, bytes) = (batch(), Vec::from_iter((0..9000).map(|at| (at % 251 + 1) as u8)));
+    for (from, to) in (0..16).flat_map(|from| (0..16).map(move |to| (from, to))) {
+        for given in [&bytes[..3], &bytes[..20], &bytes] {
+            let (around, work) = (upload(&vec![0; given.len() + 32], 0), Work::copy(given.len()));
+            let (source, out) = (Place::Device(upload(given, from)), around.part(to, given.len()));
+            assert!(batch.push(&Order { out, ..Order::fetched(work, vec![source]) }));
+            assert_eq!(batch.run().unwrap(), [Outcome::Made(given)]);
+            assert_eq!(download(&around), [&[0; 32][..to], given, &[0; 32][to..]].concat());
+        }
+    }
+}
+
+#[test]
 fn a_partial_that_outgrows_its_room_stays_within_it_and_says_how_long_it_is() {
     let (mut batch, random) = (batch(), &mut Rng::with_seed(5));
     let fold = sum(Dtype::Bf16, 1000).packed(Packing::Quick);
