@@ -1,12 +1,6 @@
 //! Exact sums: the operands are added a block at a time, and the block is encoded or rounded.
 //!
-//! A partial that is as long as plain elements is plain elements. Any other is a run of blocks:
-//!
-//! ```text
-//! block:  layers: u8 | that many layers | for f64 only, the same again for its giants
-//! ```
-//!
-//! with a zero byte after the last if the length would otherwise be that of plain elements.
+//! `docs/partial-sums.md` gives the format of a partial, which the GPU's kernel shares.
 
 use std::marker::PhantomData;
 

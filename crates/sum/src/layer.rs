@@ -7,13 +7,7 @@
 //! lengths that suit it best, and each word takes the shortest that holds it. Lengths are odd
 //! only if the writer chose [`Packing::Tight`].
 //!
-//! ```text
-//! packed:  exponent bits (1..=11): u8 | least exponent - 1: u16 | four lengths: 4 x u4, where 15 means 16
-//!          | codes, two bits a word, that say which length | the odd words' first nibbles | the words' bytes
-//! ```
-//!
-//! Of `n` bytes of codes, byte `i` holds those of words `i`, `i + n`, `i + 2n` and `i + 3n`.
-//! A layer may instead have one of the [`unpacked`] forms.
+//! This is the *packed* form of `docs/partial-sums.md`. The others are in [`unpacked`].
 
 use crate::block::ExponentRange;
 use crate::block::{BLOCK, Layer, Word};

@@ -1,5 +1,5 @@
 //! Lets a word's length be odd in nibbles. Such a word puts its first nibble apart, so that the rest of it is whole
-//! bytes, which one instruction can move. Of `n` bytes of nibbles, byte `i` holds nibbles `i` and `i + n`.
+//! bytes, which one instruction can move.
 
 use crate::block::{BLOCK, Word};
 use crate::kernel::{self, Bytes};

@@ -1,10 +1,6 @@
 //! The forms of a layer in which words are kept as they are, so that writing or reading is a copy.
 //!
-//! ```text
-//! sparse:  0: u8 | count: u8 | count x (index: u8, word: f64)
-//! short:  12: u8 | every word as an f32 | a sparse layer of those that an f32 does not hold
-//! long:   13: u8 | every word as an f64
-//! ```
+//! They are the *sparse*, *short* and *long* forms of `docs/partial-sums.md`.
 
 use crate::Malformed;
 use crate::block::{BLOCK, Word};
