@@ -82,18 +82,14 @@ class Stream:
         """Whether a call that needs no copy has no earlier call to mind but those that the engine has."""
         return self._unfinished.oldest() is None and not has_copies()
 
-    def run_bare(self, call: Handle, then: Callable[[], T], otherwise: Callable[[], T]) -> T:
-        """Runs such a call. If it is slow or fails, ``otherwise`` must :meth:`run` it."""
+    def run_bare(self, call: Handle) -> bool:
+        """Starts such a call. Unless it succeeds soon, the caller must go on to :meth:`run` it.
 
-        def run() -> T:
-            self._bare = call
-            if not call.succeeds_soon():
-                return otherwise()
-            result = then()
-            on_unwinding(functools.partial(self._communicator._native.interrupt, [call], False))
-            return result
-
-        return await_calls(self._communicator._guard, run, [call])
+        The watch on the caller's frame begins first, and so does the work of a guard too.
+        """
+        self._bare = call
+        on_unwinding(functools.partial(self._communicator._native.interrupt, [call], True))
+        return await_calls(call.succeeds_soon)
 
     def wait(self, operations: Sequence[Operation], timeout: float | None) -> bool:
         """Whether these calls finish in time."""
