@@ -410,7 +410,7 @@ impl<C: Carrier> Router<C> {
             }
         }
         let backlog_bytes = (!message.is_urgent).then(|| self.backlog_bytes());
-        let mut choice = self.scheduler.choose(now, message, backlog_bytes, health);
+        let mut choice = self.scheduler.choose(now, (message, *class), backlog_bytes, health);
         if class.is_small() {
             choice = self.scheduler.by_round_trip(choice, id.to, health);
         }

@@ -35,7 +35,7 @@ use crate::load::ByteCounts;
 use crate::message::Routed;
 use crate::paths::Paths;
 use crate::share::{Portion, Share};
-use crate::{Detour, MultipathConfig, Striping};
+use crate::{Class, Detour, MultipathConfig, Striping};
 
 /// Delivery times under this many granularities count as that long, and silences under it count for nothing.
 const NOISE: u32 = 4;
@@ -44,6 +44,11 @@ const NOISE: u32 = 4;
 const SHED_AFTER: Duration = Duration::from_millis(4);
 /// A silence of over a quarter of this is no accident of scheduling, and teaches no patience.
 const MOST_PATIENCE: Duration = Duration::from_millis(100);
+/// A NIC is at full speed from this part of the peak rate, which a burst overstates.
+const FULL_SPEED: f32 = 0.5;
+/// With no more in flight than this a NIC counts as idle. So small calls keep to one rail, where
+/// each message carries the acknowledgement of the last.
+const LIGHT_BYTES: usize = 16 << 10;
 
 /// Where a message goes.
 pub(crate) struct Choice {
@@ -121,12 +126,12 @@ impl Scheduler {
     pub fn choose(
         &mut self,
         now: Time,
-        message: &Routed,
+        (message, class): (&Routed, Class),
         backlog_bytes: Option<usize>,
         health: &Health,
     ) -> Choice {
         let (to, bytes) = (message.id.to, message.body.len());
-        let Some(home) = self.home(to, health) else {
+        let Some(home) = self.home(now, to, class, health) else {
             let path = (self.another(message, &[], health))
                 .or_else(|| self.divert(self.paths.trusted(to, health), to, bytes));
             return Choice { path, duplicate: None };
@@ -192,16 +197,26 @@ impl Scheduler {
         self.paths.map.homes_of(self.paths.rank)
     }
 
-    /// Of the home paths that are in service, and answering if any is, the one whose NIC has least in flight.
-    fn home(&self, to: Rank, health: &Health) -> Option<Path> {
+    /// Of the home paths that are in service, and answering if any is, the one whose NIC will
+    /// soonest have delivered what it has in flight.
+    fn home(&self, now: Time, to: Rank, class: Class, health: &Health) -> Option<Path> {
         let homes = self.homes().iter().map(|&nic| (nic, self.paths.home(nic, to)));
         let mut usable = homes.filter(|&(_, path)| health.is_usable(path));
-        let best = match self.homes().len() {
-            1 => usable.next(),
-            _ => usable.min_by_key(|&(nic, path)| {
-                (self.is_stalled(path), self.own_bytes.get(&nic).map_or(0, |it| it.in_flight))
-            }),
+        if self.homes().len() == 1 {
+            return usable.next().map(|(_, path)| path);
+        }
+        let rate = |nic: &NicId| {
+            self.own_bytes.get(nic).map_or(0.0, |it| it.rate.at(now, NOISE * self.granularity))
         };
+        let fastest = self.homes().iter().map(rate).fold(0.0, f32::max);
+        let best = usable.min_by_key(|&(nic, path)| {
+            let slowness = match rate(&nic) {
+                own if 0.0 < own && own < FULL_SPEED * fastest => fastest / own,
+                _ => 1.0,
+            };
+            let wait = (self.in_flight_on(nic) as f32 * slowness) as usize;
+            (self.is_stalled(path), if class.is_small() { wait.max(LIGHT_BYTES) } else { wait })
+        });
         best.map(|(_, path)| path)
     }
 

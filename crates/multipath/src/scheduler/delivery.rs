@@ -6,15 +6,13 @@ use graywire_topology::EndpointId;
 use graywire_wire::Time;
 use smallvec::SmallVec;
 
-use super::{MOST_PATIENCE, NOISE, Scheduler};
+use super::{FULL_SPEED, MOST_PATIENCE, NOISE, Scheduler};
 use crate::Striping;
 use crate::baseline::Baseline;
 use crate::board::PathReport;
 use crate::health::{Health, Path};
 use crate::load::NicLoad;
 
-/// A NIC is at full speed from this part of the peak rate, which a burst overstates.
-const FULL_SPEED: f32 = 0.5;
 /// What is left of that peak after each delivery.
 const PEAK_KEPT: f32 = 0.999;
 
