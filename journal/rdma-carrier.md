@@ -114,10 +114,38 @@ Where a guest's one processor went, in all-reduces of 1 MiB on four NICs, one ru
 
 So the probes are what is left: about 3,000 datagrams a second, of which some overflow the guests' sockets.
 
+## What a probe costs
+
+The prober's budget priced a probe by how far apart a train's echoes came. In the rig that gave 5 to 35 µs, since virtio delivers in batches, while sending one took the thread 50 to 250.
+So a guest sent about 2,000 a second. The driver now times each batch that holds only probes, by the thread's own clock. On veth that gives 8 µs against the spacing's 13, so nothing changes there, nor in the simulator.
+
+Each row is one job with detection and one without: all-reduces of 4 MiB, on four NICs and one processor. The host's load changed between jobs by as much as 1.4 times, so the counts of probes are the better evidence.
+
+| Option | Probes a second | Median call, with and without, ms | |
+|---|--:|--:|---|
+| The spacing alone | 2,000 | 1,964; 752 | |
+| A moving average of the send time, as the least price of any probe | 150 | 1,758; 1,599 | Stolen time raised the price to 1.3 ms. A NIC could then afford no train, and so never measured again |
+| The least recent send time, for background probes only | 1,000 | 1,500; 1,109 | The quickest batches set the price, at 40 µs |
+| **An average that one sample can raise by 3/8 at most, for background probes only** | 800 | 792; 1,052 | Tests keep their pace |
+
+With that, and with detection on:
+
+| Target | |
+|---|---|
+| 1.1 times what three NICs take | Missed: 0.97, 1.75, 1.31, 1.64 and 1.46. The change made both sides quicker. The timed calls include the tests that name the link, at 2,000 to 3,000 probes a second |
+| A tenth of Open MPI's time | Missed: 0.17, 0.14, 0.22, 0.18 and 0.60. With no fault at all Graywire takes 0.09 to 0.71 of that time, so the emulated processor is what is left, and no stall. Tags are the largest item of its own, at 8% of a guest |
+| A stall of 200 ms | Met: the longest call was 123 ms at the median of 20 and 180 at worst, beside 76 with no fault |
+| 200 runs | Met, over several commits: runs 39 to 200 passed too, just before this change, in 5 to 78 s each |
+
+The benchmark of a dead NIC was wrong at first. It killed one NIC after another in a single job, and waited only for the next victim to be in service, so the others could still be held down.
+It gave medians of 424 and 223 ms, beside 373 and 177 with no fault, and one call of 1,658 ms. Each trial now has a job of its own. The host was also quieter for that run, so the gain is not all the benchmark's.
+
+A kill made the rig's short set fail in half of its runs. That was [a wrong count](bugs/Z2801-frames-of-a-replaced-process-counted-as-forged.md), and no late write.
+
 ## Left to do
 
 - A day on two real servers: the doctor first, then speed, PFC and mlx5's counters.
-- The 200 runs, and the targets with detection on, on a quiet machine.
+- The gray link's targets on a quiet machine, or with KVM.
 - A queue pair for each worker. One thread cannot fill a real NIC.
 
 ## The rig
