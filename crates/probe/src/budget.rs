@@ -39,8 +39,8 @@ pub(crate) struct Budget {
     pub costs: [Duration; 2],
     /// The part of its share that it gets, which is less while hosts are behind.
     pub pace: f32,
-    /// The processor's time that sending one has lately taken. It limits only background probes,
-    /// so that a slow machine still ends its tests.
+    /// The processor's time that sending one has lately taken. It limits only probes that no
+    /// test needs, so that a slow machine still ends its tests, and takes a mended link back.
     sending: Duration,
     is_measured: bool,
     has_timed_full: bool,
@@ -117,13 +117,14 @@ impl Budget {
 
     /// How many background probes of `size` may go in `interval`. They leave some of the rate to refill the bucket,
     /// and full-size ones get only what small ones have left.
-    pub fn allowance(&self, size: Size, interval: Duration) -> f32 {
+    pub fn allowance(&self, size: Size, interval: Duration, is_for_test: bool) -> f32 {
         let spent = self.spent.div_duration_f32(BURST);
         let part = match size {
             Size::Small => 3.0 - 3.0 * spent,
             Size::Full => 1.0 - 8.0 * spent,
         };
-        let cost = self.costs[size as usize].max(self.sending).max(Duration::from_nanos(1));
+        let sending = if is_for_test { Duration::ZERO } else { self.sending };
+        let cost = self.costs[size as usize].max(sending).max(Duration::from_nanos(1));
         part.clamp(0.0, 0.8) * self.share * interval.div_duration_f32(cost)
     }
 
@@ -144,4 +145,15 @@ impl Budget {
         self.spent += time;
         time
     }
+}
+
+#[test]
+fn slow_sending_takes_nothing_from_a_test_that_is_in_no_hurry() {
+    let mut budget = Budget::new(None, 1500);
+    budget.refill(Time::ZERO, Share::BesidePayload);
+    let allowance = |it: &Budget, is_for_test| it.allowance(Size::Small, BURST, is_for_test);
+    let usual = allowance(&budget, false);
+    (0..40).for_each(|_| budget.measure_sending(50 * LEAST_COST));
+    assert!(allowance(&budget, false) < usual / 40.0);
+    assert_eq!(allowance(&budget, true), usual);
 }
