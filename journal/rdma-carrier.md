@@ -126,9 +126,13 @@ Each row is one job with detection and one without: all-reduces of 4 MiB, on fou
 | The spacing alone | 2,000 | 1,964; 752 | |
 | A moving average of the send time, as the least price of any probe | 150 | 1,758; 1,599 | Stolen time raised the price to 1.3 ms. A NIC could then afford no train, and so never measured again |
 | The least recent send time, for background probes only | 1,000 | 1,500; 1,109 | The quickest batches set the price, at 40 µs |
-| **An average that one sample can raise by 3/8 at most, for background probes only** | 800 | 792; 1,052 | Tests keep their pace |
+| **An average that one sample can raise by 3/8 at most, for background probes only** | 800 | 792; 1,052 | |
 
-With that, and with detection on:
+A wrong guess: that background rounds serve no test. They serve any test whose trains are late. With guests that had a seventh of a core, two links stayed out of service for six and eight minutes, until
+the jobs were stopped. The send time now counts only while no test is open. With three rigs on three cores for four minutes, the test of a gray link's return then finished once in one rig and twice in another, against never in the third, which lacked that.
+That is thin evidence, and a return still takes minutes on a starved machine. The figures below are from before this correction.
+
+With detection on:
 
 | Target | |
 |---|---|
