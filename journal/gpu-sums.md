@@ -1,0 +1,99 @@
+# Sums on the GPU
+
+**None of this has run on a GPU, since none could be had.** Every choice below rests on counts of bytes, on the machine code, on the emulator or on
+reasoning. No time was measured. `GRAYWIRE_GPU_MIB` stays off until `scripts/test-gpu` has passed on one.
+
+## The problem
+
+Each rank copies its whole CUDA tensor to the host and back, and the processor adds. For 2 GB that is 80 ms of PCIe, at an assumed 50 GB/s, and 150 ms
+of a core, at the 13 GB/s of operands that `graywire-sum` was measured at. That is 0.2 s of a 1.2 s step, before any byte reaches a NIC.
+
+## One format of partial sums
+
+| Option | Bytes an element, for 8 terms of GPT-2's `bf16` gradients | |
+|---|--:|---|
+| Groups of 8 integers that share an exponent, as a trial kernel had | 2.52 | Unpacks with shifts alone. The processor's tuned loops would all have to be written again, or it would have two formats |
+| `f32` | 4 | Not exact: it could not hold 92% of the sums of 4,096 terms |
+| **[The processor's format](../docs/partial-sums.md), as it is** | 2.45 | Has no index, and its blocks differ in length |
+
+The trial had assumed that a GPU needs a format of its own. That was wrong. Pieces are only 56 KiB, so one block of threads can have a whole piece.
+A warp walks each partial sum once, to check it and to note where its blocks start. To write, the warps measure their blocks, tell each other, and then write.
+The kernel makes the processor's choices, so a test can demand the very same bytes. It costs a serial walk of about 112 blocks for each operand, and each block's layout twice.
+
+The kernel first took the packing that the engine asked for. On fast links that is the plain one, which spares a processor. Among 2 servers of 8, 0.316 of the tensor then
+crossed PCIe each way, against a target of 0.3, and the test caught it. The kernel now always packs tightly, which gave 0.209, and it lost a writer.
+With hundreds of servers each GPU also takes in nearly its whole share of the result. By arithmetic that is 0.28 to the GPU, and 0.15 from it.
+
+## Exact sums
+
+Each term is added twice, rounding down and up. Rounding keeps order, so if both bounds round alike, that is the result. 16-bit elements try this in `f32`, then all try it in `f64`, and a block that is
+still in doubt is added again in 352-bit integers. An average divides the bounds, within the divisors for which the processor's proofs hold.
+The trial moved unequal bounds a hair inward, to settle more ties at once. With `f64` as a second width, that is not needed.
+
+A partial sum comes from the network, and a stray address ends the caller's whole CUDA context. So two functions alone read one, and both clamp their offsets.
+
+Reading the machine code for `sm_90` showed two faults, which no test could:
+
+- Each operand's address was loaded between two loads of data, with about 20 instructions of branches. Now the 8 loads lie within 16 instructions.
+- The planner cuts pieces at any element, which was not expected. A misaligned piece went to the host a byte at a time. Copies now write 16 bytes at any alignment.
+  Misaligned operands are still loaded one after another. To cut at multiples of 16 bytes would mend that.
+
+The kernel takes 118 registers and 672 bytes of stack, with no spills. Its PTX is 425 KB, and `ptxas` takes about 4 s over it, which a machine's first start should cost too.
+
+## Sharing memory between GPUs
+
+| Option | Why not |
+|---|---|
+| Reduce-scatter, a call on the share, and all-gather, composed in Python | The engine takes no partial sum as an input, and three calls are three outcomes |
+| Pieces that are only references to a GPU's memory | Every check of a length, the credits and the results' buffers would need a third kind of piece. A committed result would exist only on a neighbour's GPU |
+| Reading the caller's tensor in place, under a lease | PyTorch's allocator gives memory that has no descriptor. A lease is read by `process_vm_readv`, which ordinary jobs do not use |
+| **Annexes** | |
+
+A block of the heap may have an *annex* in the rank's arena, which lives as long as the block. Neighbours already borrow blocks until they return them or exit, so there is no new
+protocol for lifetimes. An offer's body has the call's input as its annex. A piece of the result has the same bytes again. A table in the heap says where each is.
+
+An annex is only a shortcut. A reader that finds none asks for the slice, as it does when a lease has lapsed, or uses the host's copy of the piece. So ranks need not agree on where they sum,
+and the commit protocol is unchanged. The price is that a lone server still copies each share of the result to the host.
+
+The arena is made at the start, and its descriptor travels with the heap's. To grow it would need the driver's calls that allocate, which may wait for all of the GPU's other work.
+A rank offers only to neighbours that say that they have mapped it. Otherwise, on a machine without peer access, the engine's thread would fetch every slice itself.
+
+A call takes twice its tensor. Neighbours return blocks along with their later messages, so the last call's memory is often still held when the next begins. **That misses the target of twice the open calls' tensors,** by one call.
+
+## Who calls CUDA
+
+Others report that a CUDA call can wait for a lock that the application holds until the GPU is idle. So each `Compute` has a thread for its calls, and the engine keeps its deadlines.
+The thread launches whatever has come since its last launch, and waits. That batches pieces with no timer, but copies and kernels overlap only between workers.
+Operands pass through pinned memory of the thread's own, which costs a copy of each share on the processor. To register the heap would save that, but the heap gives its pages back to the kernel.
+
+One call is still made by the engine's thread: it fetches a slice for a neighbour that found no annex, as when the heap is full.
+
+## Testing without a GPU
+
+The emulator takes the place of `libcuda.so`, so the product's own calls reach it and the product has no second path. One author wrote both from the same reading of CUDA, so they may share a mistake.
+
+All the kernel's tests passed at their first run, which proved little. Of 21 bugs planted in the kernel, they then missed 6:
+
+| Planted bug | What was done |
+|---|---|
+| Either clamp of an offset removed (2) | The read landed in the same large buffer. The emulator now puts each partial sum just before a page that faults |
+| No limit on the divisor in `f64` | One element in doubt sends its block to the wide integer, which hid the rest. The test now sums one element at a time |
+| One NaN bound taken for an exact sum | It needs an overflow, and then the other infinity. Every triple of special values is now tried |
+| A `__syncwarp` that a later shuffle follows | Still missed: it only orders memory |
+| A layer's check of its end | Still missed: the check at the partial sum's end refuses the same inputs |
+
+Three more were planted in the annexes: one freed at once, an arena reused after its rank had stopped, and an entry never removed. Each failed a test. At first only the stuck GPU's test found
+the first, since a paused rank woke to find all its neighbours gone, and read the host's pieces. One neighbour now stays.
+
+## What to do with a GPU
+
+Run `scripts/test-gpu`, and then its `--time`. These are the targets, of which none has been measured.
+
+| | Target |
+|---|---|
+| The exact sum of 8 x 256 MiB of `bf16` gradients | 1.25 times `torch.sum`'s time. The script's data is normal, and not real gradients |
+| 256 MiB among 4 ranks of one server | 10 times the speed of the host's path, and of Gloo |
+| The same among 2 servers of 4 | Twice the speed of Gloo, and of NCCL's sockets |
+
+Expect misses. The engine's windows were tuned for a processor's cache, and let only about 20 pieces into a launch, for 132 multiprocessors. Ranks that share one GPU also take turns on it.
+A small call makes several launches, and is probably quicker by the host, but there is no figure to set a threshold by.
