@@ -2,7 +2,9 @@
 
 mod model;
 
-use graywire_gnmi::Ground;
+use std::time::Duration;
+
+use graywire_gnmi::{Batch, Counter, Ground, HostCounts, Leaf};
 use graywire_wire::Direction;
 use model::{FAR, LEAF, Totals, World};
 
@@ -142,6 +144,33 @@ fn a_burst_of_errors_within_one_sample_condemns_nothing() {
             world.ends[LEAF].totals.corrupt += 100_000;
         }
     }
+}
+
+#[test]
+fn no_count_or_timestamp_causes_a_panic() {
+    use Counter::{InDiscards, InFcs, InUnicast, OutDiscards, OutUnicast};
+    let mut verdicts = 0;
+    for mut world in worlds(100, Some(1)) {
+        world.stays_healthy(2000);
+        let World { rack, draws, .. } = &mut world;
+        let (mut totals, bits) = ([0_u64; 7], [(); 7].map(|()| draws.u32(..64)));
+        for now in (2000..40_000).step_by(130).map(Duration::from_millis) {
+            for (total, bits) in totals.iter_mut().zip(bits) {
+                *total = total.wrapping_add(draws.u64(..) >> bits);
+            }
+            let counts =
+                [InUnicast, InFcs, InDiscards, OutUnicast, OutDiscards].into_iter().zip(totals);
+            let leaves =
+                counts.map(|(counter, value)| Leaf::Count { port: "e1".into(), counter, value });
+            let batch = Batch { stamp_ns: draws.i64(..) >> bits[0], leaves: leaves.collect() };
+            rack.handle_batch(draws.usize(..2), batch, now);
+            let (sent, received) = ([totals[5], 0], Some([totals[6], totals[2]]));
+            rack.handle_host(0, HostCounts { sent, received, is_current: true }, now, now);
+            rack.tick(now);
+        }
+        verdicts += world.verdict().iter().count();
+    }
+    assert!(verdicts > 0, "the input never reached the scores");
 }
 
 #[test]
