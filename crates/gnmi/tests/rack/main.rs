@@ -147,6 +147,47 @@ fn a_burst_of_errors_within_one_sample_condemns_nothing() {
 }
 
 #[test]
+fn samples_that_arrive_ever_later_condemn_nothing() {
+    for mut world in worlds(1, None) {
+        for delay_ms in (0..40_000).step_by(200) {
+            world.ends[LEAF].delay_ms = delay_ms;
+            world.stays_healthy(1000);
+        }
+    }
+}
+
+#[test]
+fn short_outages_that_are_far_apart_condemn_nothing() {
+    for mut world in worlds(1, Some(1)) {
+        for _ in 0..4 {
+            world.stays_healthy(200_000);
+            world.ends[FAR].totals.sent += 10_000;
+        }
+    }
+}
+
+#[test]
+fn a_count_that_is_now_and_then_older_than_the_lag_allows_condemns_nothing() {
+    for mut world in worlds(1, Some(1)) {
+        for (cache_ms, ms) in [(1, 4100), (0, 300)].repeat(30) {
+            world.ends[LEAF].cache_ms = cache_ms;
+            world.stays_healthy(ms);
+        }
+    }
+}
+
+#[test]
+fn a_switch_that_serves_zeros_for_a_while_has_lost_nothing() {
+    let mut world = World::new(1, false, None);
+    world.ends[LEAF].totals.corrupt = 1 << 30;
+    for cache_ms in [1, 0, 1] {
+        (world.ends[LEAF].cache_ms, world.ends[LEAF].cache) = (cache_ms, Totals::default());
+        world.stays_healthy(5000);
+    }
+    assert_eq!(world.rack.ports()[0].lost(Ground::Errors), 0);
+}
+
+#[test]
 fn no_count_or_timestamp_causes_a_panic() {
     use Counter::{InDiscards, InFcs, InUnicast, OutDiscards, OutUnicast};
     let mut verdicts = 0;
