@@ -74,8 +74,7 @@ pub struct Comparison {
 }
 
 impl Series {
-    /// Returns whether `count` continues the series. Nothing continues from 0, which a switch may
-    /// serve while it has no count to give.
+    /// Returns whether `count` continues the series.
     fn add(&mut self, count: Count, interval: Duration) -> bool {
         let now = count.window.latest;
         let Some(last) = self.last.replace(count) else { return true };
@@ -88,7 +87,7 @@ impl Series {
             self.fresh.drain(..usize::from(self.fresh.len() == MAX_COUNTS));
             self.fresh.push_back(count);
         }
-        has_kept_up && (1..=count.frames).contains(&last.frames) && last.excused <= count.excused
+        has_kept_up && last.frames <= count.frames && last.excused <= count.excused
     }
 }
 
@@ -139,10 +138,11 @@ impl Comparison {
         if new.most < anchor.least {
             return Some(Outcome::Dismissal);
         }
-        if new.least - anchor.most > tolerated {
+        let proved = new.least - anchor.most;
+        if proved > tolerated {
             // What is proved says little of the rate. Each bound has risen by about the true loss.
             let lost = (new.least - anchor.least).min(new.most - anchor.most);
-            self.owed = lost * FRAMES_PER_TOLERATED_LOSS;
+            self.owed = proved * FRAMES_PER_TOLERATED_LOSS;
             return Some(Outcome::Loss { frames: frames as u64, lost: lost as u64 });
         }
         if new.most - anchor.most > frames / FRAMES_PER_TOLERATED_LOSS {

@@ -108,6 +108,7 @@ impl SwitchPort {
 
     /// Scores the corrupt frames since the last count of good ones. They wait while that count
     /// stands still, or a healthy link's few errors would be set against no frames at all.
+    /// Nothing continues from 0, which a switch may serve while it has no count to give.
     pub(crate) fn score_errors(&mut self, received: &Count, threshold: u8) {
         let new @ [good, corrupt] = [received.frames, self.counters.corrupt()];
         match self.scored {
