@@ -53,6 +53,8 @@ class Machine:
         """Chooses the next job's key and port, and returns at the moment for all to start it."""
         self.port += 2
         self.exchange.set_clock()
+        # A machine keeps its verdicts there, and each job is to begin with none.
+        self.folder = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
         defaults = {
             "RANK": str(self.index),
             "WORLD_SIZE": str(self.size),
@@ -66,7 +68,7 @@ class Machine:
             "GRAYWIRE_JOIN_TIMEOUT": "30",
             "GRAYWIRE_FLIGHTS": "off",
         }
-        self.variables = defaults | dict(os.environ) | variables
+        self.variables = defaults | dict(os.environ) | {"TMPDIR": self.folder.name} | variables
         return self.exchange.barrier()
 
 
