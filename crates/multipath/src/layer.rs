@@ -14,6 +14,7 @@ use crate::gossip::{self};
 use crate::health::HealthUpdate;
 use crate::health::{Health, TOLD_FRESH_FOR};
 use crate::message::{HEADER_BYTES, Incarnation, RelayOp, Routed};
+use crate::news::News;
 use crate::router::Router;
 use crate::usage::Usage;
 use crate::{
@@ -39,6 +40,7 @@ pub struct Multipath<C> {
     map: Arc<NicMap>,
     router: Router<C>,
     health: Health,
+    news: News,
     events: VecDeque<LinkEvent>,
     /// Whether the links in service may have changed since the layer above last asked.
     has_changed: bool,
@@ -64,6 +66,7 @@ impl<C: Carrier> Multipath<C> {
             router: Router::new(config, carriers, board),
             health: Health::new(Arc::clone(&config.map), config.incarnation > 0)
                 .with_go_back_n(config.goes_back),
+            news: News::default(),
             events: VecDeque::new(),
             has_changed: false,
             health_revision: 0,
@@ -324,6 +327,7 @@ impl<C: Carrier> Multipath<C> {
             self.outdated_at.drain(..due);
             self.update_gossip(now);
         }
+        self.news.flush(now, &mut self.router, &self.health);
     }
 
     /// Fast reroute: leaves the links that the verdicts find faulty, and passes the news on.
@@ -419,13 +423,14 @@ impl<C: Carrier> Multipath<C> {
             };
             let latest: Vec<_> =
                 updates.iter().map(|&update| self.health.update(now, update)).collect();
-            (latest != updates).then(|| Control::Verdicts(latest, is_complete).encode())
+            (latest != updates).then_some((latest, is_complete))
         };
         for message in
             self.router.cancel(|class, it| class == Class::Control && updated(it).is_some())
         {
-            let body = updated(&message).unwrap_or_default();
-            self.router.send_control(now, message.id.to, body, &self.health);
+            let ((updates, is_complete), to) =
+                (updated(&message).unwrap_or_default(), message.id.to);
+            self.news.send(now, to, (&updates, is_complete), &mut self.router, &self.health);
         }
     }
 
@@ -461,9 +466,8 @@ impl<C: Carrier> Multipath<C> {
 
     fn tell(&mut self, now: Time, ranks: Vec<Rank>, updates: Vec<HealthUpdate>, is_complete: bool) {
         self.outdated_at.push_back(now + TOLD_FRESH_FOR);
-        let body = Control::Verdicts(updates, is_complete).encode();
         for to in ranks {
-            self.router.send_control(now, to, body.clone(), &self.health);
+            self.news.send(now, to, (&updates, is_complete), &mut self.router, &self.health);
         }
     }
 }

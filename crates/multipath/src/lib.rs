@@ -23,7 +23,7 @@
 //! | `scheduler::{delivery, stalls}` | How each is doing |
 //! | `load` | What came of that, for an operator |
 //! | `usage` | Whether a link that is only slow or late is worth keeping |
-//! | `health`, `gossip` | Which links are in service, and who tells whom |
+//! | `health`, `gossip`, `news` | Which links are in service, who tells whom, and how fast |
 
 mod baseline;
 mod board;
@@ -36,6 +36,7 @@ mod latency;
 mod layer;
 mod load;
 mod message;
+mod news;
 mod paths;
 mod rate;
 mod router;

@@ -187,7 +187,8 @@ impl<C: Carrier> Router<C> {
         self.send_as(now, to, (class, is_crowded), contents, health);
     }
 
-    /// As [`send`](Self::send), for a message that may be crowded whatever its class.
+    /// As [`send`](Self::send), for a message that may be crowded whatever its class. Returns its
+    /// name, if it is to cross the network.
     fn send_as(
         &mut self,
         now: Time,
@@ -195,11 +196,11 @@ impl<C: Carrier> Router<C> {
         (class, is_crowded): (Class, bool),
         (header, body): ([u8; HEADER_BYTES], Bytes),
         health: &Health,
-    ) {
+    ) -> Option<MessageId> {
         if health.exited().contains(&to) {
-            return;
+            return None;
         }
-        let mut message = Routed {
+        let message = Routed {
             id: MessageId { from: self.rank, to, sequence: self.first_sequence },
             is_urgent: !matches!(class, Class::Bulk(_) | Class::Balanced(_) | Class::Small(_)),
             is_control: matches!(class, Class::Control | Class::Urgent(FORWARDED)),
@@ -208,14 +209,26 @@ impl<C: Carrier> Router<C> {
             body,
         };
         if self.is_local(to) {
-            return self.deliver(message, None, health);
+            self.deliver(message, None, health);
+            return None;
         }
-        message.id = self.next_id(to);
-        self.take_charge(now, message, class, health);
+        let id = self.next_id(to);
+        self.take_charge(now, Routed { id, ..message }, class, health);
+        Some(id)
     }
 
-    pub fn send_control(&mut self, now: Time, to: Rank, body: Bytes, health: &Health) {
-        self.send(now, to, Class::Control, ([0; HEADER_BYTES], body), health);
+    pub fn send_control(
+        &mut self,
+        now: Time,
+        to: Rank,
+        body: Bytes,
+        health: &Health,
+    ) -> Option<MessageId> {
+        self.send_as(now, to, (Class::Control, false), ([0; HEADER_BYTES], body), health)
+    }
+
+    pub fn is_undelivered(&self, id: MessageId) -> bool {
+        self.outstanding.get(&id).is_some_and(|it| !it.is_delivered)
     }
 
     pub fn is_local(&self, rank: Rank) -> bool {

@@ -1,4 +1,4 @@
-//! Messages that every rank sends to one.
+//! Messages that every rank sends to one, or passes on to all.
 
 mod support;
 
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use graywire_multipath::*;
 use graywire_topology::{Layout, NicMap};
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Verdict, VerdictSource};
 use support::Network;
 
 const RANKS: u32 = 128;
@@ -56,4 +56,21 @@ fn another_message_does_not_wait_for_a_crowded_search() {
     // The first round's third servers are of no use.
     run(&mut network, 1000, |server| server < 4);
     assert_eq!(network.ranks[2].undelivered_bytes(2), 0);
+}
+
+/// Each of 50 links has ten verdicts, before any peer has taken the first.
+#[test]
+fn verdicts_do_not_pile_up_for_peers_that_are_slow_to_take_them() {
+    let mut network = network();
+    let links = (2..52).map(|server| 2 * server);
+    for (version, link) in (1..=10).flat_map(|version| links.clone().map(move |it| (version, it))) {
+        let verdict = Verdict { link, judge: VerdictSource::Operator, version, fault: None };
+        network.ranks[0].handle_verdict(network.now, verdict);
+    }
+    let held = network.ranks[0].carriers()[0].held();
+    assert!(held <= 64, "{held} messages");
+    run(&mut network, 200, |_| false);
+    for rank in &network.ranks {
+        assert_eq!(rank.health().verdicts().filter(|it| it.0.version == 10).count(), 50);
+    }
 }
