@@ -14,7 +14,7 @@ The last are variables, without `GRAYWIRE_`. `power@63` names an event's server.
     stall         all the ranks of one server are paused for 2 s
     power         one server is cut off and killed, and restarted 1 s after the deadline
 
-With `WATCHERS=N` only N servers probe their links, and the others merely answer. The events fall on
+With `WATCHERS=N` only N servers judge their links, and the others merely answer. The events fall on
 those N. It needs a build with `sample.patch`, and is for hosts that cannot carry every server's probes.
 """
 
@@ -257,7 +257,11 @@ def main() -> None:
         machine.network.segment_early(True)
         echoes = Echoes(args.hosts, args.index, args.port)
         for text in repeated(args.jobs):
-            Job(machine, echoes, text).run()
+            job = Job(machine, echoes, text)
+            try:
+                job.run()
+            finally:
+                job.kill(job.ranks)
     finally:
         machine.network.remove()
 
