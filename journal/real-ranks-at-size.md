@@ -69,3 +69,5 @@ The rig gives every namespace all 8 of its machine's cores, so a rank there stil
 
 The naming and the dials are mended in a [model of 72 ranks](warnings.md), and one machine holds too few real ranks to show the fault at all. On the same 16 machines, do ten starts and twenty losses now meet their aims, with the first server's among them?
 What do a shrink, a mesh, a sample of servers with the detector, and 1,024 ranks under PyTorch do at this size? If all that passes: does it hold on separate machines, which stall apart?
+
+That run left two more. Is a gray link left in time among 4,096 ranks, if the servers outside the sample open no tests? And where do a replacement's start and a shrink spend their time at this size?
