@@ -3,7 +3,7 @@
 //! A round of reports begins just before the first alarm. That alarm is the most hurried member's of
 //! thousands, and the few that can see the stall hear of the round only if the store is prompt. So
 //! a member also sends a *warning* up the relays once a stall is long enough to be blamed, and again
-//! each time that it has grown by half. A warning is a report that belongs to no round.
+//! each time that it has doubled. A warning is a report that belongs to no round.
 
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ impl Warnings {
     /// Keeps a warning if it is clearly heavier than all before it, and says whether it is.
     pub fn admit(&mut self, now: Time, by: Rank, warning: Report, membership: &Membership) -> bool {
         let last = self.heaviest().map_or(Duration::ZERO, |(_, it)| heaviest_of(&it, membership));
-        let is_admitted = heaviest_of(&warning, membership) > last + last / 8;
+        let is_admitted = heaviest_of(&warning, membership) > last.saturating_add(last / 8);
         if is_admitted {
             self.heaviest = Some((now, by, warning));
         }
@@ -44,8 +44,8 @@ impl Warnings {
         self.heaviest.map(|(_, by, warning)| (by, warning))
     }
 
-    /// Forgets the warnings from before `since`. Once a tick it takes what `look` finds, and gives
-    /// a warning if that has grown.
+    /// Forgets a warning that is stale, or from before `since`. At each tick it takes what `look`
+    /// finds, and gives a warning if that has grown.
     pub(super) fn advance(
         &mut self,
         (since, now): (Time, Time),
@@ -57,14 +57,27 @@ impl Warnings {
             return;
         }
         self.looked_at = now;
-        self.heaviest.take_if(|(at, ..)| *at < since);
+        self.heaviest.take_if(|(at, _, warning)| *at < since || is_over(warning, now - *at));
         let last = if self.own.1 >= since { self.own.0 } else { Duration::ZERO };
         let warning = look();
         let weight = heaviest_of(&warning, membership);
-        if weight > last + last / 2 {
+        if weight / 2 > last {
             self.own = (weight, now);
             let me = membership.rank_of(membership.me);
             self.unsent = self.admit(now, me, warning, membership).then_some(warning);
         }
     }
+}
+
+/// Whether a stall that went on would have doubled, and been warned of again, well within this `age`.
+fn is_over(warning: &Report, age: Duration) -> bool {
+    warning.local.iter().chain(&warning.peer).all(|it| age - age / 3 > it.lasted)
+}
+
+#[test]
+fn a_warning_lapses_soon_after_the_next_was_due() {
+    let (kind, lasted) = (crate::entry::StallKind::Silent, Duration::from_secs(1));
+    let peer = Some(crate::entry::Stall { rank: 1, kind, lasted });
+    let warning = Report { round: NO_ROUND, is_reply: false, local: None, peer };
+    assert_eq!([1400, 1600].map(|it| is_over(&warning, Duration::from_millis(it))), [false, true]);
 }
