@@ -71,3 +71,5 @@ The naming and the dials are mended in a [model of 72 ranks](warnings.md), and o
 What do a shrink, a mesh, a sample of servers with the detector, and 1,024 ranks under PyTorch do at this size? If all that passes: does it hold on separate machines, which stall apart?
 
 That run left two more. Is a gray link left in time among 4,096 ranks, if the servers outside the sample open no tests? And where do a replacement's start and a shrink spend their time at this size?
+
+The second set of 16 machines had two that were too slow for 34 ranks a core, so that run answered neither. The times need 32 machines of 8 cores.
