@@ -102,6 +102,6 @@ impl Effects {
         buffers: Option<Box<dyn Buffers>>,
     ) {
         self.first_cause.observe_result(self.now, &result);
-        self.completions.push_back(Completion { ticket, result, buffers });
+        self.completions.extend(self.returns.pass(Completion { ticket, result, buffers }));
     }
 }

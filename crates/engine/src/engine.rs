@@ -99,7 +99,9 @@ impl Engine {
             Arc::clone(&heap),
             Arc::clone(&neighbours),
         );
-        let compute = Box::new(Processor::new(Arc::clone(&heap), Some(Arc::clone(&neighbours))));
+        let mut links = Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now, carry);
+        let processor = Processor::new(Arc::clone(&heap), Some(Arc::clone(&neighbours)));
+        let compute = Box::new(processor.preparing(links.share_digests()));
         let mut effects = Effects { now, compute, ..Effects::default() };
         let mut groups = Groups::default();
         groups.add(GroupId::WORLD, world, &mut effects);
@@ -109,7 +111,6 @@ impl Engine {
         };
         let announcement = LogEntry::Replaced { rank, incarnation, started: now, predecessors };
         effects.entries.extend((incarnation > 0).then_some(announcement));
-        let mut links = Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now, carry);
         if incarnation > 0 {
             links.handle_start(config.map.endpoints_of(rank), now, &mut effects);
         }

@@ -6,7 +6,9 @@
 //! the last has been dropped. So work that is late, or never runs, neither delays the call nor
 //! touches memory that the caller has again.
 //!
-//! The input is read only before the commit, and the output is written only after it.
+//! The input is read only before the commit, and the output is written only after it. The one
+//! exception is an [overwrite](Claim::overwrite), which leaves a copy of what was there. Unless the
+//! call commits, the buffers are neither given back nor dropped until all of those are restored.
 
 #![allow(unsafe_code)]
 
@@ -24,6 +26,9 @@ pub(crate) type Pieces = Vec<(usize, Bytes)>;
 
 /// A result this large would not stay in a core's share of the cache anyway.
 const UNCACHED_BYTES: usize = 2 << 20;
+
+/// About how much one attempt to recall the buffers restores.
+const RESTORED_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -43,6 +48,11 @@ struct State {
     unwritten: Pieces,
     /// The output, while the present writers have it.
     output: Option<Output>,
+    /// The input, if it is known to be the output too. It is then read only through this.
+    in_place: Option<Output>,
+    may_overwrite: bool,
+    /// What the input held where it has been overwritten.
+    originals: Pieces,
 }
 
 #[derive(Clone, Copy)]
@@ -50,6 +60,24 @@ struct Output(NonNull<[u8]>);
 
 // SAFETY: it stands for a `&mut [u8]`, which is `Send`.
 unsafe impl Send for Output {}
+
+impl Output {
+    /// `None` unless these `bytes` lie inside.
+    fn part(self, bytes: Range<usize>) -> Option<NonNull<[u8]>> {
+        // SAFETY: the start is within the same allocation.
+        let start = || unsafe { self.0.cast().add(bytes.start) };
+        (bytes.start <= bytes.end && bytes.end <= self.0.len())
+            .then(|| NonNull::slice_from_raw_parts(start(), bytes.len()))
+    }
+
+    /// # Safety
+    /// The buffers must be alive, and nothing else may touch the piece's place meanwhile.
+    unsafe fn put(self, offset: usize, piece: &[u8]) {
+        let mut place = self.part(offset..offset + piece.len()).expect("a piece is in its output");
+        // SAFETY: the caller vouches for it.
+        put(unsafe { place.as_mut() }, piece, self.0.len());
+    }
+}
 
 /// The engine's end.
 pub(crate) struct Loan {
@@ -81,6 +109,9 @@ impl Loan {
             writers: 0,
             unwritten: Pieces::new(),
             output: None,
+            in_place: None,
+            may_overwrite: false,
+            originals: Pieces::new(),
         };
         Self { claim: Claim(Arc::new(Mutex::new(state))), lengths, meaning }
     }
@@ -105,10 +136,35 @@ impl Loan {
         state.buffers.as_deref_mut().filter(|_| is_free).map(change)
     }
 
-    /// Ends the reading, and lets the result be written.
-    pub fn commit(&self, result: Pieces) {
+    /// Says whether the input is the output, in memory that the processor can address.
+    pub fn work_in_place(&self) -> bool {
+        let find = |it: &mut dyn Buffers| {
+            // To ask for a shared buffer's output might make it copy itself.
+            let input = (it.as_shared().is_none() && it.device().is_none())
+                .then(|| NonNull::from(it.input()))?;
+            Some(Output(it.output().into()))
+                .filter(|output| std::ptr::eq(output.0.as_ptr(), input.as_ptr()))
+        };
+        let found = self.alone(find).flatten();
+        self.claim.state().in_place = found;
+        found.is_some()
+    }
+
+    pub fn allow_overwriting(&self) {
+        self.claim.state().may_overwrite = true;
+    }
+
+    /// Whether the input is overwritten in part, by a result that has not committed.
+    pub fn is_overwritten(&self) -> bool {
+        !self.claim.state().originals.is_empty()
+    }
+
+    /// Ends the reading, and lets the rest of the result be written. Returns the copies that would
+    /// have restored the input.
+    pub fn commit(&self, result: Pieces) -> Pieces {
         let mut state = self.claim.state();
         (state.phase, state.unwritten) = (Phase::Committed, result);
+        std::mem::take(&mut state.originals)
     }
 
     /// Whether some of the result has yet to be taken by a writer.
@@ -121,7 +177,7 @@ impl Loan {
         self.claim.state().phase = Phase::Recalled;
     }
 
-    /// The same, and returns the buffers once nothing touches them.
+    /// The same, and returns the buffers once nothing touches them and the input is restored.
     pub fn recall(&mut self) -> Option<Box<dyn Buffers>> {
         self.claim.state().end(Phase::Recalled)
     }
@@ -141,7 +197,16 @@ impl State {
 
     fn end(&mut self, phase: Phase) -> Option<Box<dyn Buffers>> {
         self.phase = phase;
-        self.is_free().then(|| self.buffers.take())?
+        self.is_free().then_some(())?;
+        let mut bytes = if phase == Phase::Dropped { usize::MAX } else { RESTORED_BYTES };
+        while let Some(input) = self.in_place
+            && let Some((offset, original)) = self.originals.pop_if(|_| bytes > 0)
+        {
+            // SAFETY: nothing touches the buffers, which stay here while there are originals.
+            unsafe { input.put(offset, &original) };
+            bytes = bytes.saturating_sub(original.len());
+        }
+        self.buffers.take_if(|_| self.originals.is_empty())
     }
 }
 
@@ -153,6 +218,22 @@ impl Claim {
             state.readers += 1;
             Reading(self.clone())
         })
+    }
+
+    /// Writes a `piece` of the result over the input before the commit, and says whether that was
+    /// allowed. `original` must be a copy of what is there, which no job may read again.
+    pub(crate) fn overwrite(&self, offset: usize, piece: &[u8], original: Bytes) -> bool {
+        let mut state = self.state();
+        let is_allowed =
+            state.may_overwrite && state.phase == Phase::Open && original.len() == piece.len();
+        let Some(input) = state.in_place.filter(|_| is_allowed) else { return false };
+        state.originals.push((offset, original));
+        state.readers += 1;
+        drop(state);
+        let _reading = Reading(self.clone());
+        // SAFETY: the reading keeps the buffers, and each place has one result and no more readers.
+        unsafe { input.put(offset, piece) };
+        true
     }
 
     /// Takes about `bytes` of the committed result, if any is left and the input is no longer read.
@@ -199,7 +280,11 @@ impl Claim {
 impl Reading {
     /// These bytes of the input, if the processor can address it. See [`Buffers::input_at`].
     pub fn input_at<'a>(&'a self, bytes: Range<usize>, room: &'a mut [u8]) -> Option<&'a [u8]> {
-        let found = self.0.look(|buffers| buffers.input_at(bytes, room).map(NonNull::from))??;
+        let state = self.0.state();
+        let found = match state.in_place {
+            Some(input) => input.part(bytes)?,
+            None => state.buffers.as_ref()?.input_at(bytes, room)?.into(),
+        };
         // SAFETY: the slice borrows from `room` or from the buffers. While there is a reader, the
         // buffers are not dropped, moved or borrowed mutably.
         Some(unsafe { found.as_ref() })
@@ -234,18 +319,14 @@ impl Writing {
     pub fn copy(self) {
         /// How far ahead of the copying to ask for pieces.
         const PREFETCHED_PIECES: usize = 4;
-        let Some(Output(output)) = self.output() else { return };
+        let Some(output) = self.output() else { return };
         for (index, (offset, piece)) in self.pieces.iter().enumerate() {
             if let Some((_, ahead)) = self.pieces.get(index + PREFETCHED_PIECES) {
                 graywire_wire::prefetch(&ahead[..]);
             }
-            assert!(offset + piece.len() <= output.len(), "a piece lies outside its output");
-            // SAFETY: the range is in the output, which only writers touch until the last of them
-            // is dropped. Each piece has one writer, and no two pieces overlap.
-            let place = unsafe {
-                NonNull::slice_from_raw_parts(output.cast().add(*offset), piece.len()).as_mut()
-            };
-            put(place, piece, output.len());
+            // SAFETY: only writers touch the output until the last of them is dropped. Each piece
+            // has one writer, and no two pieces overlap.
+            unsafe { output.put(*offset, piece) };
         }
     }
 
@@ -274,68 +355,4 @@ pub(crate) fn put(place: &mut [u8], piece: &[u8], whole_bytes: usize) {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::any::Any;
-
-    use super::*;
-
-    fn contents(buffers: Box<dyn Buffers>) -> Vec<u8> {
-        *(buffers as Box<dyn Any>).downcast().unwrap()
-    }
-
-    #[test]
-    fn a_claim_holds_nothing_up_and_a_reading_does() {
-        let mut loan = Loan::new(Box::new(vec![1_u8, 2, 3]));
-        let claim = loan.claim().clone();
-        let reading = claim.read().unwrap();
-        assert!(loan.recall().is_none() && claim.read().is_none());
-        assert_eq!(reading.input_at(1..3, &mut [0; 2]), Some(&[2, 3][..]));
-        drop(reading);
-        assert_eq!(contents(loan.recall().unwrap()), [1, 2, 3]);
-    }
-
-    #[test]
-    fn nothing_is_written_before_the_commit_or_beside_a_reader() {
-        let loan = Loan::new(Box::new(vec![0_u8]));
-        let reading = loan.claim().read();
-        assert!(loan.claim().write(1).is_none());
-        loan.commit(vec![(0, vec![7].into())]);
-        assert!(loan.claim().write(1).is_none() && loan.claim().read().is_none());
-        drop(reading);
-        assert!(loan.claim().write(1).is_some());
-    }
-
-    #[test]
-    fn threads_share_the_writing() {
-        let mut loan = Loan::new(Box::new(vec![0_u8; 25_000]));
-        loan.commit((0..250).map(|n| (100 * n, vec![n as u8; 100].into())).collect());
-        std::thread::scope(|scope| {
-            for _ in 0..4 {
-                let claim = loan.claim();
-                scope.spawn(|| std::iter::from_fn(|| claim.write(150)).for_each(Writing::copy));
-            }
-        });
-        let output = contents(loan.recall().unwrap());
-        assert!(output.iter().enumerate().all(|(at, &byte)| usize::from(byte) == at / 100));
-    }
-
-    #[test]
-    fn the_last_reader_drops_the_buffers_of_an_engine_that_has_gone() {
-        struct Counted(#[expect(dead_code)] Arc<()>);
-        impl Buffers for Counted {
-            fn input(&self) -> &[u8] {
-                &[]
-            }
-            fn output(&mut self) -> &mut [u8] {
-                &mut []
-            }
-        }
-        let count = Arc::new(());
-        let loan = Loan::new(Box::new(Counted(count.clone())));
-        let (_claim, reading) = (loan.claim().clone(), loan.claim().read());
-        drop(loan);
-        assert_eq!(Arc::strong_count(&count), 2);
-        drop(reading);
-        assert_eq!(Arc::strong_count(&count), 1);
-    }
-}
+mod tests;

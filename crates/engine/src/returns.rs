@@ -1,4 +1,5 @@
-//! Requests that have their outcomes, and wait until nothing touches their buffers any more.
+//! Requests that have their outcomes, and wait until nothing touches their buffers any more,
+//! and until any input that was overwritten has been restored.
 
 use std::time::Duration;
 
@@ -19,7 +20,11 @@ pub(crate) struct Return {
 
 /// Each communicator's end in the order in which they came.
 #[derive(Default)]
-pub(crate) struct Returns(Vec<Return>);
+pub(crate) struct Returns {
+    lent: Vec<Return>,
+    /// Refusals and joins. A caller may take one as the sign to fill its buffers again.
+    after_restoring: Vec<Completion>,
+}
 
 impl Returns {
     /// Gives the request's completion at once, or else keeps it for [`poll`](Self::poll).
@@ -30,20 +35,38 @@ impl Returns {
             let Return { ticket, result, .. } = request;
             return Some(Completion { ticket, result, buffers: Some(buffers) });
         }
-        self.0.push(request);
+        self.lent.push(request);
         None
     }
 
-    pub fn poll(&mut self) -> impl Iterator<Item = Completion> {
-        std::mem::take(&mut self.0).into_iter().filter_map(|request| self.add(request))
+    /// Likewise, for a request that has lent nothing.
+    pub fn pass(&mut self, completion: Completion) -> Option<Completion> {
+        if !self.is_restoring() || matches!(completion.result, Err(Error::TimedOut(_))) {
+            return Some(completion);
+        }
+        self.after_restoring.push(completion);
+        None
+    }
+
+    pub fn poll(&mut self) -> Vec<Completion> {
+        let lent = std::mem::take(&mut self.lent).into_iter();
+        let mut ended = Vec::from_iter(lent.filter_map(|request| self.add(request)));
+        if !self.is_restoring() {
+            ended.append(&mut self.after_restoring);
+        }
+        ended
+    }
+
+    fn is_restoring(&self) -> bool {
+        self.lent.iter().any(|it| it.buffers.is_overwritten())
     }
 
     pub fn has(&self, group: GroupId) -> bool {
-        self.0.iter().any(|it| it.group == group)
+        self.lent.iter().any(|it| it.group == group)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.lent.is_empty()
     }
 
     pub fn next_wake(&self, now: Time) -> Time {

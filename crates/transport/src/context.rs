@@ -14,12 +14,13 @@ use crate::outage::Outage;
 use crate::queue_target::QueueTarget;
 use crate::shares::CreditAllocator;
 use crate::signer::{Salted, Signer, StreamId};
-use crate::{Counters, Heap, Losses, TransportConfig, TransportEvent};
+use crate::{Counters, Digests, Heap, Losses, TransportConfig, TransportEvent};
 
 /// What all flows use.
 pub(crate) struct FlowContext {
     pub config: TransportConfig,
     pub signer: Signer,
+    pub digests: Digests,
     pub heap: Arc<dyn Heap>,
     pub shares: CreditAllocator,
     pub events: VecDeque<TransportEvent>,

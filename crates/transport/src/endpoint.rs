@@ -29,8 +29,8 @@ use crate::shares::CreditAllocator;
 use crate::signer::{Signer, StreamId};
 use crate::train::{Manifest, TrainId};
 use crate::{
-    Counters, FlowId, Heap, MAX_BODY_BYTES, Outbound, Queue, TransportConfig, TransportEvent,
-    TransportMessage,
+    Counters, Digests, FlowId, Heap, MAX_BODY_BYTES, Outbound, Queue, TransportConfig,
+    TransportEvent, TransportMessage,
 };
 
 /// How many earlier messages one that is bound for a bottleneck may pass: about as many as a NIC ever holds.
@@ -111,6 +111,7 @@ impl Endpoint {
             context: FlowContext {
                 config,
                 signer: Signer::new(config.key),
+                digests: Digests::new(&config),
                 heap,
                 shares: CreditAllocator::new(&config),
                 events: VecDeque::new(),
@@ -144,6 +145,11 @@ impl Endpoint {
         self.context.coupled = other.context.coupled.sibling();
     }
 
+    /// What digests its trains' cargo. That may be replaced by another's that has the same key.
+    pub fn digests(&mut self) -> &mut Digests {
+        &mut self.context.digests
+    }
+
     /// Lets large messages go as trains, which only a driver that sends straight to the peer can carry.
     pub fn allow_trains(&mut self) {
         self.context.allows_trains = true;
@@ -160,6 +166,7 @@ impl Endpoint {
             false => salts.insert(receiver, salt).unwrap_or(0),
         };
         former_salts.insert(receiver, former);
+        self.context.digests.salt(&self.context.config.key, salt);
     }
 
     /// Learns how many ranks the job has. The more may be probing a silent peer, the slower each does.

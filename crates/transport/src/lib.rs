@@ -40,6 +40,7 @@ mod common;
 mod context;
 mod coupled;
 mod detour;
+mod digests;
 mod endpoint;
 mod flight;
 mod heap;
@@ -72,6 +73,7 @@ use graywire_wire::{Key, Rank, Rate, Scale, Topology};
 use serde::{Deserialize, Serialize};
 
 pub use detour::is_ack_copy;
+pub use digests::Digests;
 pub use endpoint::Endpoint;
 pub use heap::{Block, Heap, PrivateHeap};
 pub use losses::{Loss, Losses};

@@ -162,8 +162,7 @@ impl Receiver {
         let Some(body) = train.add(cargo, &*context.heap) else { return AckUrgency::Nothing };
         let (manifest, frame) = (train.manifest, &{ train.frame });
         self.train = None;
-        let mac = context.signer.cargo(context.signer.salted(self.stream), number, &body);
-        if mac.verify(&manifest.cargo_tag).is_err() {
+        if !context.digests.is_right(&manifest.digest, &body) {
             // That shows no forgery: datagrams get out of order, and the memory of a message that
             // has been withdrawn is used again.
             context.counters.frames_discarded += 1;

@@ -402,10 +402,7 @@ impl Sender {
                 > self.window.even_bytes(),
             detour: context.detours.is_wanted(self.id.peer),
             message: MessageHeader { body_bytes: body.len() as u32, head },
-            cargo_tag: context
-                .signer
-                .cargo(context.signer.salted(stream), number, &body)
-                .finalize(),
+            digest: context.digests.of(&body),
             frame_bytes: config.frame_bytes as u16,
         };
         (self.active_at, self.interleaved, self.progress.unasked_bytes) = (now, 0, 0);

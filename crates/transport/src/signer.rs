@@ -1,15 +1,11 @@
 //! Message authentication codes (SipHash), which tie frames to the job, the pair of NICs, the stream and its receiver.
 
-use aegis::aegis128x4::Aegis128X4Mac;
 use graywire_wire::{Key, Rank};
 use highway::{HighwayHash, HighwayHasher};
 use rustc_hash::FxHashMap;
 
 /// The size of a tag.
 pub(crate) const TAG_BYTES: usize = 8;
-
-/// The size of a train's.
-pub(crate) const TRAIN_TAG_BYTES: usize = 16;
 
 /// One run of segment numbers from one NIC to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,28 +86,11 @@ impl Signer {
         self.key.tag("segment", &parts).to_le_bytes()
     }
 
-    /// The MAC of the cargo of the train that begins with segment `number`: AEGIS-128X4.
-    ///
-    /// No nonce is repeated under a key. Each stream of each process has a key of its own, and a
-    /// number begins one train at most, since repairs never go in trains.
-    pub fn cargo(
-        &self,
-        stream: Salted,
-        number: u64,
-        body: &[u8],
-    ) -> Aegis128X4Mac<TRAIN_TAG_BYTES> {
-        let (name, salt) = (stream.name(), stream.source);
-        let half =
-            |half| u128::from(self.key.tag("train key", &[&name, &salt.to_le_bytes(), &[half]]));
-        let key = (half(0) << 64 | half(1)).to_le_bytes();
-        let mut mac = Aegis128X4Mac::new_with_nonce(&key, &u128::from(number).to_le_bytes());
-        mac.update(body);
-        mac
-    }
-
-    /// The tag of a train's head, whose `fields` include the cargo's tag.
+    /// The tag of a train's head, whose `fields` include the cargo's digest.
     pub fn train_head(&self, stream: Salted, fields: &[u8]) -> [u8; TAG_BYTES] {
-        self.key.tag("train head", &[&stream.name(), fields]).to_le_bytes()
+        self.key
+            .tag("train head", &[&stream.name(), &stream.source.to_le_bytes(), fields])
+            .to_le_bytes()
     }
 
     /// The tag of an acknowledgement's copy.

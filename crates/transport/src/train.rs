@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! number:u64  flags:u8  serial:u16  stream:u64  body_bytes:u32  frame_bytes:u16
-//! head:[u8; 48]  cargo's tag:[u8; 16]  head's tag:u64
+//! head:[u8; 48]  cargo's nonce and tag:[u8; 32]  head's tag:u64
 //! ```
 //!
 //! The body follows as *cargo*: bare bytes, which the driver cuts to the MTU. So the kernel can send
@@ -19,8 +19,9 @@ use bytes::{Buf, BufMut, Bytes};
 use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
 use graywire_wire::{Frame, FrameKind, Rank};
 
+use crate::digests::Digest;
 use crate::segment::{MessageHeader, Segment};
-use crate::signer::{Salted, Signer, StreamId, TRAIN_TAG_BYTES};
+use crate::signer::{Salted, Signer, StreamId};
 use crate::{Block, HEAD_BYTES, Heap};
 
 /// The largest message that goes as a train. A loss costs all of it.
@@ -65,7 +66,7 @@ pub(crate) struct Manifest {
     pub message: MessageHeader,
     /// The payload of each segment but the last.
     pub frame_bytes: u16,
-    pub cargo_tag: [u8; TRAIN_TAG_BYTES],
+    pub digest: Digest,
 }
 
 impl Manifest {
@@ -85,7 +86,8 @@ impl Manifest {
         rest.put_u32_le(self.message.body_bytes);
         rest.put_u16_le(self.frame_bytes);
         rest.put_slice(&self.message.head);
-        rest.put_slice(&self.cargo_tag);
+        rest.put_slice(&self.digest.nonce);
+        rest.put_slice(&self.digest.tag);
         let length = room - rest.len();
         let tag = signer.train_head(signer.salted(stream), &body[..length]);
         body[length..][..tag.len()].copy_from_slice(&tag);
@@ -99,6 +101,7 @@ impl Manifest {
         let (serial, stream) = (body.try_get_u16_le().ok()?, body.try_get_u64_le().ok()?);
         let (body_bytes, frame_bytes) = (body.try_get_u32_le().ok()?, body.try_get_u16_le().ok()?);
         let (&head, rest) = body.split_first_chunk::<HEAD_BYTES>()?;
+        let (&nonce, rest) = rest.split_first_chunk()?;
         let is_sound = frame_bytes > 0 && (1..=MOST_BYTES).contains(&(body_bytes as usize));
         is_sound.then_some(Self {
             number,
@@ -109,7 +112,7 @@ impl Manifest {
             detour: flags & DETOUR != 0,
             message: MessageHeader { body_bytes, head },
             frame_bytes,
-            cargo_tag: *rest.first_chunk()?,
+            digest: Digest { nonce, tag: *rest.first_chunk()? },
         })
     }
 

@@ -167,7 +167,7 @@ impl<R: Rig> Trial<R> {
                 elements,
                 reduction,
                 packing,
-                is_for_others: true,
+                reach: super::Reach::Network,
                 device,
                 keep: None,
             };

@@ -73,8 +73,8 @@ pub struct Job {
     pub reduction: Reduction,
     /// Whether a partial sum should spare the processor or the links.
     pub packing: Packing,
-    /// Whether the piece goes to another rank, so that a NIC or another core will read it.
-    pub is_for_others: bool,
+    /// The furthest that the piece goes.
+    pub reach: Reach,
     /// Its collective's buffers, if they are on a device.
     pub device: Option<Arc<dyn DeviceMemory>>,
     /// The piece's byte offset in the output, if it is part of the result.
@@ -91,11 +91,22 @@ impl Job {
             sources: smallvec![Source::Input(input.clone(), bytes)],
             reduction: Reduction { dtype: Dtype::U8, op: Op::Sum, mode: SumMode::Exact, ranks: 1 },
             packing: Packing::Quick,
-            is_for_others: true,
+            reach: Reach::Network,
             device: None,
             keep: None,
         }
     }
+}
+
+/// Who reads a piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reach {
+    /// Only the rank that makes it.
+    Own,
+    /// Another rank of the server.
+    Server,
+    /// A NIC.
+    Network,
 }
 
 /// Where an operand lies.

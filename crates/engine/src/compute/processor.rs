@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use graywire_plan::Action;
 use graywire_sum::{Operand, Packing, copy_into_cache, copy_past_cache};
-use graywire_transport::{Block, Heap, PrivateHeap};
+use graywire_transport::{Block, Digests, Heap, PrivateHeap};
 use graywire_wire::{Time, prefetch};
 use smallvec::SmallVec;
 
-use super::{Compute, Finished, Halt, Job, Product, Source, Writing};
+use super::{Compute, Finished, Halt, Job, Product, Reach, Source, Writing};
 use crate::Neighbours;
 
 /// How soon to ask a full heap again, if no other turn comes first. Any thread may free a block.
@@ -30,6 +30,7 @@ pub struct Processor {
     scratch: Vec<u8>,
     /// Where a sum is made before it is written past the cache.
     sum: Vec<u8>,
+    digests: Option<Digests>,
     waiting: VecDeque<Job>,
     retry_at: Time,
 }
@@ -38,7 +39,12 @@ impl Processor {
     /// It makes pieces in `heap`, and reads what `neighbours` offer.
     pub fn new(heap: Arc<dyn Heap>, neighbours: Option<Arc<dyn Neighbours>>) -> Self {
         let (scratch, sum, waiting) = Default::default();
-        Self { heap, neighbours, scratch, sum, waiting, retry_at: Time::NEVER }
+        Self { heap, neighbours, scratch, sum, digests: None, waiting, retry_at: Time::NEVER }
+    }
+
+    /// The same, and it digests large pieces for the network while they are in the cache.
+    pub(crate) fn preparing(self, digests: Option<Digests>) -> Self {
+        Self { digests, ..self }
     }
 
     /// `Ok(None)` if the heap has no room.
@@ -67,8 +73,9 @@ impl Processor {
         });
         let operands: SmallVec<[_; 16]> = operands.collect::<Option<_>>().ok_or(Halt::Malformed)?;
         match unread.is_empty() {
-            true if job.is_for_others && bytes >= LEAST_STREAMED_BYTES => {
-                stream(job, &operands, &mut self.sum, &*self.heap)
+            true if job.reach > Reach::Own && bytes >= LEAST_STREAMED_BYTES => {
+                let digests = self.digests.as_ref().filter(|_| job.reach == Reach::Network);
+                stream(job, &operands, &mut self.sum, &*self.heap, digests)
             }
             true => make(job, &operands, &*self.heap),
             false => Err(Halt::Unreadable(unread)),
@@ -125,6 +132,7 @@ fn stream(
     operands: &[Operand<'_>],
     sum: &mut Vec<u8>,
     heap: &dyn Heap,
+    digests: Option<&Digests>,
 ) -> Result<Option<Product>, Halt> {
     let mut length = likely_bytes(job);
     let bytes = match (job.action, operands) {
@@ -139,7 +147,9 @@ fn stream(
     };
     Ok(heap.try_allocate(bytes.len()).map(|mut block| {
         copy_past_cache((*block).as_mut(), bytes);
-        Product { bytes: block.freeze(bytes.len()), partial: job.action == Action::Combine }
+        let piece = block.freeze(bytes.len());
+        let bytes = digests.into_iter().fold(piece, |piece, it| it.prepare(piece, bytes));
+        Product { bytes, partial: job.action == Action::Combine }
     }))
 }
 

@@ -28,7 +28,11 @@ impl CopyOut {
             let replaced = buffers.alone(|it| it.as_shared().map(|it| it.replace(whole)));
             assert!(replaced.is_some(), "a call commits only once its jobs have ended");
         }
-        buffers.commit(if call.is_rendezvous() { Pieces::new() } else { result });
+        effects.garbage.add(buffers.commit(if call.is_rendezvous() {
+            Pieces::new()
+        } else {
+            result
+        }));
         // Whoever is running takes the next pieces, so a worker that is stuck holds none up.
         effects.orders.tell(workers, || Command::Write(buffers.claim().clone()));
         self.queue.push_back(Committed { seq: Some(seq), done: Done::Finished, ticket, buffers });

@@ -298,7 +298,7 @@ impl Dataflow {
             }
             packing => packing,
         };
-        let outcome = match run.job(id, context.membership.me, packing) {
+        let outcome = match run.job(id, context.membership, packing) {
             None => Ok(None),
             Some(job) => match context.effects.compute.start(context.effects.now, job) {
                 Some(finished) => finished.outcome.map(Some),

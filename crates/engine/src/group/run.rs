@@ -14,9 +14,10 @@ use graywire_sum::{Packing, Reduction};
 use graywire_wire::Rank;
 
 use super::directory::{Directory, Name};
+use super::membership::Membership;
 use super::offer::{Hold, InputLease, Offer, Offered, Unread};
 use super::results::ResultBuffer;
-use crate::compute::{Claim, DeviceMemory, Halt, Job, JobId, Product, Source};
+use crate::compute::{Claim, DeviceMemory, Halt, Job, JobId, Product, Reach, Source};
 use crate::garbage::Garbage;
 use crate::loan::Pieces;
 
@@ -30,6 +31,8 @@ pub(crate) struct Terms {
     pub device: Option<Arc<dyn DeviceMemory>>,
     /// Whether the call is so small that it may leave rails idle.
     pub is_small: bool,
+    /// Whether results may [overwrite](Claim::overwrite) the input as they come.
+    pub overwrites: bool,
 }
 
 /// A task's product, where it is an operand.
@@ -105,6 +108,7 @@ impl Run {
     pub fn new(tasks: Vec<Task>, terms: Terms) -> Self {
         let finals = tasks.iter().filter(|task| is_final(task)).count();
         let count = tasks.iter().flat_map(pieces).count() - finals;
+        let results = ResultBuffer::over(terms.input.clone().filter(|_| terms.overwrites));
         let mut run = Self {
             terms,
             tasks: Vec::with_capacity(tasks.len() - finals),
@@ -120,7 +124,7 @@ impl Run {
             begun_bytes: 0,
             lease: None,
             lent: None,
-            results: ResultBuffer::default(),
+            results,
         };
         run.results.expect(tasks.iter().filter(|task| task.keep.is_some()).count());
         let mut paced = Vec::with_capacity(tasks.len() - finals);
@@ -317,7 +321,7 @@ impl Run {
     }
 
     /// What must be computed for a task that has begun. `None` if its piece is there already.
-    pub fn job(&self, id: JobId, me: Member, packing: Packing) -> Option<Job> {
+    pub fn job(&self, id: JobId, membership: &Membership, packing: Packing) -> Option<Job> {
         let (Task { action, elements, keep, ref inputs, .. }, first_slot) = self.tasks[id.index];
         let (reduction, mut slots) = (self.terms.reduction, self.slots[first_slot..].iter());
         match (action, &inputs[..], slots.as_slice()) {
@@ -343,8 +347,13 @@ impl Run {
         // A job with no sources is malformed, as one that lacks any must be.
         let sources = inputs.iter().map(source).collect::<Option<_>>().unwrap_or_default();
         let (device, keep) = (self.terms.device.clone(), keep.map(|it| self.range_of(it, 0).start));
-        let is_for_others = self.task(id.index).to.iter().any(|&to| to != me);
-        Some(Job { id, action, sources, elements, reduction, packing, is_for_others, device, keep })
+        let reach = |&to: &Member| match membership.is_local(to) {
+            _ if to == membership.me => Reach::Own,
+            true => Reach::Server,
+            false => Reach::Network,
+        };
+        let reach = self.task(id.index).to.iter().map(reach).fold(Reach::Own, Ord::max);
+        Some(Job { id, action, sources, elements, reduction, packing, reach, device, keep })
     }
 
     /// Ends a task with what came of its job, if it had one. `used` is told of each piece consumed.
@@ -372,6 +381,9 @@ impl Run {
             product = Some(Product { bytes, partial: false });
         }
         let product = product.ok_or(Setback::Malformed)?;
+        if let (Action::Copy, &[Input::Own(first)]) = (task.action, &task.inputs[..]) {
+            self.results.note_copy(self.range_of(first, 0).start, &product.bytes);
+        }
         if let Some(first) = task.keep {
             self.results.push(self.range_of(first, 0).start, product.bytes.clone());
         }

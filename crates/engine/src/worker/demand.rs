@@ -13,6 +13,8 @@ use graywire_wire::Time;
 const SAMPLE_BYTES: u64 = 4 << 20;
 /// A link that carries a sample in this time, at 3.4 Gbit/s, is too much for one thread.
 const FAST_TIME: Duration = Duration::from_millis(10);
+/// So many slow samples in a row are no pause of a process.
+const SLOW_SAMPLES: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum Demand {
@@ -38,6 +40,7 @@ pub(crate) struct DemandMeter {
     last: (Time, Counters),
     was_loaded: bool,
     sample: Sample,
+    slow_samples: u32,
 }
 
 #[derive(Default)]
@@ -65,10 +68,12 @@ impl DemandMeter {
         }
         let sample = (sample.bytes >= SAMPLE_BYTES).then(|| std::mem::take(sample))?;
         let is_fast = sample.time <= FAST_TIME * times;
+        let is_slow = !is_fast && 2 * sample.queued_bytes > sample.bytes;
+        self.slow_samples = if is_slow { self.slow_samples.saturating_add(1) } else { 0 };
         if sample.queued_bytes == 0 && (is_fast || !sample.has_repeats) {
             return Some(Demand::Proven);
         }
-        (!is_fast && 2 * sample.queued_bytes > sample.bytes).then_some(Demand::Unproven)
+        (self.slow_samples >= SLOW_SAMPLES).then_some(Demand::Unproven)
     }
 }
 

@@ -62,10 +62,11 @@ impl Worker {
         let key = Key((u128::from(half(0)) << 64 | u128::from(half(1))).to_le_bytes());
         let config = Config { key, ..config.clone() };
         let board = Arc::new(PrivateBoard::new(config.rank));
-        let compute = Box::new(Processor::new(Arc::clone(&heap), None));
+        let mut links = Links::following(&config, Arc::clone(&heap), board, now);
+        let compute = Box::new(Processor::new(heap, None).preparing(links.share_digests()));
         Self {
             index,
-            links: Links::following(&config, heap, board, now),
+            links,
             config,
             groups: BTreeMap::new(),
             ended_before: BTreeMap::new(),

@@ -114,13 +114,14 @@ pub struct Ended {
 }
 
 pub struct Pair {
-    input: Vec<u8>,
+    /// `None` if the output is the input too.
+    input: Option<Vec<u8>>,
     output: Vec<u8>,
 }
 
 impl Buffers for Pair {
     fn input(&self) -> &[u8] {
-        &self.input
+        self.input.as_ref().unwrap_or(&self.output)
     }
     fn output(&mut self) -> &mut [u8] {
         &mut self.output
@@ -129,12 +130,16 @@ impl Buffers for Pair {
 
 pub fn buffers(input: &[i32], output_elements: usize) -> Box<Pair> {
     let input = input.iter().flat_map(|value| value.to_le_bytes()).collect();
-    Box::new(Pair { input, output: vec![0; 4 * output_elements] })
+    Box::new(Pair { input: Some(input), output: vec![0; 4 * output_elements] })
+}
+
+pub fn in_place(input: &[i32]) -> Box<Pair> {
+    Box::new(Pair { output: buffers(input, 0).input.unwrap(), input: None })
 }
 
 /// Takes no memory until it is written to.
 pub fn zeros(input_bytes: usize) -> Box<Pair> {
-    Box::new(Pair { input: vec![0; input_bytes], output: Vec::new() })
+    Box::new(Pair { input: Some(vec![0; input_bytes]), output: Vec::new() })
 }
 
 pub fn call(collective: Collective, elements: usize) -> Call {

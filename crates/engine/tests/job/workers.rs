@@ -13,7 +13,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::crew::{Late, Mood};
-use crate::harness::{DEADLINE, Ended, Job, buffers, call};
+use crate::harness::{DEADLINE, Ended, Job, buffers, call, in_place};
 
 /// Enough for every worker to have several rounds.
 const N: usize = 500_000;
@@ -211,6 +211,64 @@ fn a_worker_that_is_stuck_at_any_moment_keeps_no_call_past_its_deadline() {
         assert_recovers(&mut job);
     }
     assert!(outcomes.iter().all(|&it| it > 0), "{outcomes:?}");
+}
+
+/// Three calls are open, so the later ones begin to overwrite their inputs in mid-run.
+#[test]
+fn a_call_in_place_that_fails_at_any_moment_gives_its_input_back() {
+    let faults: [fn(&mut Job); 3] = [
+        |job| _ = job.stuck.insert((1, 0)),
+        |job| {
+            let now = job.now;
+            job.engine(0).abandon(now, GroupId::WORLD)
+        },
+        |job| job.kill(2),
+    ];
+    for fault in faults {
+        let mut outcomes = [0; 2];
+        for micros in (0..6000).step_by(500) {
+            let (mut job, mut tickets) = (crewed(3, 1), Vec::new());
+            for rank in job.ranks().repeat(3) {
+                let request =
+                    Request::Collective(call(Collective::AllReduce, N), in_place(&input(rank, N)));
+                tickets.push(job.submit(rank, GroupId::WORLD, request));
+            }
+            let (limit, expected) = (job.now + DEADLINE, sum(&job, N));
+            job.run_for(Duration::from_micros(micros));
+            fault(&mut job);
+            for ticket in tickets.into_iter().filter(|it| it.0 != 2) {
+                let Ended { at, result, output } = job.wait(ticket);
+                outcomes[usize::from(result.is_ok())] += 1;
+                assert!(
+                    at <= limit
+                        && output == result.map_or(input(ticket.0, N), |_| expected.clone())
+                );
+            }
+        }
+        assert!(outcomes.iter().all(|&it| it > 0), "{outcomes:?}");
+    }
+}
+
+#[test]
+fn no_later_request_ends_while_an_input_is_being_restored() {
+    let mut job = crewed(3, 1);
+    job.stuck.insert((1, 0));
+    let start = |job: &mut Job, rank, elements| {
+        let buffers = in_place(&input(rank, elements));
+        job.submit(
+            rank,
+            GroupId::WORLD,
+            Request::Collective(call(Collective::AllReduce, elements), buffers),
+        )
+    };
+    let [large, ..] = [0, 1, 2].map(|rank| start(&mut job, rank, 8 * N));
+    job.run_for(100 * MS);
+    let now = job.now;
+    job.engine(0).abandon(now, GroupId::WORLD);
+    let refused = start(&mut job, 0, 1);
+    assert!(job.engine(0).is_copying_out(GroupId::WORLD));
+    assert!(job.wait(refused).result.is_err() && job.has_ended(large));
+    assert!(job.wait(large).output == input(0, 8 * N));
 }
 
 #[test]

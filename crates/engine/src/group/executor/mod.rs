@@ -135,6 +135,13 @@ impl Executor {
         }
         self.pressing.push_back(self.next_number());
         self.pending.push_back(pending);
+        self.let_oldest_overwrite();
+    }
+
+    /// Only the oldest call may. Its deadline leaves time to copy its own buffer, and those of the
+    /// later calls leave time for that too. No caller sees an error while a later call is rolled back.
+    fn let_oldest_overwrite(&self) {
+        self.pending.front().inspect(|it| it.buffers.allow_overwriting());
     }
 
     pub fn bring_forward(
@@ -163,6 +170,9 @@ impl Executor {
             pending.result.extend(others);
         }
         self.first += 1;
+        if self.first == limit {
+            self.let_oldest_overwrite();
+        }
         self.pressing.pop_front_if(|number| *number < self.first);
         Some((number, pending))
     }

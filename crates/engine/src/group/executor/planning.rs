@@ -20,6 +20,8 @@ use crate::{Call, SharedBuffer};
 const PLANNED_AHEAD_TASKS: usize = 1000;
 /// A call with less than this for each owner is not cut into channels, and so uses one rail.
 const SMALL_CALL_BYTES: usize = 8 << 10;
+/// A smaller result may well stay in the cache until it has committed.
+const LEAST_OVERWRITTEN_BYTES: usize = 1 << 20;
 /// In a larger job than this, a channel has two levels, and so fewer owners than servers.
 const MOST_OWNERS: usize = 32;
 
@@ -143,7 +145,14 @@ impl Executor {
         });
         self.offer(number, (lease.as_ref(), device.as_deref()), &mut tasks, context);
         let owners = MOST_OWNERS.min(layout.servers() as usize);
+        // Local peers may read the input where it lies, and they share one copy of a result.
+        let overwrites = call.collective == Collective::AllReduce
+            && output_bytes >= LEAST_OVERWRITTEN_BYTES
+            && resources.options.processor_bound
+            && layout.members_of(layout.server_of(*me)).len() == 1
+            && buffers.work_in_place();
         let terms = Terms {
+            overwrites,
             signature: pending.digest.signature,
             reduction: call.reduction(context.membership),
             input: has_input.then(|| buffers.claim().clone()),
