@@ -20,6 +20,8 @@ const REPORT_BURST: u32 = 6;
 /// twice as many kept a small machine busy into its next call.
 const FRAME_INTERVAL: Duration = Duration::from_nanos(156_250);
 const MOST_OWED: u32 = 96;
+/// What a full frame takes at 10 Mbit/s.
+const SLOWEST_FRAME: Duration = Duration::from_micros(1200);
 /// For how long probes wait for a pause.
 const LONGEST_WAIT: Duration = Duration::from_millis(40);
 /// A process whose timers are this late on average has no processor time to spare.
@@ -58,6 +60,8 @@ pub(crate) struct Activity {
     /// When the link was last free of payload, and a moving average of how late this process wakes.
     free_at: Time,
     lateness: Duration,
+    /// When a slow wire would have carried the payload so far.
+    loaded_until: Time,
 }
 
 impl Activity {
@@ -91,6 +95,11 @@ impl Activity {
             }
             _ => now < self.payload_at + LEAST_PAUSE + 2 * round_trip,
         }
+    }
+
+    /// Whether the job has paused, so that probes go as they are due, with no call to keep clear of.
+    pub fn is_idle(&self, now: Time) -> bool {
+        now - self.payload_at > LEAST_PAUSE
     }
 
     /// Notes that a timer has run, and whether the link was busy.
@@ -130,6 +139,7 @@ impl Activity {
         if frames > 0 {
             self.payload_at = now;
             self.unspent[0] += frames;
+            self.note_load(now, frames);
         }
         frames
     }
@@ -138,6 +148,17 @@ impl Activity {
     pub fn note_received(&mut self, now: Time, is_first: bool) {
         self.payload_at = now;
         self.unspent[1] += u64::from(is_first);
+        self.note_load(now, 1);
+    }
+
+    fn note_load(&mut self, now: Time, frames: u64) {
+        let time = SLOWEST_FRAME * frames.min(1000) as u32;
+        self.loaded_until = (self.loaded_until.max(now) + time).min(now + 10 * LEAST_PAUSE);
+    }
+
+    /// Whether the job has lately moved frames enough to make a queue of this `delay`.
+    pub fn may_explain(&self, now: Time, delay: Duration) -> bool {
+        self.loaded_until - now >= delay
     }
 
     /// Notes payload that is in no frame, of which so many `packets` would have had their loss reported.

@@ -106,6 +106,17 @@ impl Budget {
         self.credit(elapsed);
     }
 
+    /// Whether a large probe is not known to cost much more than a small one, as it does on a slow wire.
+    pub fn has_cheap_large(&self) -> bool {
+        self.is_measured && self.costs[Size::Full as usize] <= 3 * self.costs[Size::Small as usize]
+    }
+
+    /// How far apart an idle link's probes must be, to take no more than 5% of a core. Each comes with
+    /// an echo for another NIC's probe, and to wake for and receive a frame costs as much as to send it.
+    pub fn idle_spacing(&self) -> Duration {
+        4 * self.sending * 20
+    }
+
     pub fn is(&self, share: Share) -> bool {
         self.kind == share
     }

@@ -16,7 +16,7 @@ use crate::tolerance::{TO_PASS, TO_RETURN};
 use crate::traffic::TrafficEvidence;
 
 /// How long the server's other NICs have to show that they lose as much, on top of a few round trips.
-const CONTROL_WAIT: Duration = Duration::from_millis(12);
+pub(crate) const CONTROL_WAIT: Duration = Duration::from_millis(12);
 /// A heavy loss passes for a full queue at first. It is also shown so soon that it can wait this long for those that are unsure,
 /// or until they are sure if they have counted a loss.
 const UNSURE_WAIT: Duration = Duration::from_millis(100);
@@ -303,6 +303,11 @@ impl Judge {
             self.decide(now, kind);
         }
         opened
+    }
+
+    /// Decides the tests again, since a control has spoken.
+    pub fn reconsider(&mut self, now: Time) {
+        (0..KINDS).for_each(|kind| self.decide(now, kind));
     }
 
     fn decide(&mut self, now: Time, kind: usize) {

@@ -255,7 +255,7 @@ impl Session {
             return;
         };
         let earlier = std::mem::replace(&mut self.heard, echo.heard);
-        if missed > RUN && !self.queues_mark {
+        if missed >= RUN && !self.queues_mark {
             let way = WAYS[way_of_loss(missed, [earlier, echo.heard])];
             for train in self.trains.iter_mut().filter(|it| !covers(it.focus, way)) {
                 let start = i64::from(train.first.wrapping_sub(first) as i32);

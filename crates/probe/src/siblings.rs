@@ -41,7 +41,7 @@ const REPORT: u8 = 0xff;
 #[derive(Clone, Copy, Default)]
 struct Report {
     rates: [f32; KINDS],
-    delay: u8,
+    delay: u16,
     /// How many bits the microseconds of its longest base round trip take; zero if it has none yet.
     base_bits: u8,
     /// Whether they have just begun to lose some that cannot be counted, so that the rates may be far too low.
@@ -125,6 +125,16 @@ impl Siblings {
     pub fn usual_base(&self) -> Option<Duration> {
         let bits = self.lower_quartile(|it| it.base_bits.into()) as u32;
         (bits > 0).then(|| Duration::from_micros(1 << bits.min(32)))
+    }
+
+    /// Whether its trains queue for longer than the others know. Their late trains may then count.
+    pub fn is_later_than_told(&self) -> bool {
+        self.delay >= DELAY_UNIT * (u32::from(self.told.delay) * 5 / 4 + 2)
+    }
+
+    /// How long this NIC's trains queue.
+    pub fn own_delay(&self) -> Duration {
+        self.delay
     }
 
     /// The delay that this NIC's trains meet and the others' do too, and which is thus no link's.
@@ -227,7 +237,7 @@ impl Siblings {
             .map(|[quick, steady]| loss_rate(steady).max(weight * loss_rate(quick)));
         let is_news = |(rate, told): (&f32, f32)| (rate - told).abs() >= RESOLUTION.max(told / 4.0);
         self.peak_delay = self.delay.max(self.peak_delay.mul_f32(kept.powi(4)));
-        let delay = self.peak_delay.div_duration_f32(DELAY_UNIT) as u8;
+        let delay = self.peak_delay.div_duration_f32(DELAY_UNIT) as u16;
         let is_unsure = (self.uncounted.as_ref())
             .is_some_and(|it| now - it.end < UNSURE_FOR && now - it.start < MEMORY / 2);
         let base_bits = (u128::BITS - base.as_micros().leading_zeros()) as u8;
@@ -243,10 +253,10 @@ impl Siblings {
         self.told = Report { rates, delay, base_bits, is_unsure };
         let mut bytes = [REPORT; LIVENESS_CHECK_BYTES];
         let mut out = &mut bytes[..];
-        out.put_u32_le(own);
+        out.put_u16_le(own as u16);
         rates.into_iter().for_each(|rate| out.put_u32_le((rate * 1e6) as u32));
         out.put_u8(std::mem::take(&mut self.asks) | if is_unsure { UNSURE } else { 0 });
-        out.put_u8(delay);
+        out.put_u16_le(delay);
         out.put_u8(base_bits);
         Some(bytes)
     }
@@ -254,7 +264,7 @@ impl Siblings {
     /// Takes `bytes` if they are another NIC's report, and returns the kinds that it asks for, one bit each.
     pub fn handle_report(&mut self, bytes: [u8; LIVENESS_CHECK_BYTES], map: &NicMap) -> Option<u8> {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
-        let teller = rest.get_u32_le();
+        let teller = rest.get_u16_le().into();
         let nic = nic_of(map, teller)?;
         let (Report { rates, delay, base_bits, is_unsure }, _) = self.others.get_mut(&nic)?;
         if teller == nic {
@@ -264,7 +274,7 @@ impl Siblings {
         }
         rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
         let asks = rest.get_u8();
-        (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u8(), rest.get_u8());
+        (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u16_le(), rest.get_u8());
         if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }

@@ -224,7 +224,8 @@ impl EchoTimeout {
         let is_whole = now >= self.round_at;
         if is_whole {
             self.rounds += 1;
-            let [least, most] = [1, 5].map(|times| times * INTERVAL.max(frame_time));
+            let [least, most] =
+                [1, 5].map(|times| times * INTERVAL.max(frame_time).max(self.host_delay));
             let least = if self.rounds < HURRIED_ROUNDS { least } else { most };
             // Hosts that have fallen behind never catch up if their silence draws more probes.
             let most = most.max(self.stalls.worst(now) / ROUNDS_IN_FLIGHT);

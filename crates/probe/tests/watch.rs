@@ -27,6 +27,22 @@ fn a_nic_that_never_rests_fails_an_idle_link_in_time() {
     }
 }
 
+#[test]
+fn an_idle_nic_spares_a_dear_processor_what_the_deadline_allows() {
+    for (seed, fault) in gray_links().take(12) {
+        let mut job = watched(DIRECT, 4, seed);
+        for nic in &mut job.star.hosts {
+            (0..40).for_each(|_| nic.prober.handle_sending_time(MS / 200));
+        }
+        job.run(500 * MS);
+        // With its echoes. A round in every 10 ms would make 6,400.
+        let sent = job.star.hosts[0].probed_at.len();
+        assert!((3500..4300).contains(&sent), "{sent}");
+        let took = job.detect(fault);
+        assert!(took < 200, "seed {seed}: {took} ms");
+    }
+}
+
 /// The hardest case: no other rank has called yet, and this one's call sends nothing by its own NIC.
 #[test]
 fn a_call_finds_what_went_wrong_in_a_rest() {

@@ -112,6 +112,15 @@ fn a_silent_server_is_sent_at_most_2000_packets_a_second() {
     assert!(rates.iter().all(|rate| (1..=2000).contains(rate)), "{rates:?}");
 }
 
+/// An idle server's probes alone would fill its kernel, if they did not yield.
+#[test]
+fn probes_do_not_starve_a_job_whose_hosts_take_300_us_over_a_packet() {
+    let hosts = ["event=[]", "fabric.servers=4", "fabric.packet_time=300us"];
+    let set = [&hosts[..], &["job.detection=host", "job.steps=6"]].concat();
+    let (recording, _) = run(&set, |it| it.run_until(Duration::from_secs(5)).unwrap());
+    assert_eq!(outcomes(&recording, 5, |it| *it == Outcome::Ok), 32);
+}
+
 /// The root's server hears from all the others at once, and reads 10,000 packets a second.
 #[test]
 fn hosts_that_fall_behind_at_the_start_catch_up() {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Prober;
 use super::schedule::ROUND;
 use crate::session::Session;
-use crate::signal::{Size, WAYS};
+use crate::signal::{Size, WAYS, covers};
 use crate::targets::TARGETS;
 
 /// More losses than this in one round say nothing new.
@@ -139,9 +139,19 @@ impl Prober {
         let Some((server, frames)) = payload else { return self.suspect(now, size, direction) };
         self.judge.traffic.note_loss(server, direction, frames, size);
         // Background probes are small, so the ration goes first to what only this can find.
-        if self.judge.traffic.loses_large(direction) {
+        let is_large = size == Size::Full;
+        if self.judge.traffic.loses_large(direction)
+            || is_large && self.budget.has_cheap_large() && !self.judge.is_routine(now, size)
+        {
             self.suspect(now, Size::Full, direction);
         }
-        self.suspect(now, Size::Small, direction);
+        // A test of small probes goes first, so one after another would keep the large ones waiting.
+        let is_cleared = self.judge.is_routine(now, Size::Small) && self.budget.has_cheap_large();
+        if !(is_large
+            && is_cleared
+            && self.judge.focus(size).is_some_and(|it| covers(it, direction)))
+        {
+            self.suspect(now, Size::Small, direction);
+        }
     }
 }

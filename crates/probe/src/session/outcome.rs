@@ -86,14 +86,18 @@ impl Train {
         self.replies.iter().enumerate().all(|(place, it)| it.is_some() || large.contains(&place))
     }
 
-    /// Whether its losses are many, short and spread from its first half on, as a wire's are and a full queue's are not.
+    /// Whether its losses are many and spread from its first half on, as a wire's are. A full
+    /// queue drops long runs, or every so many in turn, so a heavy loss must come in about as many
+    /// runs as chance would give (Wald and Wolfowitz, 1940).
     fn has_scattered_losses(&self) -> bool {
         let (length, lost) =
             (self.replies.len(), self.replies.iter().filter(|it| it.is_none()).count());
         let runs = self.replies.windows(2).filter(|it| it[0].is_none() && it[1].is_some()).count();
+        let by_chance = lost * (length - lost) / length;
+        let are_short = 5 * lost < 8 * runs && 3 * lost <= length;
+        let are_random = 3 * runs.abs_diff(by_chance) <= by_chance && 3 * lost <= 2 * length;
         runs > RUN
-            && 5 * lost < 8 * runs
-            && 3 * lost <= length
+            && (are_short || are_random)
             && self.replies[..length / 2].iter().any(Option::is_none)
     }
 }
