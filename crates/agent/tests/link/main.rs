@@ -123,6 +123,21 @@ fn a_loss_well_below_a_thousandth_is_left_alone() {
     }
 }
 
+/// A quarter of 1 Gbit/s is now and then too few full-size probes.
+#[test]
+fn a_loss_of_large_frames_alone_is_found_in_time() {
+    for (load, most_late) in [(GIGABIT, 10), (3 * GIGABIT, 0)] {
+        let onset = |seed| {
+            let mut link = settled(seed, true, load);
+            link.ends[0].nic.large_loss = 0.005;
+            link.until(2000, both_know).unwrap()
+        };
+        let mut times = Vec::from_iter((0..200).map(onset));
+        times.sort();
+        assert!(times[199 - most_late] <= 200, "load {load}: {times:?}");
+    }
+}
+
 /// Bit errors take large frames, and so mostly spare probes.
 #[test]
 fn a_loss_that_grows_with_size_is_found_by_traffic() {

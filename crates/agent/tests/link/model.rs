@@ -14,6 +14,8 @@ const STEPS_A_MS: u64 = 1000 / STEP_US;
 #[derive(Clone, Debug)]
 pub enum Frame {
     Probes(u32),
+    /// They arrive as `Probes`.
+    FullProbes(u32),
     Traffic(u32, Option<u8>),
     Query(Query),
     Routed(Query),
@@ -28,6 +30,8 @@ pub struct Nic {
     /// Whether there is another way to the far end.
     pub can_route: bool,
     pub loss: f64,
+    /// Loss of traffic and of full-size probes.
+    pub large_loss: f64,
     /// Loss that spares probes and messages.
     pub traffic_loss: f64,
     pub frames_per_ms: u32,
@@ -197,6 +201,10 @@ impl Link {
         let (loss, mut steps) = (nic.loss, stall + self.delay_us / STEP_US);
         let frame = match frame {
             Frame::Probes(count) => Frame::Probes(self.spared(count, loss)),
+            Frame::FullProbes(count) => {
+                let loss = loss.max(nic.large_loss);
+                Frame::Probes(self.spared(count, loss))
+            }
             Frame::Traffic(count, colour) => {
                 nic.sent.frames = nic.sent.frames.wrapping_add(count);
                 if let Some(colour) = colour {
@@ -204,7 +212,7 @@ impl Link {
                 }
                 steps +=
                     nic.backlog_ms * STEPS_A_MS + self.random.u64(..=nic.disorder_ms * STEPS_A_MS);
-                let loss = loss.max(nic.traffic_loss);
+                let loss = loss.max(nic.traffic_loss).max(nic.large_loss);
                 Frame::Traffic(self.spared(count, loss), colour)
             }
             Frame::Routed(_) => frame,
@@ -222,7 +230,7 @@ impl Link {
         }
         let admitted = match frame {
             Frame::Traffic(count, _) => self.spared(count, self.ends[to].nic.overflow),
-            Frame::Probes(count) => count,
+            Frame::Probes(count) | Frame::FullProbes(count) => count,
             Frame::Routed(_) => 0,
             _ => 1,
         };
@@ -230,7 +238,7 @@ impl Link {
         let is_merged = nic.counts_buffers && matches!(frame, Frame::Traffic(..));
         nic.received.frames += if is_merged { admitted.div_ceil(8) } else { admitted };
         match frame {
-            Frame::Probes(count) => nic.received.probes += count,
+            Frame::Probes(count) | Frame::FullProbes(count) => nic.received.probes += count,
             Frame::Traffic(count, colour) => {
                 nic.received.discards += count - admitted;
                 if let Some(colour) = colour {
@@ -262,10 +270,12 @@ impl Device for Nic {
         Some(Counts { colours, ..self.received })
     }
 
-    fn send_probes(&mut self, count: u32, _: u32, _: u16) -> u32 {
+    fn send_probes(&mut self, count: u32, full_every: u32, _: u16) -> u32 {
         self.sent.frames = self.sent.frames.wrapping_add(count);
         self.probes_sent += u64::from(count);
-        self.outbox.push(Frame::Probes(count));
+        let full = if self.large_loss > 0.0 { count / full_every } else { 0 };
+        self.outbox.push(Frame::Probes(count - full));
+        self.outbox.extend((full > 0).then_some(Frame::FullProbes(full)));
         count
     }
 
