@@ -280,6 +280,7 @@ impl Judge {
             self.siblings.note_uncounted_loss(now);
         }
         let is_stray = session.is_last_resort;
+        let may_overflow = outcome.size == Size::Full && session.has_overflowed(now);
         if outcome.shows_congestion {
             self.forget(target);
         }
@@ -297,9 +298,10 @@ impl Judge {
                 continue;
             }
             let rates = self.hypotheses(kind);
-            self.tests[kind].iter_mut().for_each(|test| {
-                test.add(now, target, counts, outcome.delay.unwrap_or_default(), rates)
-            });
+            if let Some(test) = &mut self.tests[kind] {
+                test.add(now, target, counts, outcome.delay.unwrap_or_default(), rates);
+                may_overflow.then(|| test.make_strict());
+            }
             self.decide(now, kind);
         }
         opened

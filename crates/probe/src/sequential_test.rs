@@ -181,6 +181,12 @@ impl SequentialTest {
         self.has_stood_out |= rates.expects_loss && self.pooled_ratio(rates) >= TO_STAND_OUT;
     }
 
+    /// Ends the leniency of a first test, and payload's credit. Beside a queue that drops hundreds of
+    /// frames, one for each reflector may pass for a wire's.
+    pub fn make_strict(&mut self) {
+        self.to_fail = TO_FAIL;
+    }
+
     /// Lets later trains count against the decisions that have stood for long, since that loss may have ended.
     pub fn expire(&mut self, now: Time) {
         let old = self.targets.iter_mut().filter(|it| now - it.1.worst_at > DECISION_STANDS);

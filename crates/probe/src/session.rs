@@ -154,6 +154,11 @@ impl Session {
         self.owed_since.is_some_and(|since| now - since > MUTE_AFTER + round_trip)
     }
 
+    /// Whether a queue that does not mark may lately have been full.
+    pub fn has_overflowed(&self, now: Time) -> bool {
+        now < self.congested_until && !self.queues_mark
+    }
+
     pub fn is_congested(&self, now: Time) -> bool {
         now < self.congested_until && self.lone_losses.is_none()
     }

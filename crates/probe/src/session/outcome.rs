@@ -187,6 +187,10 @@ impl Session {
             self.missing.extend(train.missing(now, from + 1..to));
         }
 
+        // Large probes may themselves overflow a shallow queue, so a train's losses are one event.
+        if *size == Size::Full && !self.queues_mark {
+            counts.iter_mut().for_each(|it| it.runs = it.runs.min(1.0));
+        }
         let is_unexplained =
             lost > 0 && !is_marked && !is_void && counts.iter().all(|it| it.lost == 0.0);
         if is_crowded
