@@ -46,6 +46,8 @@ struct Sighting {
     reflector: Rank,
     at: Time,
     round: usize,
+    /// How long that answer took.
+    took: Duration,
     /// Whether it has been silent for a grace longer than it would take to find its own link dead, without the
     /// allowance for an unseen queue and with it.
     is_overdue: [bool; 2],
@@ -203,9 +205,11 @@ impl EchoTimeout {
         now - self.last_answered.max(self.alarm_at.unwrap_or(now))
     }
 
-    /// Whether no reflector has answered by any link for some rounds, so that one a round is enough.
+    /// Whether no reflector has answered by any link, and answers are slow or have lately been.
+    /// One reflector a round is then enough.
     pub fn is_unheard(&self, now: Time) -> bool {
-        self.sightings.is_empty() && self.awaited(now) > INTERVAL && self.drain_times.is_none()
+        let wait = self.awaited(now).max(self.stalls.worst(now));
+        self.sightings.is_empty() && wait > INTERVAL && self.drain_times.is_none()
     }
 
     /// If probes are due, returns the round's number, and the reflector if only a single probe is.
@@ -224,8 +228,11 @@ impl EchoTimeout {
         let is_whole = now >= self.round_at;
         if is_whole {
             self.rounds += 1;
+            // A dead link's last delay is out of date, which a prompt answer by another link shows.
+            let host_delay =
+                self.sightings.iter().map(|it| it.took).fold(self.host_delay, Ord::min);
             let [least, most] =
-                [1, 5].map(|times| times * INTERVAL.max(frame_time).max(self.host_delay));
+                [1, 5].map(|times| times * INTERVAL.max(frame_time).max(host_delay));
             let least = if self.rounds < HURRIED_ROUNDS { least } else { most };
             // Hosts that have fallen behind never catch up if their silence draws more probes.
             let most = most.max(self.stalls.worst(now) / ROUNDS_IN_FLIGHT);
@@ -275,6 +282,7 @@ impl EchoTimeout {
                 reflector,
                 at: now,
                 round: self.rounds,
+                took: now - check.sent,
                 is_overdue: [false; 2],
             });
             return false;

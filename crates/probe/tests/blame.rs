@@ -128,12 +128,6 @@ fn shallow_queues_that_count_bytes_take_no_link_out() {
     }
 }
 
-#[test]
-#[should_panic(expected = "volleys under")]
-fn known_issue_queues_of_under_three_packets_now_and_then_take_a_link_out() {
-    (10..60).for_each(|seed| assert_shallow_queues_take_no_link_out(seed, 4000, 2));
-}
-
 /// No probe ever meets the queue empty.
 #[test]
 fn a_queue_that_was_full_before_the_job_began_takes_no_link_out() {

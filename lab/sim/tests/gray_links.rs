@@ -274,14 +274,18 @@ fn a_cut_of_one_of_two_servers_leaks_nothing_of_a_loss_that_began_with_the_step(
 fn known_issue_one_of_two_servers_cannot_tell_that_it_was_cut_off() {
     let fabric = r#"switches = "plain", subnets = "rail", servers = 2, nics = 2, spines = 1, link_delay = "100us""#;
     // The carrier's loss is a verdict that needs no echo, so it is sure to be given in the cut.
-    let events = [
-        r#"at = "step 2 + 10ms", target = "s1.n1", kind = "loss", rate = 0.05, direction = "up""#,
-        r#"at = "step 2 + 5ms", for = "250ms", target = "s0", kind = "partition""#,
-        r#"at = "step 2 + 20ms", for = "20ms", target = "s1.n1", kind = "down""#,
-    ];
-    let report =
-        report(fabric, r#"steps = 4, compute = "20ms", buckets = ["f32[1000000]"]"#, &events);
-    assert!(report.faults.iter().all(|it| it.leaked_ms.is_none()), "leaked: {report}");
+    for cut_ms in (250..350).step_by(7) {
+        let events = [
+            r#"at = "step 2 + 10ms", target = "s1.n1", kind = "loss", rate = 0.05, direction = "up""#,
+            &format!(
+                r#"at = "step 2 + 5ms", for = "{cut_ms}ms", target = "s0", kind = "partition""#
+            ),
+            r#"at = "step 2 + 20ms", for = "20ms", target = "s1.n1", kind = "down""#,
+        ];
+        let job = r#"steps = 4, compute = "20ms", buckets = ["f32[1000000]"]"#;
+        let report = report(fabric, job, &events);
+        assert!(report.faults.iter().all(|it| it.leaked_ms.is_none()), "leaked: {report}");
+    }
 }
 
 /// Cuts off one of two servers, just before the verdict on the other's link is given.

@@ -1,6 +1,9 @@
 //! The jobs and ranks of a machine share one detector, its verdicts and their drains.
 
+use std::io::Read;
+
 use nix::sys::signal::Signal;
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::machine::{Process, can_run, eventually};
 use crate::site::{STEP_FOR_EVER, Site};
@@ -80,4 +83,20 @@ fn a_drain_outlasts_its_job_and_so_does_its_end() {
     site.hosts[2].shell("$GRAYWIRE undrain s1.n1");
     eventually("it is dropped", || !is_kept());
     drop(job);
+}
+
+#[test]
+fn another_user_is_not_let_in() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let _job = site.step(1, "");
+    let name = site.hosts[1].shell("grep -om1 'graywire-links/.*' /proc/net/unix");
+    let is_greeted = || {
+        let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None).unwrap();
+        socket.connect(&SockAddr::unix(format!("\0{}", name.trim())).unwrap()).unwrap();
+        (&socket).read(&mut [0; 64]).unwrap() > 0
+    };
+    assert!(site.hosts[1].within(is_greeted) && !site.hosts[1].as_nobody(is_greeted));
 }
