@@ -4,8 +4,6 @@
 //! A loss then raises the rate for a few rounds, to settle whether there are more. A token bucket bounds
 //! what that can cost. Probes are sent only once the last round has been answered, so they slow down with
 //! the link, as a window does.
-//!
-//! If traffic goes on being lost and those probes are spared, the rest go at full size.
 
 use std::time::Duration;
 
@@ -23,7 +21,8 @@ const RESERVE: u8 = 128;
 /// One probe in so many is full-size, for faults that spare small frames.
 const FULL_EVERY: u32 = 32;
 const BOOSTED_FULL_EVERY: u32 = 8;
-const ALL_FULL: u8 = 0x80;
+/// After a loss more are, up to one for so many frames of traffic.
+const TRAFFIC_PER_FULL: u16 = 3;
 /// The least frame, with its preamble and gap.
 const SMALL_BYTES: u64 = 84;
 
@@ -31,7 +30,6 @@ const SMALL_BYTES: u64 = 84;
 pub struct Probing {
     /// Coloured frames in the last round, which stand in for probes.
     pub traffic: u16,
-    /// How many are left, and [`ALL_FULL`]. A port has no byte to spare.
     boosted_rounds: u8,
     tokens_spent: u8,
 }
@@ -40,17 +38,8 @@ impl Probing {
     /// Asks for more probes, because some are missing, or other frames are.
     pub fn boost(&mut self, for_probes: bool) {
         if for_probes || self.heeds_traffic() {
-            self.boosted_rounds = self.boosted_rounds & ALL_FULL | BOOSTED_ROUNDS;
+            self.boosted_rounds = BOOSTED_ROUNDS;
         }
-    }
-
-    /// Takes a round that has lost so many probes, and so many other frames.
-    pub fn handle_losses(&mut self, probes: u32, traffic: u32) {
-        // A loss of all frames takes about four probes of a boosted round.
-        if self.boosted_rounds > 0 && traffic > 0 && probes < 2 {
-            self.boosted_rounds |= ALL_FULL;
-        }
-        self.boost(probes > 0);
     }
 
     pub fn end_boost(&mut self) {
@@ -62,25 +51,24 @@ impl Probing {
         let spent = self.tokens_spent.saturating_sub(1);
         let charged = spent.checked_add(TOKENS_A_BOOST).filter(|_| self.boosted_rounds > 0);
         self.tokens_spent = charged.unwrap_or(spent);
-        let are_full = charged.is_some() && self.boosted_rounds > ALL_FULL;
-        self.boosted_rounds =
-            if self.boosted_rounds & !ALL_FULL > 1 { self.boosted_rounds - 1 } else { 0 };
+        self.boosted_rounds = self.boosted_rounds.saturating_sub(1);
         let (per_s, full_every, percent_of_link) = match charged {
             Some(_) => (per_s.saturating_mul(BOOST), BOOSTED_FULL_EVERY, 25),
             None => (per_s, FULL_EVERY, 3),
         };
-        let bits = |full_every: u32| 8 * (SMALL_BYTES + u64::from(mtu) / u64::from(full_every));
-        let in_a_round = |per_s: u64| per_s.saturating_mul(TICK.as_micros() as u64) / 1_000_000;
-        let most = |full_every| {
-            let room = speed.map_or(u64::MAX, |it| it / 100 * percent_of_link / bits(full_every));
-            in_a_round(room.min(per_s.into()))
+        let count_with = |full_every: u32| {
+            let bits = 8 * (SMALL_BYTES + u64::from(mtu) / u64::from(full_every));
+            let room = speed.map_or(u64::MAX, |speed| speed / 100 * percent_of_link / bits);
+            (room.min(per_s.into()) * TICK.as_micros() as u64 / 1_000_000) as u32
         };
+        let count = count_with(full_every);
         // An interface may claim more speed than its wire has, so only traffic earns more bytes.
-        let full = (most(full_every) * bits(full_every) / bits(1)).max(u64::from(self.traffic / 4));
-        let (count, full_every) = match are_full {
-            true => (full.min(most(1)) as u32, 1),
-            false => (most(full_every) as u32, full_every),
+        let is_earned = |&every: &u32| {
+            count / every <= u32::from(self.traffic / TRAFFIC_PER_FULL)
+                && count_with(every) == count
         };
+        let full_every =
+            charged.and_then(|_| (1..full_every).find(is_earned)).unwrap_or(full_every);
         // A late response means a queue, as in a tunnel's underlay, which probes must not overflow.
         let count = if ticks > 1 && charged.is_some() { count / 2 } else { count };
         // Traffic shows a first loss a little later than probes do, and cannot settle the case.

@@ -123,7 +123,7 @@ fn a_loss_well_below_a_thousandth_is_left_alone() {
     }
 }
 
-/// A quarter of 1 Gbit/s is now and then too few full-size probes.
+/// Traffic of 1 Gbit/s now and then earns too few full-size probes.
 #[test]
 fn a_loss_of_large_frames_alone_is_found_in_time() {
     for (load, most_late) in [(GIGABIT, 10), (3 * GIGABIT, 0)] {
