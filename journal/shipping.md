@@ -44,6 +44,20 @@ Stripped, the wheel is 7.6 MB. Zig links it against glibc 2.17, with no containe
 The buffer protocol entered Python's stable ABI only in 3.11. Rather than build a second wheel for 3.10, the extension pins an array with a
 `memoryview` and reads its address with `PyObject_AsReadBuffer`, which is deprecated but stays in that ABI.
 
+`scripts/package` refuses a wheel of 10 MB. That was the project's own target, set when the extension was 73 MB, and no registry's limit. The wheel later passed it
+unnoticed, since the tests do not run that script. The target was kept:
+
+| | MB | A clean build, on a busy machine: minutes, and of processor time |
+|---|--:|--:|
+| With RDMA and GPU kernels | 10.93 | 4.7, 20 |
+| With gNMI too | 11.56 | |
+| One unit of code generation for each crate | 10.34 | 6.0, 20 |
+| Instead, 21 crates of tools compiled for size | 10.58 | 4.4, 20 |
+| **Both** | 9.70 | 5.4, 17 |
+
+The crates of the data path keep their level of optimisation. What one unit does to their speed is not known: four runs of each wheel by turns varied fourfold among themselves.
+The next saving is to leave the laboratory out of the wheel.
+
 ## Settings
 
 Refusing every unknown `GRAYWIRE_` name would break a job under Kubernetes, which sets several for a service of that name. Only warning would let
