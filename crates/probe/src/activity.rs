@@ -104,7 +104,8 @@ impl Activity {
 
     /// Notes that a timer has run, and whether the link was busy.
     pub fn note_wake(&mut self, now: Time, lateness: Duration, is_busy: bool) {
-        self.lateness = (31 * self.lateness + lateness.min(LEAST_PAUSE)) / 32;
+        // One long stall must not pass for a crowded machine, on which few probes go.
+        self.lateness = (31 * self.lateness + lateness.min(10 * CROWDED)) / 32;
         self.free_at = if is_busy { self.free_at } else { now };
     }
 
