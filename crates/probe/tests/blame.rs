@@ -5,7 +5,7 @@ mod support;
 
 use std::collections::BTreeSet;
 
-use graywire_wire::Rate;
+use graywire_wire::{Rate, Time, Verdict};
 use support::{DIRECT, Fault, Job, Links, MS, down, up};
 
 fn watched(servers: u32, seed: u64) -> Job {
@@ -104,7 +104,7 @@ fn nor_does_a_test_that_waits_hold_up_the_other() {
 }
 
 /// The job overflows queues of so many `bytes` by itself, and a tenant helps if its volleys may have frames.
-fn assert_shallow_queues_take_no_link_out(seed: u64, bytes: usize, volley: usize) {
+fn verdicts_beside_shallow_queues(seed: u64, bytes: usize, volley: usize) -> Vec<(Time, Verdict)> {
     let links = Links { rate: Rate(100_000_000), queue_frames: 16, ..DIRECT };
     let mut job = Job { busy: true, ..Job::new(links, 4, seed) };
     job.star.faults.fill(Fault { queue_bytes: Some(bytes), ..Fault::default() });
@@ -117,15 +117,24 @@ fn assert_shallow_queues_take_no_link_out(seed: u64, bytes: usize, volley: usize
         }
     }
     assert!(job.star.queue_drops > 1000, "{}", job.star.queue_drops);
-    assert_eq!(job.verdicts, [], "{bytes} bytes, volleys under {volley}");
+    job.verdicts
 }
 
 /// The queues hold three or four packets.
 #[test]
 fn shallow_queues_that_count_bytes_take_no_link_out() {
     for (seed, (bytes, volley)) in (5..).zip([(6500, 1), (6500, 3), (4000, 2), (5000, 3)]) {
-        assert_shallow_queues_take_no_link_out(seed, bytes, volley);
+        let verdicts = verdicts_beside_shallow_queues(seed, bytes, volley);
+        assert_eq!(verdicts, [], "{bytes} bytes, volleys under {volley}");
     }
+}
+
+/// About one run in a hundred does, and which one moves with any change of timing.
+#[test]
+fn queues_of_under_three_packets_seldom_take_a_link_out() {
+    let wrong = (10..60).filter(|&seed| !verdicts_beside_shallow_queues(seed, 4000, 2).is_empty());
+    let wrong = Vec::from_iter(wrong);
+    assert!(wrong.len() <= 2, "seeds {wrong:?}");
 }
 
 /// No probe ever meets the queue empty.
