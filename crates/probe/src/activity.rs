@@ -97,7 +97,8 @@ impl Activity {
         }
     }
 
-    /// Whether the job has paused, so that probes go as they are due, with no call to keep clear of.
+    /// Whether the job has paused, so that probes go as they are due, with no call to keep clear
+    /// of.
     pub fn is_idle(&self, now: Time) -> bool {
         now - self.payload_at > LEAST_PAUSE
     }

@@ -81,9 +81,9 @@ impl Budget {
         }
     }
 
-    /// Takes the processor's time that each probe of a train took to send. A NIC or a hypervisor that
-    /// delivers in batches hides that time from the echoes' spacing. This is a moving average, which
-    /// one long interrupt cannot raise by much.
+    /// Takes the processor's time that each probe of a train took to send. A NIC or a hypervisor
+    /// that delivers in batches hides that time from the echoes' spacing. This is a moving average,
+    /// which one long interrupt cannot raise by much.
     pub fn measure_sending(&mut self, each: Duration) {
         if self.is_measured {
             self.sending = (7 * self.sending + each.min(4 * self.sending.max(LEAST_COST))) / 8;
@@ -106,13 +106,15 @@ impl Budget {
         self.credit(elapsed);
     }
 
-    /// Whether a large probe is not known to cost much more than a small one, as it does on a slow wire.
+    /// Whether a large probe is not known to cost much more than a small one, as it does on a slow
+    /// wire.
     pub fn has_cheap_large(&self) -> bool {
         self.is_measured && self.costs[Size::Full as usize] <= 3 * self.costs[Size::Small as usize]
     }
 
-    /// How far apart an idle link's probes must be, to take no more than 5% of a core. Each comes with
-    /// an echo for another NIC's probe, and to wake for and receive a frame costs as much as to send it.
+    /// How far apart an idle link's probes must be, to take no more than 5% of a core. Each comes
+    /// with an echo for another NIC's probe, and to wake for and receive a frame costs as much as
+    /// to send it.
     pub fn idle_spacing(&self) -> Duration {
         4 * self.sending * 20
     }

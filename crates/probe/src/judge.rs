@@ -95,9 +95,9 @@ impl Judge {
         self.owed.contains(&true) || self.tests.iter().flatten().any(SequentialTest::has_lost)
     }
 
-    /// Takes another judge's verdict, if that is the later one. Its hold-down begins again.
+    /// Takes another judge's verdict, unless that is the older one. Its hold-down begins again.
     pub fn adopt(&mut self, version: u64, fault: Option<LinkFault>) {
-        if version <= self.latest.version {
+        if version < self.latest.version {
             return;
         }
         (self.latest.version, self.latest.fault) = (version, fault);

@@ -181,8 +181,8 @@ impl SequentialTest {
         self.has_stood_out |= rates.expects_loss && self.pooled_ratio(rates) >= TO_STAND_OUT;
     }
 
-    /// Ends the leniency of a first test, and payload's credit. Beside a queue that drops hundreds of
-    /// frames, one for each reflector may pass for a wire's.
+    /// Ends the leniency of a first test, and payload's credit. Beside a queue that drops hundreds
+    /// of frames, one for each reflector may pass for a wire's.
     pub fn make_strict(&mut self) {
         self.to_fail = TO_FAIL;
     }

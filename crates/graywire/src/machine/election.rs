@@ -209,7 +209,8 @@ impl Election {
         ends.filter(|&it| it > self.decided_at).chain(dues).min().unwrap_or(Time::NEVER)
     }
 
-    /// How many others have a better standing. Two ranks that start together may be connected twice.
+    /// How many others have a better standing. Two ranks that start together may be connected
+    /// twice.
     fn place(&self, device: Device, standing: (Claim, Identity)) -> usize {
         let running = self.others.values().filter(|it| !it.has_lapsed);
         let standings = running.filter_map(|it| it.standing(device));

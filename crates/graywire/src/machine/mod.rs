@@ -120,7 +120,8 @@ impl Machine {
         self.tell_job(now, engine, index);
     }
 
-    /// Passes on what the probers have for the election, and renews their lease. Each turn calls it.
+    /// Passes on what the probers have for the election, and renews their lease. Each turn calls
+    /// it.
     pub fn flush(&mut self, now: Time, engine: &mut Engine) {
         let mut overdue_at = Time::NEVER;
         for index in 0..self.links.len() {

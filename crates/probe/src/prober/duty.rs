@@ -99,7 +99,7 @@ impl Prober {
         std::mem::take(&mut self.has_stirred).then(|| self.claim(now))?
     }
 
-    /// Takes the machine's verdict on the link for its own, if that is the later one.
+    /// Takes the machine's verdict on the link for its own, unless that is the older one.
     pub fn adopt(&mut self, version: u64, fault: Option<LinkFault>) {
         self.judge.adopt(version, fault);
         self.has_stirred = true;
@@ -145,7 +145,8 @@ impl Prober {
         {
             self.suspect(now, Size::Full, direction);
         }
-        // A test of small probes goes first, so one after another would keep the large ones waiting.
+        // A test of small probes goes first, so one after another would keep the large ones
+        // waiting.
         let is_cleared = self.judge.is_routine(now, Size::Small) && self.budget.has_cheap_large();
         if !(is_large
             && is_cleared
