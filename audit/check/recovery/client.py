@@ -90,12 +90,12 @@ class Caller:
         note("misdeed", kind="resync")
         if asks:
             self.asked[0] = now()
-        if good := Act("resync", join_timeout).end(lambda: self.comm.resync(0)):  # Whoever resyncs begins a new era.
+        if good := Act("resync", join_timeout, among=self.comm.members).end(lambda: self.comm.resync(0)):  # Whoever resyncs begins a new era.
             self.fenced, self.synced = False, now()
         return good
 
     def recover(self):
-        return Act("recover", join_timeout).end(self.comm.recover)
+        return Act("recover", join_timeout, among=self.comm.members).end(self.comm.recover)
 
     def acknowledge(self):
         """How many of the fenced calls committed, or None if only a resync can go on."""
@@ -118,7 +118,7 @@ class Looper(Caller):
             if self.order != board[size, ORDER]:
                 self.obey()
             elif self.comm is None:
-                Act("recover", join_timeout).end(self.world.recover)
+                Act("recover", join_timeout, among=self.world.members).end(self.world.recover)
                 time.sleep(0.02)
             elif self.era is None or self.asked[0] > self.synced:
                 if not self.restart() and self.era and dice.random() < 0.5:

@@ -86,6 +86,12 @@ def both_sides_win(j, events):
     end.update(outcome="OK", members=act["side"])
 
 
+@lie("until a winner has been told", "views-tempest", "shrinks-compete")
+def the_losers_go_on_untold(j, events):
+    for end, _ in [*ends(j, "OK", "resync"), *ends(j, "OK", "recover")]:
+        end["outcome"] = "LeftOut"
+
+
 @lie("one side of a shrink", "shrinks-compete", "shrinks-and-returns")
 def neither_side_goes_on(j, events):
     next(wait for wait in j.of["shrunk"] if wait["went_on"])["went_on"] = False

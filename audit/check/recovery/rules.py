@@ -31,6 +31,7 @@ class Judge(judge.Judge):
                     self.rule("D19", "`calls` counts every collective, alike on all ranks", all(act["place"] == other["label"] for other in call.values()), lambda: f"{self.tell(act)} had place {act['place']}")
         self.fences()
         self.shrinks()
+        self.regrowths()
 
     def alike(self, act, by):
         call = self.calls[tuple(act["key"])]
@@ -87,6 +88,18 @@ class Judge(judge.Judge):
             self.rule("B9 B1 D24", "of competing shrinks only one wins", len(sides) == 1, lambda: " and ".join(f"{list(side)}: {self.tell(act)}" for side, act in sides.items()))
         for wait in self.of["shrunk"]:
             self.rule("D24", "one side of a shrink goes on", wait["went_on"], lambda: f"no side had a good call in the {wait['t'] - wait['since']:.0f} s from {wait['since'] - self.zero:.2f} s")
+
+    def regrowths(self):
+        """Whatever was ordered. A member that was killed in its join may have been told, and not have written that down."""
+        joins = [act for act in self.acts if "among" in act and act["outcome"] in ("OK", None)]
+        good = [act for act in self.acts if act["verb"] == "sum" and act["outcome"] == "OK"]
+        for shrink in (act for act in self.acts if act["verb"] == "shrink" and act["outcome"] == "OK"):
+            winners = set(shrink["members"])
+            if back := next((act for act in good if act["began"] > shrink["t"] and not winners >= set(act["members"])), None):
+                self.rule("B9 B1 D24 D101", "a rank that a shrink left out is in no good call until a winner has been told that it is back",
+                          any(join["rank"] in winners and set(join["among"]) >= set(back["members"]) and join["began"] < back["t"]
+                              and (join["t"] or self.killed.get(join["pid"], self.over)) > shrink["began"] for join in joins),
+                          lambda: f"{shrink['members']}: {self.tell(shrink)}; then among {back['members']}: {self.tell(back)}")
 
     def messages(self):
         sends, receives = collections.defaultdict(list), collections.defaultdict(list)

@@ -83,7 +83,7 @@ def a_wait_that_timed_out_wrote_its_result(j, events):
 
 @lie(WAITS, "until it has acknowledged", "waits-retry", "waits-tempest")
 def a_retry_after_a_wait_runs(j, events):
-    next(pair for _, act in timed_out(j) for pair in ends(j, "Fenced", test=lambda then: (then["pid"], then["id"]) == (act["pid"], act["id"] + 1)))[0]["outcome"] = "StepFailed"
+    next(pair for _, act in timed_out(j) for pair in ends(j, "Fenced", test=lambda then: (then["pid"], then["id"]) == (act["pid"], act["id"] + 1) and then["began"] > act["t"]))[0]["outcome"] = "StepFailed"
 
 
 @lie(WAITS, "by its deadline", "waits-retry")

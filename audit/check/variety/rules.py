@@ -21,6 +21,10 @@ class Group(recovery.rules.Judge):
         call = self.calls[tuple(act["key"])]
         return super().alike(dict(act, members=sorted(act["members"])), by) and all(other[field] == act[field] for other in call.values() for field in ("members", "dtype", "op"))
 
+    def restarts(self, rank, until):
+        """A first cause may name a rank that is no member."""
+        return max(sum(init["rank"] == rank and init["t"] <= until for init in self.job["inits"]) - 1, 0)
+
     def tell(self, act):
         return f"in {self.job['group']}, " + super().tell(act) + (f" [{act['op']} of {act['dtype']}]" if "dtype" in act else "")
 
@@ -50,13 +54,13 @@ class Group(recovery.rules.Judge):
 class Judge:
     def __init__(self, job, events, tellings=12):
         self.job, self.groups, self.counts, self.findings, self.figures = job, {}, collections.Counter(), [], {}
-        inits = {(event["pid"], event["id"]) for event in events if event.get("verb") == "init"}
+        inits = {(event["pid"], event["id"]): event for event in events if event.get("verb") == "init"}
         shared = lambda event: event["what"] == "quit" or (event.get("pid"), event.get("id")) in inits
         for name, members in job["groups"].items():
             own = [event for event in events if event.get("group") == name or shared(event) and event["rank"] in members
                    or "group" not in event and (name == "world" or event["what"] in ("fault", "stall", "over"))]
             if job.get("heirs"):  # A replacement in a shrunk job rightly finds it smaller.
                 own = [dict(event, size=len(members)) if event["what"] == "joined" else event for event in own]
-            self.groups[name] = group = Group(dict(job, group=name, members=members, size=len(members)), own, tellings)
+            self.groups[name] = group = Group(dict(job, group=name, members=members, size=len(members), inits=list(inits.values())), own, tellings)
             self.counts.update({what: n for what, n in group.counts.items() if name == "world" or what != "faults"})
             self.findings += group.findings
