@@ -20,7 +20,7 @@ const ROOM_RETRY: Duration = Duration::from_millis(1);
 /// A piece of this size for another rank is written past the cache. Its block was last read by
 /// another core, and an ordinary store waits for that core to give up each line, which can take ten
 /// times as long. See `journal/data-path.md`.
-const LEAST_STREAMED_BYTES: usize = 32 << 10;
+const LEAST_STREAMED_BYTES: usize = 10 << 10;
 
 /// The [`Compute`] for memory that the processor can address. A job waits only for room in the heap.
 pub struct Processor {
