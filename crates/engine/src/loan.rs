@@ -51,6 +51,8 @@ struct State {
     /// The input, if it is known to be the output too. It is then read only through this.
     in_place: Option<Output>,
     may_overwrite: bool,
+    /// How many of the readers are overwriting.
+    overwriters: usize,
     /// What the input held where it has been overwritten.
     originals: Pieces,
 }
@@ -111,6 +113,7 @@ impl Loan {
             output: None,
             in_place: None,
             may_overwrite: false,
+            overwriters: 0,
             originals: Pieces::new(),
         };
         Self { claim: Claim(Arc::new(Mutex::new(state))), lengths, meaning }
@@ -177,7 +180,17 @@ impl Loan {
         self.claim.state().phase = Phase::Recalled;
     }
 
-    /// The same, and returns the buffers once nothing touches them and the input is restored.
+    /// The same, and restores the input before it returns. It waits only for overwrites that have
+    /// begun, since no job reads a place that has been overwritten.
+    pub fn roll_back(&self) {
+        self.close();
+        while self.claim.state().overwriters > 0 {
+            std::thread::yield_now();
+        }
+        self.claim.state().restore(usize::MAX);
+    }
+
+    /// Closes it, and returns the buffers once nothing touches them and the input is restored.
     pub fn recall(&mut self) -> Option<Box<dyn Buffers>> {
         self.claim.state().end(Phase::Recalled)
     }
@@ -185,6 +198,7 @@ impl Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
+        self.roll_back();
         let buffers = self.claim.state().end(Phase::Dropped);
         drop(buffers);
     }
@@ -198,15 +212,19 @@ impl State {
     fn end(&mut self, phase: Phase) -> Option<Box<dyn Buffers>> {
         self.phase = phase;
         self.is_free().then_some(())?;
-        let mut bytes = if phase == Phase::Dropped { usize::MAX } else { RESTORED_BYTES };
+        self.restore(RESTORED_BYTES);
+        self.buffers.take_if(|_| self.originals.is_empty())
+    }
+
+    /// Puts back about `bytes` of the input. No overwrite may be under way.
+    fn restore(&mut self, mut bytes: usize) {
         while let Some(input) = self.in_place
             && let Some((offset, original)) = self.originals.pop_if(|_| bytes > 0)
         {
-            // SAFETY: nothing touches the buffers, which stay here while there are originals.
+            // SAFETY: nothing else touches these places, and the buffers stay until all are restored.
             unsafe { input.put(offset, &original) };
             bytes = bytes.saturating_sub(original.len());
         }
-        self.buffers.take_if(|_| self.originals.is_empty())
     }
 }
 
@@ -226,13 +244,20 @@ impl Claim {
         let mut state = self.state();
         let is_allowed =
             state.may_overwrite && state.phase == Phase::Open && original.len() == piece.len();
-        let Some(input) = state.in_place.filter(|_| is_allowed) else { return false };
+        let Some(input) = state
+            .in_place
+            .filter(|it| is_allowed && it.part(offset..offset + piece.len()).is_some())
+        else {
+            return false;
+        };
         state.originals.push((offset, original));
         state.readers += 1;
+        state.overwriters += 1;
         drop(state);
         let _reading = Reading(self.clone());
         // SAFETY: the reading keeps the buffers, and each place has one result and no more readers.
         unsafe { input.put(offset, piece) };
+        self.state().overwriters -= 1;
         true
     }
 

@@ -158,7 +158,10 @@ impl Engine {
 
     /// Completes every request whose result has committed or whose message is whole, however long the copies take. A
     /// driver must do so, and take the completions, before it drops the engine.
+    ///
+    /// Every other call has its input restored and can go no further, so nothing is written afterwards.
     pub fn finish_copying_out(&mut self) {
+        self.groups.active.values().for_each(|group| group.roll_back());
         for group in self.groups.active.values_mut() {
             group.copy_to_callers(usize::MAX, &mut self.effects);
         }

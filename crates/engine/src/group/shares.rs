@@ -49,6 +49,11 @@ impl Group {
         }
     }
 
+    /// Restores the inputs of the calls that have no outcome, and lets no share touch them again.
+    pub fn roll_back(&self) {
+        self.epoch.executor.pending().for_each(|(_, call)| call.buffers.roll_back());
+    }
+
     /// Frees what the workers have of a call that has failed.
     pub(super) fn recall_shares(
         &self,

@@ -271,6 +271,29 @@ fn no_later_request_ends_while_an_input_is_being_restored() {
     assert!(job.wait(large).output == input(0, 8 * N));
 }
 
+/// A worker holds a reading throughout, and shows the test the caller's memory by it.
+#[test]
+fn an_engine_that_stops_restores_the_input_without_waiting_for_a_reader() {
+    let stops: [fn(&mut Job); 2] = [|job| job.engine(0).finish_copying_out(), |job| job.kill(0)];
+    for stop in stops {
+        let (mut job, mood) = (crewed(3, 1), Arc::<Mood>::default());
+        job.worker(0, 0).set_compute(Box::new(Late::new(MS, 1, mood.clone())));
+        [&mood.is_stuck, &mood.grips].into_iter().for_each(|it| it.store(true, Relaxed));
+        for rank in job.ranks() {
+            let request =
+                Request::Collective(call(Collective::AllReduce, N), in_place(&input(rank, N)));
+            job.submit(rank, GroupId::WORLD, request);
+        }
+        job.run_for(50 * MS);
+        let (reading, original) =
+            (mood.gripped.lock().unwrap().take().unwrap(), in_place(&input(0, N)));
+        let is_intact = || reading.look(|it| it.input() == original.input());
+        assert_eq!(is_intact(), Some(false));
+        stop(&mut job);
+        assert_eq!(is_intact(), Some(true));
+    }
+}
+
 #[test]
 fn jobs_that_never_finish_fail_the_call_and_touch_nothing_afterwards() {
     let mut job = crewed(3, 1);
