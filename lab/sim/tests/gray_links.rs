@@ -152,7 +152,13 @@ fn known_issue_an_ordered_ring_of_four_nics_is_dear() {
 
 #[test]
 #[should_panic(expected = "over 15%")]
-fn known_issue_a_short_call_among_three_servers_is_dear() {
+fn known_issue_a_short_call_among_three_servers_of_four_nics_is_dear() {
+    let fabric = r#"switches = "plain", subnets = "rail", servers = 3, nics = 4, spines = 1, nic_rate = "10Gbit", frame_bytes = 4096"#;
+    assert_cheap(fabric, r#"buckets = ["f32[262144]"]"#, "s1.n0");
+}
+
+#[test]
+fn a_short_call_among_three_servers_of_eight_nics_is_cheap() {
     let fabric = r#"switches = "plain", subnets = "rail", servers = 3, nics = 8, spines = 1, nic_rate = "10Gbit", frame_bytes = 4096"#;
     assert_cheap(fabric, r#"buckets = ["f32[262144]"]"#, "s1.n0");
 }
