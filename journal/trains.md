@@ -62,6 +62,6 @@ The tag is no longer worth attention, and the kernel is seven tenths. To try nex
 4. Fill the train: a piece is 52 to 56 KiB, and a packet could hold 62.
 5. At MTU 1,500, hand the driver a whole train. It now takes and copies the frames one by one.
 
-[data-path.md](data-path.md) says what came of the first, second and fourth.
+[data-path.md](data-path.md) says what came of each. A train's body has since become bare bytes, with a nonce of its own.
 
 Single frames still use HighwayHash, so the transport has two MACs.

@@ -147,7 +147,7 @@ with no drop. `--in-order` ends that. It changed none of the conclusions, and th
 ## What comes next
 
 1. Lower the cost of one thread. [data-path.md](data-path.md) has the profile, and what has been tried.
-2. Put the workers back in reserve if the links become slow.
+2. Test with real links that the workers go back in reserve if those become slow. [Z2303](bugs/Z2303-a-slow-thread-never-gets-its-workers.md) has the present rule.
 3. Measure fairness to TCP on a full link that is fast enough for workers.
 4. Give workers to ranks that share a server, and to sends.
 5. Give the simulator's ranks workers, and the fuzzers a job that sends trains.

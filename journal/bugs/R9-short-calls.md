@@ -13,7 +13,7 @@ In two levels the cause was another. A degraded server's late piece made a group
 a short call's chunks that are rooted in a server's own group now go last. That adds no messages, and takes 16 servers from 1.28 to 1.06, 12 from 1.23 to 1.05, and 8 from 1.38 to 1.11.
 And beside a much weaker server a short call has eight rounds, not four, which takes four servers of four NICs from 1.22 to 1.14.
 
-**What is left.** In direct mode a call of 1 MiB costs three servers of eight NICs 1.21, where it cost 1.36. Three or four servers of four NICs cost 1.17 to 1.26, and 100 Gbit/s about 1.24. Beside a dead link, a call of 2 MiB costs four servers of eight NICs 1.07 to 1.19 ([X5801](X5801-a-dead-link-cost-real-ranks-a-third.md)). The bytes allow 1.03 to 1.07 with four servers
+**What is left.** In direct mode, with pieces of 60 KiB, a call of 1 MiB costs three servers of eight NICs under 1.15, and of four NICs 1.41. With pieces of 56 KiB the same code gave 1.22 and 1.37. Four servers of four NICs cost 1.17, and 100 Gbit/s about 1.24. Beside a dead link, a call of 2 MiB costs four servers of eight NICs 1.07 to 1.19 ([X5801](X5801-a-dead-link-cost-real-ranks-a-third.md)). The bytes allow 1.03 to 1.07 with four servers
 or eight NICs, but only if partial sums and results overlap wholly. With no overlap a server that has lost one NIC in `n` takes `n / (n - 1)`, which is 1.14 or 1.33. Two rounds are between the two, and each further round is more messages for ranks that are bound by their processors.
 
 | Attempt | 3 servers, 8 NICs | 4 servers, 4 NICs | 3 servers, 4 NICs | 100 Gbit/s |
@@ -27,6 +27,6 @@ or eight NICs, but only if partial sums and results overlap wholly. With no over
 None holds on every shape, even in a simulation that charges nothing for a message, so none was kept. Two cases are impossible: a call with fewer pieces than NICs, in which some relay carries
 two and so takes up to twice as long; and nearly so, two servers, whose 8/7 = 1.143 leaves 0.6%.
 
-**Test.** `lab/sim/tests/gray_links.rs`: `a_short_call_on_a_ring_is_pipelined`, `a_short_call_in_direct_mode_is_pipelined`, `a_short_call_in_two_levels_is_cheap`, `a_short_call_on_four_nics_is_cheap`, and `known_issue_a_short_call_among_three_servers_is_dear`.
+**Test.** `lab/sim/tests/gray_links.rs`: `a_short_call_on_a_ring_is_pipelined`, `a_short_call_in_direct_mode_is_pipelined`, `a_short_call_in_two_levels_is_cheap`, `a_short_call_on_four_nics_is_cheap`, `a_short_call_among_three_servers_of_eight_nics_is_cheap`, and `known_issue_a_short_call_among_three_servers_of_four_nics_is_dear`.
 
 **Cost.** Up to eight times the messages in short calls beside a much weaker server, and twice as many in such a direct job's. The simulator charges nothing for those, and their processor time on real ranks was not measured.
