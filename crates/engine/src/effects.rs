@@ -10,6 +10,7 @@ use crate::compute::Compute;
 use crate::entry::LogEntry;
 use crate::first_cause::FirstCause;
 use crate::garbage::Garbage;
+use crate::group::Answer;
 use crate::loan::Loan;
 use crate::message::{Message, MessageKind};
 use crate::outcome::Instance;
@@ -37,16 +38,12 @@ pub(crate) struct Effects {
     pub store_instance: Option<Instance>,
     /// The ranks with which no communicator may be joined for now.
     pub barred: BTreeSet<Rank>,
-    /// Whether any subgroup of the job may have shrunk. Every join passes that on.
-    pub subgroups_shrink: bool,
     /// The ranks that have no link in service, and depend on others of their servers.
     pub unlinked: BTreeSet<Rank>,
     pub messages: VecDeque<Message>,
     pub entries: VecDeque<LogEntry>,
-    /// Communicators in which a join has turned out to have committed, after the caller was told that it had not.
-    pub missed_joins: Vec<GroupId>,
-    /// Those of whose join the caller has just been told, each with whether that was a resync.
-    pub answered_joins: Vec<(GroupId, bool)>,
+    /// The joins that have just committed, whose callers have yet to be told.
+    pub answers: Vec<Answer>,
     pub completions: VecDeque<Completion>,
     pub returns: Returns,
     pub orders: Orders,

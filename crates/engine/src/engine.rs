@@ -4,6 +4,7 @@ mod log;
 mod requests;
 mod shrinks;
 mod usage;
+mod views;
 mod workers;
 
 use std::any::Any;
@@ -19,10 +20,12 @@ use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictS
 
 use self::shrinks::Shrinks;
 pub use self::shrinks::shrunk_name;
+use self::views::Views;
 pub use self::workers::MOST_WORKERS;
 use crate::agent_verdicts::AgentVerdicts;
 use crate::canvass::Canvasses;
 use crate::compute::Processor;
+use crate::early_closes::EarlyCloses;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, Predecessors, encode};
 use crate::group::{Group, Membership, MessageProbe, SelfTest, tick};
@@ -55,6 +58,7 @@ pub struct Engine {
     memberships: BTreeMap<Vec<Rank>, Membership>,
     /// Messages for communicators that other members have opened first.
     unopened: Vec<Message>,
+    views: Views,
     shrinks: Shrinks,
     canvasses: Canvasses,
     processes: Processes,
@@ -62,6 +66,7 @@ pub struct Engine {
     recent: Recent,
     /// The names of the closes and exits that this rank has passed on.
     relayed: BTreeSet<String>,
+    early_closes: EarlyCloses,
     effects: Effects,
     next_ticket: u64,
     usage: usage::Usage,
@@ -125,6 +130,7 @@ impl Engine {
             ),
             message_probe: MessageProbe::new(rank, Arc::clone(config.map.ranks())),
             canvasses: Canvasses::new(rank, incarnation, job.size()),
+            views: Views::new(config.layout()),
             job,
             config,
             heap,
@@ -137,6 +143,7 @@ impl Engine {
             unconfirmed: Unconfirmed::default(),
             recent: Recent::default(),
             relayed: BTreeSet::new(),
+            early_closes: EarlyCloses::default(),
             effects,
             next_ticket: 0,
             usage: usage::Usage::default(),
@@ -231,7 +238,7 @@ impl Engine {
             self.links.handle_exit(rank, None, &mut self.effects);
             self.self_test.forget(now, rank);
         }
-        self.review_doubles();
+        self.review_processes();
     }
 
     /// Learns since when the store has not answered, or that it does. A driver need not say, but a
@@ -330,7 +337,7 @@ impl Engine {
             effects.unacknowledged = oldest.filter(|it| now - it.1 > tick(deadline)).map(|it| it.0);
             self_test.start(deadline, running, effects);
         }
-        self.advance_shrinks();
+        self.advance_views();
         self.groups.pass_on_first_cause(self.self_test.deadline(), &mut self.effects);
         let Self { links, groups, effects, .. } = self;
         self.has_work |= effects.garbage.collect();
@@ -402,7 +409,11 @@ impl Engine {
             [self.processes.next_wake(), self.unconfirmed.next_wake(), self.shrinks.next_wake()];
         groups
             .chain(timers)
-            .chain([self.canvasses.next_wake()])
+            .chain([
+                self.views.next_wake(),
+                self.early_closes.next_wake(),
+                self.canvasses.next_wake(),
+            ])
             .chain([self.message_probe.next_wake(), compute.next_wake(), returns.next_wake(*now)])
             .fold(nic, Time::min)
     }

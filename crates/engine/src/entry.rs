@@ -1,11 +1,13 @@
 //! The entries of the job's log.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::outcome::{Evidence, Motion, Round, Ruling, Start};
+use crate::views::View;
 use crate::{Cause, GroupId, Votes};
 
 const PURPOSE: &str = "log entry";
@@ -26,8 +28,7 @@ pub(crate) enum LogEntry {
     Exited { rank: Rank, incarnation: u32, orderly: bool, votes: Option<Votes> },
     Replaced { rank: Rank, incarnation: u32, started: Time, predecessors: Predecessors },
     LogRecord { group: GroupId, epoch: u32, by: Rank, incarnation: u32, log_record: LogRecord },
-    Shrunk(Claim),
-    Admitted { rank: Rank, incarnation: u32 },
+    View(Arc<View>),
 }
 
 /// What a replacement knows of the processes that had its rank before it.
@@ -38,28 +39,6 @@ pub(crate) enum Predecessors {
     EndedFrom(u32, Vec<u32>),
     /// Its launcher says that all have.
     Stopped,
-}
-
-/// The members of `child` have all left its ancestors and joined it, and are the job if this is chosen.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Claim {
-    /// The communicator that it is shrunk from, however many times.
-    pub origin: GroupId,
-    /// How many times, this one included.
-    pub generation: u32,
-    pub child: GroupId,
-    pub runs: Runs,
-    /// Those that it comes from, oldest first.
-    pub ancestors: Vec<Ancestor>,
-}
-
-/// A communicator that the job has been.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Ancestor {
-    pub id: GroupId,
-    pub runs: Runs,
-    /// The first epoch in which a join makes it the job again.
-    pub since: u32,
 }
 
 /// A set of ranks, as the first and the last of each run.
@@ -73,6 +52,11 @@ impl Runs {
         Self(ranks.chunk_by(|a, b| b - a == 1).map(|run| (run[0], run[run.len() - 1])).collect())
     }
 
+    /// All the ranks of a job of this `size`.
+    pub fn all(size: u32) -> Self {
+        Self(vec![(0, size - 1)])
+    }
+
     /// In ascending order.
     pub fn ranks(&self) -> impl Iterator<Item = Rank> {
         self.0.iter().flat_map(|&(first, last)| first..=last)
@@ -82,26 +66,13 @@ impl Runs {
         self.0.iter().any(|&(first, last)| (first..=last).contains(&rank))
     }
 
-    /// Whether a job of so many `ranks` has them all.
-    pub fn fits(&self, ranks: u32) -> bool {
-        self.0.iter().all(|&(_, last)| last < ranks)
-    }
-}
-
-impl Claim {
-    /// Whether it has the generation of the `other`, or has an earlier one and yet was made after it.
-    pub fn is_rival_of(&self, other: &Self) -> bool {
-        let left_in = |it: &Self| it.ancestors.first().map(|it| it.since);
-        let is_later =
-            left_in(self) > left_in(other) && other.ancestors.iter().all(|it| it.id != self.child);
-        self.generation == other.generation && self != other
-            || self.generation < other.generation && is_later
-    }
-
-    /// Whether it makes sense in a job of `ranks`.
-    pub fn fits(&self, ranks: u32) -> bool {
-        let mut all = self.ancestors.iter().map(|it| &it.runs).chain([&self.runs]);
-        self.generation < u32::MAX && all.all(|it| it.fits(ranks))
+    /// Whether a job of so many `ranks` has all of these sets' ranks, and no fewer than they have.
+    pub fn fit<'a>(sets: impl IntoIterator<Item = &'a Self>, ranks: u32) -> bool {
+        let mut runs = sets.into_iter().flat_map(|it| &it.0);
+        let take = |left: u32, &(first, last): &(Rank, Rank)| {
+            left.checked_sub(last.checked_sub(first).filter(|_| last < ranks)? + 1)
+        };
+        runs.try_fold(ranks, take).is_some()
     }
 }
 
@@ -137,6 +108,17 @@ pub(crate) struct Close {
     pub cause: Cause,
     /// Whether its writer knew of nothing wrong but members that had closed in good order.
     pub is_orderly: bool,
+}
+
+impl Close {
+    /// Whether it is a step of a recovery, and so reports no failure that callers are waiting for.
+    pub fn is_of_recovery(&self) -> bool {
+        match self.cause {
+            Cause::Resync(_) | Cause::Withdrew(_) => true,
+            Cause::Restarted(_) => self.start.is_none(),
+            _ => false,
+        }
+    }
 }
 
 /// What a rank knows of why the epoch has to end.
@@ -216,11 +198,9 @@ impl LogEntry {
 
     fn fits(&self, ranks: u32) -> bool {
         match *self {
-            Self::Exited { rank, .. }
-            | Self::Replaced { rank, .. }
-            | Self::Admitted { rank, .. } => rank < ranks,
+            Self::Exited { rank, .. } | Self::Replaced { rank, .. } => rank < ranks,
             Self::LogRecord { by, ref log_record, .. } => by < ranks && log_record.fits(ranks),
-            Self::Shrunk(ref claim) => claim.fits(ranks),
+            Self::View(ref view) => view.fits(ranks),
         }
     }
 
@@ -230,10 +210,9 @@ impl LogEntry {
             Self::Exited { rank, incarnation, votes: None, .. } => {
                 format!("reset/{rank}/{incarnation}")
             }
-            Self::Admitted { rank, incarnation } => format!("admitted/{rank}/{incarnation}"),
             Self::Exited { rank, incarnation, .. } => format!("exited/{rank}/{incarnation}"),
             Self::Replaced { rank, incarnation, .. } => format!("replaced/{rank}/{incarnation}"),
-            Self::Shrunk(claim) => format!("{:x}/shrunk/{}", claim.origin.0, claim.generation),
+            Self::View(it) => format!("view/{}/{}", it.follows.start, it.follows.number),
             Self::LogRecord { group: GroupId(group), epoch, by, incarnation, log_record } => {
                 format!("{group:x}/{epoch}/{}", log_record.name(*by, *incarnation))
             }

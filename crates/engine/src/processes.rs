@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
+use crate::Votes;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, Predecessors};
-use crate::votes::Contest;
-use crate::{GroupId, Votes};
+use crate::views::{Process, ViewId};
 
 /// How long a goodbye goes unreported. When a job ends, its ranks are gone by then, and the store is
 /// spared an entry for each.
@@ -26,13 +26,8 @@ pub(crate) struct ProcessStage {
 #[derive(Default)]
 struct History {
     stage: ProcessStage,
-    /// The latest that is known to have joined the job. Those before it no longer matter.
+    /// The latest that a view has had. Those before it no longer matter.
     admitted: u32,
-    /// The latest that is known to have had a part in a collective of each lineage's origin. The same holds there.
-    used_with: BTreeMap<GroupId, u32>,
-    /// The latest that is known to have joined each subgroup that is an origin. Those before it count only by votes that
-    /// their exits have shown.
-    joined_with: BTreeMap<GroupId, u32>,
     /// Those that were seen to exit, each with its votes if the exit showed them.
     exits: BTreeMap<u32, Option<Votes>>,
     /// For each replacement, the first of those just before it that it knew to have ended.
@@ -50,13 +45,6 @@ struct History {
 }
 
 impl History {
-    /// The first whose votes still matter in the shrinks of this `origin`.
-    fn first_voter(&self, origin: GroupId) -> u32 {
-        // To have joined the job says nothing of a subgroup.
-        let admitted = if origin == GroupId::WORLD { self.admitted } else { 0 };
-        self.used_with.get(&origin).map_or(admitted, |&it| it.max(admitted))
-    }
-
     fn votes_of(&self, incarnation: u32) -> Option<Votes> {
         self.exits.get(&incarnation).copied().flatten()
     }
@@ -100,17 +88,17 @@ impl Processes {
         self.histories.get(&rank).map(|it| it.stage).unwrap_or_default()
     }
 
-    /// Whether the rank's latest process is its first, or is known to have joined the job.
-    pub fn is_admitted(&self, rank: Rank) -> bool {
-        self.histories.get(&rank).is_none_or(|it| it.admitted >= it.stage.incarnation)
+    pub fn latest(&self, rank: Rank) -> Process {
+        let incarnation = self.stage_of(rank).incarnation;
+        let started = self.histories.get(&rank).and_then(|it| it.started.get(&incarnation));
+        Process { rank, incarnation, started: started.copied().unwrap_or(Time::ZERO) }
     }
 
-    pub fn incarnations(&self) -> impl Iterator<Item = (Rank, u32)> {
-        self.histories.iter().map(|(&rank, it)| (rank, it.stage.incarnation))
-    }
-
-    pub fn has_doubts(&self) -> bool {
-        !self.in_doubt.is_empty()
+    /// Whether it has exited or been replaced.
+    pub fn is_gone(&self, Process { rank, incarnation, .. }: Process) -> bool {
+        self.histories.get(&rank).is_some_and(|it| {
+            it.stage.incarnation > incarnation || it.exits.contains_key(&incarnation)
+        })
     }
 
     /// The ranks that have been replaced since they last joined the job, though the old process may still run.
@@ -127,40 +115,10 @@ impl Processes {
         self.histories.get(&rank).is_some_and(|it| it.last_replacement > replacements)
     }
 
-    /// Whether a process that has exited or been replaced as `rank` may have accepted a claim in this `contest`.
-    pub fn may_have_voted(&self, rank: Rank, contest: Contest) -> bool {
-        self.histories.get(&rank).is_some_and(|history| {
-            let first = history.first_voter(contest.origin);
-            let exited = history.exits.range(first..).map(|(&it, _)| it);
-            let joined = history.joined_with.get(&contest.origin).copied().unwrap_or(0);
-            (first..history.stage.incarnation)
-                .chain(exited)
-                .any(|it| history.proved_votes_of(it).map_or(it >= joined, |it| it.reach(contest)))
-        })
-    }
-
-    /// Whether the exit of a process of `rank`, of the incarnation `first` or later, has shown that it accepted a claim in
-    /// this `contest`.
-    pub fn has_voted(&self, rank: Rank, first: u32, contest: Contest) -> bool {
-        self.histories.get(&rank).is_some_and(|history| {
-            let first = first.max(history.first_voter(contest.origin));
-            history.exits.range(first..).filter_map(|(_, votes)| *votes).any(|it| it.reach(contest))
-        })
-    }
-
-    /// Notes that a lineage's `origin` has been joined with these incarnations, and whether a collective has committed since.
-    pub fn note_whole(
-        &mut self,
-        origin: GroupId,
-        is_used: bool,
-        incarnation_of: impl Fn(Rank) -> Option<u32>,
-    ) {
-        for (&rank, history) in &mut self.histories {
-            let entry = incarnation_of(rank).map(|it| (origin, it));
-            history.used_with.extend(entry.filter(|_| is_used));
-            // The log tells of those that have joined the job.
-            history.joined_with.extend(entry.filter(|_| origin != GroupId::WORLD));
-        }
+    /// Whether it is gone, and may have voted in this `view`.
+    pub fn may_have_voted(&self, process: Process, view: ViewId) -> bool {
+        let votes = || self.histories[&process.rank].proved_votes_of(process.incarnation);
+        self.is_gone(process) && votes().is_none_or(|it| it.0 >= view)
     }
 
     /// Notes an exit that this rank has seen, and says whether the log still has that process as running.
@@ -217,7 +175,8 @@ impl Processes {
         self.reach(rank, ProcessStage { incarnation, has_exited: false })
     }
 
-    pub fn read_admission(&mut self, rank: Rank, incarnation: u32) {
+    /// Notes that a view has this process.
+    pub fn admit(&mut self, rank: Rank, incarnation: u32) {
         self.change(rank, |it| it.admitted = it.admitted.max(incarnation));
     }
 

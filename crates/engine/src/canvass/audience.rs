@@ -35,8 +35,7 @@ impl Audience {
     }
 
     pub(super) fn fits(&self, ranks: u32) -> bool {
-        let fits = |it: &Runs| it.fits(ranks) && it.ranks().nth(ranks as usize).is_none();
-        fits(&self.members) && fits(&self.others)
+        Runs::fit([&self.members, &self.others], ranks)
     }
 
     /// `None` if `rank` has no part in that canvass of the `asker`'s.

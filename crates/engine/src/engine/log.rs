@@ -5,9 +5,10 @@ use graywire_wire::{Audience, Rank, Time};
 
 use super::Engine;
 use crate::entry::{LogEntry, LogRecord};
-use crate::group::store_patience;
+use crate::group::{Group, store_patience};
 use crate::message::Purpose;
 use crate::outcome::Instance;
+use crate::relays::Relays;
 use crate::{Append, GroupId};
 
 impl Engine {
@@ -19,6 +20,10 @@ impl Engine {
         self.effects.now = now;
         if let Some(mut entry) = self.open_entry(value) {
             self.unconfirmed.confirm(&entry);
+            if self.large_recovery_of(&entry).is_some() {
+                self.early_closes.confirm(&entry);
+                self.relayed.insert(entry.name());
+            }
             if let LogEntry::LogRecord { log_record: LogRecord::Motion(motion), .. } = &mut entry {
                 motion.arbiter.take_if(|it| Some(*it) != self.effects.store_instance);
             }
@@ -63,19 +68,26 @@ impl Engine {
             }
             // Nobody would listen to a process that the log has not announced.
             LogEntry::Replaced { .. } => {}
-            // It matters only to replacements, which need the store anyway.
-            LogEntry::Admitted { .. } => {}
             // Its election tells those who must know.
-            LogEntry::Shrunk(_) => {}
+            LogEntry::View(_) => {}
         }
         Some(append)
     }
 
     /// Takes the entries that peers have `told`, and passes on those of this rank's that are overdue.
     pub(super) fn bypass_store(&mut self, told: Vec<(Rank, Purpose, Bytes)>) {
-        let mut news = Vec::new();
+        let (now, mut news) = (self.effects.now, Vec::new());
+        let due = self.early_closes.take_due(now);
+        let mut entries = Vec::from_iter(due.map(|(from, it)| (from, Purpose::Tell, Some(it))));
         for (from, purpose, value) in told {
-            let entry = self.open_entry(&value);
+            match self.open_entry(&value) {
+                Some(it) if purpose == Purpose::Tell && self.may_await_log(&it) => {
+                    self.early_closes.add(now, from, it)
+                }
+                entry => entries.push((from, purpose, entry)),
+            }
+        }
+        for (from, purpose, entry) in entries {
             if let Some(close @ LogEntry::LogRecord { log_record: LogRecord::Close(_), .. }) =
                 &entry
                 && purpose == Purpose::Tell
@@ -100,10 +112,7 @@ impl Engine {
                         self.links.cancel(id, group.epoch(), &mut self.effects);
                     }
                 }
-                Some(
-                    LogEntry::Replaced { .. } | LogEntry::Shrunk(_) | LogEntry::Admitted { .. },
-                )
-                | None => {}
+                Some(LogEntry::Replaced { .. } | LogEntry::View(_)) | None => {}
             }
         }
         for entry in self.unconfirmed.take_overdue(self.effects.now) {
@@ -127,6 +136,19 @@ impl Engine {
                 group.relay(&entry, &mut self.effects);
             }
         }
+    }
+
+    /// The communicator of this entry, if that has relays and the entry is a recovery's close.
+    fn large_recovery_of(&self, entry: &LogEntry) -> Option<&Group> {
+        let LogEntry::LogRecord { group, log_record: LogRecord::Close(close), .. } = entry else {
+            return None;
+        };
+        self.groups.get(*group).filter(|it| close.is_of_recovery() && Relays::are_needed(it.size()))
+    }
+
+    fn may_await_log(&self, entry: &LogEntry) -> bool {
+        self.effects.store_silent_since.is_none()
+            && self.large_recovery_of(entry).is_some_and(Group::is_joining)
     }
 
     fn open_entry(&self, value: &[u8]) -> Option<LogEntry> {
@@ -157,7 +179,6 @@ impl Engine {
             });
         }
         let is_news = self.track_process(&entry);
-        self.review_doubles();
         // Frames that were meant for this process's predecessor may still come.
         if let LogEntry::Replaced { rank, incarnation, started, .. } = entry
             && if rank == self.config.rank {
@@ -176,8 +197,8 @@ impl Engine {
             self.effects.entries.extend(self.unconfirmed.take_held());
         }
         match entry {
-            LogEntry::Shrunk(claim) => {
-                self.read_claim(claim);
+            LogEntry::View(view) => {
+                self.install(&view);
                 return;
             }
             LogEntry::LogRecord { group, .. } => _ = self.groups.fetch(group, &mut self.effects),
@@ -204,13 +225,9 @@ impl Engine {
                     self.processes.read_replacement((rank, incarnation), started, predecessors);
                 (rank, incarnation, false, is_news)
             }
-            LogEntry::Admitted { rank, incarnation } => {
-                self.processes.read_admission(rank, incarnation);
-                return false;
-            }
-            LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) => return true,
+            LogEntry::LogRecord { .. } | LogEntry::View(_) => return true,
         };
-        self.review_warning();
+        self.review_processes();
         if !is_news {
             return false;
         }

@@ -8,6 +8,7 @@ use graywire_wire::{Rank, Time};
 use super::Engine;
 use super::shrinks::Shrink;
 use crate::group::{Group, Membership};
+use crate::outcome::Intent;
 use crate::{Delivery, Error, FencedCall, GroupId, Request, StreamEnd, Ticket};
 
 impl Engine {
@@ -101,10 +102,18 @@ impl Engine {
             .carriers_mut()
             .iter_mut()
             .for_each(|it| it.frames_mut().handle_call(now));
+        self.follow_joins();
         if let Request::Collective(..) = request {
+            self.cancel_answers(group);
             self.note_call(group);
         }
-        if let Request::Join | Request::Resync | Request::ResyncAt(_) = request
+        let intent = match request {
+            Request::Join => Some(Intent::Recover),
+            Request::Resync => Some(Intent::Resync(None)),
+            Request::ResyncAt(step) => Some(Intent::Resync(Some(step))),
+            _ => None,
+        };
+        if intent.is_some()
             && let Err(error) = self.check_join(group)
         {
             self.release_messages(group);
@@ -113,15 +122,16 @@ impl Engine {
             return ticket;
         }
         self.note_request(ticket, group, &request);
-        match (self.groups.get_mut(group), request) {
-            (Some(_), Request::Shrink { origin, ranks }) => {
+        match (self.groups.get_mut(group), request, intent) {
+            (Some(_), _, Some(it)) => self.join(group, Some(ticket), it, (called_at, deadline)),
+            (Some(_), Request::Shrink { origin, ranks }, _) => {
                 self.shrinks.add(Shrink::new(ticket, [origin, group], ranks, called_at, deadline));
                 self.has_work = true;
             }
-            (Some(group), request) => {
+            (Some(group), request, _) => {
                 group.submit(ticket, request, called_at, deadline, &mut self.effects)
             }
-            (None, request) => {
+            (None, request, _) => {
                 let error = Error::Invalid("the communicator is not open".into());
                 self.effects.complete(ticket, Err(error), request.into_buffers());
             }
@@ -129,11 +139,27 @@ impl Engine {
         ticket
     }
 
+    pub(super) fn join(
+        &mut self,
+        id: GroupId,
+        ticket: Option<Ticket>,
+        intent: Intent,
+        request: (Time, Duration),
+    ) {
+        let standing = self.standing(self.shrinks.origin_of(id));
+        if let Some(group) = self.groups.fetch(id, &mut self.effects) {
+            group.join(ticket, (intent, standing), request, &mut self.effects);
+        }
+        self.has_work = true;
+    }
+
     /// Ends the communicator's unfinished requests at once, here as fenced and elsewhere as failed.
     /// Those that have committed end OK, which may take a long copy, so a driver should first wait until
     /// [`is_copying_out`](Self::is_copying_out) is false. Once that is false again, no buffer is touched.
     pub fn abandon(&mut self, now: Time, group: GroupId) {
         self.effects.now = now;
+        self.follow_joins();
+        self.cancel_answers(group);
         self.abandon_shrinks(group);
         if let Some(group) = self.groups.get_mut(group) {
             group.abandon(&mut self.effects);
@@ -144,9 +170,12 @@ impl Engine {
     /// others have recovered from those already, and need not do so again. Its next call then runs with theirs, or fails
     /// as theirs does if that epoch has ended since.
     pub fn resume(&mut self, group: GroupId) -> bool {
-        let has_resumed = !self.shrinks.is_retired(group)
-            && self.groups.get_mut(group).is_some_and(|it| it.resume(&mut self.effects));
         self.follow_joins();
+        let has_resumed =
+            self.is_told_of(group) && self.groups.get_mut(group).is_some_and(|it| it.resume());
+        if has_resumed && self.groups.get(group).is_some_and(Group::takes_calls) {
+            self.follow_join(group, false);
+        }
         has_resumed
     }
 
@@ -213,7 +242,7 @@ impl Engine {
     pub fn miss_resync(&mut self, group: GroupId) {
         self.note_error(group);
         if let Some(group) = self.groups.get_mut(group) {
-            group.miss_resync(&mut self.effects);
+            group.miss_resync();
         }
     }
 

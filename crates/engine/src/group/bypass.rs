@@ -285,20 +285,12 @@ impl Group {
     }
 
     /// Applies a close that the log may lack, writes it there, and tells every member.
-    ///
-    /// Only the log tells of replacements. Thousands that took the close of a recovery before they
-    /// had read those would begin the next epoch with different rosters, and so have to end that too.
     fn spread(&mut self, close: Close, effects: &mut Effects) {
-        let is_recovery = close.start.is_none() && matches!(close.cause, Cause::Restarted(_));
-        let awaits_log =
-            is_recovery && self.membership.has_relays() && effects.store_silent_since.is_none();
         let entry = self.membership.entry(self.epoch.number, LogRecord::Close(close));
         effects.entries.push_back(entry.clone());
         self.read(&entry, false, effects);
         // What is sent in an epoch's name is cancelled at its end, so this goes in the next one's.
-        if !awaits_log {
-            self.tell_all(&entry, effects);
-        }
+        self.tell_all(&entry, effects);
     }
 
     /// Seconds a close, unless it stands by another cause. Says whether most of the deciders that are left now have.
@@ -372,7 +364,8 @@ impl Group {
             false if self.is_crowd() => self.alarm_at(),
             false => self.alarm_at().min(self.close_at() - patience),
         };
-        from.max(at).max(bypass.asked_at) + patience / 2 * (1 << bypass.questions)
+        from.max(at).max(bypass.asked_at).max(termination.open_until)
+            + patience / 2 * (1 << bypass.questions)
     }
 
     /// A decider first reads the log up to the trouble, and so has the reports that led to it.

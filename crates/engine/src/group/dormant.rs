@@ -1,7 +1,5 @@
 //! What is kept of a communicator that nobody holds here: little but where its counting had got to.
 
-use std::time::Duration;
-
 use graywire_plan::Member;
 use graywire_wire::Time;
 
@@ -20,8 +18,8 @@ pub(crate) struct Counters {
     next_number: u64,
     last_step: Option<u64>,
     readers: Box<[Member]>,
-    deadline: Option<Duration>,
-    /// `Time::NEVER` for none, which is smaller than an option.
+    /// From `Time::ZERO`. This and the next are `Time::NEVER` for none, which is smaller.
+    deadline: Time,
     free_since: Time,
     last_called_at: Time,
     /// What its epochs' ends have left, if any has ended.
@@ -56,7 +54,7 @@ impl Dormant {
             next_number: epoch.executor.next_number(),
             last_step,
             readers: epoch.executor.readers.iter().copied().collect(),
-            deadline: epoch.termination.deadline,
+            deadline: epoch.termination.deadline.map_or(Time::NEVER, |it| Time::ZERO + it),
             free_since: epoch.diagnosis.probe.free_since.unwrap_or(Time::NEVER),
             last_called_at: epoch.diagnosis.probe.last_called_at,
             past: (epoch.number > 0).then(|| Box::new((causes, group.doubts))),
@@ -86,7 +84,8 @@ impl Dormant {
         ));
         group.epoch.executor.skip_to(results.next_number);
         group.epoch.executor.readers.extend(results.readers);
-        group.epoch.termination.deadline = results.deadline;
+        group.epoch.termination.deadline =
+            (results.deadline < Time::NEVER).then(|| results.deadline - Time::ZERO);
         group.epoch.diagnosis.probe.free_since =
             Some(results.free_since).filter(|&it| it < Time::NEVER);
         group.epoch.diagnosis.probe.last_called_at = results.last_called_at;

@@ -35,7 +35,7 @@ impl Group {
             {
                 return;
             }
-            LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
+            LogEntry::View(_) => return,
             LogEntry::Exited { rank, .. } => member_of(rank).map(Fact::Exited),
             LogEntry::Replaced { rank, incarnation, started, .. } => {
                 member_of(rank).map(|member| Fact::Replaced { member, incarnation, started })
@@ -102,6 +102,8 @@ impl Group {
             start.into_iter().for_each(|it| self.note_start(it));
         } else if has_withdrawn {
             self.freeze(FaultReport::Withdrew, effects);
+        } else if let Fact::Replaced { member, .. } = fact {
+            self.await_neighbours(member, effects.now);
         }
         self.follow_outcome(effects);
         self.observe(effects.now);

@@ -19,7 +19,8 @@ use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::message::{Message, MessageKind, Purpose};
 use crate::outcome::{Agreement, CommitMessage, Count, Intent, MemberState, Start};
-use crate::{Done, Error, Event, Ticket};
+use crate::views::Standing;
+use crate::{Done, Error, Event, GroupId, Ticket};
 
 /// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
 const FREE_ROUNDS: u32 = 8;
@@ -32,6 +33,7 @@ pub(super) struct Joiner {
     /// `None` if it is part of a shrink, which looks for itself how it ends.
     ticket: Option<Ticket>,
     intent: Intent,
+    standing: Standing,
     /// The first epoch whose join can answer it.
     epoch: u32,
     called_at: Time,
@@ -45,6 +47,18 @@ pub(super) struct Joiner {
     rounds: u32,
     /// When it votes again, if it is backing off.
     resumes_at: Option<Time>,
+}
+
+/// What a caller is to be told of a join that has committed, once a view has that join.
+pub(crate) struct Answer {
+    pub group: GroupId,
+    pub ticket: Ticket,
+    pub intent: Intent,
+    /// When it was asked for, and with what deadline.
+    pub request: (Time, Duration),
+    pub start: Start,
+    pub is_resync: bool,
+    pub result: Result<Done, Error>,
 }
 
 /// Where a caller is among its calls.
@@ -89,7 +103,7 @@ impl Group {
     pub fn join(
         &mut self,
         ticket: Option<Ticket>,
-        intent: Intent,
+        (intent, standing): (Intent, Standing),
         (called_at, deadline): (Time, Duration),
         effects: &mut Effects,
     ) {
@@ -108,6 +122,7 @@ impl Group {
         self.joiners.push(Joiner {
             ticket,
             intent,
+            standing,
             epoch,
             called_at,
             deadline,
@@ -118,6 +133,19 @@ impl Group {
             resumes_at: None,
         });
         self.pursue_joins(effects);
+    }
+
+    pub fn id(&self) -> GroupId {
+        self.membership.id
+    }
+
+    pub fn size(&self) -> u32 {
+        self.membership.size()
+    }
+
+    /// Whether its caller needs no recovery.
+    pub fn takes_calls(&self) -> bool {
+        self.participant.member_state() == MemberState::Joined
     }
 
     pub fn is_joining(&self) -> bool {
@@ -164,45 +192,20 @@ impl Group {
         self.participant.latest_start()
     }
 
-    /// Whether a join is known to have committed in this `epoch` or a later one.
-    pub fn was_whole_since(&self, epoch: u32) -> bool {
-        self.participant.was_whole_since(epoch)
-    }
-
-    /// Whether one may have, with the processes of an epoch that has ended or is ending.
-    pub fn may_have_been_whole_since(&self, epoch: u32) -> bool {
+    /// Whether a join of its own may have committed in this `epoch` or a later one.
+    fn may_have_been_whole_since(&self, epoch: u32) -> bool {
         let is_ending =
             self.participant.has_voted_to_join() && self.participant.ledger().is_troubled();
-        self.was_whole_since(epoch)
+        self.latest_start().is_some_and(|it| it.epoch >= epoch)
             || self.doubts.joined_in >= Some(epoch)
             || is_ending && self.epoch.number >= epoch
     }
 
-    /// The last epoch whose join it has voted for, and does not know to have failed.
-    pub fn last_possible_join(&self) -> Option<u32> {
-        let present = self.participant.has_voted_to_join().then_some(self.epoch.number);
-        present.max(self.doubts.joined_in).max(self.latest_start().map(|it| it.epoch))
-    }
-
-    /// Whether a collective is known to have committed since such a join, so that every caller has been told of one.
-    pub fn was_used_since(&self, epoch: u32) -> bool {
-        self.participant.was_used_since(epoch) || self.used_in >= Some(epoch)
-    }
-
-    /// Whether one has in the present epoch. `None` unless this process knows that it has joined that.
-    pub fn is_in_use(&self) -> Option<bool> {
-        self.participant.present_start().map(|it| self.participant.was_used_since(it.epoch))
-    }
-
     /// Whether a collective may have committed since a join in this `epoch` or a later one.
     pub fn may_be_used_since(&self, epoch: u32) -> bool {
-        self.was_used_since(epoch)
+        self.participant.was_used_since(epoch)
+            || self.used_in >= Some(epoch)
             || self.epoch.number >= epoch && self.participant.has_voted_for_a_call()
-    }
-
-    /// The incarnation with which a member began the present epoch.
-    pub fn began_with(&self, rank: Rank) -> Option<u32> {
-        Some(self.participant.ledger().began_with(self.membership.member_of(rank)?))
     }
 
     /// Takes this member out of the present epoch, for a shrink. It says whether that is done, and so whether its
@@ -268,16 +271,18 @@ impl Group {
         let is_ending = participant.member_state() == MemberState::Joined
             && (participant.ledger().is_troubled() || participant.has_quit())
             && self.epoch.executor.pressing().is_none();
+        let standings = self.joiners.iter().map(|it| it.standing);
+        let standing = standings.fold(Standing::default(), Standing::merge);
         match intent_of(&self.joiners) {
             Some(Intent::Resync(_)) if self.joiners.iter().any(|it| it.resumes_at.is_some()) => {
                 if participant.present_start().is_some() {
                     self.freeze(FaultReport::Resync, effects)
                 }
             }
-            Some(Intent::Resync(step)) if participant.resync(step) => {
+            Some(Intent::Resync(step)) if participant.resync(step, standing) => {
                 self.freeze(FaultReport::Resync, effects)
             }
-            Some(Intent::Recover) if !is_ending => participant.join(),
+            Some(Intent::Recover) if !is_ending => participant.join(standing),
             _ => return self.follow_outcome(effects),
         }
         self.follow_outcome(effects);
@@ -301,14 +306,12 @@ impl Group {
         if has_no_step && self.fence.may_hide_a_commit() {
             self.require_step();
         }
-        self.participant.set_subgroups_shrink(effects.subgroups_shrink);
     }
 
     /// Follows a join of this member's, which may have committed some epochs ago.
     pub(super) fn finish_joining(&mut self, start: Start, is_first: bool, effects: &mut Effects) {
         self.has_timed_out = false;
         self.note_start(start);
-        effects.subgroups_shrink |= start.subgroups_shrink;
         self.epoch.first_seq = self.participant.ledger().earlier_collectives();
         if start.epoch == self.epoch.number {
             self.epoch.diagnosis.probe.free_since = Some(effects.now);
@@ -344,9 +347,6 @@ impl Group {
         if has_missed_resync || is_first && self.participant.calls() < start.calls {
             self.fence.require_resync();
         }
-        if !self.joiners.iter().any(is_answered) {
-            effects.missed_joins.push(self.membership.id);
-        }
         self.welcome_joiners(is_answered, start.epoch, start.is_resync(), effects);
         self.joiners.iter_mut().for_each(|it| it.back_off(effects.now));
         // No join commits while a voter has missed an earlier one, but a later one may have already.
@@ -357,10 +357,19 @@ impl Group {
     }
 
     /// Leaves it as if the resync that it has just answered had timed out, and taken effect all the same.
-    pub fn miss_resync(&mut self, effects: &mut Effects) {
+    pub fn miss_resync(&mut self) {
         self.fence.require_resync();
         self.point_to_point.has_missed_resync = true;
-        effects.missed_joins.push(self.membership.id);
+    }
+
+    /// Ends the epoch of a join whose caller is told that it has failed after all.
+    pub fn take_back(&mut self, answer: &Answer, effects: &mut Effects) {
+        if answer.is_resync {
+            self.miss_resync();
+        }
+        if answer.start.epoch == self.epoch.number {
+            self.freeze(FaultReport::Withdrew, effects);
+        }
     }
 
     /// Takes any message. If a vote to join is of another epoch than this member's, the one that is behind is given the
@@ -435,20 +444,32 @@ impl Group {
         is_resync: bool,
         effects: &mut Effects,
     ) {
-        if self.joiners.iter().any(|it| which(it) && it.ticket.is_some()) {
-            effects.answered_joins.push((self.membership.id, is_resync));
+        let Some(start) = self.latest_start() else { return };
+        let (group, committed) = (self.membership.id, self.snapshot().committed);
+        for joiner in self.joiners.extract_if(.., |it| which(it)) {
+            let Joiner { ticket: Some(ticket), intent, called_at, deadline, .. } = joiner else {
+                continue;
+            };
+            let result = match (intent, start.agreement) {
+                (Intent::Recover, _) | (_, Agreement::Agreed) => {
+                    Ok(Done::Joined { epoch, committed })
+                }
+                (_, Agreement::Differs { lowest, highest, leader }) => {
+                    Err(Error::StepMismatch { lowest, highest, leader })
+                }
+                (_, Agreement::Unknown) => Err(Error::ResyncNeeded),
+            };
+            let request = (called_at, deadline);
+            effects.answers.push(Answer {
+                group,
+                ticket,
+                intent,
+                request,
+                start,
+                is_resync,
+                result,
+            });
         }
-        let committed = self.snapshot().committed;
-        let joined = Ok(Done::Joined { epoch, committed });
-        let resynced = match self.latest_start().map(|it| it.agreement) {
-            Some(Agreement::Agreed) => joined.clone(),
-            Some(Agreement::Differs { lowest, highest, leader }) => {
-                Err(Error::StepMismatch { lowest, highest, leader })
-            }
-            _ => Err(Error::ResyncNeeded),
-        };
-        self.answer_joiners(|it| which(it) && it.intent == Intent::Recover, joined, effects);
-        self.answer_joiners(which, resynced, effects);
     }
 
     fn answer_joiners(

@@ -9,7 +9,7 @@ use super::executor::PendingCall;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::loan::Loan;
-use crate::outcome::{Admission, Intent, MemberState};
+use crate::outcome::{Admission, MemberState};
 use crate::{Buffers, Call, Cause, Error, Event, FencedCall, Request, Ticket};
 
 impl Group {
@@ -22,17 +22,8 @@ impl Group {
         effects: &mut Effects,
     ) {
         match request {
-            Request::Join => {
-                self.join(Some(ticket), Intent::Recover, (called_at, deadline), effects)
-            }
-            Request::Resync => {
-                self.join(Some(ticket), Intent::Resync(None), (called_at, deadline), effects)
-            }
-            Request::ResyncAt(step) => {
-                self.join(Some(ticket), Intent::Resync(Some(step)), (called_at, deadline), effects)
-            }
-            Request::Shrink { .. } => {
-                unreachable!("it concerns several communicators, so the engine keeps it")
+            Request::Join | Request::Resync | Request::ResyncAt(_) | Request::Shrink { .. } => {
+                unreachable!("it may change the view, so the engine keeps it")
             }
             Request::Collective(call, buffers) => {
                 self.call(ticket, call, buffers, called_at, deadline, effects)
@@ -62,14 +53,11 @@ impl Group {
     }
 
     /// See [`Engine::resume`](crate::Engine::resume).
-    pub fn resume(&mut self, effects: &mut Effects) -> bool {
+    pub fn resume(&mut self) -> bool {
         if !self.participant.is_catching_up() || self.fence.is_up() || self.is_joining() {
             return false;
         }
         self.participant.resume();
-        if self.participant.member_state() == MemberState::Joined {
-            effects.answered_joins.push((self.membership.id, false));
-        }
         true
     }
 

@@ -36,6 +36,8 @@ pub(super) struct Termination {
     has_closed: bool,
     /// Whether it has given the deciders its reason to end the epoch, and leaves it to them to write that.
     pub awaits_turn: bool,
+    /// Until when it leaves the epoch open for [more replacements](Group::await_neighbours).
+    pub open_until: Time,
 }
 
 /// When each step is due.
@@ -125,6 +127,18 @@ impl Group {
             }
         }
         self.observe(effects.now);
+    }
+
+    /// Follows a replacement. A server's ranks mostly restart together, and each that comes after
+    /// a close takes thousands through another. So an epoch that has had no join waits for the rest.
+    pub(super) fn await_neighbours(&mut self, newcomer: Member, now: Time) {
+        let (layout, ledger) = (&self.membership.layout, self.participant.ledger());
+        let mut neighbours = layout.members_of(layout.server_of(newcomer)).iter();
+        if self.membership.has_relays() && self.start().is_none() {
+            let is_whole = neighbours.all(|&it| ledger.is_newcomer(it));
+            self.epoch.termination.open_until =
+                if is_whole { now } else { now + store_patience(None) };
+        }
     }
 
     /// Starts the clocks for whatever the evidence now shows, or stops them if the epoch goes on.
@@ -298,6 +312,7 @@ impl Group {
     /// When to write what the log lacks.
     fn write_at(&self) -> Time {
         let Some(at) = self.epoch.termination.unsettled_at else { return Time::NEVER };
+        let at = at.max(self.epoch.termination.open_until);
         let known = self.participant.evidence();
         let logged = self.epoch.termination.logged(known.roster);
         let is_news = match logged.is_settled() {

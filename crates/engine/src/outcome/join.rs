@@ -14,6 +14,8 @@ use std::cmp::Reverse;
 use graywire_plan::Member;
 use serde::{Deserialize, Serialize};
 
+use crate::views::Standing;
+
 /// What a member wants of a join.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Intent {
@@ -65,8 +67,10 @@ pub struct Start {
     pub resynced_in: Option<u32>,
     /// Whether collectives may run.
     pub agreement: Agreement,
-    /// Whether any member knew that some subgroup of the job may have shrunk.
-    pub subgroups_shrink: bool,
+    /// Whether it is a recovery in which some member wants a resync, and so ends the epoch at once.
+    pub is_spent: bool,
+    /// What the members knew of views.
+    pub standing: Standing,
 }
 
 impl Start {
@@ -86,8 +90,9 @@ pub struct Ballot {
     is_adrift: bool,
     /// The most collectives that any of them knows to have committed.
     collectives: u64,
-    /// Whether all want a resync.
+    /// Whether all want a resync, and whether any does.
     resyncs: bool,
+    has_resync: bool,
     /// The lowest step, if all have given one.
     lowest: Option<u64>,
     /// The highest step, and the first member to give it.
@@ -96,7 +101,7 @@ pub struct Ballot {
     latest: Option<Start>,
     /// The first epoch whose join any may have voted for, and not heard the end of.
     unheard_from: u32,
-    subgroups_shrink: bool,
+    standing: Standing,
 }
 
 impl Ballot {
@@ -106,7 +111,7 @@ impl Ballot {
         collectives: u64,
         latest: Option<Start>,
         unheard_from: u32,
-        subgroups_shrink: bool,
+        standing: Standing,
     ) -> Self {
         let step = if let Intent::Resync(step) = intent { step } else { None };
         Self {
@@ -115,11 +120,12 @@ impl Ballot {
             is_adrift,
             collectives,
             resyncs: intent != Intent::Recover,
+            has_resync: intent != Intent::Recover,
             lowest: step,
             highest: step.map(|it| (it, Reverse(member))),
             latest,
             unheard_from,
-            subgroups_shrink,
+            standing,
         }
     }
 
@@ -130,11 +136,12 @@ impl Ballot {
             is_adrift: self.is_adrift || other.is_adrift,
             collectives: self.collectives.max(other.collectives),
             resyncs: self.resyncs && other.resyncs,
+            has_resync: self.has_resync || other.has_resync,
             lowest: self.lowest.min(other.lowest),
             highest: self.highest.max(other.highest),
             latest: self.latest.max(other.latest),
             unheard_from: self.unheard_from.min(other.unheard_from),
-            subgroups_shrink: self.subgroups_shrink || other.subgroups_shrink,
+            standing: self.standing.merge(other.standing),
         }
     }
 
@@ -146,7 +153,7 @@ impl Ballot {
         let resynced_in =
             if self.resyncs { Some(epoch) } else { self.latest.and_then(|it| it.resynced_in) };
         let (calls, collectives) = (self.calls.unwrap_or(0), self.collectives);
-        let (agreement, subgroups_shrink) = (self.agreement(), self.subgroups_shrink);
+        let (agreement, standing) = (self.agreement(), self.standing);
         missed.unwrap_or(Start {
             epoch,
             roster,
@@ -154,7 +161,8 @@ impl Ballot {
             collectives,
             resynced_in,
             agreement,
-            subgroups_shrink,
+            is_spent: self.has_resync && !self.resyncs,
+            standing,
         })
     }
 

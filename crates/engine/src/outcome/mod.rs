@@ -40,7 +40,6 @@ mod join;
 mod ledger;
 mod motion;
 mod participant;
-pub(crate) mod paxos;
 mod round;
 mod tree;
 mod voter;

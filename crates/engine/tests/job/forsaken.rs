@@ -4,7 +4,7 @@ use graywire_engine::{Done, Error, GroupId, Request, shrunk_name};
 use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD};
-use crate::harness::Job;
+use crate::harness::{DEADLINE, Job};
 use crate::shrinks::{assert_outlived, assert_sums, cut_apart, resync, shrink};
 
 /// The `new` processes ask for the shrunk job of these `ranks`, and the rest recover it. It returns what those are told.
@@ -19,6 +19,17 @@ fn recover(
     let old = ranks.iter().filter(|it| !new.contains(it));
     let recoveries = Vec::from_iter(old.map(|&it| job.submit(it, group, Request::Join)));
     recoveries.into_iter().map(|it| job.wait(it).result).collect()
+}
+
+/// Callers that have been warned try again, and the shrunk job still does not come back.
+#[track_caller]
+pub fn assert_stays_ended(job: &mut Job, group: GroupId, ranks: &[Rank], new: &[Rank]) {
+    job.run_for(DEADLINE);
+    for _ in 0..2 {
+        let results = recover(job, group, ranks, new);
+        assert!(results.iter().all(Result::is_err), "{results:?}");
+        job.run_for(DEADLINE);
+    }
 }
 
 /// The ranks that they leave out have voted for them, and are never told the result.
@@ -38,7 +49,9 @@ fn not_if_the_winners_were_a_minority_of_it() {
         winners.iter().for_each(|&rank| job.start(rank));
         job.run_for(MOMENT);
         let results = recover(&mut job, first, &ranks, winners);
-        assert!(results.iter().all(|it| *it == Err(Error::LeftOut)), "{results:?}");
+        assert!(results.iter().all(|it| *it == Err(Error::Outlived)), "{results:?}");
+        assert_stays_ended(&mut job, first, &ranks, winners);
+        assert_outlived(&mut job, WORLD, &[5]);
         resync(&mut job, WORLD, &[0, 1, 2, 3, 4, 5]);
     }
 }
@@ -63,8 +76,8 @@ fn nor_if_their_exits_are_seen_after_the_replacements_have_come() {
     for (rank, votes) in (0..).zip(votes) {
         job.engine(2).handle_exit_with(now, (rank, 0), false, Some(votes));
     }
-    assert_eq!(recover(&mut job, first, &[0, 1, 2], &[0, 1]), [Err(Error::LeftOut)]);
     assert_eq!(job.wait(waiting).result, Err(Error::Outlived));
+    assert_stays_ended(&mut job, first, &[0, 1, 2], &[0, 1]);
 }
 
 #[test]
@@ -81,7 +94,8 @@ fn nor_if_one_voter_has_ended_unseen() {
     job.cut.clear();
     (0..3).for_each(|rank| job.start(rank));
     job.run_for(MOMENT);
-    assert_eq!(recover(&mut job, first, &ranks, &[0, 1, 2]), [const { Err(Error::LeftOut) }; 2]);
+    assert_eq!(recover(&mut job, first, &ranks, &[0, 1, 2]), [const { Err(Error::Outlived) }; 2]);
+    assert_stays_ended(&mut job, first, &ranks, &[0, 1, 2]);
 }
 
 /// Rank 1 wins unknown to the others, and comes back to them.
@@ -127,10 +141,12 @@ fn a_subgroup_shrinks_once_it_has_grown_whole_with_the_replacements_of_winners_t
     job.start(0);
     let now = job.now;
     let [origin, _] = [0, 1].map(|rank| job.engine(rank).open(now, "pair", &[0, 1]).unwrap());
+    job.run_for(MOMENT);
+    job.admit(WORLD, &[0, 1]);
     assert_outlived(&mut job, origin, &[1]);
     resync(&mut job, origin, &[0, 1]);
     let ticket = job.submit(1, origin, Request::Shrink { origin, ranks: vec![1] });
-    assert_eq!(job.wait(ticket).result, Ok(Done::Shrunk { generation: 2 }));
+    assert_eq!(job.wait(ticket).result, Ok(Done::Shrunk { generation: 3 }));
 }
 
 /// A quorum of the last subgroup is replaced, after others have each shrunk once more than it.
@@ -143,16 +159,10 @@ fn is_left_out_for_other_subgroups(others: usize) -> bool {
     (0..2).for_each(|rank| job.start(rank));
     job.run_for(MOMENT);
     let recovery = job.submit(2, group, Request::Join);
-    job.wait(recovery).result == Err(Error::LeftOut)
+    matches!(job.wait(recovery).result, Err(Error::LeftOut | Error::Outlived))
 }
 
 #[test]
 fn votes_in_other_subgroups_end_no_shrunk_one() {
-    assert!(![1, 7].into_iter().any(is_left_out_for_other_subgroups));
-}
-
-#[test]
-#[should_panic(expected = "left out")]
-fn known_issue_votes_in_over_seven_subgroups_are_not_told_apart() {
-    assert!(!is_left_out_for_other_subgroups(8), "left out");
+    assert!(![1, 7, 8].into_iter().any(is_left_out_for_other_subgroups));
 }

@@ -39,10 +39,10 @@ fn a_member_that_may_have_missed_a_resync_is_fenced_after_a_shrink() {
 fn so_is_one_that_has_missed_the_regrowth() {
     let mut job = Job::new(5, 1);
     let first = shrink(&mut job, WORLD, &[3, 4]).unwrap();
-    regrow_without_telling(&mut job, &[3, 4], &[0, 1, 2]);
-    (0..3).for_each(|rank| job.set_paused(rank, false));
-    let group = shrink_from(&mut job, &[(2, WORLD), (3, first)]);
-    assert_needs_resync(&mut job, group, &[2, 3]);
+    regrow_without_telling(&mut job, &[4], &[0, 1, 2, 3]);
+    (0..4).for_each(|rank| job.set_paused(rank, false));
+    let group = shrink_from(&mut job, &[(2, WORLD), (4, first)]);
+    assert_needs_resync(&mut job, group, &[2, 4]);
 }
 
 #[test]

@@ -109,12 +109,14 @@ fn a_subgroups_member_is_told_though_the_store_never_had_its_first_shrink() {
 }
 
 #[test]
-fn so_it_is_if_all_that_were_warned_are_replaced_at_once() {
+fn so_it_is_if_all_that_chose_it_are_replaced_at_once() {
     let (mut job, origin) = job_with_a_subgroup();
     assert!(shrinks_unnoticed(&mut job, origin, &[3, 5, 6]));
     (1..3).for_each(|rank| job.power_off(rank));
     replace(&mut job, &[0, 4], true);
-    assert_eq!(outlive(&mut job, origin), Err(Error::Outlived));
+    replace(&mut job, &[1, 2], false);
+    assert_outlived(&mut job, origin, &[3]);
+    assert_outlived(&mut job, WORLD, &[3, 5, 6]);
 }
 
 #[test]

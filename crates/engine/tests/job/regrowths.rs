@@ -6,7 +6,7 @@ use graywire_wire::Rank;
 use crate::counting::{MOMENT, WORLD};
 use crate::harness::{DEADLINE, Job};
 use crate::shrinks::{
-    assert_sums, regrow_to_without_telling, regrow_without_telling, resync, shrink,
+    ask, assert_sums, regrow_to_without_telling, regrow_without_telling, resync, shrink,
 };
 
 const WINNERS: [Rank; 2] = [3, 4];
@@ -27,7 +27,9 @@ fn resume(job: &mut Job, ranks: &[Rank]) {
 
 #[track_caller]
 fn assert_cannot_go_on(job: &mut Job, parent: GroupId, ranks: &[Rank]) {
-    assert!(shrink(job, parent, ranks).is_err(), "{ranks:?} go on from an old state");
+    for ticket in ask(job, parent, ranks) {
+        assert!(job.wait(ticket).result.is_err(), "{ranks:?} go on from an old state");
+    }
 }
 
 #[test]
@@ -77,7 +79,9 @@ fn nor_if_they_exit_while_they_wait() {
     assert_sums(&mut job, group, &WINNERS);
     job.run_for(MOMENT);
     WINNERS.into_iter().for_each(|rank| job.set_paused(rank, true));
-    resync(&mut job, WORLD, &REST);
+    for ticket in REST.map(|rank| job.submit(rank, WORLD, Request::ResyncAt(0))) {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
     WINNERS.into_iter().for_each(|rank| job.kill_in_sight_of_all(rank));
     assert_cannot_go_on(&mut job, WORLD, &REST);
 }
@@ -121,7 +125,7 @@ fn nor_does_it_survive_the_last_of_them_if_that_dies_untold() {
     assert_cannot_go_on(&mut job, WORLD, &[0, 1, 2, 3]);
 
     job.start(4);
-    job.run_for(MOMENT);
+    crate::shrinks::assert_outlived(&mut job, WORLD, &REST);
     resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);
     assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4]);
     shrink(&mut job, WORLD, &REST).unwrap();
@@ -142,26 +146,54 @@ fn a_regrowth_that_is_known_to_have_failed_leaves_no_vote() {
 }
 
 #[test]
-fn any_of_the_winners_may_take_the_rest_along() {
+fn any_of_the_winners_may_take_the_replacements_of_the_rest_along() {
     for ranks in [&[3, 4][..], &[4], &[0, 1, 2, 4]] {
         let (mut job, group) = job_whose_winners_missed_the_regrowth();
         assert_sums(&mut job, group, &WINNERS);
         resume(&mut job, &REST);
         assert_cannot_go_on(&mut job, WORLD, &REST);
+        REST.into_iter().for_each(|rank| job.start(rank));
         let next = shrink(&mut job, WORLD, ranks).unwrap();
         resync(&mut job, next, ranks);
         assert_sums(&mut job, next, ranks);
     }
 }
 
-/// It must not wait for rank 0 to propose, whom the other winners do not answer.
 #[test]
-fn so_may_the_only_winner_that_was_told() {
+fn one_winner_takes_the_rest_back_only_with_a_quorum_of_the_winners() {
     let mut job = Job::new(6, 1);
     shrink(&mut job, WORLD, &[3, 4, 5]).unwrap();
     regrow_without_telling(&mut job, &[4, 5], &[0, 1, 2, 3]);
-    resume(&mut job, &[0, 1, 2, 3]);
+    resume(&mut job, &[0, 1, 2]);
+    assert_cannot_go_on(&mut job, WORLD, &[0, 1, 2]);
+    resume(&mut job, &[3]);
+    job.run_for(DEADLINE);
+    regrow_without_telling(&mut job, &[5], &[0, 1, 2, 3, 4]);
+    resume(&mut job, &[0, 1, 2, 3, 4]);
     shrink(&mut job, WORLD, &[0, 3]).unwrap();
+}
+
+/// Rank 3 is half of the winners, so its choice waits for the log, and it gives up meanwhile.
+#[test]
+fn a_regrowth_that_is_chosen_after_the_winners_have_given_up_gives_no_right() {
+    let mut job = Job::new(5, 1);
+    let group = shrink(&mut job, WORLD, &WINNERS).unwrap();
+    job.run_for(MOMENT);
+    let missed = WINNERS.map(|rank| job.submit(rank, WORLD, Request::ResyncAt(0)));
+    job.run_for(MOMENT);
+    job.set_paused(4, true);
+    job.lagging.extend(WINNERS.map(|rank| (rank, DEADLINE)));
+    let rest = REST.map(|rank| job.submit(rank, WORLD, Request::ResyncAt(0)));
+    job.run_for(MOMENT / 2);
+    assert!(job.has_logged("view/1/1"));
+    let now = job.now;
+    WINNERS.into_iter().for_each(|rank| job.engine(rank).abandon(now, WORLD));
+    job.lagging.clear();
+    job.set_paused(4, false);
+    assert!(missed.into_iter().chain(rest).all(|it| job.wait(it).result.is_err()));
+    assert_cannot_go_on(&mut job, WORLD, &REST);
+    resync(&mut job, group, &WINNERS);
+    assert_sums(&mut job, group, &WINNERS);
 }
 
 #[test]
@@ -207,7 +239,6 @@ fn a_replaced_winners_try_at_a_regrowth_lapses_once_the_whole_job_has_made_a_cal
     (1..5).for_each(|rank| job.kill_in_sight_of_all(rank));
     job.set_paused(0, false);
     (1..5).for_each(|rank| job.start(rank));
-    crate::shrinks::assert_outlived(&mut job, WORLD, &[0, 5, 6]);
     resync(&mut job, WORLD, &[0, 1, 2, 3, 4, 5, 6]);
     assert_sums(&mut job, WORLD, &[0, 1, 2, 3, 4, 5, 6]);
     (0..5).for_each(|rank| job.kill_in_sight_of_all(rank));
@@ -225,7 +256,7 @@ fn a_replacement_that_reads_late_of_a_winner_does_not_reopen_it_after_a_regrowth
         ranks.iter().for_each(|&rank| job.kill(rank));
         job.run_for(MOMENT);
         let (lost, kept): (Vec<_>, Vec<_>) =
-            job.wipe_store().into_iter().partition(|it| it.key.contains("shrunk"));
+            job.wipe_store().into_iter().partition(|it| it.key.contains("view"));
         job.write(kept);
         ranks.iter().for_each(|&rank| job.start(rank));
         assert!(shrink(&mut job, WORLD, ranks).is_err());

@@ -131,14 +131,21 @@ fn nobody_goes_back_to_a_smaller_communicator_once_a_larger_has_made_a_call() {
 
 #[test]
 fn its_members_may_if_the_larger_ones_first_call_had_no_result() {
-    let mut job = Job::new(3, 1);
-    let one = shrink(&mut job, WORLD, &[2]).unwrap();
-    resync(&mut job, WORLD, &[0, 1, 2]);
-    (0..2).for_each(|rank| job.power_off(rank));
-    let ticket = add(&mut job, 2, WORLD, 1);
-    assert!(job.wait(ticket).result.is_err());
-    resync(&mut job, one, &[2]);
-    assert_sums(&mut job, one, &[2]);
+    for has_quorum in [true, false] {
+        let mut job = Job::new(3, 1);
+        let one = shrink(&mut job, WORLD, &[2]).unwrap();
+        resync(&mut job, WORLD, &[0, 1, 2]);
+        (0..2).for_each(|rank| {
+            if has_quorum { job.kill_in_sight_of_all(rank) } else { job.power_off(rank) }
+        });
+        let ticket = add(&mut job, 2, WORLD, 1);
+        assert!(job.wait(ticket).result.is_err());
+        // Two ranks that are only silent may be shrinking.
+        let ticket = job.submit(2, one, Request::ResyncAt(0));
+        assert_eq!(job.wait(ticket).result.is_ok(), has_quorum);
+        let ticket = add(&mut job, 2, one, 1);
+        assert_eq!(job.wait(ticket).result.is_ok(), has_quorum);
+    }
 }
 
 #[test]
@@ -156,8 +163,7 @@ fn replacements_that_came_after_a_step_back_shrink_by_themselves() {
 }
 
 #[test]
-#[should_panic = "TimedOut"]
-fn known_issue_no_replacement_enters_between_a_step_back_and_its_first_call() {
+fn a_replacement_enters_between_a_step_back_and_its_first_call() {
     let (mut job, four) = job_of_three();
     resync(&mut job, four, &FOUR);
     replace(&mut job, four, &[1]).unwrap();

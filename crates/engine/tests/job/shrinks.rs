@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use graywire_engine::{Done, Error, GroupId, Request, Ticket, shrunk_name};
+use graywire_engine::{Done, Error, Event, GroupId, Request, Ticket, shrunk_name};
 use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD, add, assert_fails};
 use crate::harness::{DEADLINE, Job};
 
-fn ask(job: &mut Job, parent: GroupId, ranks: &[Rank]) -> Vec<(Rank, Ticket)> {
+pub fn ask(job: &mut Job, parent: GroupId, ranks: &[Rank]) -> Vec<(Rank, Ticket)> {
     let request = || Request::Shrink { origin: WORLD, ranks: ranks.to_vec() };
     ranks.iter().map(|&rank| job.submit(rank, parent, request())).collect()
 }
@@ -217,7 +217,7 @@ fn a_replacement_makes_no_majority() {
     shrink(&mut job, group, &[0]).unwrap();
     job.set_paused(0, true);
     job.run_for(MOMENT);
-    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("shrunk"));
+    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("view"));
     job.write(kept);
     job.set_paused(2, false);
     job.start(1);
@@ -354,7 +354,8 @@ fn a_job_that_has_grown_whole_and_recovered_since_needs_no_quorum_of_the_last_wi
     shrink(&mut job, WORLD, &[0, 1]).unwrap();
 }
 
-/// All resync the whole job, and only the `rest` hear that it has committed. They are paused at once.
+/// All resync the whole job, and only the `rest` hear that it has committed. Their callers are told
+/// only if they include members of the job as it was. They are then paused.
 pub fn regrow_without_telling(job: &mut Job, uninformed: &[Rank], rest: &[Rank]) {
     regrow_to_without_telling(job, WORLD, uninformed, rest);
 }
@@ -371,8 +372,18 @@ pub fn regrow_to_without_telling(
     let missed = resyncs(job, uninformed);
     job.run_for(MOMENT);
     job.cut.extend(rest.iter().flat_map(|&a| uninformed.iter().map(move |&b| (a, b))));
-    for ticket in resyncs(job, rest) {
-        job.wait(ticket).result.unwrap();
+    job.events.clear();
+    let has_member = rest.iter().any(|&it| !job.engine(it).left_out().is_empty());
+    let is_whole = job.engine(uninformed[0]).left_out().is_empty();
+    let tickets = resyncs(job, rest);
+    job.run_for(DEADLINE / 2);
+    for ticket @ (rank, _) in tickets {
+        let is_join = |it: &Event| matches!(it, Event::Joined { group: id, .. } if *id == group);
+        assert!(job.events.iter().any(|it| it.0 == rank && is_join(&it.1)));
+        match job.has_ended(ticket) {
+            true => assert!(job.wait(ticket).result.is_ok() && (has_member || is_whole)),
+            false => assert!(!is_whole),
+        }
     }
     rest.iter().for_each(|&rank| job.set_paused(rank, true));
     for ticket in missed {
@@ -388,12 +399,14 @@ fn winners_that_missed_the_regrowth_do_not_go_on_beside_the_next() {
     regrow_without_telling(&mut job, &[3, 4, 5], &[0, 1, 2]);
     assert_sums(&mut job, first, &[3, 4, 5]);
     (0..3).for_each(|rank| job.set_paused(rank, false));
-    assert_eq!(shrink(&mut job, WORLD, &[0, 1, 2]), Err(Error::TimedOut(DEADLINE)));
+    assert_eq!(shrink(&mut job, WORLD, &[0, 1, 2]), Err(Error::LeftOut));
+    regrow_without_telling(&mut job, &[4], &[0, 1, 2, 3, 5]);
+    [0, 1, 2, 3, 5].into_iter().for_each(|rank| job.set_paused(rank, false));
     shrink(&mut job, WORLD, &[0, 1, 2, 5]).unwrap();
     for ticket in [3, 4, 5].map(|rank| add(&mut job, rank, first, 1)) {
         assert!(job.wait(ticket).result.is_err(), "both go on");
     }
-    let recovery = job.submit(3, first, Request::Join);
+    let recovery = job.submit(4, first, Request::Join);
     assert_eq!(job.wait(recovery).result, Err(Error::LeftOut));
     assert_eq!(shrink(&mut job, first, &[3, 4]), Err(Error::LeftOut));
 }
@@ -472,7 +485,7 @@ fn replacements_that_never_read_of_a_shrink_make_no_second_winner() {
     shrink(&mut job, WORLD, &[2, 3, 4]).unwrap();
     job.run_for(MOMENT);
     job.kill(2);
-    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("shrunk"));
+    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("view"));
     job.write(kept);
     (0..3).for_each(|rank| job.start(rank));
     resync(&mut job, WORLD, &[0, 1, 2, 3, 4]);

@@ -152,7 +152,7 @@ fn a_win_that_is_read_after_its_voters_have_exited_makes_no_second_job() {
             job.kill(rank);
             [2, 4].into_iter().for_each(|it| job.show_exit(rank, it, false));
         }
-        let late = job.wipe_store().into_iter().find(|it| it.key.contains("shrunk"));
+        let late = job.wipe_store().into_iter().find(|it| it.key.contains("view"));
         let Some(late) = late else { continue };
         job.cut.clear();
         job.dead_links.clear();
@@ -246,6 +246,7 @@ fn recover_with_replacements(has_shrunk_again: bool, shows_votes: bool) -> Resul
     let result = job.wait(recovery).result;
     entries.into_iter().for_each(|it| _ = job.wait(it));
     if result.is_err() {
+        crate::forsaken::assert_stays_ended(&mut job, first, &[0, 1, 2], &[0, 1]);
         assert_outlived(&mut job, WORLD, &[3]);
     }
     resync(&mut job, WORLD, &[0, 1, 2, 3]);
@@ -254,7 +255,7 @@ fn recover_with_replacements(has_shrunk_again: bool, shows_votes: bool) -> Resul
 
 #[test]
 fn nor_do_the_winners_replacements_bring_back_the_shrunk_job_that_it_is_in() {
-    assert_eq!(recover_with_replacements(true, true), Err(Error::LeftOut));
+    assert_eq!(recover_with_replacements(true, true), Err(Error::Outlived));
     recover_with_replacements(false, true).unwrap();
 }
 
@@ -316,7 +317,7 @@ fn a_rank_that_was_left_out_does_not_take_new_votes_for_those_of_its_own_shrink(
     (0..2).for_each(|rank| job.kill_in_sight_of_all(rank));
     shrink(&mut job, WORLD, &[2]).unwrap();
     job.run_for(MOMENT);
-    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("shrunk"));
+    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("view"));
     job.write(kept);
     (0..2).for_each(|rank| job.start(rank));
     resync(&mut job, WORLD, &[0, 1, 2]);

@@ -16,7 +16,7 @@ fn job_with_a_late_winner(lost_shrinks: u32) -> (Job, GroupId) {
     }
     (0..3).for_each(|rank| job.kill_in_sight_of_all(rank));
     job.run_for(MOMENT);
-    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("shrunk"));
+    let kept = job.wipe_store().into_iter().filter(|it| !it.key.contains("view"));
     job.write(kept);
     (0..3).for_each(|rank| job.start(rank));
     resync(&mut job, WORLD, &all);

@@ -22,6 +22,7 @@ use graywire_engine::outcome::{
     Admission, CallDigest, CommitMessage, Evidence, Fact, Instance, MemberState, Output,
     Participant, Ruling, Tree,
 };
+use graywire_engine::views::Standing;
 use graywire_plan::{Layout, Member};
 use stateright::{Checker, Model, Property};
 
@@ -196,10 +197,10 @@ impl Protocol {
 
     fn join(&self, participant: &mut Participant) {
         if self.unruly && self.bug != Some(Bug::JoinForgetsTheCounts) {
-            participant.join();
+            participant.join(Standing::default());
         } else {
             // If the epoch has to end first, that is for another step to do.
-            let _ = participant.resync(Some(0));
+            let _ = participant.resync(Some(0), Standing::default());
         }
     }
 
@@ -366,7 +367,7 @@ impl Protocol {
                 process.resyncs = step == Step::Resync;
                 let participant = &mut process.participant;
                 if if process.resyncs {
-                    participant.resync(Some(0))
+                    participant.resync(Some(0), Standing::default())
                 } else {
                     participant.withdraw()
                 } {
@@ -450,7 +451,7 @@ impl Protocol {
                         } else if start.is_resync() {
                             process.is_lost = !is_first;
                         } else if process.resyncs {
-                            let _ = process.participant.resync(Some(0));
+                            let _ = process.participant.resync(Some(0), Standing::default());
                         }
                     }
                     Output::Committed(count) => {
@@ -484,7 +485,7 @@ impl Protocol {
                     Output::Ended(_) => {
                         (process.has_evidence, process.has_frozen) = (false, false);
                         if process.resyncs {
-                            let _ = process.participant.resync(Some(0));
+                            let _ = process.participant.resync(Some(0), Standing::default());
                         }
                     }
                     // It freezes at once, as the engine does. Another step writes that, however late.

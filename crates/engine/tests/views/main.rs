@@ -1,6 +1,6 @@
-//! A model check of membership as numbered views, which the engine does not use yet.
+//! A model check of membership as numbered views.
 //!
-//! [`protocol`] is the design, as a state machine that is meant to move into the engine. The rest
+//! [`protocol`] is the design, as a small state machine around the engine's own election. The rest
 //! puts it in a [`world`] of faults, with [`callers`], and checks that:
 //!
 //! - no two views have one number, and two jobs are never live;

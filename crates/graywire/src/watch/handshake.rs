@@ -43,7 +43,7 @@ const NONCE_BYTES: usize = 16;
 const PROOF_BYTES: usize = 8;
 const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
 const STATUS_BYTES: usize = 8 * Votes::WORDS + 1;
-const _: () = assert!(HELLO_BYTES <= STATUS_BYTES);
+const _: () = assert!(PROOF_BYTES < STATUS_BYTES && STATUS_BYTES <= HELLO_BYTES);
 /// A seal is as long as a status, and ends in this.
 const SEAL: u8 = 2;
 
@@ -211,7 +211,7 @@ impl Connection {
             ConnectionStage::Challenging(_) => HELLO_BYTES,
             ConnectionStage::Confirming(_) | ConnectionStage::Established { .. } => STATUS_BYTES,
         };
-        let mut bytes = [0; STATUS_BYTES];
+        let mut bytes = [0; HELLO_BYTES];
         match (&*self.socket).read(&mut bytes[..wanted - self.heard.len()]) {
             Ok(0) => {
                 // Nobody waits for the answer to a signed FIN, and its kernel may have forgotten the secret by now.

@@ -1,4 +1,4 @@
-//! Fences a caller that comes to one of a lineage's communicators with a count that is out of date.
+//! Fences a caller that comes to one of an origin's communicators with a count that is out of date.
 //!
 //! The count of calls goes on through a shrink, but each communicator keeps its own. So a caller *stays* in one at a time:
 //! the last that it was told it had joined. The counts of those that it has left, or has only asked for, are *fresh* until
@@ -10,19 +10,13 @@ use std::collections::BTreeSet;
 use super::Shrinks;
 use crate::{Engine, GroupId};
 
-/// Where the caller is among one lineage's communicators.
+/// Where the caller is among one origin's communicators.
 pub(super) struct Stay {
-    pub group: GroupId,
-    /// The generation and the epoch that its exit [shows](super::regrowths) for as long as it stays there.
-    pub vote: Option<(u32, u32)>,
+    group: GroupId,
     fresh: BTreeSet<GroupId>,
 }
 
 impl Stay {
-    fn new(group: GroupId, fresh: BTreeSet<GroupId>) -> Self {
-        Self { group, vote: None, fresh }
-    }
-
     fn is_up_to_date(&self, id: GroupId) -> bool {
         id == self.group || self.fresh.contains(&id)
     }
@@ -37,28 +31,24 @@ impl Shrinks {
 impl Engine {
     /// Comes before each call.
     pub(in crate::engine) fn note_call(&mut self, id: GroupId) {
-        self.follow_joins();
         if let Some(stay) = self.shrinks.stay_of(id).filter(|it| it.group == id) {
             stay.fresh.clear();
         }
     }
 
-    /// Takes the joins that the caller has been told of.
-    pub(in crate::engine) fn follow_joins(&mut self) {
-        for (id, is_resync) in std::mem::take(&mut self.effects.answered_joins) {
-            self.follow_join(id);
-            self.note_join(id, is_resync);
-            match is_resync {
-                true => self.arrive_by_resync(id),
-                false => self.arrive(id, true),
-            }
+    /// Takes a recovery or a resync that the caller is told of.
+    pub(in crate::engine) fn follow_join(&mut self, id: GroupId, is_resync: bool) {
+        self.note_join(id, is_resync);
+        match is_resync {
+            true => self.arrive_by_resync(id),
+            false => self.arrive(id, true),
         }
     }
 
     /// Notes that the caller asks for the `child`, which goes on from the count of its `parent`, if it has any.
     pub(super) fn note_child(&mut self, origin: GroupId, child: GroupId, parent: Option<GroupId>) {
         if self.shrinks.origins.insert(origin, origin).is_none() {
-            let stay = Stay::new(origin, BTreeSet::new());
+            let stay = Stay { group: origin, fresh: BTreeSet::new() };
             self.shrinks.stays.insert(origin, stay);
         }
         self.shrinks.origins.insert(child, origin);
@@ -87,13 +77,12 @@ impl Engine {
             group.require_resync();
         }
         stay.fresh.insert(stay.group);
-        self.shrinks.stays.insert(origin, Stay::new(id, stay.fresh));
+        self.shrinks.stays.insert(origin, Stay { group: id, ..stay });
     }
 
     fn arrive_by_resync(&mut self, id: GroupId) {
         if let Some(stay) = self.shrinks.stay_of(id) {
-            let vote = stay.vote.filter(|_| stay.group == id);
-            *stay = Stay { vote, ..Stay::new(id, BTreeSet::new()) };
+            *stay = Stay { group: id, fresh: BTreeSet::new() };
         }
     }
 }

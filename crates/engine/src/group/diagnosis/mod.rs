@@ -92,7 +92,7 @@ impl Diagnosis {
                 return self.note(rank, FaultReport::Restarted, membership);
             }
             LogEntry::LogRecord { by, ref log_record, .. } => (by, log_record),
-            LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
+            LogEntry::View(_) => return,
         };
         match *record {
             LogRecord::Known { report: None, .. } => {

@@ -229,7 +229,7 @@ impl Group {
             {
                 (who.rank, Cause::Exited(who), true, None)
             }
-            LogEntry::LogRecord { .. } | LogEntry::Shrunk(_) | LogEntry::Admitted { .. } => return,
+            LogEntry::LogRecord { .. } | LogEntry::View(_) => return,
         };
         if let Some(member) = self.membership.member_of(rank) {
             let departure = Departure { cause, is_orderly, successor_from };

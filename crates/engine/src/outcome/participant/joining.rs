@@ -4,6 +4,7 @@ use super::{MemberState, Output, Participant};
 use crate::outcome::{
     Agreement, Ballot, CallDigest, CommitMessage, Count, Evidence, Intent, Start,
 };
+use crate::views::Standing;
 
 /// What becomes of a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -22,35 +23,31 @@ pub enum Admission {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Joining {
     /// What its caller is waiting for. It is boxed, since most communicators are at rest.
-    pub intent: Option<Box<Intent>>,
+    pub intent: Option<Box<(Intent, Standing)>>,
     /// See [`Count`].
     calls: Option<u64>,
     is_adrift: bool,
     /// The latest join of its own that it knows to have committed.
     latest: Option<Start>,
-    /// The latest epoch whose join it knows to have committed, with or without this process.
-    whole_in: Option<u32>,
     /// The epochs and rosters of the joins that it has voted for since, any of which may have committed.
     unheard: Box<[(u32, u64)]>,
     /// Whether a collective is known to have committed since the latest join, so that no member has missed that.
     is_heard_by_all: bool,
     /// What it has asked of the present epoch's join, unless that vote has been answered or withdrawn.
-    asked: Option<Box<Intent>>,
+    asked: Option<Box<(Intent, Standing)>>,
     /// Its children's votes for the present epoch's join, until it has passed them on.
     ballot: Option<Box<Ballot>>,
     /// Whether its own among them is known to count for nothing.
     is_void: bool,
     is_barred: bool,
-    /// See [`Start::subgroups_shrink`].
-    subgroups_shrink: bool,
 }
 
 impl Participant {
     /// Votes to join this epoch and, if that ends first, each later one.
-    pub fn join(&mut self) {
+    pub fn join(&mut self, standing: Standing) {
         self.resume();
         if self.member_state != MemberState::Joined {
-            self.ask(Intent::Recover);
+            self.ask((Intent::Recover, standing));
         }
     }
 
@@ -70,10 +67,10 @@ impl Participant {
 
     /// As [`join`](Self::join), for a resync. That always begins an epoch, so it says whether the present one has to end first.
     #[must_use]
-    pub fn resync(&mut self, step: Option<u64>) -> bool {
+    pub fn resync(&mut self, step: Option<u64>, standing: Standing) -> bool {
         let must_end = self.has_voted_to_join()
-            && self.joining.asked.as_deref() != Some(&Intent::Resync(step));
-        self.ask(Intent::Resync(step));
+            && self.joining.asked.as_ref().is_none_or(|it| it.0 != Intent::Resync(step));
+        self.ask((Intent::Resync(step), standing));
         must_end
     }
 
@@ -87,11 +84,6 @@ impl Participant {
     /// Holds back its votes to join, or lets them go when it next asks.
     pub fn set_barred(&mut self, is_barred: bool) {
         self.joining.is_barred = is_barred;
-    }
-
-    /// Says what its votes bring to [`Start::subgroups_shrink`].
-    pub fn set_subgroups_shrink(&mut self, subgroups_shrink: bool) {
-        self.joining.subgroups_shrink = subgroups_shrink;
     }
 
     /// Whether its latest join has left the callers' places in doubt.
@@ -182,11 +174,6 @@ impl Participant {
         self.joining.latest
     }
 
-    /// Whether a join is known to have committed in this `epoch` or a later one.
-    pub fn was_whole_since(&self, epoch: u32) -> bool {
-        self.joining.whole_in >= Some(epoch)
-    }
-
     /// Whether its latest join was in this `epoch` or a later one, and a collective is known to have committed since.
     pub fn was_used_since(&self, epoch: u32) -> bool {
         self.joining.latest.is_some_and(|start| start.epoch >= epoch)
@@ -201,7 +188,6 @@ impl Participant {
     /// Learns that a join has committed, from whomever and however late.
     pub fn handle_start(&mut self, start: Start) {
         let (joining, is_present) = (&mut self.joining, start.epoch == self.ledger.epoch());
-        joining.whole_in = joining.whole_in.max(Some(start.epoch));
         // Under another roster it was a join of other processes.
         let is_own = joining.unheard.contains(&(start.epoch, start.roster));
         let is_news = match start.epoch < self.ledger.epoch() {
@@ -237,18 +223,19 @@ impl Participant {
 
     /// Adds its own vote to those of its subtree, which have all come.
     pub(super) fn cast_ballot(&mut self) {
-        let Joining { ref asked, latest, ref unheard, subgroups_shrink, .. } = self.joining;
+        let Joining { ref asked, latest, ref unheard, .. } = self.joining;
         let (epoch, roster) = (self.ledger.epoch(), self.ledger.roster());
         let unheard_from = unheard.first().map_or(epoch, |&(first, _)| first);
-        let (intent, collectives) =
-            (*asked.as_deref().unwrap_or(&Intent::Recover), self.ledger.earlier_collectives());
+        let (intent, standing) =
+            *asked.as_deref().unwrap_or(&(Intent::Recover, Standing::default()));
+        let collectives = self.ledger.earlier_collectives();
         let own = Ballot::new(
             (self.member, intent),
             self.count(),
             collectives,
             latest,
             unheard_from,
-            subgroups_shrink,
+            standing,
         );
         let all = self.joining.ballot.take().map_or(own, |it| it.merge(own));
         match self.tree.parent {
@@ -302,7 +289,7 @@ impl Participant {
         !self.has_quit() && self.is_in_epoch()
     }
 
-    fn ask(&mut self, intent: Intent) {
+    fn ask(&mut self, intent: (Intent, Standing)) {
         self.joining.intent = Some(Box::new(intent));
         let is_free = !self.ledger.is_troubled() && !self.joining.is_barred;
         if self.may_go_on() && !self.has_voted_to_join() && is_free {

@@ -1,6 +1,6 @@
 //! Membership as one sequence of numbered views, as in Viewstamped Replication (Oki and Liskov, 1988).
 //!
-//! The deciders of each view [choose](election) the next, and nothing goes back. A change is asked
+//! The deciders of each view choose the next, by the engine's own election, and nothing goes back. A change is asked
 //! for by a present member of its communicator, which makes no more calls there until it has a
 //! later view. Every call needs every member, so an epoch has ended before the next is chosen.
 //!
@@ -9,18 +9,19 @@
 //!
 //! Nothing here does I/O or knows the time. Messages may be lost, late or repeated.
 
-pub mod election;
 mod spread;
 pub mod view;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use graywire_engine::views::election::{self, Acceptor, Ballot, Proposer, Support};
 use graywire_wire::Rank;
 
-use self::election::{Acceptor, Ballot, Exits, Progress, Proposer, Vote, needs_last_resort};
 use self::spread::{Share, Spread};
 use self::view::{Change, Group, Place, Process, View, ViewId};
+
+type Vote = election::Vote<Arc<View>>;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Message {
@@ -54,7 +55,8 @@ pub struct Node {
     view: Option<Arc<View>>,
     term: Term,
     last_vote: ViewId,
-    exits: Exits,
+    /// The processes that have ended, each with the last view in which it may have voted.
+    exits: BTreeMap<Process, ViewId>,
     outbox: Vec<Message>,
 }
 
@@ -63,8 +65,9 @@ pub struct Node {
 struct Term {
     /// Each with how many times it has been sent.
     asks: BTreeMap<Group, (Change, usize)>,
-    acceptor: Acceptor,
-    proposer: Option<Proposer>,
+    acceptor: Acceptor<Arc<View>>,
+    /// With the view that it wants.
+    proposer: Option<(Proposer<Process, Arc<View>>, Arc<View>)>,
     /// The highest round that it has heard of.
     round: u32,
     spread: Spread,
@@ -162,11 +165,11 @@ impl Node {
             Body::Promise(ballot, accepted) => {
                 proposer
                     .iter_mut()
-                    .for_each(|it| it.handle_promise(from, ballot, accepted.clone()));
+                    .for_each(|it| it.0.handle_promise(from, ballot, accepted.clone()));
                 self.advance(&view);
             }
             Body::Accepted(ballot) => {
-                proposer.iter_mut().for_each(|it| it.handle_acceptance(from, ballot));
+                proposer.iter_mut().for_each(|it| it.0.handle_acceptance(from, ballot));
                 self.advance(&view);
             }
             Body::Refused(higher) => *round = higher.max(*round),
@@ -201,22 +204,30 @@ impl Node {
         let is_decider = view.deciders().contains(&self.me);
         let Some(next) = view.next(change).filter(|_| is_decider) else { return };
         let round = self.term.round.max(self.term.acceptor.promised.round).saturating_add(1);
-        let is_last_resort = needs_last_resort(view, &self.exits);
+        let may_run = |it| view.deciders().contains(&it) && !self.exits.contains_key(&it);
+        let is_last_resort = !view.is_quorum(may_run);
         let ballot = Ballot { is_last_resort, round, proposer: self.me.id };
-        (self.term.round, self.term.proposer) = (round, Some(Proposer::new(ballot, next.into())));
+        (self.term.round, self.term.proposer) = (round, Some((Proposer::new(ballot), next.into())));
         self.send_to_electors(view, &Body::Prepare(ballot));
     }
 
     fn advance(&mut self, view: &View) {
-        match self.term.proposer.as_mut().and_then(|it| it.advance(view, &self.exits)) {
-            Some(Progress::Propose(vote)) => self.send_to_electors(view, &Body::Accept(vote)),
-            Some(Progress::Chosen(next)) => {
+        let Some((proposer, wanted)) = &mut self.term.proposer else { return };
+        let is_gone = |it| !view.deciders().contains(&it) || self.exits.contains_key(&it);
+        let may_have_voted = |it| self.exits.get(&it).is_none_or(|&last| last >= view.id);
+        let support = proposer.support(&Vec::from_iter(view.electors()), is_gone, may_have_voted);
+        match proposer.proposed().cloned() {
+            _ if support < Support::Survivors => {}
+            None => {
+                let vote = proposer.propose(wanted.clone());
+                self.send_to_electors(view, &Body::Accept(vote));
+            }
+            Some(next) => {
                 self.handle_view(&next);
                 next.deciders().iter().for_each(|&it| self.send(it, Body::News));
                 let shares = self.term.spread.take((0, next.changed_members().len() as u32));
                 self.send_shares(shares);
             }
-            None => {}
         }
     }
 

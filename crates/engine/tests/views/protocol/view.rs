@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use graywire_engine::views::election::Support;
 use graywire_wire::Rank;
 
 /// The most processes that choose a view.
@@ -142,9 +143,7 @@ impl View {
 
     /// Whether the electors that `count` are most of them, or half with the first.
     pub fn is_quorum(&self, counts: impl Fn(Process) -> bool) -> bool {
-        let (votes, all) =
-            (self.electors().filter(|&it| counts(it)).count(), self.electors().count());
-        2 * votes > all || 2 * votes == all && self.electors().next().is_some_and(counts)
+        Support::of(&Vec::from_iter(self.electors()), counts) > Support::Short
     }
 
     fn entered_in(&self, group: Group, rank: Rank) -> Option<u32> {

@@ -1,0 +1,189 @@
+//! The engine's part in [views](crate::views).
+//!
+//! Every change of membership has the same three steps. The next members join their communicator.
+//! One that is a member already [asks](petition) the deciders for a view that has that join's
+//! processes, and the deciders [choose](ballots) it. Only then are the callers [told](answers).
+//! A join whose processes the present view has already needs no election.
+//!
+//! If the deciders are lost for good, a join of all ranks starts the job anew. Nobody votes for
+//! that join while old processes [may be going on](doubles), or before it is [warned](outlived).
+
+mod answers;
+mod ballots;
+mod doubles;
+mod outlived;
+mod petition;
+mod steps;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use graywire_plan::Layout;
+use graywire_wire::{Rank, Time};
+
+use self::answers::Held;
+use self::ballots::Term;
+use self::outlived::Outlook;
+use self::petition::Replies;
+pub(super) use self::petition::{Petition, Progress};
+use super::Engine;
+use crate::entry::LogEntry;
+use crate::views::{Process, Standing, View, ViewId};
+use crate::{GroupId, Votes};
+
+pub(super) struct Views {
+    /// The latest that this process knows to have been chosen.
+    view: Arc<View>,
+    term: Term,
+    /// The origins in which this process has asked for a change of that view. Such a change may be
+    /// chosen at any time, so the caller is told of no join there until there is a later view.
+    asked: BTreeSet<GroupId>,
+    votes: Votes,
+    held: Vec<Held>,
+    /// By their origins, for the communicators that have rosters.
+    told: BTreeMap<GroupId, Told>,
+    /// Whether the caller has been told of a join of all ranks.
+    has_been_whole: bool,
+    /// For each origin, the last join of which another member has said that its caller was told.
+    welcomes: BTreeMap<GroupId, Told>,
+    /// By the origins in which this process waits for a view.
+    replies: BTreeMap<GroupId, Replies>,
+    outlooks: BTreeMap<GroupId, Outlook>,
+    /// That of the caller's first join, which stands for any origin that has none.
+    first_outlook: Option<Outlook>,
+    /// Whether the requests that wait must be looked at again.
+    has_news: bool,
+    has_bar_moved: bool,
+}
+
+/// A join of which a caller has been told, and the view that allowed it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+struct Told {
+    view: ViewId,
+    group: GroupId,
+    epoch: u32,
+}
+
+impl Views {
+    pub fn new(layout: &Layout) -> Self {
+        let (term, asked, votes, held, told, welcomes, replies, outlooks) = Default::default();
+        Self {
+            view: Arc::new(View::first(layout)),
+            term,
+            asked,
+            votes,
+            held,
+            told,
+            has_been_whole: false,
+            welcomes,
+            replies,
+            outlooks,
+            first_outlook: None,
+            has_news: false,
+            has_bar_moved: false,
+        }
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn next_wake(&self) -> Time {
+        self.held.iter().map(Held::next_wake).fold(self.term.next_wake(), Time::min)
+    }
+}
+
+impl Engine {
+    /// This process's present votes. Before a driver passes on any output, it must see to it that
+    /// whoever sees this process exit will be [given](Self::handle_exit_with) these, or else none.
+    pub fn votes(&self) -> Votes {
+        self.views.votes
+    }
+
+    /// The ranks that the job has shrunk away and not taken back, if this rank is one of the rest.
+    pub fn left_out(&self) -> Vec<Rank> {
+        let is_in = |rank| self.views.view.has_rank(GroupId::WORLD, rank);
+        let size = if is_in(self.config.rank) { self.job.size() } else { 0 };
+        (0..size).filter(|&it| !is_in(it)).collect()
+    }
+
+    /// Takes a view that has been chosen, and says whether it is news.
+    pub(super) fn install(&mut self, view: &Arc<View>) -> bool {
+        // A store that has gone back may show a view of processes that this one's job has replaced.
+        let seat_in = |it: &View| {
+            let mut members = it.roster(GroupId::WORLD).into_iter().flat_map(|it| it.members());
+            members.find(|it| it.0 == self.config.rank).map(|it| it.1)
+        };
+        let is_former = || seat_in(view).is_some_and(|it| Some(it) < seat_in(&self.views.view));
+        if view.id <= self.views.view.id || self.views.term.has_passed_over(view) || is_former() {
+            return false;
+        }
+        self.views.view = Arc::clone(view);
+        self.views.asked.clear();
+        let members = view.roster(GroupId::WORLD).into_iter().flat_map(|it| it.members());
+        members.filter(|it| it.1 > 0).for_each(|(rank, it)| self.processes.admit(rank, it));
+        self.end_term();
+        self.review_processes();
+        true
+    }
+
+    /// The same for one that the log may lack. Its deciders write it at once, and other processes
+    /// if it is still missing when a replacement comes.
+    fn learn(&mut self, view: &Arc<View>) {
+        if self.install(view) {
+            let entry = LogEntry::View(Arc::clone(view));
+            match self.as_decider() {
+                Some(_) => self.effects.entries.push_back(entry),
+                None => self.unconfirmed.hold(&entry),
+            }
+        }
+    }
+
+    /// Comes after each change in what is known of the job's processes or views.
+    pub(super) fn review_processes(&mut self) {
+        self.review_doubles();
+        (self.views.has_news, self.has_work) = (true, true);
+    }
+
+    pub(super) fn advance_views(&mut self) {
+        if std::mem::take(&mut self.views.has_news) {
+            self.review_joins();
+        }
+        self.advance_doubles();
+        self.advance_ballot();
+        self.follow_joins();
+        self.advance_shrinks();
+        self.advance_canvasses();
+    }
+
+    /// What this process brings to a join of one of the `origin`'s communicators.
+    pub(super) fn standing(&self, origin: GroupId) -> Standing {
+        let (view, is_asking) = (&self.views.view, self.views.asked.contains(&origin));
+        let view = match is_asking || origin == GroupId::WORLD {
+            true => view.id,
+            false => view.roster(origin).map(|it| it.changed_in).unwrap_or_default(),
+        };
+        Standing { view, is_asking, told_in: self.told_in(origin).unwrap_or_default() }
+    }
+
+    /// The last view in which the caller has had its part in one of the `origin`'s communicators.
+    pub(super) fn told_in(&self, origin: GroupId) -> Option<ViewId> {
+        let has_joined = origin != GroupId::WORLD && self.views.outlooks.contains_key(&origin);
+        let first = (self.config.incarnation == 0 || has_joined).then_some(ViewId::FIRST);
+        self.views.told.get(&origin).map(|it| it.view).or(first)
+    }
+
+    /// Whether this process has been a member without a break since its caller was last told so.
+    /// Only such a process can have the communicator's state.
+    fn has_state(&self, origin: GroupId) -> bool {
+        let since = self.views.view.since(origin, self.config.rank, self.config.incarnation);
+        since.is_some_and(|it| Some(it) <= self.told_in(origin))
+    }
+
+    fn as_decider(&self) -> Option<Process> {
+        let (rank, incarnation) = (self.config.rank, self.config.incarnation);
+        let started = if incarnation == 0 { Time::ZERO } else { self.started };
+        let own = Process { rank, incarnation, started };
+        (self.views.view.deciders.contains(&own) && !self.is_superseded()).then_some(own)
+    }
+}
