@@ -1,6 +1,8 @@
 # X9902: No replacement enters between a step back and its first collective
 
-**State:** open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
+**State:** mended.
+
+It was what was left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 
 **Found by.** An independent tester of the fixes to shrinks, with real processes.
 
@@ -8,8 +10,6 @@
 
 **Cause.** A founder gives its word for an earlier winner only if it has the job's state (`has_state` in `enquiry.rs`): it comes straight from the last winner, or a call has committed since the return. Between the resync and that call, neither holds.
 
-**What to do.** The members `shrink` to the same ranks anew, which takes the replacement.
+**Fix.** With [views](../views.md) a step back is a change like any other. The four are the job as soon as they are told so, and any of them admits a replacement.
 
-**Left to try.** No fix has been tried. A founder could remember that it came to that resync from the last winner. That condition is what keeps a rank that was left out from making a second job with replacements, so a wider one needs a campaign of its own.
-
-**Test.** `crates/engine/tests/job/returns.rs`, `known_issue_no_replacement_enters_between_a_step_back_and_its_first_call`.
+**Test.** `crates/engine/tests/job/returns.rs`, `a_replacement_enters_between_a_step_back_and_its_first_call`.

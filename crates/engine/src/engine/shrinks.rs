@@ -196,11 +196,9 @@ impl Engine {
     }
 
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
-        if let Some((_, petition)) = &shrink.child {
-            self.end_petition(petition);
-            if result.is_ok() {
-                self.arrive(petition.group, false);
-            }
+        self.end_petition(shrink.origin);
+        if let (Some((_, petition)), Ok(_)) = (&shrink.child, &result) {
+            self.arrive(petition.group, false);
         }
         for id in [shrink.origin, shrink.parent, self.views.view().group(shrink.origin)] {
             self.release_messages(id);

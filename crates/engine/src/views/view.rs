@@ -48,7 +48,7 @@ pub(crate) struct Change {
     pub members: Vec<(u32, Runs)>,
     /// The next deciders, if the origin is the whole job.
     pub deciders: Option<Vec<Process>>,
-    /// Whether all ranks have joined, and know that the deciders are lost for good.
+    /// Whether the deciders are lost for good, and every process that may have state has joined.
     pub may_start_anew: bool,
 }
 
@@ -141,9 +141,12 @@ impl View {
         self.with(ViewId { number: self.id.number.saturating_add(1), ..self.id }, changes)
     }
 
-    /// The first view of a new start. The join's epoch tells two such starts apart.
+    /// The first view of a new start. A later try has a later epoch or fewer members, and so a
+    /// higher number.
     pub fn anew(&self, change: &Change) -> Self {
-        let start = self.id.start.max(change.epoch).saturating_add(1);
+        let members = self.roster(change.origin).into_iter().flat_map(Roster::members);
+        let lost = members.filter(|it| !change.has(it.0)).count() as u32;
+        let start = self.id.start.max(change.epoch).saturating_add(1 + lost);
         self.with(ViewId { start, number: 0 }, [change].into_iter())
     }
 
@@ -178,8 +181,7 @@ impl View {
             return Roster { digest, changed_in: id, cohorts, ..*same };
         }
         let generation = last.map_or(0, |it| it.generation).saturating_add(1);
-        let shrunk_in =
-            if group == origin { last.map_or(ViewId::FIRST, |it| it.shrunk_in) } else { id };
+        let shrunk_in = last.filter(|_| group == origin).map_or(id, |it| it.shrunk_in);
         Roster { group, generation, epoch, digest, changed_in: id, shrunk_in, cohorts }
     }
 }

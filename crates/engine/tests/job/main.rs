@@ -8,6 +8,7 @@ mod count_fuzz;
 mod counting;
 mod crew;
 mod crowds;
+mod deciders;
 mod doubles;
 mod evidence;
 mod failures;

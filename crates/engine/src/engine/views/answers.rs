@@ -30,13 +30,13 @@ impl Engine {
             let Answer { group, ticket, intent, start, request, .. } = held.answer;
             match self.pursue_petition(&mut held.petition, Some(start)) {
                 Ok(Progress::Granted) => {
-                    self.end_petition(&held.petition);
+                    self.end_petition(held.petition.origin);
                     self.follow_join(group, held.answer.is_resync);
                     self.effects.complete(ticket, held.answer.result, None);
                 }
                 // A second resync with no step could meet the others' next.
                 Ok(Progress::Void) if intent != Intent::Resync(None) => {
-                    self.end_petition(&held.petition);
+                    self.end_petition(held.petition.origin);
                     self.join(group, Some(ticket), intent, request);
                 }
                 Ok(_) => self.views.held.push(held),
@@ -60,7 +60,7 @@ impl Engine {
 
     /// Leaves the caller as one that has missed the join's commit.
     fn refuse(&mut self, Held { answer, petition }: Held, error: Error) {
-        self.end_petition(&petition);
+        self.end_petition(petition.origin);
         if let Some(group) = self.groups.fetch(answer.group, &mut self.effects) {
             group.take_back(&answer, &mut self.effects);
         }

@@ -45,7 +45,9 @@ impl Term {
     /// that were lost, so its voters take no part in one that turns up later.
     pub fn has_passed_over(&self, view: &View) -> bool {
         let vote = self.acceptor.accepted.as_ref().filter(|it| it.0.is_last_resort);
-        vote.is_some_and(|(_, own)| view.id <= own.id && *view != **own)
+        vote.is_some_and(|(_, own)| {
+            view.id.start == own.follows.start && view.id <= own.id && *view != **own
+        })
     }
 
     pub fn next_wake(&self) -> Time {

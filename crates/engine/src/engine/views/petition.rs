@@ -127,10 +127,9 @@ impl Engine {
         Ok(Progress::Waiting)
     }
 
-    pub(in crate::engine) fn end_petition(&mut self, petition: &Petition) {
-        if petition.enquires_at.is_some() {
-            self.views.replies.remove(&petition.origin);
-            self.cancel(questions_of(petition.origin));
+    pub(in crate::engine) fn end_petition(&mut self, origin: GroupId) {
+        if self.views.replies.remove(&origin).is_some() {
+            self.cancel(questions_of(origin));
         }
     }
 
@@ -269,14 +268,17 @@ impl Engine {
     /// Asks one decider: this process if it is one, or else each in turn.
     fn ask(&mut self, change: Change, tries: usize, pause: Duration) {
         let (origin, present) = (change.origin, self.views.view.group(change.origin));
+        let mut deciders = self.views.view.deciders.clone();
+        deciders.retain(|&it| !self.processes.is_gone(it));
+        if deciders.is_empty() && !change.may_start_anew {
+            return;
+        }
         self.views.asked.insert(origin);
         if present != change.group
             && let Some(group) = self.groups.fetch(present, &mut self.effects)
         {
             group.leave(&mut self.effects);
         }
-        let mut deciders = self.views.view.deciders.clone();
-        deciders.retain(|&it| !self.processes.is_gone(it));
         // Those that have just joined can surely be reached.
         deciders.sort_by_key(|it| !change.has(it.rank));
         let decider = self.as_decider().or(deciders.into_iter().cycle().nth(tries));
@@ -294,14 +296,23 @@ impl Engine {
             let ranks = deciders_of(&Runs::of(ranks), self.config.layout());
             ranks.into_iter().map(|it| self.processes.latest(it)).collect()
         });
-        let is_replaced = |rank| !self.is_member(GroupId::WORLD, rank);
-        let may_start_anew = group == GroupId::WORLD
-            && self.views.view.id >= { start.standing.view }
-            && self.effects.barred.is_empty()
-            && (self.may_have_chosen(Support::Half, is_replaced)
-                || self.views.view.deciders.iter().all(|it| is_replaced(it.rank)));
+        let may_start_anew = origin == GroupId::WORLD && self.may_start_anew(group, start);
         let (epoch, digest) = (start.epoch, start.roster);
         Change { origin, group, epoch, digest, members, deciders, may_start_anew }
+    }
+
+    /// A join of all ranks may give up views that are lost, since it has passed the bar and the
+    /// warning. Fewer may go on with no decider only if none has voted, and all other members are gone.
+    fn may_start_anew(&self, group: GroupId, start: Start) -> bool {
+        let is_replaced = |rank| !self.is_member(GroupId::WORLD, rank);
+        let (view, ranks) = (&self.views.view, BTreeSet::from_iter(self.ranks_of(group)));
+        let mut members = view.roster(GroupId::WORLD).into_iter().flat_map(|it| it.members());
+        let has_the_rest = view.deciders.iter().all(|&it| self.processes.is_gone(it))
+            && !self.may_have_chosen(Support::Half, |_| true)
+            && members.all(|(it, _)| ranks.contains(&it) || self.has_exited(it) || is_replaced(it));
+        let is_whole = group == GroupId::WORLD && self.effects.barred.is_empty();
+        view.id >= { start.standing.view }
+            && (has_the_rest || is_whole && self.may_have_chosen(Support::Half, is_replaced))
     }
 
     /// How long a member is left to get a view and announce it, before the next one tries.
