@@ -24,6 +24,7 @@ pub struct Append {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most entries are of the largest kind")]
 pub(crate) enum LogEntry {
     Exited { rank: Rank, incarnation: u32, orderly: bool, votes: Option<Votes> },
     Replaced { rank: Rank, incarnation: u32, started: Time, predecessors: Predecessors },

@@ -22,6 +22,8 @@ use self::spread::{Share, Spread};
 use self::view::{Change, Group, Place, Process, View, ViewId};
 
 type Vote = election::Vote<Arc<View>>;
+/// A ballot, with the view that its proposer wants.
+type Proposal = (Proposer<Process, Arc<View>>, Arc<View>);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Message {
@@ -66,8 +68,7 @@ struct Term {
     /// Each with how many times it has been sent.
     asks: BTreeMap<Group, (Change, usize)>,
     acceptor: Acceptor<Arc<View>>,
-    /// With the view that it wants.
-    proposer: Option<(Proposer<Process, Arc<View>>, Arc<View>)>,
+    proposer: Option<Proposal>,
     /// The highest round that it has heard of.
     round: u32,
     spread: Spread,
