@@ -11,6 +11,10 @@ use crate::counting::{WORLD, add};
 use crate::harness::{DEADLINE, Job};
 use crate::shrinks::cut_apart;
 
+/// From this seed on, jobs have more ranks than deciders, or shrink a subgroup and resync the whole
+/// job before each regrowth, as real callers do.
+const WIDE: u64 = 3 << 32;
+
 /// A communicator and its ranks.
 type Team = (GroupId, Vec<Rank>);
 
@@ -18,6 +22,7 @@ struct Callers {
     job: Job,
     /// The communicator that is shrunk.
     origin: GroupId,
+    resyncs_job: bool,
     rng: fastrand::Rng,
     /// What each running process takes for the job.
     teams: BTreeMap<Rank, Option<Team>>,
@@ -50,6 +55,9 @@ impl Callers {
         let mut rng = fastrand::Rng::with_seed(seed);
         let servers = rng.u32(2..=7);
         let nics = if varies && servers < 4 { rng.u32(1..=2) } else { 1 };
+        let is_wide = seed >= WIDE && seed % 3 < 2;
+        let shapes = [(2, 5), (3, 4), (5, 2), (11, 1)];
+        let (servers, nics) = if is_wide { shapes[rng.usize(..4)] } else { (servers, nics) };
         let mut job = Job::adjusted(servers, nics, |job| {
             job.store_instance.take_if(|_| varies && rng.bool());
             job.replaces_blindly = varies && rng.bool();
@@ -65,6 +73,7 @@ impl Callers {
         Self {
             job,
             origin,
+            resyncs_job: seed >= WIDE && origin != WORLD,
             sides: rng.u32(..),
             rng,
             teams,
@@ -149,6 +158,7 @@ impl Callers {
                 format!("replace {gone:?}")
             }
             14..=17 => {
+                self.resync_job();
                 self.is_regrowing |= self.teams.len() == all.len();
                 self.ask(&(origin, all), || Request::ResyncAt(0));
                 let span = Duration::from_micros(self.rng.u64(..8000) >> self.rng.u32(..6));
@@ -183,6 +193,16 @@ impl Callers {
             }
         };
         self.note(what);
+    }
+
+    fn resync_job(&mut self) {
+        let ranks = self.teams.keys().filter(|_| self.resyncs_job);
+        let resyncs = ranks.map(|&it| self.job.submit(it, WORLD, Request::ResyncAt(0)));
+        for ticket in Vec::from_iter(resyncs) {
+            if self.job.wait(ticket).result == Err(Error::Outlived) {
+                self.warned.insert(ticket.0);
+            }
+        }
     }
 
     /// The faults that take a shrink's witnesses away.
@@ -491,6 +511,14 @@ fn nor_with_other_servers_and_stores() {
         .into_iter()
         .chain(seeds())
         .for_each(|seed| _ = run(seed, 40, true, true));
+}
+
+#[test]
+fn nor_if_only_some_ranks_decide() {
+    for seed in seeds().step_by(2).map(|it| WIDE + it) {
+        run(seed, 30, true, true);
+        _ = seed % 3 < 2 && run_both_sides(seed);
+    }
 }
 
 #[test]
