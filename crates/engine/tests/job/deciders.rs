@@ -111,3 +111,24 @@ fn the_ranks_of_a_server_that_restart_in_turn_end_one_epoch_of_a_large_job() {
     job.join(WORLD, &job.ranks());
     assert!(job.events.contains(&(0, Event::Joined { group: WORLD, epoch: before + 1 })));
 }
+
+/// No member of the subgroup decides, and none hears that its shrink has been chosen.
+#[test]
+fn a_shrink_that_has_timed_out_holds_up_a_recovery_until_the_deciders_answer() {
+    let (mut job, ranks) = (Job::new(18, 1), [1, 3, 5]);
+    let origin = open(&mut job, &ranks);
+    let others = all_but(&job, &ranks);
+    job.cut.extend(others.iter().flat_map(|&from| ranks.map(|to| (from, to))));
+    job.storeless.extend(others);
+    let request = || Request::Shrink { origin, ranks: vec![1, 3] };
+    for ticket in [1, 3].map(|rank| job.submit(rank, origin, request())) {
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+    }
+    for is_cut in [true, false] {
+        for ticket in ranks.map(|rank| job.submit(rank, origin, Request::ResyncAt(0))) {
+            assert_eq!(job.wait(ticket).result.is_err(), is_cut);
+        }
+        job.cut.clear();
+    }
+    assert_sums(&mut job, origin, &ranks);
+}

@@ -267,3 +267,15 @@ fn a_replacement_that_reads_late_of_a_winner_does_not_reopen_it_after_a_regrowth
         shrink(&mut job, WORLD, &[2, 3, 4]).unwrap();
     }
 }
+
+/// Rank 4 has not heard of the regrowth, and the rest may be leaving both winners out.
+#[test]
+fn a_winner_that_has_asked_for_a_regrowth_makes_no_call_in_the_shrunk_job() {
+    let mut job = Job::new(5, 1);
+    let group = shrink(&mut job, WORLD, &WINNERS).unwrap();
+    regrow_without_telling(&mut job, &[4], &[0, 1, 2, 3]);
+    resume(&mut job, &[3]);
+    for ticket in WINNERS.map(|rank| crate::counting::add(&mut job, rank, group, 1)) {
+        assert!(job.wait(ticket).result.is_err(), "both go on");
+    }
+}
