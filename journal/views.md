@@ -1,15 +1,15 @@
 # Membership as numbered views
 
-**The model PASSED:** no check found a violation in the design, and every planted bug was found. The engine does not use it yet. No trial has been run on it, so what this page says of trials and tests is argued, except where it names a story that plays the same faults in the model.
+**The engine uses views** for shrinks, regrowths and replacements. [What was built](#in-the-engine) differs from the model in five ways, and only the election is the same code. The sections before that are of the model.
 
 ## The problem
 
-Shrinks and replacement take 1,800 lines in `engine/shrinks`, `processes.rs` and `votes.rs`, and are the source of some fifty bugs. An old communicator can be entered again, a replacement votes for a rank whose past it does not know, and the store may go back.
+Shrinks and replacement took 1,800 lines in `engine/shrinks`, `processes.rs` and `votes.rs`, and were the source of some fifty bugs. An old communicator can be entered again, a replacement votes for a rank whose past it does not know, and the store may go back.
 [The last fix](one-step-once.md) needed one more file of special cases. A shrink also asks every rank, which cannot work among thousands.
 
 ## The design
 
-`crates/engine/tests/views/protocol/` is the design, in 590 lines with no I/O and no clock. It depends only on `graywire_wire::Rank`.
+`crates/engine/tests/views/protocol/` is the design, with no I/O and no clock. Its election is the engine's `views/election.rs`.
 
 - **A view** has a number, the process that holds each rank, and the members of each communicator that has been changed. To shrink, to regrow and to replace are one request: these are the next members.
 - **Its deciders choose the next view,** by Paxos. They are processes, and not ranks, so none ever forgets and a replacement has no vote before a view names it. In a job of up to nine ranks all decide. A larger job has up to nine, spread over its servers.
@@ -65,62 +65,79 @@ That leaves out how the members come to ask, which is a join's tree, and how the
 Seven more were made by editing the protocol. Four failed at once. **Three passed,** and each now has a story that fails: ballots of last resort that rank by their round, a request from a rank that is left out, and an epoch that ignores replacements.
 The first takes five deciders and a late proposal, which is beyond every exhaustive check and was not met in 1,000 random runs. So the exhaustive checks say little of jobs of over four.
 
-## Today's trials
+## The model's options, and wrong guesses
 
-| Trials | By this design | What it needs |
-|---|---|---|
-| The 22 of links and congestion, `harmless`, `detours`, `held-out`, `starved`, `huge-sends`, `hasty-peer`, `torch-heedless`, `types-*` without a kill | Pass: they change no view, or replace one rank | |
-| `loops-*`, `joins-time-out`, `direct-unruly`, `-signals`, `-skippers`, `fabric-unruly`, `rooted-fabric` | Pass | A recovery or resync of the same processes must stay an epoch within its view |
-| `fabric-chaos`, `direct-chaos`, `etcd-chaos`, `head-host`, `rooted-three`, `-six`, `post-closes`, `-chaos`, `torch-recovers`, `-trains`, `groups-grid`, the other `types-*` | Pass: a minority is replaced, or exits are seen | A process that has been replaced must be answered with the view, to raise `Superseded` |
-| `store-*-disk`, `head-empty-disk`, `etcd-old-disks`, `-one-disk`, `amnesia-own`, `-default`, `-etcd`, `groups-etcd` | Pass: nothing rests on the store | A new process must publish its address again until a view names it |
-| `two-of-five`, `shrinks-and-returns` | Pass (a story each) | |
-| `shrinks-compete`, `-forgotten`, `amnesia-shrinks` | Pass: of every split of four hosts one side wins, with no store (story) | Need 3, for a shrink that times out |
-| `heirs-own`, `-etcd` | Pass (story), also with no founder left, which ends X8901 | |
-| `two-ranks`, `two-servers` | Pass (story), with no word from the launcher. The second server can also go on alone, which ends X2406 there | The store must keep an acceptor |
-| `two-servers-head` | **Not by itself,** when the first host's power is cut and its arbiter goes too (story) | Need 1 |
-| `tempest-*`, `post-tempest`, `amnesia-loops`, `-post`, `groups-tempest`, `-wide`, `-post`, `rust-tempest` | Pass, unless half of the deciders with the first are killed unseen between two views | Need 1, for those seeds |
-| `groups-shrink` | Pass: a subgroup's side wins where the job's quorum is. A subgroup that has no member on that side waits | Need 5 |
-
-## Today's tests of shrinks
-
-| In `crates/engine/tests/job` | By this design |
-|---|---|
-| `shrinks.rs` (23) | Pass, with two changes. `half_a_job_that_is_cut_off_from_the_store_...` expects a timeout, where half with the first now wins, and the other half admits nobody. The three on winners that missed a regrowth expect elections in two communicators, and get need 4 |
-| `regrowths.rs` (14) | **Need 4.** Without it the ranks that came back can leave out the winners. They are told that they have no state, so no loss is silent, but these tests forbid it |
-| `returns.rs` (10) | Pass: to go back is a change like any other, which ends X9902. `nobody_goes_back_to_a_smaller_...` expects `LeftOut` from an old handle, which the library must remember. X9903 is not touched |
-| `inheritance.rs` (16) | Not modelled: they are about the count of calls, and the model compares steps in every epoch. The join keeps that count, and a rank that has been out must bring none |
-| `succession.rs` (16), `unheard.rs` (2), `forsaken.rs` (7) | Their refusals hold, and the known issues on founders, two servers and seven subgroups end. Those that then grow whole with most deciders lost take need 1 |
-| `doubles.rs` (14), `outlived.rs` (7) | The bars hold. To go on by the launcher's word, or by a second resync, is need 1. A minority is replaced unseen with no word, as today. X3902 ends |
-| `rivals.rs` (4) | Keep them unchanged as the measure, but for need 1 |
-| `crowds.rs`, `messages.rs`, and those with real processes | Pass, by the same argument. `one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed` is the last resort (story), which takes a decider: any rank of nine, but not of more |
-
-## What it still needs
-
-1. **A new start that survivors may join.** The model has it as one step. It is the start-up's roster again, under the next start's number, behind the error that `outlived.rs` gives today.
-2. **A way to name a restarted arbiter that ends no epoch.** Until a view has named it, neither of two servers can go on without the other (story), where today the first can. In the model every change of the job ends its epoch, so that would fail a healthy step.
-3. **A request that times out** must be withdrawn by asking for the same members, since it may still be chosen. Its asker makes no calls until then.
-4. **Only a member that has state may ask** to leave others out. The model lets any member, which is more than is needed, so this cannot make it unsafe.
-5. **Several subgroups' changes in one view,** and members in any order. The model has one change a view, and ranks in ascending order.
-6. **Messages that bear a view's number,** and the change only when it is lacking. The model's bear the whole view, which is 16 bytes a rank.
-7. **Exits that reach the deciders,** with that one number in place of `Votes`.
-
-## Options, and wrong guesses
-
-- *Reuse `outcome/paxos.rs`.* Its electors are ranks, with a flag for those that remember, and its survivors' quorum needs a third phase and a rule in `shrinks.rs` for winners that are disowned. Ballots of last resort that outrank all others do that in two phases, in 113 lines against 186. Its poll before a ballot is worth adding back.
-- *The deciders of calls, three on two to four servers.* Two kills in a job of four would then end it, which `tempest` survives today. So every rank of a small job decides.
+- *Reuse `outcome/paxos.rs`.* Its electors are ranks, with a flag for those that remember, and its survivors' quorum needs a third phase and a rule in `shrinks.rs` for winners that are disowned. Ballots of last resort that outrank all others do that in two phases, in 113 lines against 186.
+- *The deciders of calls, three on two to four servers.* Two kills in a job of four would then end it, which `tempest` survives. So every rank of a small job decides.
 - *An arbiter for every even number.* `shrinks-compete` restarts the store during an even split, and neither side could then win. Half with the first needs no store.
 - *Let a forced view follow the lost one,* with each new process's word on its own predecessors. This was the first guess, and it is wrong. A rank is replaced while it is paused; the others leave the job to its successor, end, and are replaced; the paused one wakes and makes a second job with them.
-  Every word was true (story). To keep in every view one process that had such a word failed too, on paper. So a new start needs the word that no other process of the job runs. Today's engine has the same limit, where the store has also lost that successor.
+  Every word was true (story). To keep in every view one process that had such a word failed too, on paper. So a new start needs the word that no other process of the job runs. The engine has that limit, as it had before views, where the store has also lost that successor.
 - *The asker's pause is what prevents two jobs.* The planted bug was not found at first. For the whole job the pause is not needed, since the proposer is a member and leaves the epoch itself. It is needed in a subgroup, whose deciders may all be outside it.
   The check then found it only once an election could miss one process: until then it had told everybody too much.
 
-## The order of the move
+## In the engine
 
-Each step leaves `scripts/test` passing.
+The plan had six steps, each with old and new code side by side. It was done in one, because of a rule that the model lacks: **join first, then the view, then the answer.** The next members join their communicator as they always did. If the present view has that join's processes, the callers are told at once. Otherwise the answers are held while one member asks the deciders.
+So epochs, the count of calls, fences and the commit protocol stay as they were, and a regrowth that not all ask for changes nothing. To choose the view first was rejected on paper: a regrowth that timed out would have left the job with deciders that never came.
 
-1. Move `protocol/` into the engine, with its wire format (need 6), and drive it in the simulator beside today's code. Add needs 2, 4 and 5 to the model first.
-2. Give exits the last vote (need 7), and the embedded store an acceptor.
-3. Replacements in a job that has not shrunk: a view admits them, and epochs are numbered within a view. The bar, `Admitted` and `predecessors.rs` go.
-4. The new start with survivors (need 1). `outlived.rs` and most of `processes.rs` go. Run the `two-*` and `tempest` trials here, as they are the likeliest to fail.
-5. Shrinks and regrowth of the job, and then of subgroups, behind today's names (need 3). `shrinks/`, `votes.rs` and `paxos.rs` go.
-6. Stop giving newcomers the log. The store's history, replica and disk go.
+Out went claims and their ancestors, electorates of all ranks, sealed and rival claims, stays' votes, vouching, votes for each subgroup, the warning before a subgroup's first shrink, and the log's `Admitted`. **The engine is no shorter for it:** about 1,990 lines went and 1,960 came, of which 110 moved in from the model.
+
+| The model's need | What was done |
+|---|---|
+| A new start that survivors may join | A join of all ranks, behind the same bar and warning as before. It is a ballot of last resort that gives up the lost views, and takes a higher start |
+| A restarted arbiter | **No arbiter.** Half of the deciders, or the last of them, choose only by way of the log, as before. So X2406 stays |
+| A request that times out | Its asker is told of no join until there is a later view. Its ballot in the next join says so, and the others wait with it |
+| Only a member with state may ask | A view says since when each process has been a member. One that has not been told of a join since then cannot ask, and is told only after one that has |
+| Several subgroups in one view | A decider proposes all the requests that it holds |
+| Messages that bear only a number | **Not done.** Each bears its view, which holds runs of ranks and is small, unless hundreds of subgroups have shrunk |
+| Exits with one number | Done. A liveness connection's status has 9 bytes, where it had 65 |
+
+The five differences are the order above, the lack of an arbiter, the new start, a view's way down (the relays' canvass), and that a process which the log shows to be replaced counts as gone. No model checks those. `rivals.rs` does, at random, on the engine itself.
+
+The model's new start needs the word that no other process runs, which no launcher gives. So one rule of the old design is kept in its place: a process that came after the job was last whole asks for nothing until the ranks outside know of it. X8901 therefore stays.
+Newcomers still read the log, so the store's history and `predecessors.rs` stay too.
+
+### What callers lose
+
+- A job of more than nine ranks depends on its deciders, and not on most of its ranks. Five lost servers of 512 can stop a shrink, if they are five of those nine.
+- A regrowth is final once it is chosen. To go back to the smaller communicator needs the larger one's deciders.
+- A recovery after a shrink that timed out needs the deciders, and so does one that brings a replacement into a subgroup that has ever shrunk.
+
+### What went wrong
+
+- **A replacement's `init` never returned** while the survivors waited in `resync`. Such a join commits as a recovery that answers no survivor, so nobody asked for a view. No call can follow that join, so it now needs none. A recovery also has one election for it, and not two.
+- **Two deciders that heard nothing held up the rest for good,** by outbidding each other while the rest politely waited. A decider now waits only for a ballot of one that is in the same change. That took the place of the old poll.
+- **A vote of last resort must pass over a lost view that turns up later.** The model has no such view, since its exits never lie and its new start is one step. A test with exits that hide their votes made two jobs without this rule.
+- **A dropped subgroup took 637 bytes,** against a limit of 600, since it keeps its last join.
+- **The election made a recovery too dear** for `scale.rs`. The busiest rank's frames among 72, 144 and 288 ranks, with each change added to the last:
+
+| | 72 | 144 | 288 |
+|---|--:|--:|--:|
+| The root asks and decides | 690 | 707 | 945 |
+| A server's last ranks decide, and the root asks last | 535 | 615 | 858 |
+| A peer's word of a recovery's close is taken at once, but flooded only if the log is late (dropped for the next) | 526 | 577 | 794 |
+| It is not even taken until then (`early_closes.rs`) | 530 | 579 | 775 |
+| An epoch that has had no join waits for the rest of a restarted server | 518 | 583 | 703 |
+
+### At size
+
+One simulated run each of `scenarios/direct/lost-server.toml`. Real ranks have not been run at these sizes with views.
+
+| Ranks | 512 | 1,024 | 2,048 | 4,096 |
+|---|--:|--:|--:|--:|
+| The busiest rank's frames in a recovery, with two steps | 667 | 1,052 | 996 | 1,324 |
+| From the restart to a good step | 0.3 s | 0.4 s | 0.4 s | 0.5 s |
+| Its frames in a shrink | 302 | 707 | 449 | 324 |
+| The shrink's time | 20 ms | 65 ms | 36 ms | 32 ms |
+
+A recovery grows 1.26 times for each doubling on average, but 1.58 and 1.33 in two of the three, against an aim of 1.3. At 1,024 ranks the peaks were floods of a close that the simulated store was slow to show. An earlier build, without views, had 1,310 and 1,190 frames in a recovery of 1,024 and 4,096 ranks, and 870 in a shrink of 4,096.
+
+### Checks
+
+CHECKS
+Four rules were taken out in turn, and the engine's tests failed each time: the asker leaves, a newcomer waits for a member, an open request holds up its asker, and a join carries its members' views.
+
+### What is left
+
+- Every subgroup that shrinks at one moment asks the same decider first, so that one hears from more than 64 if so many do.
+- The engine's views should run in the model's world, in place of the model's own node.
