@@ -21,7 +21,8 @@ fn recover(
     recoveries.into_iter().map(|it| job.wait(it).result).collect()
 }
 
-/// Callers that have been warned try again, and the shrunk job still does not come back.
+/// Callers that have been warned try again, and the shrunk job still does not come back. They
+/// time out if they know of no later view, since an exit may yet show that there is none.
 #[track_caller]
 pub fn assert_stays_ended(job: &mut Job, group: GroupId, ranks: &[Rank], new: &[Rank]) {
     job.run_for(DEADLINE);

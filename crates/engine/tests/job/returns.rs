@@ -143,8 +143,12 @@ fn its_members_may_if_the_larger_ones_first_call_had_no_result() {
         // Two ranks that are only silent may be shrinking.
         let ticket = job.submit(2, one, Request::ResyncAt(0));
         assert_eq!(job.wait(ticket).result.is_ok(), has_quorum);
-        let ticket = add(&mut job, 2, one, 1);
-        assert_eq!(job.wait(ticket).result.is_ok(), has_quorum);
+        if has_quorum {
+            assert_sums(&mut job, one, &[2]);
+        } else {
+            let ticket = add(&mut job, 2, one, 1);
+            assert!(job.wait(ticket).result.is_err());
+        }
     }
 }
 

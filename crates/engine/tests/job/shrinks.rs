@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use graywire_engine::views::election::Support;
 use graywire_engine::{Done, Error, Event, GroupId, Request, Ticket, shrunk_name};
 use graywire_wire::Rank;
 
@@ -355,7 +356,7 @@ fn a_job_that_has_grown_whole_and_recovered_since_needs_no_quorum_of_the_last_wi
 }
 
 /// All resync the whole job, and only the `rest` hear that it has committed. Their callers are told
-/// only if they include members of the job as it was. They are then paused.
+/// only if the job was whole, or they have a quorum of it. They are then paused.
 pub fn regrow_without_telling(job: &mut Job, uninformed: &[Rank], rest: &[Rank]) {
     regrow_to_without_telling(job, WORLD, uninformed, rest);
 }
@@ -373,17 +374,17 @@ pub fn regrow_to_without_telling(
     job.run_for(MOMENT);
     job.cut.extend(rest.iter().flat_map(|&a| uninformed.iter().map(move |&b| (a, b))));
     job.events.clear();
-    let has_member = rest.iter().any(|&it| !job.engine(it).left_out().is_empty());
-    let is_whole = job.engine(uninformed[0]).left_out().is_empty();
+    let outside = job.engine(uninformed[0]).left_out();
+    let winners = Vec::from_iter(job.ranks().into_iter().filter(|it| !outside.contains(it)));
+    let are_told =
+        outside.is_empty() || Support::of(&winners, |it| rest.contains(&it)) > Support::Short;
     let tickets = resyncs(job, rest);
     job.run_for(DEADLINE / 2);
     for ticket @ (rank, _) in tickets {
         let is_join = |it: &Event| matches!(it, Event::Joined { group: id, .. } if *id == group);
         assert!(job.events.iter().any(|it| it.0 == rank && is_join(&it.1)));
-        match job.has_ended(ticket) {
-            true => assert!(job.wait(ticket).result.is_ok() && (has_member || is_whole)),
-            false => assert!(!is_whole),
-        }
+        assert_eq!(job.has_ended(ticket), are_told);
+        assert!(!are_told || job.wait(ticket).result.is_ok());
     }
     rest.iter().for_each(|&rank| job.set_paused(rank, true));
     for ticket in missed {
