@@ -57,7 +57,7 @@ pub struct Job {
     pub now: Time,
     pub config: Config,
     processes: Vec<Option<Process>>,
-    incarnations: Vec<u32>,
+    pub incarnations: Vec<u32>,
     /// Those of each rank's last process to have ended.
     pub last_votes: BTreeMap<Rank, Votes>,
     /// Whether an exit shows no votes at all, as if a process could have kept them to itself.
