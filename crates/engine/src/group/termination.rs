@@ -120,7 +120,7 @@ impl Group {
             let me = self.membership.rank_of(self.membership.me);
             self.epoch.diagnosis.note(me, report, &self.membership);
             // All may resync, time out or leave at once, and one entry is enough.
-            self.epoch.termination.awaits_turn = self.membership.has_relays();
+            self.epoch.termination.awaits_turn = self.membership.has_relays() && !self.is_decider();
             match self.epoch.termination.awaits_turn {
                 true => self.ask_upward(self.knowledge(), effects),
                 false => self.write_evidence(effects),
