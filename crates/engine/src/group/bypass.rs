@@ -375,6 +375,10 @@ impl Group {
         else {
             return Time::NEVER;
         };
+        // The proof that a join has failed ends its epoch by itself, as soon as the log has it.
+        if self.membership.has_relays() && self.participant.evidence().limit == 0 {
+            return Time::NEVER;
+        }
         self.ripe_at(at) + self.slots().least_grace() * turn as u32
     }
 
