@@ -148,7 +148,7 @@ impl Engine {
 
     fn may_await_log(&self, entry: &LogEntry) -> bool {
         self.effects.store_silent_since.is_none()
-            && self.large_recovery_of(entry).is_some_and(Group::is_joining)
+            && self.large_recovery_of(entry).is_some_and(|it| !it.has_open_call())
     }
 
     fn open_entry(&self, value: &[u8]) -> Option<LogEntry> {

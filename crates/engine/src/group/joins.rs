@@ -148,6 +148,10 @@ impl Group {
         self.participant.member_state() == MemberState::Joined
     }
 
+    pub fn has_open_call(&self) -> bool {
+        self.epoch.executor.pressing().is_some()
+    }
+
     pub fn is_joining(&self) -> bool {
         !self.joiners.is_empty()
     }

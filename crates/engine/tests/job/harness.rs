@@ -57,6 +57,7 @@ pub struct Job {
     pub now: Time,
     pub config: Config,
     processes: Vec<Option<Process>>,
+    /// How many processes each rank has had.
     pub incarnations: Vec<u32>,
     /// Those of each rank's last process to have ended.
     pub last_votes: BTreeMap<Rank, Votes>,

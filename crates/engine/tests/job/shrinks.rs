@@ -376,7 +376,7 @@ pub fn regrow_to_without_telling(
     job.events.clear();
     let outside = job.engine(uninformed[0]).left_out();
     let winners = Vec::from_iter(job.ranks().into_iter().filter(|it| !outside.contains(it)));
-    let has_vote = |it| rest.contains(&it) && job.incarnations[it as usize] == 0;
+    let has_vote = |it| rest.contains(&it) && job.incarnations[it as usize] == 1;
     let are_told = outside.is_empty() || Support::of(&winners, has_vote) > Support::Short;
     let tickets = resyncs(job, rest);
     job.run_for(DEADLINE / 2);
