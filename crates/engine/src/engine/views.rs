@@ -161,7 +161,7 @@ impl Engine {
         let (view, is_asking) = (&self.views.view, self.views.asked.contains(&origin));
         let view = match is_asking || origin == GroupId::WORLD {
             true => view.id,
-            false => view.roster(origin).map(|it| it.changed_in).unwrap_or_default(),
+            false => view.roster(origin).map_or(ViewId::FIRST, |it| it.changed_in),
         };
         Standing { view, is_asking, told_in: self.told_in(origin).unwrap_or_default() }
     }

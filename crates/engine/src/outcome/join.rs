@@ -67,13 +67,16 @@ pub struct Start {
     pub resynced_in: Option<u32>,
     /// Whether collectives may run.
     pub agreement: Agreement,
-    /// Whether it is a recovery in which some member wants a resync, and so ends the epoch at once.
-    pub is_spent: bool,
     /// What the members knew of views.
     pub standing: Standing,
 }
 
 impl Start {
+    /// Whether it is a recovery in which some member wants a resync, and so ends the epoch at once.
+    pub fn is_spent(&self) -> bool {
+        self.standing.has_resync && !self.is_resync()
+    }
+
     /// Whether every member counts as having made [`calls`](Self::calls).
     pub fn is_resync(&self) -> bool {
         self.resynced_in == Some(self.epoch)
@@ -90,9 +93,8 @@ pub struct Ballot {
     is_adrift: bool,
     /// The most collectives that any of them knows to have committed.
     collectives: u64,
-    /// Whether all want a resync, and whether any does.
+    /// Whether all want a resync.
     resyncs: bool,
-    has_resync: bool,
     /// The lowest step, if all have given one.
     lowest: Option<u64>,
     /// The highest step, and the first member to give it.
@@ -120,12 +122,11 @@ impl Ballot {
             is_adrift,
             collectives,
             resyncs: intent != Intent::Recover,
-            has_resync: intent != Intent::Recover,
             lowest: step,
             highest: step.map(|it| (it, Reverse(member))),
             latest,
             unheard_from,
-            standing,
+            standing: Standing { has_resync: intent != Intent::Recover, ..standing },
         }
     }
 
@@ -136,7 +137,6 @@ impl Ballot {
             is_adrift: self.is_adrift || other.is_adrift,
             collectives: self.collectives.max(other.collectives),
             resyncs: self.resyncs && other.resyncs,
-            has_resync: self.has_resync || other.has_resync,
             lowest: self.lowest.min(other.lowest),
             highest: self.highest.max(other.highest),
             latest: self.latest.max(other.latest),
@@ -161,7 +161,6 @@ impl Ballot {
             collectives,
             resynced_in,
             agreement,
-            is_spent: self.has_resync && !self.resyncs,
             standing,
         })
     }

@@ -99,7 +99,7 @@ impl Engine {
         }
         if let Some(start) = start {
             self.check_outlived(origin)?;
-            if start.is_spent {
+            if start.is_spent() {
                 // No call can follow it, and the resync that does will have its own petition.
                 return Ok(Progress::Granted);
             }
