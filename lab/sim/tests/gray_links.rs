@@ -398,3 +398,18 @@ fn a_lossy_leaf_takes_no_link_of_another_out() {
         assert!(report.reroutes.iter().all(|it| !it.link.starts_with("s1")), "{report}");
     }
 }
+
+/// The other NIC's averages still have the network's loss, so the gray link does not stand out.
+#[test]
+#[should_panic(expected = "left late")]
+fn known_issue_a_loss_of_the_whole_network_excuses_a_gray_link_after_it_has_ended() {
+    let fabric = r#"servers = 4, nics = 2, servers_per_leaf = 2, spines = 2, link_delay = "500us""#;
+    let job = r#"steps = 30, compute = "20ms", buckets = ["i32[5772]"], detection = "host""#;
+    let events = [
+        r#"at = "step 1", for = "300ms", target = "access", kind = "loss", rate = 0.3, max_bytes = 150"#,
+        r#"at = "step 1 + 300ms", target = "s2.n0", kind = "loss", rate = 0.05"#,
+    ];
+    let report = report(fabric, job, &events);
+    let took = report.faults.last().unwrap().rerouted_ms;
+    assert!(took.is_some_and(|it| it <= 200.0), "left late: {took:?}");
+}

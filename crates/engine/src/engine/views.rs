@@ -163,7 +163,8 @@ impl Engine {
             true => view.id,
             false => view.roster(origin).map_or(ViewId::FIRST, |it| it.changed_in),
         };
-        Standing { view, is_asking, told_in: self.told_in(origin).unwrap_or_default() }
+        let told_in = self.told_in(origin).unwrap_or_default();
+        Standing { view, is_asking, told_in, has_resync: false }
     }
 
     /// The last view in which the caller has had its part in one of the `origin`'s communicators.
