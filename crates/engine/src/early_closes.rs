@@ -2,7 +2,7 @@
 //!
 //! Only the log tells of replacements. Thousands that took a close before they had read those would
 //! begin the next epoch with different rosters, and so have to end that too. No call waits for such
-//! a close, so it is taken, and flooded, only if the log does not bring it soon.
+//! a close, so it is taken, and flooded, only if the log does not end its epoch soon.
 
 use graywire_wire::{Rank, Time};
 
@@ -16,11 +16,6 @@ pub(crate) struct EarlyCloses(Vec<(Time, Rank, LogEntry)>);
 impl EarlyCloses {
     pub fn add(&mut self, now: Time, from: Rank, close: LogEntry) {
         self.0.push((now + store_patience(None), from, close));
-    }
-
-    /// Takes a close from the store, which stands for all of its name.
-    pub fn confirm(&mut self, close: &LogEntry) {
-        self.0.retain(|it| it.2.name() != close.name());
     }
 
     pub fn take_due(&mut self, now: Time) -> impl Iterator<Item = (Rank, LogEntry)> {

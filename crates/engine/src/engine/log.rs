@@ -21,7 +21,6 @@ impl Engine {
         if let Some(mut entry) = self.open_entry(value) {
             self.unconfirmed.confirm(&entry);
             if self.large_recovery_of(&entry).is_some() {
-                self.early_closes.confirm(&entry);
                 self.relayed.insert(entry.name());
             }
             if let LogEntry::LogRecord { log_record: LogRecord::Motion(motion), .. } = &mut entry {
@@ -77,7 +76,13 @@ impl Engine {
     /// Takes the entries that peers have `told`, and passes on those of this rank's that are overdue.
     pub(super) fn bypass_store(&mut self, told: Vec<(Rank, Purpose, Bytes)>) {
         let (now, mut news) = (self.effects.now, Vec::new());
-        let due = self.early_closes.take_due(now);
+        let is_open = |(_, close): &(_, LogEntry)| match *close {
+            LogEntry::LogRecord { group, epoch, .. } => {
+                self.groups.get(group).is_none_or(|it| it.epoch() <= epoch)
+            }
+            _ => false,
+        };
+        let due = self.early_closes.take_due(now).filter(is_open);
         let mut entries = Vec::from_iter(due.map(|(from, it)| (from, Purpose::Tell, Some(it))));
         for (from, purpose, value) in told {
             match self.open_entry(&value) {
