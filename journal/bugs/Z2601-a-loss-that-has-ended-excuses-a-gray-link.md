@@ -1,16 +1,14 @@
-# Z2601: A loss of the whole network that has ended excuses a gray link
+# Z2601: A loss of the whole network excuses a gray link, even after it has ended
 
-**State:** mended.
+**State:** open.
 
-**Found by.** Seed 751 of the short campaign, once a join's messages had grown by five bytes for [views](../views.md).
+**Found by.** Seed 751 of the short campaign, while a join's messages were five bytes longer for [views](../views.md). The join was then packed to its old size, so that seed passes as it did before, by luck.
 
-**How it showed.** Every access link lost 30% of small frames for 300 ms. Near the end of that, one link began to lose 5% of everything, in bursts. Hosts alone had not left it when the job ended, over 200 ms later.
+**How it shows.** Every access link loses 30% of small frames for 300 ms. Near the end of that, or just after it, one link begins to lose 5% of everything. Hosts alone do not leave that link within 200 ms, nor before these short jobs end.
 
-**Cause.** A link must stand out from what its server's other NICs lose. Their averages fade over 2 s or 20,000 probes, so they went on reporting a heavy loss long after it had ended.
+**Cause.** A link must stand out from what its server's other NICs lose, and their loss of small frames counts for large ones too. Their averages fade over 2 s or 20,000 probes, so they report a heavy loss long after it has ended.
 
-**Fix.** A NIC that has reported a heavy loss drops its averages once it has lost nothing for 30 ms, over so many probes that it should have lost 20 (`probe/src/siblings.rs`). It then also stops saying that it is unsure. With the averages alone dropped, the link was left after 202 ms.
-The two figures are first guesses, and no others were tried. The seed passes with little to spare, since the network's loss takes up the first 85 ms.
+**Tried.** In [this patch](../../benchmarks/ended-loss.patch), a NIC that has reported a heavy loss drops its averages once it has lost nothing for 30 ms, over so many probes that it should have lost 20. The seed's link was then left after 202 ms, and in time once the NIC also stopped saying that it was unsure. `hosts_alone.rs` passed with it.
+On a later prober the seed missed again, with no probe lost on the gray link. Its bursts come every 9.9 ms and rounds every 10, which may be why. The patch has not been tried on the test below, or on the other campaigns.
 
-**Test.** `lab/sim/tests/known_failures.rs`, `exactly_these_seeds_miss_the_200_ms`.
-
-**Cost.** If a heavy loss of the whole network comes back, it is a new onset.
+**Test.** `lab/sim/tests/gray_links.rs`, `known_issue_a_loss_of_the_whole_network_excuses_a_gray_link_after_it_has_ended`.

@@ -260,8 +260,11 @@ impl Group {
             None if epoch == self.epoch.number => self.knowledge(),
             None => return,
         };
-        // A decider that no other has answered may yet be in touch with the rest.
+        // A decider that no other has answered may yet be in touch with the rest. Among many, and
+        // with no call to lose, it first gives the other deciders time.
+        let can_wait = self.membership.has_relays() && !self.has_open_call();
         let asks_back = epoch == self.epoch.number
+            && (!can_wait || self.epoch.bypass.questions > 0)
             && self.is_decider()
             && !self.is_in_touch()
             && self.is_apart_from(to)
