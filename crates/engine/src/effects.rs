@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use graywire_wire::{Rank, Time};
 
+use crate::answer::Answer;
 use crate::compute::Compute;
 use crate::entry::LogEntry;
 use crate::first_cause::FirstCause;
 use crate::garbage::Garbage;
-use crate::group::Answer;
 use crate::loan::Loan;
 use crate::message::{Message, MessageKind};
 use crate::outcome::Instance;

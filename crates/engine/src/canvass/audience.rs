@@ -3,8 +3,8 @@
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Runs;
 use crate::relays::Relays;
+use crate::runs::Runs;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Audience {

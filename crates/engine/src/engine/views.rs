@@ -23,11 +23,11 @@ use graywire_wire::{Rank, Time};
 
 use self::answers::Held;
 use self::ballots::Term;
-use self::outlived::Outlook;
 use self::petition::Replies;
 pub(super) use self::petition::{Petition, Progress};
 use super::Engine;
 use crate::entry::LogEntry;
+use crate::outcome::Instance;
 use crate::views::{Process, Standing, View, ViewId};
 use crate::{GroupId, Votes};
 
@@ -64,6 +64,13 @@ struct Told {
     epoch: u32,
 }
 
+/// How things stood when the caller last joined one of an origin's communicators, or was refused.
+#[derive(Clone, Copy)]
+struct Outlook {
+    replacements: u64,
+    store: Option<Instance>,
+}
+
 impl Views {
     pub fn new(layout: &Layout) -> Self {
         let (term, asked, votes, held, told, welcomes, replies, outlooks) = Default::default();
@@ -86,10 +93,6 @@ impl Views {
 
     pub fn view(&self) -> &View {
         &self.view
-    }
-
-    pub fn next_wake(&self) -> Time {
-        self.held.iter().map(Held::next_wake).fold(self.term.next_wake(), Time::min)
     }
 }
 

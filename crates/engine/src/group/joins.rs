@@ -15,6 +15,7 @@ use super::Group;
 use super::context::SendContext;
 use super::fence::Fence;
 use super::timing::settling_margin;
+use crate::answer::Answer;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::message::{Message, MessageKind, Purpose};
@@ -47,18 +48,6 @@ pub(super) struct Joiner {
     rounds: u32,
     /// When it votes again, if it is backing off.
     resumes_at: Option<Time>,
-}
-
-/// What a caller is to be told of a join that has committed, once a view has that join.
-pub(crate) struct Answer {
-    pub group: GroupId,
-    pub ticket: Ticket,
-    pub intent: Intent,
-    /// When it was asked for, and with what deadline.
-    pub request: (Time, Duration),
-    pub start: Start,
-    pub is_resync: bool,
-    pub result: Result<Done, Error>,
 }
 
 /// Where a caller is among its calls.

@@ -66,7 +66,6 @@ pub(crate) use self::diagnosis::{Intervals, MessageProbe, SelfTest, tick};
 pub(crate) use self::dormant::Dormant;
 use self::executor::{CallProgress, Executor};
 use self::fence::Fence;
-pub(crate) use self::joins::Answer;
 use self::joins::{Doubts, Joiner};
 pub(crate) use self::membership::Membership;
 pub use self::offer::Offered;

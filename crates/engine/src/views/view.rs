@@ -7,7 +7,7 @@ use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::GroupId;
-use crate::entry::Runs;
+use crate::runs::Runs;
 
 /// The most processes that choose a view.
 const MOST_DECIDERS: usize = 9;

@@ -2,8 +2,8 @@
 
 use graywire_wire::Time;
 
-use super::{Petition, Progress};
-use crate::group::Answer;
+use super::{Petition, Progress, Views};
+use crate::answer::Answer;
 use crate::outcome::Intent;
 use crate::{Engine, Error, GroupId};
 
@@ -12,9 +12,9 @@ pub(super) struct Held {
     petition: Petition,
 }
 
-impl Held {
+impl Views {
     pub fn next_wake(&self) -> Time {
-        self.petition.next_wake()
+        self.held.iter().map(|it| it.petition.next_wake()).fold(self.term.next_wake(), Time::min)
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
+use super::Views;
 use super::steps::{BALLOTS, REPLIES, Step};
 use crate::entry::LogEntry;
 use crate::views::election::{Acceptor, Ballot, Proposer, Support};
@@ -36,11 +37,6 @@ pub(super) struct Term {
 }
 
 impl Term {
-    /// The view that may be the next, as far as this process's own vote shows.
-    pub fn accepted(&self) -> Option<&View> {
-        self.acceptor.accepted.as_ref().map(|it| &*it.1)
-    }
-
     /// Whether a vote of last resort has passed this `view` over. A new start gives up the views
     /// that were lost, so its voters take no part in one that turns up later.
     pub fn has_passed_over(&self, view: &View) -> bool {
@@ -52,6 +48,13 @@ impl Term {
 
     pub fn next_wake(&self) -> Time {
         self.requests.values().map(|it| it.1).min().unwrap_or(Time::NEVER)
+    }
+}
+
+impl Views {
+    /// The present view, and the next if this process has voted for one.
+    pub(super) fn possible(&self) -> impl Iterator<Item = &View> {
+        [&*self.view].into_iter().chain(self.term.acceptor.accepted.as_ref().map(|it| &*it.1))
     }
 }
 

@@ -37,17 +37,12 @@ impl Engine {
     /// Whether deciders that are gone, of the ranks that `count`, may have chosen a view by
     /// themselves: as a `quorum`, or as the last of all.
     pub(super) fn may_have_chosen(&self, quorum: Support, counts: impl Fn(Rank) -> bool) -> bool {
-        self.possible_views().any(|View { id, deciders, .. }| {
+        self.views.possible().any(|View { id, deciders, .. }| {
             let is_gone = |it: Process| counts(it.rank) && self.processes.is_gone(it);
             let has_voted = |it| is_gone(it) && self.processes.may_have_voted(it, *id);
             Support::of(deciders, has_voted) >= quorum
                 || deciders.iter().all(|&it| is_gone(it))
                     && deciders.iter().any(|&it| has_voted(it))
         })
-    }
-
-    /// The present view, and the next if this process has voted for one.
-    pub(super) fn possible_views(&self) -> impl Iterator<Item = &View> {
-        [&*self.views.view].into_iter().chain(self.views.term.accepted())
     }
 }

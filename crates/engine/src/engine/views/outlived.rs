@@ -4,16 +4,9 @@
 //! back. But the process that has *outlived* them must not hand its state to their replacements as
 //! if it were the job's, so its next join is refused. A caller that joins again has chosen to go back.
 
-use crate::outcome::Instance;
+use super::Outlook;
 use crate::views::election::Support;
 use crate::{Engine, Error, GroupId};
-
-/// How things stood when the caller last joined one of an origin's communicators, or was refused.
-#[derive(Clone, Copy)]
-pub(super) struct Outlook {
-    replacements: u64,
-    store: Option<Instance>,
-}
 
 impl Engine {
     /// Says why the caller may not join this communicator, if it may not.
@@ -71,7 +64,7 @@ impl Engine {
         let has_made_way = |(rank, incarnation)| {
             is_replaced(rank) && incarnation < self.processes.stage_of(rank).incarnation
         };
-        let mut rosters = self.possible_views().filter_map(|it| it.roster(origin));
+        let mut rosters = self.views.possible().filter_map(|it| it.roster(origin));
         rosters.any(|it| it.members().all(has_made_way))
             || self.may_have_chosen(quorum, is_replaced)
     }

@@ -14,9 +14,9 @@ use graywire_wire::{Rank, Time};
 
 use super::Told;
 use super::steps::{Step, questions_of};
-use crate::entry::Runs;
 use crate::outcome::Start;
 use crate::relays::Relays;
+use crate::runs::Runs;
 use crate::views::election::Support;
 use crate::views::{Change, ViewId, deciders_of};
 use crate::{Engine, Error, GroupId};

@@ -11,7 +11,7 @@ use graywire_multipath::Class;
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
-use super::Told;
+use super::{Told, Views};
 use crate::canvass::{Audience, Output, Stream, Word};
 use crate::entry::encode;
 use crate::message::{Message, MessageKind};
@@ -58,6 +58,12 @@ impl Step {
     }
 }
 
+impl Views {
+    fn body(&self, step: &Step) -> Vec<u8> {
+        encode(&(&self.view, step))
+    }
+}
+
 impl Engine {
     /// Takes a step that has come by itself, or a part of a canvass.
     pub(in crate::engine) fn handle_election(&mut self, message: &Message) {
@@ -79,14 +85,16 @@ impl Engine {
         step: Step,
     ) {
         match Audience::new(members, others.iter().copied()) {
-            Some(it) => self.canvasses.begin(questions_of(origin), it, self.body(&step), true),
+            Some(it) => {
+                self.canvasses.begin(questions_of(origin), it, self.views.body(&step), true)
+            }
             None => self.send_step(questions_of(origin), others, step),
         }
     }
 
     pub(super) fn announce(&mut self, stream: Stream, members: Vec<Rank>, step: Step) {
         match Audience::new(&members, []) {
-            Some(it) => self.canvasses.begin(stream, it, self.body(&step), false),
+            Some(it) => self.canvasses.begin(stream, it, self.views.body(&step), false),
             None => self.send_step(stream, members, step),
         }
         self.follow_canvasses();
@@ -99,7 +107,7 @@ impl Engine {
         ranks: impl IntoIterator<Item = Rank>,
         step: Step,
     ) {
-        let (me, body) = (self.config.rank, Bytes::from(self.body(&step)));
+        let (me, body) = (self.config.rank, Bytes::from(self.views.body(&step)));
         let mut is_for_me = false;
         for to in ranks {
             is_for_me |= to == me;
@@ -134,7 +142,7 @@ impl Engine {
                 }
                 Output::Question(stream, id, word) => {
                     if let Some(step) = self.answer_word(&word) {
-                        self.canvasses.answer(stream, id, self.body(&step));
+                        self.canvasses.answer(stream, id, self.views.body(&step));
                     }
                 }
                 Output::Word(word) => _ = self.answer_word(&word),
@@ -171,10 +179,6 @@ impl Engine {
             Step::Ask(..) | Step::Prepare(_) | Step::Accept(_) => Some(Step::News),
             _ => None,
         }
-    }
-
-    fn body(&self, step: &Step) -> Vec<u8> {
-        encode(&(&self.views.view, step))
     }
 
     fn post(&mut self, (group, epoch): Stream, to: Rank, kind: MessageKind, body: Bytes) {
