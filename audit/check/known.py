@@ -29,6 +29,7 @@ ISSUES = [
     Issue("A9", link("in a job that never pauses", "hosts"), "direct-nonstop", lambda facts: light(facts) and facts["left"], 7),
     Issue("A9", link("when all others lose 0.1%", "hosts"), "direct-noisy", lambda facts: light(facts) and facts["left"], 2),
     Issue("A9", link("on a link that another tenant fills", "hosts"), "direct-noisy", light, 3),
+    *(Issue("Z3303", link(when, "hosts"), "machine-*", lambda facts: "rate=0.05 " in facts["fault"], 1) for when in ("as another job is killed", "as another job is paused", "before a new launch")),
     Issue("X1001", link("in a step, dead one way among three hosts", "hosts"), "direct-three", lambda facts: "rate=0.9 " in facts["fault"] and facts["left"], 1),
     Issue("X3", link("with loss of large frames", "hosts"), "direct-large", lambda facts: "min_bytes" in facts["fault"], 4),
     Issue("X2201", link("with loss of large frames", "agents"), "agent-large", lambda facts: "rate=0.02 " in facts["fault"], 3),
@@ -39,6 +40,7 @@ ISSUES = [
     Issue("X1405", CAUSES, "shrinks-forgotten", lambda facts: any(" split " in kind for kind in facts["faults"]) and facts["store"], 8),
     Issue("Z1001", NEEDLESS, "*", lambda facts: facts["outcome"] == "StepFailed" and 0.3 < facts["open"] < 0.72 and facts["stalls"] > 0.1, 100),
     Issue("K8", NEEDLESS, "direct-skippers direct-unruly", lambda facts: facts["outcome"] == "StepFailed" and facts["open"] > 0.72 and facts["last"] < 0.15, 20),
+    Issue("Z3302", NEEDLESS, "types-ordered", lambda facts: "every rank answering" in facts["reason"] and facts["crowding"] > 0.6, 40),
     Issue("H2", LATE_CALL, "starved", lambda facts: facts["outcome"] and facts["late"] < 2.5, 2),
 ]
 assert all(issue.rule.startswith((LATE_LINK, FENCED, HEADLESS, CAUSES, NEEDLESS, LATE_CALL)) for issue in ISSUES)

@@ -1,6 +1,6 @@
 # Z3301: `close` returns before an overwritten input has been restored
 
-**State:** open.
+**State:** mended.
 
 **Found by.** The outside checker, by a script, minutes after results began to overwrite the input in `947ecf3e`.
 
@@ -10,6 +10,6 @@ A `wait` after the `close` raised only once the input was back. So did an abando
 
 **Cause.** The engine is dropped while a worker is reading the buffer, and the last reader restores it afterwards.
 
-**Fix.** None yet.
+**Fix.** An engine that stops first restores every open call's input. It waits for overwrites that are under way, and for no reader.
 
-**Test.** None yet. The check's `loans-closes` closes in the same state, but its six tries did not meet the race.
+**Test.** `an_engine_that_stops_restores_the_input_without_waiting_for_a_reader`, in the engine's `workers.rs`. The check's `loans-closes` closes in the same state, but its six tries did not meet the race.
