@@ -12,6 +12,7 @@ pub struct Cursor {
     /// How many elements of an all-reduce those had, in each share.
     pub(crate) elements: [usize; MOST_SHARES],
     pub(crate) last_share: usize,
+    pub(crate) may_hold: bool,
 }
 
 impl Cursor {
@@ -19,6 +20,13 @@ impl Cursor {
     /// That changes no sum, and all members must deal alike.
     pub fn dealing(shares: usize) -> Self {
         Self { last_share: shares.clamp(1, MOST_SHARES) - 1, ..Self::default() }
+    }
+
+    /// The same, for a member that `may_hold` its neighbours' staged pieces until other servers' sums
+    /// have come, and so sum them all at once. No other member's plan depends on that.
+    #[must_use]
+    pub fn holding(self, may_hold: bool) -> Self {
+        Self { may_hold, ..self }
     }
 
     /// The share that a round falls to.

@@ -81,6 +81,8 @@ pub(crate) struct PlanWriter<'a> {
     pub server: u32,
     pub tasks: Vec<Task>,
     pub cursor: Cursor,
+    /// Whether a sum over this server is left out if this member would only add more to it.
+    pub holds_staged: bool,
     /// The length of the loops that have begun, whichever parts they fall in.
     iterations: usize,
 }
@@ -88,7 +90,15 @@ pub(crate) struct PlanWriter<'a> {
 impl<'a> PlanWriter<'a> {
     pub fn new(layout: &'a Layout, member: Member, cursor: Cursor) -> Self {
         let server = layout.server_of(member);
-        Self { layout, member, server, tasks: Vec::new(), cursor, iterations: 0 }
+        Self {
+            layout,
+            member,
+            server,
+            tasks: Vec::new(),
+            cursor,
+            holds_staged: false,
+            iterations: 0,
+        }
     }
 
     /// Begins a loop of `count` iterations, and returns those that fall in this part.
@@ -210,6 +220,13 @@ impl<'a> PlanWriter<'a> {
             task.inputs = members.iter().map(|&member| self.input_of(member, chunk)).collect();
             task.action = Action::Combine;
         }
+        let mut held = Vec::new();
+        if self.holds_staged && members.len() > 1 && !node.reduces.is_empty() {
+            let staged = task.inputs.drain(..).filter(|it| !matches!(it, Input::Own(_)));
+            let hold = |input| Task { pace: FlowClass::Feed, ..Step::Staged.task(chunk, input) };
+            held.extend(staged.map(|input| self.for_itself(hold(input))));
+            task = Step::Up.task(chunk, Input::Own(chunk.span.start));
+        }
         let bundles = self.bundle(chunk, node);
         for (reduce, step) in node.reduces.iter().zip([Step::Server, Step::Group, Step::Region]) {
             let so_far = if task.action == Action::Copy {
@@ -228,7 +245,7 @@ impl<'a> PlanWriter<'a> {
                 }
             };
             task = Task {
-                inputs: reduce.iter().map(operand).collect(),
+                inputs: reduce.iter().map(operand).chain(held.drain(..)).collect(),
                 action: Action::Combine,
                 ..Step::Up.task(chunk, so_far)
             };
@@ -238,21 +255,25 @@ impl<'a> PlanWriter<'a> {
 
     /// Writes the sums of `node`'s bundles, and returns each with the server that stands for it.
     fn bundle(&mut self, chunk: &Chunk, node: &Node) -> Vec<(u32, Input)> {
-        let (from, mut sums) = (self.member, Vec::new());
+        let mut sums = Vec::new();
         for bundle in &node.bundles {
             let partial = |&server: &u32| Step::Up.from(self.carrier(server, chunk), chunk);
-            // Only this member sees the tag. Those of steps count up from the other end.
-            let tag = !((self.cursor.tasks + self.tasks.len()) as u32);
-            self.tasks.push(Task {
-                tag,
+            let task = Task {
                 inputs: bundle.iter().map(partial).collect(),
                 action: Action::Combine,
-                to: smallvec![from],
                 ..Step::Group.task(chunk, Input::Own(0))
-            });
-            sums.push((bundle[0], Input::Piece { from, tag }));
+            };
+            sums.push((bundle[0], self.for_itself(task)));
         }
         sums
+    }
+
+    /// Writes a task whose piece is only for a later task of this member, and returns that input.
+    fn for_itself(&mut self, task: Task) -> Input {
+        // Only this member sees the tag. Those of steps count up from the other end.
+        let (from, tag) = (self.member, !((self.cursor.tasks + self.tasks.len()) as u32));
+        self.tasks.push(Task { tag, to: smallvec![from], ..task });
+        Input::Piece { from, tag }
     }
 
     /// Addresses the task that yields the result: down the tree, and to this server's members.

@@ -24,12 +24,22 @@ struct Job {
 
 impl Job {
     fn run(&self, collective: impl Fn(Member) -> Collective) -> Vec<Vec<Term>> {
+        self.run_holding(collective, 0)
+    }
+
+    /// The members whose bits are set in `holders` may hold staged pieces.
+    fn run_holding(
+        &self,
+        collective: impl Fn(Member) -> Collective,
+        holders: u32,
+    ) -> Vec<Vec<Term>> {
         let [whole, dealt] = [1, 3].map(|shares| {
             let plan = |member| {
                 let shape = Shape { collective: collective(member), ..self.shape.clone() };
                 let layout = Arc::new(self.layout.clone());
                 let mut planner = Planner::new(layout, self.options, &self.degraded);
-                let (mut tasks, mut rest) = (Vec::new(), Some(Cursor::dealing(shares)));
+                let start = Cursor::dealing(shares).holding(holders.rotate_right(member) & 1 == 1);
+                let (mut tasks, mut rest) = (Vec::new(), Some(start));
                 while let Some(cursor) = rest {
                     let (part, next) = planner.plan_part(member, &shape, cursor);
                     tasks.extend(part);
@@ -128,6 +138,16 @@ proptest! {
         let (n, root) = (job.shape.elements, root % job.layout.size());
         job.sums(Collective::AllReduce, |_| 0..n);
         job.sums(Collective::Reduce(root), |member| if member == root { 0..n } else { 0..0 });
+    }
+
+    #[test]
+    fn holding_staged_pieces_keeps_every_term_and_any_fixed_order(job in jobs(400), holders: u32) {
+        let [usual, held] = [0, holders].map(|it| job.run_holding(|_| Collective::AllReduce, it));
+        for (usual, held) in usual.iter().zip(&held) {
+            prop_assert!(usual.iter().map(Term::leaves).eq(held.iter().map(Term::leaves)));
+            prop_assert!(held.iter().all(|it| matches!(it, Term::Final(_))));
+            prop_assert!(!job.shape.fixed_order || usual == held);
+        }
     }
 
     #[test]

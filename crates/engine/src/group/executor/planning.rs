@@ -68,7 +68,12 @@ impl Executor {
         let mut shape = call.shape(context.membership, if is_rooted { 0 } else { number });
         // A scale model runs the plan of what it stands for.
         shape.element_bytes = self.resources.network.scale.grow(shape.element_bytes);
-        let cursor = draft.as_ref().map_or(Cursor::dealing(1 + workers), |it| it.cursor);
+        // To hold an offered slice, as of a GPU's memory, would be to copy it.
+        let may_hold = budget.has_fast_links
+            && self.readers.is_empty()
+            && pending.buffers.alone(|it| it.device().is_none()) == Some(true);
+        let start = Cursor::dealing(1 + workers).holding(may_hold);
+        let cursor = draft.as_ref().map_or(start, |it| it.cursor);
         let (mut tasks, rest) = planner.plan_part(me, &shape, cursor);
         let (run, mut dealt) = draft.map_or((None, Vec::new()), |it| (Some(it.run), it.dealt));
         for task in tasks.extract_if(.., |task| task.share > 0) {
