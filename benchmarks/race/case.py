@@ -4,7 +4,11 @@ import re
 from dataclasses import dataclass
 
 #: `buckets` is a training step: one buffer in uneven all-reduces, which are all started at once.
-OPERATIONS = ("all_reduce", "buckets", "reduce_scatter", "all_gather", "all_to_all", "send_recv")
+#: `skewed` is an all-to-all in which each rank takes half as much as the one before it.
+OPERATIONS = (
+    *("all_reduce", "buckets", "reduce_scatter"),
+    *("all_gather", "all_to_all", "skewed", "send_recv"),
+)
 _FORM = re.compile(rf"(?:({'|'.join(OPERATIONS)}):)?(bf16|f32):([1-9]\d*)([KMG])")
 
 
@@ -30,8 +34,8 @@ class Case:
         return next((calls for limit, calls in tiers if self.size_bytes < limit), (1, 3))
 
     def least_bytes(self, hosts: int, ranks: int) -> float:
-        """What a host of so many ranks must send to the others in one call."""
+        """What a host of so many ranks must send to the others in one call, on average."""
         if self.operation == "send_recv":
             return self.size_bytes
-        times = {"all_reduce": 2, "buckets": 2, "all_to_all": ranks}.get(self.operation, 1)
-        return times * self.size_bytes * (hosts - 1) / hosts
+        times = {"all_reduce": 2, "buckets": 2, "all_to_all": ranks, "skewed": ranks}
+        return times.get(self.operation, 1) * self.size_bytes * (hosts - 1) / hosts

@@ -46,7 +46,7 @@ class Job:
         """Graywire's Rust library, by `graywire perf`."""
         results = {}
         for case in cases:
-            if case.operation not in ("buckets", "send_recv"):
+            if case.operation not in ("buckets", "skewed", "send_recv"):
                 dtype = {"bf16": "bfloat16", "f32": "float"}[case.dtype]
                 size, (warm, timed) = case.size_bytes, case.calls
                 words = f"-b {size} -e {size} -w {warm} -n {timed} -d {dtype} --json".split()

@@ -63,6 +63,12 @@ def buckets(tensor: Tensor) -> Iterator[Tensor]:
         start += length
 
 
+def skewed(elements: int) -> list[int]:
+    """How many of each rank's so many elements go to each rank."""
+    rest = [elements >> (rank + 1) for rank in range(1, dist.get_world_size())]
+    return [elements - sum(rest), *rest]
+
+
 def call(operation: str, given: Tensor, result: Tensor) -> None:
     if operation == "all_reduce":
         dist.all_reduce(given)
@@ -75,6 +81,9 @@ def call(operation: str, given: Tensor, result: Tensor) -> None:
         dist.all_gather_into_tensor(result, given)
     elif operation == "all_to_all":
         dist.all_to_all_single(result, given)
+    elif operation == "skewed":
+        splits = skewed(len(given))
+        dist.all_to_all_single(result, given, [splits[dist.get_rank()]] * len(splits), splits)
     else:
         rank, size = dist.get_rank(), dist.get_world_size()
         send = dist.P2POp(dist.isend, given, (rank + 1) % size)
@@ -87,7 +96,10 @@ def wrong(operation: str, tables: Tables, result: Tensor, offset: int, share: in
     rank, size = dist.get_rank(), dist.get_world_size()
     if operation in ("reduce_scatter", "all_to_all"):
         offset += rank * share
-    if operation in ("all_gather", "all_to_all"):
+    if operation == "skewed":
+        splits = skewed(share * size)
+        offset, share = offset + sum(splits[:rank]), splits[rank]
+    if operation in ("all_gather", "all_to_all", "skewed"):
         return sum(tables.wrong(it, offset, peer) for peer, it in enumerate(result.split(share)))
     return tables.wrong(result, offset, (rank - 1) % size if operation == "send_recv" else None)
 
@@ -103,12 +115,14 @@ def measure(case: Case, tables: Tables) -> dict[str, object]:
     warm, timed = case.calls
     batch = min(max((1 << 20) // case.size_bytes, 1), timed)
 
-    def tensors(shares: int) -> list[Tensor]:
-        return [torch.zeros(share * shares, dtype=tables.dtype) for _ in range(batch)]
+    def tensors(elements: int) -> list[Tensor]:
+        return [torch.zeros(elements, dtype=tables.dtype) for _ in range(batch)]
 
-    inputs = results = tensors(1 if operation == "all_gather" else size)
-    if operation not in ("all_reduce", "buckets"):
-        results = tensors(1 if operation == "reduce_scatter" else size)
+    inputs = results = tensors(share if operation == "all_gather" else share * size)
+    if operation == "skewed":
+        results = tensors(skewed(share * size)[dist.get_rank()] * size)
+    elif operation not in ("all_reduce", "buckets"):
+        results = tensors(share if operation == "reduce_scatter" else share * size)
     skipped, samples, errors = -(-warm // batch), [], 0
     for turn in range(skipped - (-timed // batch)):
         offsets = [(turn * batch + index) * 104729 % PERIOD for index in range(batch)]
