@@ -19,7 +19,8 @@ const ROOM_RETRY: Duration = Duration::from_millis(1);
 
 /// A piece of this size for another rank is written past the cache. Its block was last read by
 /// another core, and an ordinary store waits for that core to give up each line, which can take ten
-/// times as long. See `journal/data-path.md`.
+/// times as long. So is a piece of the result, which waits for the commit. See
+/// `journal/data-path.md`.
 const LEAST_STREAMED_BYTES: usize = 10 << 10;
 
 /// The [`Compute`] for memory that the processor can address. A job waits only for room in the heap.
@@ -72,8 +73,9 @@ impl Processor {
             }
         });
         let operands: SmallVec<[_; 16]> = operands.collect::<Option<_>>().ok_or(Halt::Malformed)?;
+        let is_own_operand = job.reach == Reach::Own && job.keep.is_none();
         match unread.is_empty() {
-            true if job.reach > Reach::Own && bytes >= LEAST_STREAMED_BYTES => {
+            true if !is_own_operand && bytes >= LEAST_STREAMED_BYTES => {
                 let digests = self.digests.as_ref().filter(|_| job.reach == Reach::Network);
                 stream(job, &operands, &mut self.sum, &*self.heap, digests)
             }
