@@ -174,5 +174,7 @@ fn only_a_share_of_the_tensor_crosses_to_the_host_and_back() {
         let moved = [traffic.to_device - BYTES, traffic.to_host - 2 * BYTES];
         let shares = moved.map(|bytes| bytes as f64 / BYTES as f64);
         assert!(shares.iter().all(|share| (0.1..0.3).contains(share)), "{shares:?}");
+        // A rank that has exited takes its arena with it, and its results then come by the host.
+        world.barrier().unwrap();
     });
 }
