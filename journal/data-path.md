@@ -73,7 +73,8 @@ The difficulty is all in who may see a mixture.
 - Refusals and joins wait for a restoring, since a script takes them as the sign to fill its buffers again.
 - A restoring goes 1 MiB a turn, and needs nothing of a stuck worker, unless that stopped in the middle of a copy.
 - **We missed `close`.** A worker that held a reading was left to restore the input after `close` had returned, which the outside check found (Z3301). A stop now restores at once.
-- A forked child, and shared memory whose process is killed, cannot be restored. That could happen before only during the last copy.
+- A process that is killed restores nothing. So only pages that `/proc/self/pagemap` shows to be anonymous and its own are overwritten, in calls of up to 1 GiB. The figures here are from before that check.
+- A child that is forked during the call may inherit a mixture. That could happen before only during the last copy.
 
 Ranks that share a server do not overwrite, and it was not tried for them.
 

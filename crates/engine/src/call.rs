@@ -62,6 +62,12 @@ pub trait Buffers: Any + Send {
         None
     }
 
+    /// Whether the input ends with this process. Only such memory is overwritten before the commit,
+    /// since a process that is killed restores nothing. The library's driver asks the kernel.
+    fn is_private(&self) -> bool {
+        true
+    }
+
     /// A driver calls this once the engine has let go, and before the request is seen to end.
     fn release(&mut self) {}
 

@@ -139,14 +139,14 @@ impl Loan {
         state.buffers.as_deref_mut().filter(|_| is_free).map(change)
     }
 
-    /// Says whether the input is the output, in memory that the processor can address.
+    /// Says whether the input is the output, in private memory that the processor can address.
     pub fn work_in_place(&self) -> bool {
         let find = |it: &mut dyn Buffers| {
             // To ask for a shared buffer's output might make it copy itself.
             let input = (it.as_shared().is_none() && it.device().is_none())
                 .then(|| NonNull::from(it.input()))?;
             Some(Output(it.output().into()))
-                .filter(|output| std::ptr::eq(output.0.as_ptr(), input.as_ptr()))
+                .filter(|output| std::ptr::eq(output.0.as_ptr(), input.as_ptr()) && it.is_private())
         };
         let found = self.alone(find).flatten();
         self.claim.state().in_place = found;

@@ -101,3 +101,22 @@ fn an_overwritten_input_is_restored_however_the_loan_ends() {
         assert!(!overwrite(&claim, 3));
     }
 }
+
+#[test]
+fn memory_that_outlasts_the_process_is_never_overwritten() {
+    struct Lasting([u8; 1]);
+    impl Buffers for Lasting {
+        fn input(&self) -> &[u8] {
+            &self.0
+        }
+        fn output(&mut self) -> &mut [u8] {
+            &mut self.0
+        }
+        fn is_private(&self) -> bool {
+            false
+        }
+    }
+    let loan = Loan::new(Box::new(Lasting([1])));
+    loan.allow_overwriting();
+    assert!(!loan.work_in_place() && !loan.claim().overwrite(0, &[2], vec![1].into()));
+}
