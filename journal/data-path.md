@@ -73,7 +73,7 @@ The difficulty is all in who may see a mixture.
 - Refusals and joins wait for a restoring, since a script takes them as the sign to fill its buffers again.
 - A restoring goes 1 MiB a turn, and needs nothing of a stuck worker, unless that stopped in the middle of a copy.
 - **We missed `close`.** A worker that held a reading was left to restore the input after `close` had returned, which the outside check found (Z3301). A stop now restores at once.
-- A process that is killed restores nothing. So only pages that `/proc/self/pagemap` shows to be anonymous and its own are overwritten, in calls of up to 1 GiB. The figures here are from before that check.
+- A process that is killed restores nothing. So only pages that `/proc/self/pagemap` shows to be anonymous and its own are overwritten, in calls of up to 1 GiB. The figures here are from before that check, which alone takes 0.1 to 0.8 ms for 25 MiB.
 - A child that is forked during the call may inherit a mixture. That could happen before only during the last copy.
 
 Ranks that share a server do not overwrite, and it was not tried for them.
