@@ -56,7 +56,7 @@ A silence's rounds grow apart with the age of the unanswered liveness checks, an
 | Slower rounds and budget | 11 | 6 | | 0 |
 | And a later alarm, with thinner rounds | 12 | 10 | 6 | 0 |
 
-At 300 us idle probes alone would fill the kernel, and the job is still starved. That was not traced. Nothing was run at 4,096 ranks.
+At 300 us idle probes alone would fill the kernel, and the job is still starved. That was [traced and mended later](one-detector.md#slow-hosts).
 
 ## All together
 

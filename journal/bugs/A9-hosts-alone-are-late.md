@@ -99,3 +99,5 @@ A network that loses 0.1% gets about 1.4 times a clean one's probes, where it go
 The second attempt costs a healthy job of real ranks on slow links up to 11% of its median step, in five pairs of runs of three shapes, of which one was X2902's. Where the processor is the limit it costs more: twelve ranks on four cores, with calls of 16 KB and no pause,
 took 6 to 9 ms a step in four runs, against 4 to 5 ms before, and 4 ms on both builds with detection off. Their timers were only 0.2 ms late, so they did not count as crowded.
 Neither the time for which frames lay unread nor the share spent waiting for a core told them from the check's `direct-nonstop`, which needs the probes.
+
+[Later figures](../one-detector.md) are of real processes, with about 200 onsets for each kind of job.

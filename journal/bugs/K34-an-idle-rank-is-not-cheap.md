@@ -15,4 +15,6 @@ takes up to 100 ms more on a crowded machine. At 7,700 it would be one in 47, an
 **Test.** `crates/probe/tests/cost.rs`, `known_issue_an_idle_nic_that_keeps_the_200_ms_is_not_cheap`. It counts frames, since a share of a core depends on the machine.
 An older limit on probes, for a network that loses 0.1%, fell to A9's fixes and is kept there too, as `known_issue_it_is_probed_harder_than_a_clean_one`. That is open, and not impossible.
 
-**Cost.** An idle rank takes 10 to 14% of a core by default.
+**Since then** a machine has [one prober for each NIC](../one-detector.md), whatever its ranks and jobs, and the rate falls to about 8,000 where tests are quick.
+
+**Cost.** An idle NIC takes 6 to 8% of a core by default, and up to 16% on a machine that stalls.

@@ -20,6 +20,10 @@ The monitor's own frames count as asking. Until they did, a rank with nothing to
 - *Two servers in direct mode,* where one paused rank silences its rail just as a cut does. The verdict must be given in the first 2 ms or so of the cut, since it needs the other server's echoes. Waiting there too was tried twice. It once failed a call
   that had time to end (direct seed 2420), and of 24 cuts near the verdict 4 leaked with it and 4 without.
 
+Which cuts of two servers leak moves with any change of timing, since it hangs on whether the server that is cut off has evidence enough to blame its own end. At the last count 1 seed of 12 did.
+So the known issue's test now has the carrier give the verdict, and the test beside it, which expects no leak, still passes partly by luck.
+
+A job whose prober [stands by](../one-detector.md) for another's cannot tell a cut from a quiet link, and does not wait either.
 In direct mode a rank's sockets on NICs that other ranks monitor do not wait. No leak by them was found in 24 cuts of a rank whose own link was out. Having them wait made 36 more calls fail in 500 direct seeds, so they do not.
 
 **Test.** `lab/sim/tests/gray_links.rs`: `a_rank_that_was_cut_off_sends_nothing_into_a_link_that_is_out` and the two that begin `nor_does_one`; `known_issue_a_cut_of_under_100_ms_hides_a_verdict` and

@@ -1,12 +1,12 @@
 # X2201: Agents are late for a loss that spares their probes
 
-**State:** open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
+**State:** partly mended. A loss of large frames is found in time from about 3 Gbit/s of traffic on. One that spares every probe cannot be told in time from a backlog.
 
 **How it showed.** Two tests of the agent allowed 900 ms, where the promise is 200. In both, 0.5% of the traffic is lost and no probe is, as when only large frames are hit.
 
 **Cause.** Traffic that is missing with no probe lost must stay missing for 80 rounds, because frames that wait for one busy core of the receiver are missing in just the same way.
 
-**Fix.** None. A verdict within 200 ms would also condemn a sound link whose receiver is 300 ms behind, which `a_backlog_in_the_receiver_is_not_loss` forbids.
+**Fix.** None by counts. A verdict within 200 ms would also condemn a sound link whose receiver is 300 ms behind, which `a_backlog_in_the_receiver_is_not_loss` forbids.
 Two ways to make the probes more like the traffic were tried, in the burst that follows a loss of traffic. The table has the onsets, of 200 in the model, that took over 200 ms, at a loss of 0.5% of 1 Gbit/s of traffic.
 
 | The burst | Large frames, on a link of 1 Gbit/s | of 10 Gbit/s | All frames |
@@ -21,6 +21,9 @@ That one cannot be met by counts. A receive queue that takes 0.5% of the frames,
 Only the length of that queue differs. Linux tells the length of its own backlogs (`/proc/net/softnet_stat`), but has no general way to ask how full a NIC's ring is, and that is where such frames wait.
 One such stall an hour among all the links would then cost the promise of one needless reroute.
 
-**Test.** `crates/agent/tests/link`: `known_issue_a_loss_that_spares_probes_is_late`. A loss of all frames is now held to 200 ms behind a deep queue, and by counters alone.
+**A third attempt is kept.** It is the third row, but traffic earns the bytes, and not the interface's word: up to one full-size probe for three coloured frames. In the model 8 of 200 are late at 1 Gbit/s of traffic, and none at 3, against 79 and 58.
+A link that says 1 Gbit/s has no room for them, and is as it was, and so is an agent without colours. It has not been timed between real agents.
 
-**Cost.** None.
+**Test.** `crates/agent/tests/link`: `a_loss_of_large_frames_alone_is_found_in_time`, and `known_issue_a_loss_that_spares_probes_is_late`. A loss of all frames is now held to 200 ms behind a deep queue, and by counters alone.
+
+**Cost.** For a few rounds after a loss, probes add up to a third to the traffic.

@@ -26,3 +26,5 @@ But with longer calls and all large frames lost, it found the link in 8 runs of 
 **Test.** `lab/sim/tests/hosts_alone.rs`: `a_busy_link_that_loses_its_large_frames_is_left`.
 
 **Cost.** A link whose queue keeps overflowing gives up to 4% of its time to those probes.
+
+[Later figures](../one-detector.md) are of real processes, with about 200 onsets for each kind of job.
