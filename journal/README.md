@@ -78,7 +78,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [results.md](results.md): over twenty seeds on real processes a fault costs a median of 0.99 to 1.11 times, against a twin that waits for cores.
 - [probe-budget.md](probe-budget.md): its redesign, after it did harm on lossy networks and small machines.
 - [cheap-probes.md](cheap-probes.md): what probes really cost on small machines, and how they were made cheap.
-- [payload-as-evidence.md](payload-as-evidence.md): why a busy job's own frames say too little on a small machine, and the hosts' detector's present figures.
+- [payload-as-evidence.md](payload-as-evidence.md): why a busy job's own frames say too little on a small machine, how they direct the probes, and how probes yield to delay.
 - [agent-counting.md](agent-counting.md): colours, counters or probes on a real Linux link, and why none decides alone.
 - [agent-protocol.md](agent-protocol.md): how agents find and believe each other, and how jobs follow them.
 
@@ -136,7 +136,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [declared-state.md](declared-state.md): `train` is told its state, and proves that nothing else changes.
 - [first-cause.md](first-cause.md): naming the rank that failed first, in every group of a mesh.
 - [models-after-a-recovery.md](models-after-a-recovery.md): which wrappers are reset after a failure, and which are refused.
-- [views.md](views.md): membership as numbered views, and its model check.
+- [views.md](views.md): membership as numbered views, its model check, and how the engine's differ from the model.
 - [workers.md](workers.md): the seams of the data path, and the workers' design.
 - [race.md](race.md): why speed is measured between namespaces, and what the rivals are given.
 - [launcher.md](launcher.md): warm restarts, leases and spare hosts, and what a lost host costs.
@@ -148,13 +148,17 @@ The older entries use names that the code has since exchanged for the field's ow
 - [short-sums.md](short-sums.md): 16-bit floats are summed in `f32` where that is proved to be enough.
 - [whole-steps.md](whole-steps.md): why an error asks for a step on every communicator.
 - [code-that-libraries-hold.md](code-that-libraries-hold.md): how `train` seals code that only a library holds.
-- [data-path.md](data-path.md): what holds a large all-reduce at Open MPI's speed.
+- [data-path.md](data-path.md): what holds a large all-reduce at one and a half times Open MPI's speed.
 - [several-ranks.md](several-ranks.md): plain partial sums, staging first, and workers for neighbours and sends.
 - [calls-through-pytorch.md](calls-through-pytorch.md): what moving PyTorch's small calls into Rust gained.
 - [store-tree.md](store-tree.md): how thousands of ranks share one store.
 - [trees.md](trees.md): reports, excuses and shrinks by tree.
 - [real-ranks-at-size.md](real-ranks-at-size.md): two runs of 4,096 real ranks in direct mode.
-- [payload-as-evidence.md](payload-as-evidence.md): how payload directs the hosts' probes, and how they yield to delay.
+- [one-detector.md](one-detector.md): how a machine's ranks elect one prober for each link, the idle rate, and onsets on real processes.
+- [gnmi.md](gnmi.md): what a closed switch's counters can prove, sampled once a second.
+- [one-culprit.md](one-culprit.md): following waits across jobs, and links by the operator's names.
+- [gpu-sums.md](gpu-sums.md): one kernel behind the seam for summing, and the emulator that tests it.
+- [warnings.md](warnings.md): naming a lost server on busy machines.
 - [plugin-over-verbs.md](plugin-over-verbs.md): NCCL's plugin on RDMA.
 - [speed-and-its-costs.md](speed-and-its-costs.md): the new data path against the first release, and what got worse.
 - [fabric-at-size.md](fabric-at-size.md): the figures of the emulated fabric at 64 to 4,096 ranks.

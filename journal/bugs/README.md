@@ -7,7 +7,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 ## Open
 
 - [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
-- [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Open. For a loss of large frames two attempts have failed, and one that spares every probe cannot be told in time from a backlog.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
 - [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md). Open. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
 - [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Open. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
@@ -19,12 +18,10 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9405: With `GRAYWIRE_STORE` and no torchrun, a second `init_process_group` is no new job](X9405-a-second-init-is-no-new-job.md).
 - [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md).
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
-- [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md). Open. It is what is left of [X9206](X9206-no-replacement-after-going-back-a-step.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
-- [Z2201: Among 4,096 real ranks, the loss of the first server names nobody](Z2201-the-loss-of-the-first-server-names-nobody.md).
-- [Z2202: A test of elastic restarts can hang inside torchrun](Z2202-a-test-of-elastic-restarts-hangs-in-torchrun.md).
-- [Z2302: A starved job of 72 ranks gives one failure two causes, with no cut](Z2302-two-causes-with-no-cut.md).
-- [Z2303: A thread that is too slow to prove its links fast never gets its workers](Z2303-a-slow-thread-never-gets-its-workers.md).
+- [Z2601: A loss of the whole network excuses a gray link, even after it has ended](Z2601-a-loss-that-has-ended-excuses-a-gray-link.md).
+- [Z3302: Ranks that lack cores run out of time, and the error blames the network](Z3302-crowded-ranks-blame-the-network.md).
+- [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
 
 ## Partly mended
 
@@ -47,6 +44,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
 - [X1406: Healthy ranks are fenced when two of the three deciders are lost in mid-commit](X1406-the-loss-of-two-deciders-fences.md). Partly mended. From five servers on, any two may be lost, and up to four; so may any two ranks of a lone server. The loss of half of the servers is impossible to mend. Two other cases are open.
+- [X2201: Agents are late for a loss that spares their probes](X2201-a-loss-that-spares-probes.md). Partly mended. A loss of large frames is found in time from about 3 Gbit/s of traffic on. One that spares every probe cannot be told in time from a backlog.
 - [X2411: A PyTorch send is OK though its message has not arrived](X2411-a-confirmed-send-is-ok-unconfirmed.md). Partly mended. The send is. A stall that was seen once in trying to break the fix is open, and has no test.
 - [X2701: Heavy reordering that begins on a slow link can pass for loss](X2701-sudden-reordering-passes-for-loss.md). Partly mended. Reordering no longer passes for loss, but the wait for that makes a heavy loss late at times, if its host seldom runs.
 - [X2801: Hosts alone leave a healthy link whose queue is very long or very short](X2801-queues-that-pass-for-faults.md). Partly mended. The job's own burst no longer does it. A tenant that shuts the job out altogether cannot be told from a fault, and [X4401](X4401-queues-of-under-three-packets.md) has the shallowest queues.
@@ -62,7 +60,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Partly mended. The last failure's cause is no longer given, but the error may name a rank that had stopped waiting.
 - [X6002: Of neighbouring servers that exit together, the inner ones are never known to have exited](X6002-exits-at-once-are-never-seen.md). Partly mended. It remains in communicators of over six servers.
 - [X6209: A backup from a history that an earlier restore had dropped makes healthy ranks `Superseded`](X6209-a-backup-of-a-lost-branch-evicts-healthy-ranks.md). Partly mended. It remains for a rank that cannot see the end of the dropped history's process, as on another machine, and for a job of which only some ranks had been restarted in that history.
-- [X6303: Votes in one subgroup's shrinks end another shrunk subgroup](X6303-votes-in-another-subgroup-end-a-shrunk-one.md). Partly mended. It remains among the subgroups after the seventh in whose shrinks a process has voted. It came with [X5004](X5004-replacements-bring-back-a-shrunk-job.md)'s fix.
 - [X6703: A loss in both directions passes for a full queue, and the link stays](X6703-a-loss-both-ways-passes-for-a-full-queue.md). Partly mended. On busy cores a loss of 5% or more each way is still at times late, or missed.
 - [X7004: A running rank whose sockets are destroyed is taken to have exited](X7004-a-destroyed-socket-passes-for-an-exit.md). Partly mended. A rank that does not run within 200 ms is still taken so.
 - [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Partly mended. A port is now held for an hour at most, where connections are signed. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
@@ -356,6 +353,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X6219: With no free inode in `TMPDIR`, a killed default store is never started again](X6219-no-inodes-no-restart-of-the-store.md).
 - [X6220: With `GRAYWIRE_JOB` naming one job, `drain` acts on another](X6220-drain-acts-on-another-job.md).
 - [X6301, X6302: Replacements still bring back a shrunk job that their predecessors had left](X6301-a-minority-of-winners-is-replaced.md). Mended. Both were holes in [X5004](X5004-replacements-bring-back-a-shrunk-job.md)'s fix.
+- [X6303: Votes in one subgroup's shrinks end another shrunk subgroup](X6303-votes-in-another-subgroup-end-a-shrunk-one.md).
 - [X6304, X6305: A job whose ranks have moved onto one host runs twice, or is barred](X6304-the-first-processes-hosts-are-not-listed.md). Mended. Both were holes in [X5001](X5001-the-loss-of-one-host-bars-a-job.md)'s fix.
 - [X6306: An error names a healthy rank, for a stall that was over before the step began](X6306-an-old-stall-is-blamed.md).
 - [X6307: A resync of a few hundred ranks floods their cores](X6307-a-large-resync-floods.md).
@@ -482,6 +480,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9710: A stranger with no launch is refused, but leaves a named job unable to take replacements](X9710-a-refused-stranger-bars-replacements.md). Mended. It came with [X9702](X9702-a-start-with-no-launch-takes-the-store.md)'s fix.
 - [X9711: One start with a wrong launch, on an empty store, bars every replacement](X9711-a-wrong-launch-takes-an-empty-store.md).
 - [X9901: A replacement that entered after a step back waits for its own reply](X9901-a-replacement-waits-for-its-own-reply.md). Mended. The fix of [X9206](X9206-no-replacement-after-going-back-a-step.md) had made this state reachable.
+- [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md).
 - [X10301: After a death between calls, a change that only the replacement makes stays](X10301-a-replacements-change-after-a-death-between-calls.md).
 - [X10302: A copy keeps a replacement's value of what was first changed just before it](X10302-a-copy-of-what-has-just-changed.md).
 - [X10303: A copy keeps a replacement's value of a buffer that is not persistent](X10303-a-copys-buffer-passes-for-a-constant.md).
@@ -530,5 +529,14 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z1601: Workers crowd out TCP, and spin on slow links](Z1601-workers-crowd-out-tcp.md).
 - [Z1701: A process that needed no step meets another step's messages and sums](Z1701-a-spared-process-meets-another-steps-calls.md).
 - [Z1801: Every rank connects to the store, whose bytes grow with the square of the job](Z1801-every-rank-connects-to-the-store.md).
+- [Z2201: Among 4,096 real ranks, the loss of the first server names nobody](Z2201-the-loss-of-the-first-server-names-nobody.md).
+- [Z2202: A test of elastic restarts can hang inside torchrun](Z2202-a-test-of-elastic-restarts-hangs-in-torchrun.md).
 - [Z2301: A call that fails only for want of a step names a healthy rank](Z2301-a-call-that-needs-a-step-names-a-healthy-rank.md).
+- [Z2302: A starved job of 72 ranks gives one failure two causes, with no cut](Z2302-two-causes-with-no-cut.md). Mended, as far as [X1405](X1405-two-causes-for-one-failure.md) can be. Deciders that are stopped for most of the margin cannot be told from ones that are cut off.
+- [Z2303: A thread that is too slow to prove its links fast never gets its workers](Z2303-a-slow-thread-never-gets-its-workers.md).
 - [Z2304: Two planted lies crash the outside check before its summary](Z2304-two-lies-crash-the-check.md).
+- [Z2801: frames of a replaced process are counted as forged](Z2801-frames-of-a-replaced-process-counted-as-forged.md).
+- [Z2901: Three probes that are lost with one datagram pass for a full queue](Z2901-three-probes-lost-with-one-datagram.md).
+- [Z2902: Probes starve a job on hosts that take 300 us over a packet](Z2902-probes-starve-slow-hosts.md).
+- [Z2903: Each job probes by itself, and forgets its verdicts and drains](Z2903-each-job-probes-by-itself.md).
+- [Z3301: `close` returns before an overwritten input has been restored](Z3301-close-returns-before-an-input-is-restored.md).
