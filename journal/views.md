@@ -80,7 +80,7 @@ The first takes five deciders and a late proposal, which is beyond every exhaust
 The plan had six steps, each with old and new code side by side. It was done in one, because of a rule that the model lacks: **join first, then the view, then the answer.** The next members join their communicator as they always did. If the present view has that join's processes, the callers are told at once. Otherwise the answers are held while one member asks the deciders.
 So epochs, the count of calls, fences and the commit protocol stay as they were, and a regrowth that not all ask for changes nothing. To choose the view first was rejected on paper: a regrowth that timed out would have left the job with deciders that never came.
 
-Out went claims and their ancestors, electorates of all ranks, sealed and rival claims, stays' votes, vouching, votes for each subgroup, the warning before a subgroup's first shrink, and the log's `Admitted`. **The engine is no shorter for it:** about 1,990 lines went and 1,960 came, of which 110 moved in from the model.
+Out went claims and their ancestors, electorates of all ranks, sealed and rival claims, stays' votes, vouching, votes for each subgroup, the warning before a subgroup's first shrink, and the log's `Admitted`. **The engine is no shorter for it:** about 2,000 lines went and as many came.
 
 | The model's need | What was done |
 |---|---|
@@ -119,22 +119,42 @@ Newcomers still read the log, so the store's history and `predecessors.rs` stay 
 | It is not even taken until then (`early_closes.rs`) | 530 | 579 | 775 |
 | An epoch that has had no join waits for the rest of a restarted server | 518 | 583 | 703 |
 
+Other changes to the engine then moved the timing, and `scale.rs` failed again, for recoveries and shrinks in turn. Each time the busiest rank's messages were counted by kind, and one waste was removed, among more than 64 members only:
+
+| Change, with others' changes in between | Recovery | Shrink |
+|---|---|---|
+| Before | Passed | 215, 310, 297 |
+| A decider that ends an epoch asks the others once, not twice | 533, 545, 720 | 214, 254, 266 |
+| Nobody nominates a close for a join that is known to have failed | Passed | 214, 294, 267 |
+| Any member with no open call leaves such closes to the log | 533, 545, 669 | 161, 201, 156 |
+| The join is packed, as below | 518, 489, 671 | Passed |
+| An early close is dropped once its epoch has ended in any way | 515, 489, 665 | Not run |
+| A decider with no open call does not ask the relays back at once | 481, 483, 617 | 147, 185, 149 |
+
+That is 1.28 and 1.26 against a limit of 1.3, so **those tests may flip with any change of timing.** The counts are bounded, but one epoch more is a large part of them.
+
+- **The join was packed to keep a seed as it was.** A join's messages grew by five bytes, and seed 751 of the campaign, which changes no member, then met a [limit of the hosts' detector](bugs/Z2601-a-loss-that-has-ended-excuses-a-gray-link.md). A fix of the detector passed once and then failed. A join of the first view now takes the bytes that it took before, and the seed passes. That mends nothing, and the bug is open.
+
 ### At size
 
-One simulated run each of `scenarios/direct/lost-server.toml`. Real ranks have not been run at these sizes with views.
+One simulated run each of `scenarios/direct/lost-server.toml`. The figures in brackets are from before the second table's changes, which did not help at these sizes.
 
 | Ranks | 512 | 1,024 | 2,048 | 4,096 |
 |---|--:|--:|--:|--:|
-| The busiest rank's frames in a recovery, with two steps | 667 | 1,052 | 996 | 1,324 |
-| From the restart to a good step | 0.3 s | 0.4 s | 0.4 s | 0.5 s |
-| Its frames in a shrink | 302 | 707 | 449 | 324 |
-| The shrink's time | 20 ms | 65 ms | 36 ms | 32 ms |
+| The busiest rank's frames in a recovery, with two steps | 788 (667) | 1,262 (1,052) | 1,056 (996) | 1,257 (1,324) |
+| From the restart to a good step | 0.3 s | 0.4 s | 0.5 s | 0.5 s |
+| Its frames in a shrink | 184 (302) | 503 (707) | 506 (449) | 433 (324) |
+| The shrink's time | 22 ms (20) | 48 ms (65) | 59 ms (36) | 104 ms (32) |
 
-A recovery grows 1.26 times for each doubling on average, but 1.58 and 1.33 in two of the three, against an aim of 1.3. At 1,024 ranks the peaks were floods of a close that the simulated store was slow to show. An earlier build, without views, had 1,310 and 1,190 frames in a recovery of 1,024 and 4,096 ranks, and 870 in a shrink of 4,096.
+**The aim of 1.3 times for each doubling is missed from 512 to 1,024 ranks,** where a recovery grows 1.6 times and a shrink 2.7. It is met from there on. An earlier build, without views, had 1,310 and 1,190 frames in a recovery of 1,024 and 4,096 ranks, and 870 in a shrink of 4,096. So views halve a shrink's cost, and leave a recovery's about as it was.
+[Real ranks](real-ranks-at-size.md) are measured apart.
 
 ### Checks
 
-CHECKS
+- **On the first build with views,** before the second table's changes and the packing: 25 trials of `audit/check/run` broke nothing new, `two-*`, the tempests, `shrinks-*`, `heirs-*` and `groups-shrink` among them. `trees-failures` could not start on three busy cores. Ten files of the Python tests passed, and the library's tests with real processes.
+  `rivals.rs` found nothing in 1,500 seeds of each kind and 200 of its new kind, nor did 2,000 seeds of the campaign's rejoining callers.
+- **On the last:** 7,080 seeds of the campaign, in seven families, broke no promise of safety.
+
 Four rules were taken out in turn, and the engine's tests failed each time: the asker leaves, a newcomer waits for a member, an open request holds up its asker, and a join carries its members' views.
 
 ### What is left
