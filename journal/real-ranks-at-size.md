@@ -60,7 +60,7 @@ The heavy user time of the first run was seen in the job that shrank. The simula
 **This does not show that the false failures are mended.** The code and the machines both changed between the runs, and the old build was not run on the new machines. Settled jobs kept both sets 23 to 24% busy, which suggests that they were alike.
 Deadlines were still shortened: the losses failed their steps after 2.6 to 3.9 s of the 5.
 
-## Not run
+## Not run by then
 
 Ten starts and twenty losses; a shrink on the mended code; a mesh; any job with the hosts' detector, and so gray and dead links; PyTorch; 512 separate machines. Neither build had workers for ranks that share a server, whose ports enlarge the roster.
 The rig gives every namespace all 8 of its machine's cores, so a rank there still has one thread.
@@ -73,3 +73,35 @@ What do a shrink, a mesh, a sample of servers with the detector, and 1,024 ranks
 That run left two more. Is a gray link left in time among 4,096 ranks, if the servers outside the sample open no tests? And where do a replacement's start and a shrink spend their time at this size?
 
 The second set of 16 machines had two that were too slow for 34 ranks a core, so that run answered neither. The times need 32 machines of 8 cores.
+
+## The third and fourth runs, on 16 machines
+
+**The third,** at about `dd3c94ec`, had the detector off for three jobs. They started in 1.5 to 2.4 s, and all six lost servers were rightly named, the first among them, which drew 1,580 packets a second.
+A restart took 1.4 to 3.5 s to a good step, and a shrink 1.7 s. A job with a sample of detectors never made a step, and filled the tunnels until the rig itself timed out ([Z2701](bugs/Z2701-the-detector-keeps-a-shared-bottleneck-full.md)).
+Its ranks were left running, so the times of the PyTorch job that followed mean nothing.
+
+**The fourth** had little new code, and **all three jobs failed their first step with no fault.** Its busiest host was 83 to 94% busy in a start, where the third's was 55 to 73%. Of the 14 false failures, 13 named a rank on one of two hosts.
+Each came after 2.2 to 4.3 s of the 5 ([Z1001](bugs/Z1001-a-halved-deadline-blames-a-healthy-rank.md)). The job that shrinks dropped one healthy server after another. We put this down to the machines, since the last job mended as it ran, but the old build was not tried there.
+Of two lost servers both were named, and one job did not settle afterwards. Eight gray links took 244 to 864 ms to leave, and four dead ones 231 to 473. A profile was flat.
+
+## The fifth run, on 32 machines, and the sixth, on 500
+
+[clusters.md](../docs/clusters.md#direct-mode-at-size) has their figures. The fifth was of about `b7ecaf7b`, and the sixth of `1f0f4489`. Both had [views](views.md) merged in, before the last five changes to a large job's recovery, and `sample.patch`, which does nothing unless a sample is asked for.
+No more than 500 machines could be had. Their network sets a path up on its first use, so `network.keep_paths_open` used the verdicts' paths every 10 s.
+
+| Also run | Result |
+|---|---|
+| A mesh of 512 rows and 8 columns | Made in 0.25 s. A killed rank failed the step within 50 ms, a server's pause of 2 s failed nothing, and a paused rank was named |
+| 1,024 ranks under PyTorch 2.13, three times | The last rank had imported PyTorch after 9 to 11 s, and all had joined 0.9 s later. One lost server was named by all, and the mesh had a good step 2.7 s after its restart |
+| Two jobs on 500 machines with the detector off | Starts of 0.8 and 1.4 s, and steps of 0.15 to 0.2 s. Three losses were named, and their restarts took 1.3, 1.5 and 1.6 s. The first server drew 3,110 packets a second |
+
+On one core the detector and its tunnel take the median machine from 12% busy to 53%, and the busiest to over 90%. Steps then take 0.3 to 0.8 s. That is probably why restarts and the last rank's reroute are late there. There was no false verdict.
+
+None of the 2,589,247 results that these four runs counted was wrong or split.
+
+## What is left
+
+- Both jobs with six detectors among 512 namespaces took 2.67 s to start, where others took 1. The wait for a liveness connection lasts 2 s, but this was not traced.
+- Why the first server draws twice as many packets on separate machines was not traced either. Their kernels or routes may differ from the namespaces'.
+- No machine was really powered off: a lost server's ranks were killed, and its packets dropped.
+- Large buffers, workers, etcd, and eight NICs a server have not run at this size. Growth with size was measured only in the simulator.

@@ -17,9 +17,9 @@ The few ranks that can see the stall report only if the store tells them of the 
 | Flood the round's opening down the relays | Not built. It needs three passes of the tree within the 125 ms, just when passes are slow, and sends more to the silent server |
 | Name whom the decider's own questions have led to | Not built. That name moves one hop in an eighth of the deadline, unless it is the first news |
 | *Warnings,* with each relay passing on three of like weight | The busiest of 1,024 simulated ranks had 1,445 frames in a failure, where it had 850 |
-| **Warnings, with only the heaviest passed on** | Chosen: 1,107 frames |
+| **Warnings, with only the heaviest passed on** | Chosen: 1,107 frames, when renewed at each growth by half. That was 1,604 among 4,096, so they are now renewed at each doubling, for 980 and 1,450 |
 
-A member warns the deciders once a stall is long enough to be blamed, and again whenever it has grown by half. Nothing then has to happen quickly at the alarm.
+A member warns the deciders once a stall is long enough to be blamed, and again whenever it has doubled. Nothing then has to happen quickly at the alarm.
 The deciders now know more than the log does, so other members leave the close to them until two fifths of their *own* margins have passed. They used to wait 25 or 100 ms from anybody's alarm.
 
 | Runs that lost a server | Before | After |
@@ -28,6 +28,7 @@ The deciders now know more than the log does, so other members leave the close t
 | The same with the store | 39 | 40 |
 | Waits of up to 80 ms, with the store: two causes, of 80 | 5 | 0 |
 
+With a late rank in place of the lost server, 16 of 20 runs named it before, 20 with warnings at each growth by half, and 17 now. A warning that is not renewed lapses, since a pause that was long over could otherwise be named.
 The last row's second figure is from a first version that passed on two warnings and every heavier one. The two changes were not measured apart.
 With waits of 80 ms, one run in six still named a healthy rank or nobody. The alarm then comes after 1 s, and healthy ranks have been stopped for as long as the lost server has been silent.
 

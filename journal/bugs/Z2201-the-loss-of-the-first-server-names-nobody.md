@@ -11,4 +11,6 @@ The silent server was sent up to 4,700 packets a second, where any other drew un
 
 **Test.** `the_server_with_the_root_and_the_store_is_named_at_one_ranks_early_alarm`, in `crates/engine/tests/job/starved.rs`, and `a_gateway_leaves_it_to_its_head_to_find_the_store_again`, in `crates/store/tests/tree.rs`.
 
-**Cost.** About 250 more frames at the busiest relay in a failure. A head that alone is cut off from the store is passed by later.
+At full size the first server was then named 8 times of 8. It drew up to 1,580 packets a second in namespaces, and 3,110 on separate machines.
+
+**Cost.** About 200 more frames at the busiest relay in a failure. A head that alone is cut off from the store is passed by later.
