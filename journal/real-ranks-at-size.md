@@ -80,7 +80,7 @@ The second set of 16 machines had two that were too slow for 34 ranks a core, so
 A restart took 1.4 to 3.5 s to a good step, and a shrink 1.7 s. A job with a sample of detectors never made a step, and filled the tunnels until the rig itself timed out ([Z2701](bugs/Z2701-the-detector-keeps-a-shared-bottleneck-full.md)).
 Its ranks were left running, so the times of the PyTorch job that followed mean nothing.
 
-**The fourth** had little new code, and **all three jobs failed their first step with no fault.** Its busiest host was 83 to 94% busy in a start, where the third's was 55 to 73%. Of the 14 false failures, 13 named a rank on one of two hosts.
+**The fourth** had little new code, and **all three jobs failed their first step with no fault.** Its busiest host was 83 to 94% busy in a start, where the third's was 55 to 73%. Of the 15 false failures, 14 named a rank on one of two hosts.
 Each came after 2.2 to 4.3 s of the 5 ([Z1001](bugs/Z1001-a-halved-deadline-blames-a-healthy-rank.md)). The job that shrinks dropped one healthy server after another. We put this down to the machines, since the last job mended as it ran, but the old build was not tried there.
 Of two lost servers both were named, and one job did not settle afterwards. Eight gray links took 244 to 864 ms to leave, and four dead ones 231 to 473. A profile was flat.
 
@@ -91,7 +91,7 @@ No more than 500 machines could be had. Their network sets a path up on its firs
 
 | Also run | Result |
 |---|---|
-| A mesh of 512 rows and 8 columns | Made in 0.25 s. A killed rank failed the step within 50 ms, a server's pause of 2 s failed nothing, and a paused rank was named |
+| A mesh of 512 rows and 8 columns | Made in 0.25 s. A killed rank failed the next step at once, a server's pause of 2 s failed nothing, and a paused rank was named |
 | 1,024 ranks under PyTorch 2.13, three times | The last rank had imported PyTorch after 9 to 11 s, and all had joined 0.9 s later. One lost server was named by all, and the mesh had a good step 2.7 s after its restart |
 | Two jobs on 500 machines with the detector off | Starts of 0.8 and 1.4 s, and steps of 0.15 to 0.2 s. Three losses were named, and their restarts took 1.3, 1.5 and 1.6 s. The first server drew 3,110 packets a second |
 
