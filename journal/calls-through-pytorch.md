@@ -34,11 +34,49 @@ The aims were twice the library's time, 2.5 times Open MPI's, and Gloo's. **All 
 Nine deciders send 32 acceptances a call, so we had their witnesses answer only the root, which saves 24 datagrams of 82. Ten hosts took 0.58, 0.53 and 0.55 ms, against 0.51, 0.57 and 0.50.
 We had guessed that datagrams were the cost. With cores to spare it is probably the root's, which that leaves as they were. The change was not kept.
 
+## A second look: the hops are not the cost
+
+We had counted six hops to Open MPI's two, and guessed that the vote must travel with the input. A trace of every system call showed otherwise.
+The sum's owner is not the root, so the commit overlaps the next input, and a call is five hops of about 40 µs. Of its 205 µs, about 85 are in the kernel.
+
+So we measured the most that any protocol could gain, by a throw-away that returns with no vote at all. These are medians of five runs of the library, on a busy machine.
+
+| Design | ms (range) | Over Open MPI's 0.084 |
+|---|--:|--:|
+| As it was | 0.29 (0.25 to 0.41) | 3.5 |
+| A witness also tells the rank that decides nothing | 0.30 (0.29 to 0.67) | 3.6 |
+| Only the witness tells it | 0.29 (0.26 to 0.33) | 3.4 |
+| No probes | 0.22 (0.18 to 0.25) | 2.7 |
+| No votes, which is unsafe | 0.20 (0.13 to 0.34) | 2.4 |
+
+**With no agreement at all, the aim of 2.5 is barely met.** A vote that travels with the input still needs a third hop. It would also let a call commit while some rank lacks its result,
+so that a lost root fenced ranks which today learn their outcome. It was not built.
+
+The same trace showed that a rank with two NICs gave each message to the one with less in flight. A call's messages so changed rail, and each needed an acknowledgement of its own.
+
+| Change, through PyTorch | Alone | Kept |
+|---|---|---|
+| Small messages keep to one rail | 1.11 to 0.98 ms, and on another machine 1.87 to 1.55 | Yes |
+| A caller keeps the engine if its calls are 1 ms apart, and not 250 µs | 1.55 to 0.91 ms, on a machine whose wake-ups were slow | Yes |
+| The watch on the caller's frame replaces the guard, and the work is made before the call | About a tenth of a lone rank's 135 µs | Yes |
+| The root owns the sum | 1.11 to 0.97 ms, but 1.55 to 1.44 once messages kept to a rail. Its lower quartile hardly moved | No |
+| The caller never offers its core | 1.11 to 1.18 ms. We had blamed that for calls of 5 ms beside compilers, wrongly | No |
+| A finished call returns no work, or one made in C++ | 12 µs less, but the flight recorder never shows the call as completed | No |
+
+The figures in ms are medians with the setting switched from batch to batch within one job, on busy machines. [`variants.patch`](../benchmarks/race/variants.patch) has the switches.
+
+## Why torchft was three times as slow
+
+It was the probes. Each host had four engines, each of which probed both links, and their threads took half of the four cores. These are single runs of `benchmarks/hsdp`, in seconds a step.
+
+| | Graywire | With detection off | With one prober for each link of a machine | Gloo |
+|---|--:|--:|--:|--:|
+| Under torchft | 2.9, 3.0 | 1.06 | 1.87, 1.66 | 1.18 to 1.25 |
+| HSDP alone | 1.51 | 1.09 | 1.30 | 1.13, 1.14 |
+
+We had expected to need asynchronous calls in Rust. But the backend's own Python is about 5% of that step, and with no probes the step already beats Gloo's. [other-calls.md](other-calls.md) has the final figures.
+
 ## What is left
 
-- A small call is six hops in a row (input, result, vote, proposal, acceptance, commit), where Open MPI's is two. At equal cost a hop that is already 3 times. The library's profile is flat: half is the kernel, and no function of its own has 1%.
-  A witness could tell the other ranks of the commit, which saves one hop. To save more, the vote must travel with the input.
-- Asynchronous calls still go through Python, and gained little. Tensor parallelism makes its calls that way.
-- Of a blocking call's remaining time, a third is in PyTorch's own frame, which includes its flight recorder and the shelter from signals that this needs.
-- Under torchft, once it [started](bugs/Z1401-torchft-does-not-start.md), a step on 3 cores took 7.9 to 8.8 s, against Gloo's 2.5. That is one run of each, and only Graywire's had the test suite beside it.
-  The cause has not been found. Each process has two engines there, and each probes the links, which is the first thing to measure.
+- The library's profile is flat. A turn that handles one vote takes about 15 µs outside the kernel, and no function of its own has 1%.
+- For a lone rank an asynchronous call takes 420 µs of processor time, against Gloo's 67. The flight recorder's future, which needs a thread, is 120 of those.

@@ -77,8 +77,4 @@ A rank's processor time for each GB fell from 2.25 s to 1.30 in the first row, a
 
 Calls that only move data send 1.01 to 1.02 times their payload. On rails of 2,000 and 500 Mbit/s, `c8ec037e` sent 1.10 to 1.16 times, in one run on a busy machine. That has not been traced.
 
-## What is left
-
-- 34 ms is still nearly twice the estimate of 18, and three threads gain only 1.2. So the limit may be waiting, or the memory. There is no profile of the finished code. Try longer turns first.
-- Without AVX-512, packing is still four times as slow as plain sums, which matters where links are the limit.
-- All-to-all copies every byte to a piece, to a slab and to the caller, a rank's own share included.
+[other-calls.md](other-calls.md) has later figures, and what is left.
