@@ -159,6 +159,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [one-culprit.md](one-culprit.md): following waits across jobs, and links by the operator's names.
 - [gpu-sums.md](gpu-sums.md): one kernel behind the seam for summing, and the emulator that tests it.
 - [warnings.md](warnings.md): naming a lost server on busy machines.
+- [other-calls.md](other-calls.md): what holds back small calls, all-to-all, sends and training steps.
 - [plugin-over-verbs.md](plugin-over-verbs.md): NCCL's plugin on RDMA.
 - [speed-and-its-costs.md](speed-and-its-costs.md): the new data path against the first release, and what got worse.
 - [fabric-at-size.md](fabric-at-size.md): the figures of the emulated fabric at 64 to 4,096 ranks.

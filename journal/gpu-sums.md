@@ -1,6 +1,6 @@
 # Sums on the GPU
 
-**None of this has run on a GPU, since none could be had.** Every choice below rests on counts of bytes, on the machine code, on the emulator or on
+**This was designed with no GPU, and has [met one once](#the-first-run-on-a-gpu).** Every choice below rests on counts of bytes, on the machine code, on the emulator or on
 reasoning. No time was measured. `GRAYWIRE_GPU_MIB` stays off until `scripts/test-gpu` has passed on one.
 
 ## The problem
@@ -97,3 +97,18 @@ Run `scripts/test-gpu`, and then its `--time`. These are the targets, of which n
 
 Expect misses. The engine's windows were tuned for a processor's cache, and let only about 20 pieces into a launch, for 132 multiprocessors. Ranks that share one GPU also take turns on it.
 A small call makes several launches, and is probably quicker by the host, but there is no figure to set a threshold by.
+
+## The first run on a GPU
+
+`scripts/test-gpu` had 280 s of one H200, with PyTorch 2.11, NCCL 2.28.9 and Python 3.12. The build was of about `f452a7b4`, which is before views and results in place. The time ran out in the seventh step of eight, and nothing was timed.
+
+| Step | Result |
+|---|---|
+| The kernel, against the processor's bits | 17 of 17 |
+| CUDA tensors through the host | 16 of 20. A stuck stream kept its deadline. Three cases are [Z3202](bugs/Z3202-later-gpu-work-holds-up-a-call.md), and `train` met [Z3201](bugs/Z3201-the-seal-fails-on-a-type-variable.md) |
+| The plugin under NCCL | DDP and FSDP2 kept their bits while a NIC lost 5% or everything. DDP's step took 98 ms, 112 and 102; FSDP2's 143, 155 and 151. A call of 4 KiB took 14 ms |
+| The backend, likewise | The same bits. DDP 72, 75 and 92 ms; FSDP2 147, 175 and 154. A call of 4 KiB took 1.7 ms |
+| Ranks that sum on the GPU | 8 of 9, the killed and paused ranks among them. The count of bytes failed: two ranks moved 0.34 and 0.46 of the tensor one way. On the emulator such excess came of neighbours that had already exited, for which `0482c8df` added a barrier. This build lacked it |
+| Tensors in the arena | 4 of 4 |
+| CUDA tensors, summed on the GPU | 16 passed, and then the first case of Z3202 failed |
+| The same through faults | Not reached |

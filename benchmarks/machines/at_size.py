@@ -248,11 +248,14 @@ def main() -> None:
     parser.add_argument("--keep", type=Path, help="where one rank's log of each server goes")
     parser.add_argument("--patience", type=float, default=60, help="for a start or a recovery")
     parser.add_argument("--python", default="python3", help="one that has PyTorch and Graywire")
+    parser.add_argument("--keep-open", type=float, metavar="S", help="use idle paths this often")
     parser.add_argument("jobs", nargs="+")
     parser.set_defaults(agents=False)
     args = parse_arguments(parser)
     os.nice(-15)
     machine = Machine(args)
+    if args.keep_open:
+        network.keep_paths_open(args.hosts, args.index, args.keep_open)
     try:
         machine.network.segment_early(True)
         echoes = Echoes(args.hosts, args.index, args.port)

@@ -1,6 +1,6 @@
 # C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups
 
-**State:** mended. The new way of waiting has run on a GPU, but a stuck stream has met only a stand-in.
+**State:** mended.
 
 **How it showed.** They were found by reading.
 
@@ -11,6 +11,6 @@ share.
 the deadline passes, the call is counted and refused. The engine is given only the time that is left. A collective that only writes to the
 GPU waits for it too, before it starts, so that a stuck stream fails the call on every rank.
 
-**Test.** `python/tests/test_gpu_waits.py`, with a stand-in for the GPU's streams and events, all of it. `test_cuda.py` has two tests of a stream that is really stuck, which have never been run, for want of a GPU.
+**Test.** `python/tests/test_gpu_waits.py`, with a stand-in for the GPU's streams and events, all of it. `test_cuda.py` has two tests of a stream that is really stuck, and `test_cuda_stalls.py` two more. They passed on an H200.
 
 **Cost.** A call may start up to 1 ms later. The time for which the host runs ahead of the GPU now counts against the deadline.

@@ -20,6 +20,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
 - [Z2601: A loss of the whole network excuses a gray link, even after it has ended](Z2601-a-loss-that-has-ended-excuses-a-gray-link.md).
+- [Z3202: Work that is queued on the GPU after a call can hold that call up](Z3202-later-gpu-work-holds-up-a-call.md).
 - [Z3302: Ranks that lack cores run out of time, and the error blames the network](Z3302-crowded-ranks-blame-the-network.md).
 - [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
 
@@ -67,6 +68,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
 - [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
 - [Z1002: On busy cores, `train` spends all its retries on one fault](Z1002-train-spends-its-retries-on-busy-cores.md). Partly mended. Its likely cause is gone, but the trial has not been repeated.
+- [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Verdicts no longer pile up. The detector has changed since, and the run has not been repeated.
 
 ## Impossible
 
@@ -92,7 +94,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Mended, but for two links that are dead both ways, which is impossible.
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
 - [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md).
-- [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md). Mended. The new way of waiting has run on a GPU, but a stuck stream has met only a stand-in.
+- [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md).
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
 - [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).
@@ -539,4 +541,5 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z2901: Three probes that are lost with one datagram pass for a full queue](Z2901-three-probes-lost-with-one-datagram.md).
 - [Z2902: Probes starve a job on hosts that take 300 us over a packet](Z2902-probes-starve-slow-hosts.md).
 - [Z2903: Each job probes by itself, and forgets its verdicts and drains](Z2903-each-job-probes-by-itself.md).
+- [Z3201: `train` raises `TypeError` if its seal reaches a type variable](Z3201-the-seal-fails-on-a-type-variable.md).
 - [Z3301: `close` returns before an overwritten input has been restored](Z3301-close-returns-before-an-input-is-restored.md).

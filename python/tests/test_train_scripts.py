@@ -13,6 +13,7 @@ import os
 import random
 import threading
 import time
+import typing
 from collections import Counter, defaultdict
 from pathlib import Path
 from types import SimpleNamespace
@@ -637,6 +638,19 @@ def an_optimizers_setting_is_a_list_from_a_configuration(run, model):
 def start_reads_a_checkpoint(run, model):
     run.start = lambda: (nn.init.ones_(model[0].bias), 3)[1]
     return lambda n: None
+
+
+@kept
+def z3201_the_step_reaches_type_variables(run, model):
+    variables = typing.TypeVar("T"), typing.ParamSpec("P").args
+    return lambda n: 1 / len(variables)
+
+
+@refused("`variable.", "count` has changed")
+def z3201_a_type_variable_holds_a_count(run, model):
+    variable = typing.TypeVar("variable")
+    variable.count = 0
+    return at(5, lambda: setattr(variable, "count", 1))
 
 
 @pytest.fixture(scope="module")

@@ -98,8 +98,9 @@ pub struct Settings {
     /// tensors of the all-reduces that it has open at once. With 0, the processor sums them.
     ///
     /// It gains PCIe's time and the processor's: among 2 servers of 8 ranks, 0.21 of a
-    /// tensor crosses each way, in place of all. It is off because it has run only on an emulator.
-    /// Turn it on once `scripts/test-gpu` has passed on your GPUs. See `journal/gpu-sums.md`.
+    /// tensor crosses each way, in place of all. It is off because only some of its tests have met
+    /// a GPU, and it has never been timed. Turn it on once `scripts/test-gpu` shows it right and
+    /// faster on your GPUs. See `journal/gpu-sums.md`.
     pub gpu_mib: u32,
     /// How long a call may take.
     pub deadline: Duration,

@@ -14,6 +14,7 @@ import re
 import sys
 import threading
 import types
+import typing
 import weakref
 from typing import Any
 
@@ -54,6 +55,8 @@ _LISTED = {object, types.CellType, types.MethodType, types.SimpleNamespace, func
 _LISTED |= {property, classmethod, staticmethod, types.BuiltinFunctionType, types.UnionType}
 _LISTED |= {types.MappingProxyType, types.MethodWrapperType, types.GenericAlias}
 _LISTED |= {functools._lru_cache_wrapper}
+_LISTED |= {getattr(typing, it, object) for it in ("TypeVar", "TypeVarTuple", "ParamSpec")}
+_LISTED |= {typing.ParamSpecArgs, typing.ParamSpecKwargs}
 #: The bookkeeping of Python, optimizers, DDP, FSDP2 and Dynamo.
 _NOISE = {"_abc_impl", "__slotnames__", "__annotations__", "_opt_called", "_has_rebuilt_buckets"}
 _NOISE |= {"_lazy_init_ran", "_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}
@@ -158,7 +161,7 @@ class Inspector:
             # It makes its tensors at its first use, from the numbers that were loaded.
             return dict(it.state_dict())
         saved = _LOGGING if issubclass(kind, logging.Logger) else self.saved.get(id(it), ())
-        attributes = dict(vars(it)) if kind.__dictoffset__ else {}
+        attributes = dict(vars(it)) if _shows_attributes(kind) else {}
         for name, slot in _slots(kind):
             with contextlib.suppress(AttributeError):
                 attributes[name] = slot.__get__(it)
@@ -310,6 +313,12 @@ def _names_in(code: types.CodeType) -> tuple[frozenset[str] | None, tuple[str, .
     if {"import_module", "__import__"} & words_in(code):
         imports.add(_ANY)
     return None if is_any else frozenset(names), tuple(sorted(imports))
+
+
+@functools.lru_cache(1024)
+def _shows_attributes(kind: type) -> bool:
+    """A native type may have attributes that only the garbage collector can list."""
+    return bool(kind.__dictoffset__) and any("__dict__" in vars(it) for it in kind.__mro__)
 
 
 @functools.lru_cache(1024)
