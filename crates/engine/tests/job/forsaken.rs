@@ -99,6 +99,41 @@ fn nor_if_one_voter_has_ended_unseen() {
     assert_stays_ended(&mut job, first, &ranks, &[0, 1, 2]);
 }
 
+/// A rank outside that runs may be in a view that the lost deciders have chosen.
+#[test]
+fn a_caller_that_was_warned_goes_back_to_it_only_if_no_rank_outside_runs() {
+    for is_outsider_replaced in [false, true] {
+        let (mut job, ranks) = (Job::new(4, 1), [0, 1, 2]);
+        job.config.predecessors_stopped = true;
+        job.kill_in_sight_of_all(3);
+        let first = shrink(&mut job, WORLD, &ranks).unwrap();
+        if is_outsider_replaced {
+            job.start(3);
+        }
+        job.run_for(MOMENT);
+        cut_apart(&mut job, &[0, 1], &[2]);
+        job.store_is_down = true;
+        shrink(&mut job, first, &[0, 1]).unwrap();
+        (0..2).for_each(|rank| job.power_off(rank));
+        job.store_is_down = false;
+        job.cut.clear();
+        (0..2).for_each(|rank| job.start(rank));
+        job.run_for(MOMENT);
+        assert_eq!(recover(&mut job, first, &ranks, &[0, 1]), [Err(Error::Outlived)]);
+        if is_outsider_replaced {
+            assert_stays_ended(&mut job, first, &ranks, &[0, 1]);
+            continue;
+        }
+        let (now, name) = (job.now, shrunk_name(WORLD, 1));
+        (0..2).for_each(|rank| assert_eq!(job.engine(rank).open(now, &name, &ranks), Ok(first)));
+        let recovery = job.submit(2, first, Request::Join);
+        job.wait(recovery).result.unwrap();
+        job.run_for(MOMENT);
+        resync(&mut job, first, &ranks);
+        assert_sums(&mut job, first, &ranks);
+    }
+}
+
 /// Rank 1 wins unknown to the others, and comes back to them.
 #[test]
 fn a_claim_that_the_job_has_outgrown_keeps_no_replacement_out() {

@@ -301,8 +301,9 @@ impl Engine {
         Change { origin, group, epoch, digest, members, deciders, may_start_anew }
     }
 
-    /// A join of all ranks may give up views that are lost, since it has passed the bar and the
-    /// warning. Fewer may go on with no decider only if none has voted, and all other members are gone.
+    /// A join of all running ranks may give up views that are lost, since it has passed the bar and
+    /// the warning. Fewer may go on with no decider only if none has voted, and all other members
+    /// are gone.
     fn may_start_anew(&self, group: GroupId, start: Start) -> bool {
         let is_replaced = |rank| !self.is_member(GroupId::WORLD, rank);
         let (view, ranks) = (&self.views.view, BTreeSet::from_iter(self.ranks_of(group)));
@@ -310,7 +311,13 @@ impl Engine {
         let has_the_rest = view.deciders.iter().all(|&it| self.processes.is_gone(it))
             && !self.may_have_chosen(Support::Half, |_| true)
             && members.all(|(it, _)| ranks.contains(&it) || self.has_exited(it) || is_replaced(it));
-        let is_whole = group == GroupId::WORLD && self.effects.barred.is_empty();
+        // A lost view may have taken in any rank outside. Epochs cannot order the new starts of two
+        // communicators, so a decider must.
+        let is_all_that_runs = group == view.group(GroupId::WORLD)
+            && self.left_out().into_iter().all(|it| self.has_exited(it))
+            && view.deciders.iter().any(|&it| !self.processes.is_gone(it));
+        let is_whole =
+            (group == GroupId::WORLD || is_all_that_runs) && self.effects.barred.is_empty();
         view.id >= { start.standing.view }
             && (has_the_rest || is_whole && self.may_have_chosen(Support::Half, is_replaced))
     }
