@@ -34,7 +34,7 @@ HSDP on two hosts of two ranks, with 195 MB of state a rank, on three cores of a
 
 ## What was missed
 
-A step took 1.035 times its own code's time, for a target of 1.03, and 3 of 6 faults cost over 10 s in all: [the figures](../docs/run.md#measured). The two pull against each other.
+A step took 1.035 times its own code's time, for a target of 1.03, and 3 of 6 faults cost over 10 s in all: [the figures](speed-and-its-costs.md#recovery-under-the-launcher). The two pull against each other.
 A snapshot costs about 0.25 s of a processor, and at 2.5% that spaces snapshots by 10 s, of which a recovery repeats half on average and one step more. With ranks that keep their
 cores busy, a thread beside the step would only move that time. So the copy and the digests block, and only sends run beside the step. On GPUs, whose hosts have idle cores, a thread would help, as would digests on the device.
 

@@ -2,7 +2,7 @@
 
 [Workers](workers.md), [trains](trains.md), [plain partial sums](several-ranks.md) and [the detector's changes](payload-as-evidence.md) were each measured alone. Here they are together:
 "before" is `c8ec037e`, and "after" is `45611e12`, or for the races `82b8cb78`, which has the same product code. The two ran in turn, three times each, on a virtual AMD EPYC of 32 cores with no AVX-512.
-Each cell gives every run, in order. Results were checked, and none was wrong.
+Each cell gives every run, in order. Results were checked, and none was wrong. The README's figures are from [a second comparison](#the-second-comparison), of later builds.
 
 ## The races
 
@@ -100,3 +100,92 @@ With [Z902](bugs/Z902-a-shared-search-keeps-a-worse-answer.md), 51 had missed. A
 - The step of 2 GiB with no fault, or with a rival. Any physical NIC.
 
 The figures of [comparison.md](../docs/comparison.md) were not measured again. They are of `5b9bb17`.
+
+## The second comparison
+
+Here "before" is `cdda146d`, and "after" is `f180a3c6`, with the later work on [the data path](data-path.md) and [the other calls](other-calls.md). The two ran in turn, three rounds each with no round to warm up,
+on the same kind of machine, with PyTorch 2.16.0. Both were raced by the later `benchmarks/race`. Each cell gives every run, in order. Every result was checked, and none was wrong.
+
+The first four rows had the machine to themselves. The rest ran at once, on separate cores: the dead NIC on 12, the other races one after another on 12, and each trial of recovery on 4.
+The machine's processors waited for their host 38, 0.2 and 7 s in the rounds before, and under 1 s in each round after. So **the first round before was disturbed,** which flatters the gains.
+
+The last two rows are uneven traffic with heavy tails: `race.py buckets:bf16:93M skewed:bf16:19M --data cauchy`. The race has no Open MPI for those calls.
+
+| Graywire, ms | Before | After | Gain | Speed over the best rival's in the same rounds |
+|---|--:|--:|--:|--:|
+| 25 MiB | 25.48, 24.95, 23.43 | 18.7, 17.56, 17.44 | 1.42 | 1.24 |
+| 256 MiB | 296.7, 263.8, 242.4 | 195.8, 158.9, 177.6 | 1.49 | 1.38 |
+| 4 KiB | 0.9202, 0.8016, 0.5368 | 0.4003, 0.4489, 0.5383 | 1.79 | 0.08 |
+| 25 MiB, 2 hosts of 4 ranks | 33.2, 35.23, 32.99 | 26.28, 29.1, 34.16 | 1.14 | 1.14 |
+| 8 MiB on links of 1 Gbit/s | 55.8, 55.39, 55.03 | 69.74, 67.92, 62.89 | **0.82** | 1.09 |
+| ... and one NIC loses 0.5% | 70.63, 70.26, 70.95 | 77.66, 83, 89.46 | **0.85** | 1.00 |
+| ... and one NIC is dead | 70.42, 70.6, 70.39 | 79.25, 75.65, 77.91 | **0.90** | the rivals stall |
+| 93 MiB in uneven buckets | 204.6, 163.7, 176.7 | 132.7, 122.8, 135.3 | 1.33 | 2.44 |
+| 19 MiB, skewed all-to-all | 32.33, 17.32, 17.45 | 16.02, 12.16, 11.3 | 1.44 | 1.43 |
+
+**On links of 1 Gbit/s Graywire became slower,** by 23% with no fault, 18% with a lossy NIC and 10% with a dead one. In each of those rows every run after is slower than every run before, while the rivals' times held.
+Processor time there rose 1.5 to 2.2 times. With the lossy NIC Graywire now only matches Open MPI. The cause has not been traced, and those rows were not run again alone.
+
+The aims of 2.0 for the first two rows and 1.5 for the fourth are still missed. For 4 KiB and for four ranks a host, the ranges before and after overlap, and [other runs](other-calls.md) put the second at 0.93 of Open MPI's speed.
+Earlier runs against Open MPI's ring alone gave 1.48 at 25 MiB (17.8, 18.4, 18.3 against 27.2, 27.0, 25.8) and 1.64 at 256 MiB (157, 162, 163 against 256, 267, 301). Neither lead was repeated here.
+
+| The rivals, ms | In the rounds | Gloo | Open MPI's default | Its ring | Its Rabenseifner |
+|---|---|--:|--:|--:|--:|
+| 25 MiB | Before | 44.9, 41.57, 37.27 | 23.08, 24.11, 23.76 | 25.79, 22.6, 23.35 | 27.45, 25.93, 21.56 |
+|  | After | 40.52, 47.12, 41.34 | 25.55, 24.23, 23.67 | 24.95, 22.32, 24.23 | 26.27, 19.88, 21.69 |
+| 256 MiB | Before | 378.6, 338.4, 309.9 | 267, 268.2, 241.4 | 261.6, 232.1, 219.4 | 303.7, 277.9, 240.4 |
+|  | After | 366.8, 319.3, 341.9 | 276, 263.3, 296.6 | 245.8, 242.1, 261.5 | 253.4, 220.1, 286.4 |
+| 4 KiB | Before | 8.387, 7.813, 7.668 | 0.04267, 0.03393, 0.03559 | 0.1219, 0.09574, 0.08194 | 0.07716, 0.06853, 0.05847 |
+|  | After | 7.876, 7.975, 8.313 | 0.03608, 0.03371, 0.03877 | 0.0961, 0.08932, 0.1217 | 0.06252, 0.05637, 0.0726 |
+| 25 MiB, 2 hosts of 4 ranks | Before | 58.73, 56.91, 54.63 | 40.38, 39.32, 39.31 | 41.96, 33.67, 34.67 | 40.01, 35.32, 33.97 |
+|  | After | 53.31, 55, 56.25 | 34.7, 33.22, 32.65 | 39.49, 33.29, 34.22 | 37.4, 32.24, 35.93 |
+| 8 MiB on links of 1 Gbit/s | Before | 105.1, 105.7, 104.8 | 84.79, 84.76, 89.77 | 76.59, 72.33, 80.02 | 83.04, 82.38, 85.65 |
+|  | After | 101.5, 103, 101.4 | 82.24, 83.36, 82.55 | 74.13, 72.3, 75.71 | 82.94, 75.92, 77.19 |
+| ... and one NIC loses 0.5% | Before | 105.6, 101.4, 104.5 | 86.13, 83.53, 85.59 | 84.23, 82.39, 83.53 | 84.69, 86.79, 83.38 |
+|  | After | 101.5, 104.3, 101.8 | 84.7, 85.25, 90.07 | 82.9, 82.66, 86.58 | 88.63, 83.19, 98.97 |
+| 93 MiB in uneven buckets | Before | 477.2, 313.8, 327.9 |  |  |  |
+|  | After | 320.6, 325.5, 323.2 |  |  |  |
+| 19 MiB, skewed all-to-all | Before | 23.63, 13.51, 16.04 |  |  |  |
+|  | After | 18.99, 17.42, 15.48 |  |  |  |
+
+With the dead NIC, all four stalled in all six rounds. The README and the next table take the rivals from the rounds after, and Open MPI's algorithm with the best median there.
+
+| A rank's processor seconds for each GB | Before | After | Gloo | Open MPI |
+|---|--:|--:|--:|--:|
+| 25 MiB | 2.9, 2.7, 2.44 | 1.95, 1.79, 1.83 | 1.13, 1.24, 1.22 | 0.984, 0.75, 0.821 |
+| 256 MiB | 2.87, 2.5, 2.2 | 1.94, 1.61, 1.83 | 1.26, 1.11, 1.01 | 0.893, 0.871, 0.939 |
+| 4 KiB | 227, 192, 131 | 97.5, 110, 131 | 906, 891, 935 | 8.78, 8.26, 9.33 |
+| 25 MiB, 2 hosts of 4 ranks | 1.25, 1.32, 1.22 | 1.06, 1.06, 1.22 | 1.42, 1.51, 1.54 | 1.33, 1.26, 1.2 |
+| 8 MiB on links of 1 Gbit/s | 4.51, 4.14, 4.22 | **9.92, 8.32, 9.42** | 2.11, 2.11, 2.11 | 8.35, 8.24, 8.39 |
+| ... and one NIC loses 0.5% | 7.45, 6.98, 7.16 | **13.5, 13.8, 9.69** | 2.37, 2.1, 2.13 | 12, 9.29, 10.8 |
+| ... and one NIC is dead | 7.3, 7.17, 7.3 | **11.9, 10.7, 9.14** |  |  |
+| 93 MiB in uneven buckets | 4.5, 3.9, 4.16 | 3.19, 2.98, 3.23 | 3.81, 3.86, 4.02 |  |
+| 19 MiB, skewed all-to-all | 2.21, 2.09, 2.16 | 1.69, 1.44, 1.26 | 0.667, 0.62, 0.637 |  |
+
+### Recovery under the launcher
+
+`benchmarks/hsdp/recovery.py faults --count 1` and `cost --count 30`, in the same rounds. Every step of every rank left the plain loop's weights. Bold figures miss their aim.
+The last column is the first measurement, of an earlier build on three busy cores, with `faults --count 2` and `cost --count 50`.
+
+| | Aim | Before | After | At first |
+|---|--:|--:|--:|--:|
+| A killed rank: s until the replay | 3 | 1.56, 1.89, 1.50 | 1.50, 1.48, 1.71 | 1.7, 1.9 |
+| ... s lost | 10 | **13.58, 11.88, 10.66** | **10.22**, 8.72, 9.67 | **18.6, 15.6** |
+| ... steps run again | | 8, 8, 7 | 7, 6, 6 | 8, 6 |
+| A killed host: s until the replay | 3 | 2.65, 2.31, 2.33 | 2.60, 2.62, 2.92 | **3.5**, 2.9 |
+| ... s lost | 10 | **21.06, 16.71, 15.78** | 4.42, **15.75, 15.81** | 6.6, 10.0 |
+| ... steps run again | | 13, 13, 12 | 1, 11, 11 | 1, 2 |
+| A silent host: s until the replay | 6 | 3.48, 3.38, 3.41 | 3.89, 3.73, 3.87 | 4.2, 4.3 |
+| ... s lost | 10 | 8.20, 8.23, 7.56 | 8.33, 7.12, 7.23 | **12.6**, 9.8 |
+| ... steps run again | | 3, 4, 4 | 3, 2, 2 | 3, 2 |
+| A step before the faults: s | | 1.37, 1.19, 1.27 | 1.09, 0.98, 1.07 | 1.8 |
+| With no fault, a plain loop's step: s | | 1.106, 0.972, 1.056 | 1.003, 1.041, 1.078 | |
+| A step under `train`: s | | 1.243, 1.151, 1.115 | 1.029, 1.060, 1.094 | |
+| ... over the plain loop's | 1.03 | **1.124, 1.184, 1.057** | 1.025, 1.018, 1.014 | |
+| ... over its own code's | 1.03 | **1.033, 1.038, 1.031** | 1.030, **1.037**, 1.027 | **1.035** |
+
+The replay begins later than it did, by 0.5 s for a silent host and 0.3 s for a killed one, whose ranges overlap. That has not been traced.
+The seconds lost depend on how long after a snapshot the fault falls. Every run drew its faults from seed 1, so these are few such moments, and no average over them.
+The plain loop runs after the loop under `train`, when the machine's other cores were doing other things. The ratio to a step's own code is the steadier one, and lies at the aim.
+
+TCP beside the job, the gray link's scenario, the random faults and the tables of `docs/performance.md` were not part of this comparison.
