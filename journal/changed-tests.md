@@ -1629,3 +1629,69 @@ Three tests had become weaker, and were mended. One objection stands, in bold.
 - A stream that has timed out again gives nothing until a resync, whoever sends. That removes the exemption to which [the last reader objected](#a-further-reading-of-the-last-changes).
 - Callers of one communicator no longer set `GRAYWIRE_RETRY_IN_PLACE`.
 - `workers-chaos` and `workers-unruly` have a tap, which samples packets. Their faults and calls are the same.
+
+## A second reading of the changes from cdda146d to f180a3c6
+
+The reader wrote none of these changes, and read the differences, not only their authors' lists. No seed, limit or deadline of a fault test was changed. Two tests of trains are looser, and three of views promise less.
+
+### Views
+
+| Change | Ruling |
+|---|---|
+| `regrow_to_without_telling` no longer requires that the rest be told while no winner is | The design forbids that now. As first written it passed if a quorum was never told. It now says exactly who is told, which is as strict |
+| `its_members_may_if_the_larger_ones_first_call_had_no_result` is refused if the others are only silent | **It promises less,** as [D100](../audit/promises.md) does. The check of the sum had been lost, and is back |
+| `any_of_the_winners_may_take_the_rest_along` takes their replacements, and `so_may_the_only_winner_that_was_told` needs a quorum | **They promise less:** such jobs now stop where they went on. Each gains a refusal, and neither lets two sides go on |
+| `winners_that_missed_the_regrowth…` and `so_is_one_that_has_missed_the_regrowth` have one winner miss it | Sound. If all miss it, the job no longer grows. The same fence and `LeftOut` are required |
+| `forsaken.rs` and `succession.rs` expect `Outlived` for `LeftOut`, and two more tries must fail | As strict for safety. The later tries may time out, where one had to give `LeftOut` |
+| `a_replaced_winners_try…` no longer expects `Outlived` | Sound. A winner survives, and the exits were seen |
+| `nor_if_they_exit_while_they_wait`, `nor_does_it_survive…`, `assert_cannot_go_on` and `outlived.rs` | As strict, or stricter. The ranks' errors may now differ, but each must have one |
+| The expected failures of X9902 and X6303 are plain tests | Stricter |
+| Filters say `view` for `shrunk`; the models use the engine's election and `Standing`; the planted bug of shrinks has moved | Ported. A test asserts that such keys exist, so the filters still remove something |
+
+### The data path
+
+| Change | Ruling |
+|---|---|
+| `trains.rs` and the NIC's contract carry a head and bare cargo | Ported, with the same seeds and limits, but for the next two |
+| `forged_frames_change_nothing…` | **A little looser.** It spares the first six and the last four bytes of an item, which in cargo are now payload. Not mended |
+| `replayed_trains_deliver_nothing_twice_and_cost_nothing` labels cargo with its train | **Looser.** It no longer stands for a replay from the sender's own address, which now costs speed. No test here has that case |
+| `only_a_fast_link_needs_workers` became four tests | It asserted Z2303, and D94 has changed. Its rates remain for links that drop frames |
+| `compacted_pieces_come_back_as_they_were` is gone | Sound. So is its code |
+| The test of splicing sends `MAX_PAGES - 1` pages | The same 14 pages, since the limit is now 15 |
+| `known_issue_a_short_call_among_three_servers_is_dear` is a plain test, and the known issue has four NICs | Stricter |
+| The loan's tests have moved; the harness, the contract of `Compute`, the scheduler's and the planner's tests have new fields or helpers | The same assertions |
+
+### The detector
+
+| Change | Ruling |
+|---|---|
+| The expected failure for queues of under three packets was deleted | Nothing then ran its 50 seeds. They are back as a plain test, which allows two to fail. That is stricter than an expected failure |
+| `known_issue_one_of_two_servers…` has a new case | Sound. The three old cases stopped failing by chance, and R16 stays open. Nothing runs those three now |
+| Three rows of `time_to_a_verdict` moved | A record. None moved by 10 ms, or crossed 200 |
+| The probers' and the agent's models, and the sessions' helper, take more arguments | The same assertions |
+
+### Others
+
+| Change | Ruling |
+|---|---|
+| In the test of an elastic restart, the healthy agents' heartbeats never lapse | As strict. The lost agent is plain torchrun, and every assertion is the same |
+| A drill has 120 s for each script, where scripts without faults shared 120 s | A script that hangs still fails in the same time. The bound on their sum is gone. It was no promise, and only timed the machine |
+| `lateness.rs` expects a longer message | Still the whole message |
+| The GPU's test of its share has a barrier after its assertion | As strict |
+| `dead.sh` has detection on and a job for each trial; `measure.py` gives a NIC's processor time; jobs in both and in `machines/` have their own `TMPDIR` | Sound. `dead.sh`'s figures cannot be compared with older ones. `measure.py`'s can at its defaults |
+| `race`, `train.py`, `at_size.py` and `test-gpu` have more cases | The old cases are the same. `WATCHERS` needs a patched build, so its figures are not the product's |
+
+### The last checker's own changes
+
+All three [above](#the-checkers-own-changes-which-nobody-else-has-read) are as strict, and the first is stricter. So is the rule on a step that is asked for, which now keeps each communicator's resyncs apart, as D96 does.
+
+### This checker's own changes
+
+No trial's faults, limits or calls changed. A second reader found the first four sound, and as strict:
+
+- A call may be `Superseded` if an ousted process has woken and called `init` again, as in `script-reopens`. D23 says so.
+- In a subgroup, "was restarted" may name a restarted rank that is no member, as D82 allows. The rule had seen only members' starts.
+- A process need not be a replacement if its launch is new. Only new trials launch twice.
+- The lie `a_retry_after_a_wait_runs` is planted only in a call that began after the wait had ended.
+- A buffer is sampled the moment that its call ends, as well as read whole. That is stricter.
+- `known.py` has entries for Z3302 and Z3303. Those are new allowances: such findings now count as known, which is still no pass.

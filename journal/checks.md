@@ -558,7 +558,7 @@ All these runs shared a machine of 32 cores whose load was 50 to 150.
 |---|---|---|---|
 | `9af1d7ac` | 230117 | The older trials of two cores, but for `rust-tempest`. `fabric-unruly` and `torch-trains` did not start | No result, outcome or message. 1,073 new findings and 290 known. About 1,000 were steps that failed for want of a core, and four jobs did not go on in 25 s. There were also 12 pairs of causes, 16 wrong names, 17 healthy ranks fenced and 11 late returns. Four processes that met an empty store and no survivor said that they were no replacements |
 | The same | 230117 to 230120 | `steps-*`, `trees-*` and `workers-*`, as they were being written | [Z2302](bugs/Z2302-two-causes-with-no-cut.md), [Z2303](bugs/Z2303-a-slow-thread-never-gets-its-workers.md) and Z2301. Two short waits and a join were up to 101 ms late. `trees-store` once did not start, and three jobs did not go on |
-| `3fa22c5a` | 230941 | 89 of 112 trials | [The audit](../docs/audit.md) has it |
+| `3fa22c5a` | 230941 | 89 of 112 trials | None of 134,733 results, and no outcome or message. 60 findings were known and 361 new: 317 in `rust-tempest`, 33 steps that ran out of time in `types-ordered` and `fabric-unruly`, ten fences like X1406, and one `Superseded`. One lie of 132 was missed |
 
 The last run left out `fabric-gray`, `-ring`, `-short`, `-storm`, `-paused-leaves`, `-odd-loss` and `-congestion`; `direct-paused`, `-held`, `-watched`, `-shallow` and `-skippers`; `agent-large` and `-congestion`;
 `etcd-chaos`, `held-out`, `hasty-peer`, `starved`, `run-launchers`, `run-tempest`, `types-fabric`, `types-libfabric` and `groups-etcd`.
@@ -577,3 +577,34 @@ The last run left out `fabric-gray`, `-ring`, `-short`, `-storm`, `-paused-leave
 That shows neither a regression nor a gain from the probes that payload directs.
 
 **`rust-tempest` ran twice with seed 230941.** The binding is a workspace of its own, so its development profile is not optimised. That build gave 317 findings, and the release build none.
+
+## Views, early results and one detector
+
+These were release builds, on a machine of 32 cores whose load was 50 to 85.
+
+| Code | Seed | What ran | What broke anew |
+|---|---|---|---|
+| Views and early results, just before they were merged | 330217 | The trials of those, of workers, types, groups, scripts and whole steps | No result, outcome or message. Z2303 in `workers-default`, since mended; [Z3302](bugs/Z3302-crowded-ranks-blame-the-network.md); [Z3303](bugs/Z3303-a-heavy-loss-both-ways-is-sometimes-late.md); [Z3304](bugs/Z3304-a-stubborn-caller-outlasts-the-check.md); and a wait that was 109 ms late on full cores |
+| `f180a3c6` | 330859 | All 124 trials | [The audit](../docs/audit.md) has it |
+| The same | 330859 | The first audit's `lone` and `lone-ordered` | Four errors of 186 named nobody, as on older code. All 1,325 buffers were left alone |
+| `92cf1b34` | 330978 | The trials of views, shrinks, heirs, two servers, scripts and disks | [Z3305](bugs/Z3305-a-stale-shrink-is-told-ok.md), once |
+
+The trials of views, loans and machines were written on seeds 330101 to 330103. A script beside them found [Z3301](bugs/Z3301-close-returns-before-an-input-is-restored.md) in two closes of three, and in none of six once it was mended.
+Four forms of `loans-closes` all passed on the faulty code. In the first three the call ended while `close` lingered.
+
+**Is the new code slower to leave a link?** Two trials ran in turn on both commits, three times each. Neither shows that it is.
+
+| Onsets over 200 ms | `cdda146d` | `f180a3c6` |
+|---|--:|--:|
+| `agent-onsets`, of 33 | 5 | 1 |
+| `direct-nonstop`, of 30 | 15 | 17 |
+
+**The fix of Z3401 was read for safety.** The danger would be a replacement of a rank outside that runs alone in a lost view, unknown to the survivor. A script could not reach that state, since such a process may not shrink until the ranks outside know of it.
+
+**The last run's loose ends.** Its records were not kept, so these are inferred.
+
+- The steps that ran out of time in `types-ordered` came again. The check now records the ranks' waits for a core, which were over half of each deadline. Its sentinels sleep, and so are served first and see little of that. `fabric-unruly` held.
+- The lie that was missed could be planted in a call that had begun before the wait timed out, which no rule forbids to fail. It is now planted in a later one.
+- `groups-etcd` and `types-fabric` held in every run, so their stalls were not traced. Z3304 is one way in which a trial of whole steps stalls.
+
+**The first audit stays.** Only it runs across machines, replays datagrams and unmaps buffers, and none of that has been moved.

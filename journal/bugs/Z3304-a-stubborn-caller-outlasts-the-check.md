@@ -1,0 +1,14 @@
+# Z3304: The check's stubborn caller can retry for longer than the check waits
+
+**State:** open. It is a fault of the check.
+
+**Found by.** `steps-chaos`, with seed 330217.
+
+**How it showed.** A rank was killed, and the job had no good call in the next 25 s.
+
+**Cause.** All three survivors were in calls of subgroups, and retried those. A replacement can join only through the whole job, so each try timed out. The caller resyncs the job only after twelve such errors.
+The record shows that it did so after the check had given up, and that the job then went on.
+
+**Fix.** None yet. The caller could resync after its first timeout. That changes a fault test's workload, and so needs a second reader.
+
+**Test.** `audit/check/run --only steps-chaos` shows it if a kill finds no survivor in a call of the whole job.

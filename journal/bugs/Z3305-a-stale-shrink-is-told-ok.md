@@ -1,0 +1,16 @@
+# Z3305: A rank that missed a regrowth is told that its old shrink has won again
+
+**State:** open.
+
+**Found by.** The outside check's `views-groups`, with seed 330978, on `92cf1b34`.
+
+**How it showed.** Ranks 0 and 1 had won a subgroup's shrink. All four asked to grow whole, and rank 1 was cut off before it was told. Ranks 2 and 3 then won the next shrink, and rank 0 got `LeftOut`.
+Rank 1's resync timed out, and it asked to shrink to ranks 0 and 1 again. That returned a communicator at once, where `LeftOut` or a timeout is promised.
+
+**Cause.** Not traced in the engine. By reading, rank 1's stale view still has that communicator, and `pursue_petition` grants it on its old join without asking anybody.
+
+**Fix.** None yet.
+
+**Test.** None yet. `audit/check/run --only views-groups` showed it in one run of four.
+
+**Cost.** Two members get different answers to one shrink. No collective ran on the stale communicator, and its resync gave `LeftOut`. By the design none can, since a member that asks for a regrowth first leaves. That was not tried here.
