@@ -12,5 +12,6 @@ Rank 1's resync timed out, and it asked to shrink to ranks 0 and 1 again. That r
 **Fix.** None yet.
 
 **Test.** None yet. `audit/check/run --only views-groups` showed it in one run of four.
+A script shows it at will, in the job or a subgroup, and on `cdda146d` too, before views. Four ranks shrink to three. Those ask to resync the whole job, and one is cut off before the fourth asks. The rest shrink that one away, and it then asks for the first shrink again.
 
-**Cost.** Two members get different answers to one shrink. No collective ran on the stale communicator, and its resync gave `LeftOut`. By the design none can, since a member that asks for a regrowth first leaves. That was not tried here.
+**Cost.** Two members get different answers to one shrink. No collective ran on the stale communicator, and its resync gave `LeftOut`. In the script its all-reduce was fenced.
