@@ -148,7 +148,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [short-sums.md](short-sums.md): 16-bit floats are summed in `f32` where that is proved to be enough.
 - [whole-steps.md](whole-steps.md): why an error asks for a step on every communicator.
 - [code-that-libraries-hold.md](code-that-libraries-hold.md): how `train` seals code that only a library holds.
-- [data-path.md](data-path.md): what holds a large all-reduce at one and a half times Open MPI's speed.
+- [data-path.md](data-path.md): what holds a large all-reduce below twice Open MPI's speed.
 - [several-ranks.md](several-ranks.md): plain partial sums, staging first, and workers for neighbours and sends.
 - [calls-through-pytorch.md](calls-through-pytorch.md): what moving PyTorch's small calls into Rust gained.
 - [store-tree.md](store-tree.md): how thousands of ranks share one store.

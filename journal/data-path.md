@@ -1,4 +1,4 @@
-# What holds a large all-reduce at one and a half times Open MPI's speed
+# What holds a large all-reduce below twice Open MPI's speed
 
 ## The problem
 
