@@ -320,7 +320,7 @@ impl Endpoint {
     pub fn handle_cargo(&mut self, now: Time, train: TrainId, cargo: &[u8]) {
         let id = FlowId { peer: train.source, urgent: false };
         let Some(receiver) = self.receivers.get_mut(&id) else { return };
-        let urgency = receiver.handle_cargo(now, &mut self.context, train.number, cargo);
+        let urgency = receiver.handle_cargo(now, &mut self.context, train, cargo);
         if urgency != AckUrgency::Nothing {
             self.follow_arrival(now, id, urgency);
         }

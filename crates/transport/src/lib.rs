@@ -34,6 +34,7 @@
 //! | `endpoint` | Whose turn it is |
 
 mod ack;
+mod arrival;
 mod backoff;
 mod base_rtt;
 mod common;

@@ -11,12 +11,13 @@ use graywire_wire::{Direction, Frame, Rank, Time};
 
 use crate::ack::Grant;
 use crate::ack::{Ack, MAX_HELD_BYTES, span_segments};
+use crate::arrival::Arrival;
 use crate::context::FlowContext;
 use crate::losses::Loss;
 use crate::segment::{MessageHeader, Segment};
 use crate::shares::Claim;
 use crate::signer::StreamId;
-use crate::train::{Arrival, Manifest};
+use crate::train::{Manifest, TrainId};
 use crate::tuning::PRESUMED_SENDERS;
 use crate::{
     Block, HEAD_BYTES, Recovery, TransportConfig, TransportEvent, TransportMessage, base_rtt, path,
@@ -142,20 +143,21 @@ impl Receiver {
             context.counters.frames_discarded += 1;
         } else if context.admits(self.stream, |it, salted| {
             Manifest::is_authentic(&it.signer, salted, frame.body)
-        }) {
+        }) && self.train.as_ref().is_none_or(|it| it.manifest.precedes(&manifest))
+        {
             self.train = Some(Box::new(Arrival::new(manifest, frame)));
         }
     }
 
-    /// Takes the next `cargo` of the train of this `number`, and says what that calls for.
+    /// Takes the next `cargo` that has followed the head of `id`, and says what that calls for.
     pub fn handle_cargo(
         &mut self,
         now: Time,
         context: &mut FlowContext,
-        number: u64,
+        id: TrainId,
         cargo: &[u8],
     ) -> AckUrgency {
-        let Some(train) = self.train.as_mut().filter(|it| it.manifest.number == number) else {
+        let Some(train) = self.train.as_mut().and_then(|it| it.admits(id).then_some(it)) else {
             context.counters.frames_discarded += 1;
             return AckUrgency::Nothing;
         };

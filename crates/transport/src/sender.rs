@@ -414,7 +414,7 @@ impl Sender {
         context.counters.frames_sent += frames;
         context.counters.bytes_sent += body.len() as u64;
         let path = if config.repath { self.path.choose(now, 0) } else { 0 };
-        let length = manifest.write(&context.signer, stream, path, out);
+        let length = manifest.write(&context.signer, stream, path, &body, out);
         Some(Outbound { to: self.id.peer, length, payload: None, cargo: Some(body) })
     }
 

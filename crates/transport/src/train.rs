@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! number:u64  flags:u8  serial:u16  stream:u64  body_bytes:u32  frame_bytes:u16
-//! head:[u8; 48]  cargo's nonce and tag:[u8; 32]  head's tag:u64
+//! head:[u8; 48]  cargo's nonce and tag:[u8; 32]  samples:[u32]  head's tag:u64
 //! ```
 //!
 //! The body follows as *cargo*: bare bytes, which the driver cuts to the MTU. So the kernel can send
@@ -15,14 +15,17 @@
 //! forged costs the train and nothing else: its segments are repaired one by one, each under a tag of
 //! its own, and the flow sends no train until it has long been free of loss. See `journal/trains.md`.
 
-use bytes::{Buf, BufMut, Bytes};
+use std::net::SocketAddr;
+
+use bytes::{Buf, BufMut};
 use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
 use graywire_wire::{Frame, FrameKind, Rank};
 
+use crate::HEAD_BYTES;
+use crate::arrival::{Sample, sample_of, sampled};
 use crate::digests::Digest;
 use crate::segment::{MessageHeader, Segment};
-use crate::signer::{Salted, Signer, StreamId};
-use crate::{Block, HEAD_BYTES, Heap};
+use crate::signer::{Salted, Signer, StreamId, TAG_BYTES};
 
 /// The largest message that goes as a train. A loss costs all of it.
 pub(crate) const MOST_BYTES: usize = 256 << 10;
@@ -30,6 +33,9 @@ pub(crate) const MOST_BYTES: usize = 256 << 10;
 pub(crate) const CLEAN_FRAMES: u32 = 1024;
 /// The most that a flow sends in trains between requests for an acknowledgement.
 pub(crate) const MOST_UNASKED_BYTES: usize = 256 << 10;
+
+/// Where a head's samples begin.
+const SAMPLES_AT: usize = 25 + HEAD_BYTES + size_of::<Digest>();
 
 const BACKLOGGED: u8 = 1;
 const DETOUR: u8 = 2;
@@ -40,6 +46,7 @@ const ASK: u8 = 4;
 pub struct TrainId {
     pub(crate) source: Rank,
     pub(crate) number: u64,
+    pub(crate) address: Option<SocketAddr>,
 }
 
 impl TrainId {
@@ -48,7 +55,13 @@ impl TrainId {
     pub fn of(frame: &[u8]) -> Option<Self> {
         FrameKind::of(frame).filter(|&it| it == FrameKind::Train)?;
         let Frame { source, mut body, .. } = Frame::parse(frame)?;
-        Some(Self { source, number: body.try_get_u64_le().ok()? })
+        Some(Self { source, number: body.try_get_u64_le().ok()?, address: None })
+    }
+
+    /// The same train, for cargo that has come from this `address`.
+    #[must_use]
+    pub fn sent_from(self, address: Option<SocketAddr>) -> Self {
+        Self { address, ..self }
     }
 }
 
@@ -70,8 +83,15 @@ pub(crate) struct Manifest {
 }
 
 impl Manifest {
-    /// Writes the head, and returns its length.
-    pub fn write(&self, signer: &Signer, stream: StreamId, path: u8, out: &mut [u8]) -> usize {
+    /// Writes the head of `cargo`, and returns its length.
+    pub fn write(
+        &self,
+        signer: &Signer,
+        stream: StreamId,
+        path: u8,
+        cargo: &[u8],
+        out: &mut [u8],
+    ) -> usize {
         let body = &mut out[HEADER_BYTES..];
         let mut rest = &mut *body;
         let room = rest.len();
@@ -88,6 +108,7 @@ impl Manifest {
         rest.put_slice(&self.message.head);
         rest.put_slice(&self.digest.nonce);
         rest.put_slice(&self.digest.tag);
+        sampled(self).for_each(|part| rest.put_slice(&sample_of(&cargo[part])));
         let length = room - rest.len();
         let tag = signer.train_head(signer.salted(stream), &body[..length]);
         body[length..][..tag.len()].copy_from_slice(&tag);
@@ -116,10 +137,20 @@ impl Manifest {
         })
     }
 
+    /// The samples in a head's `body`.
+    pub fn samples(body: &[u8]) -> &[Sample] {
+        body.get(SAMPLES_AT..body.len().saturating_sub(TAG_BYTES)).unwrap_or_default().as_chunks().0
+    }
+
     /// Whether a head's `body` was made by the sender of `stream`.
     pub fn is_authentic(signer: &Signer, stream: Salted, body: &[u8]) -> bool {
         let parts = body.split_last_chunk();
         parts.is_some_and(|(fields, tag)| *tag == signer.train_head(stream, fields))
+    }
+
+    /// Whether this train was sent before `other`, which is of the same stream.
+    pub fn precedes(&self, other: &Self) -> bool {
+        other.number.wrapping_sub(self.number) as i64 > 0
     }
 
     pub fn frames(&self) -> usize {
@@ -127,7 +158,7 @@ impl Manifest {
     }
 
     /// Where in the body the segment of this index begins.
-    fn start_of(&self, index: usize) -> usize {
+    pub fn start_of(&self, index: usize) -> usize {
         (index * usize::from(self.frame_bytes)).min(self.message.body_bytes as usize)
     }
 
@@ -145,33 +176,5 @@ impl Manifest {
             opening: (index == 0).then_some(self.message),
             payload: &body[self.start_of(index)..self.start_of(index + 1)],
         }
-    }
-}
-
-/// A train whose head has come, and not all of its cargo.
-pub(crate) struct Arrival {
-    pub manifest: Manifest,
-    /// The head, without its body.
-    pub frame: Frame<'static>,
-    block: Option<Box<dyn Block>>,
-    filled_bytes: usize,
-}
-
-impl Arrival {
-    pub fn new(manifest: Manifest, frame: &Frame<'_>) -> Self {
-        Self { manifest, frame: Frame { body: &[], ..*frame }, block: None, filled_bytes: 0 }
-    }
-
-    /// Takes the next bytes of cargo, and returns the body once it is whole, and still unchecked.
-    pub fn add(&mut self, cargo: &[u8], heap: &dyn Heap) -> Option<Bytes> {
-        let body_bytes = self.manifest.message.body_bytes as usize;
-        let cargo = &cargo[..cargo.len().min(body_bytes - self.filled_bytes)];
-        if let Some(body) = (cargo.len() == body_bytes).then(|| heap.adopt(cargo)).flatten() {
-            return Some(body);
-        }
-        let block = self.block.get_or_insert_with(|| heap.allocate(body_bytes));
-        graywire_sum::copy_into_cache(&mut (**block).as_mut()[self.filled_bytes..], cargo);
-        self.filled_bytes += cargo.len();
-        self.block.take_if(|_| self.filled_bytes == body_bytes).map(|it| it.freeze(body_bytes))
     }
 }

@@ -44,6 +44,15 @@ impl Item {
         self
     }
 
+    /// As a socket takes it from this `port`: cargo goes with the `latest` head from there.
+    fn sent_from(self, port: u16, latest: &mut [Option<TrainId>]) -> Self {
+        let (latest, address) = (&mut latest[usize::from(port)], ([127, 0, 0, 1], port).into());
+        if let (None, Some(train)) = (self.0, TrainId::of(&self.1)) {
+            *latest = Some(train.sent_from(Some(address)));
+        }
+        Self(self.0.and(*latest), self.1)
+    }
+
     fn give_to(&self, peer: &mut Peer, now: Time) {
         match self.0 {
             Some(train) => peer.endpoint.handle_cargo(now, train, &self.1),
@@ -119,11 +128,13 @@ fn forged_frames_change_nothing_and_stall_nothing() {
             if frame.kind() != Some(FrameKind::Train) || random.f32() > odds {
                 return vec![frame];
             }
-            let (mut forged, end) = (frame.clone(), frame.1.len() - 4);
+            // Sealing a head again would undo a change to its first and last bytes.
+            let (mut forged, (start, spared)) = (frame.clone(), frame.0.map_or((6, 4), |_| (0, 0)));
+            let end = frame.1.len() - spared;
             let reach = if random.bool() { end.min(100) } else { end };
             match random.u8(..4) {
-                0 => drop(forged.1.drain(random.usize(6..end)..end)),
-                _ => forged.1[random.usize(6..reach)] ^= 1 << random.u8(..8),
+                0 => drop(forged.1.drain(random.usize(start..end)..end)),
+                _ => forged.1[random.usize(start..reach)] ^= 1 << random.u8(..8),
             }
             vec![forged.resealed(), frame]
         });
@@ -131,18 +142,21 @@ fn forged_frames_change_nothing_and_stall_nothing() {
     }
 }
 
+/// Each item is repeated a little or much later, from another address or from the sender's own.
 #[test]
 fn replayed_trains_deliver_nothing_twice_and_cost_nothing() {
-    let (mut recording, (honest, _)) = (Vec::new(), transfer(100, |frame| vec![frame]));
-    let (sent, _) = transfer(100, |frame| {
-        recording.push(frame.clone());
-        let old = recording.len().checked_sub(200).map(|at| recording[at].clone());
-        old.filter(|it: &Item| it.kind() == Some(FrameKind::Train))
-            .into_iter()
-            .chain([frame])
-            .collect()
-    });
-    assert_eq!(sent, honest);
+    let (honest, _) = transfer(100, |frame| vec![frame]);
+    for (port, lag) in [1, 0].into_iter().flat_map(|it| [200, 45, 7, 1].map(|lag| (it, lag))) {
+        let (mut recording, mut latest) = (Vec::new(), [None; 2]);
+        let (sent, _) = transfer(100, |frame| {
+            recording.push(frame.clone());
+            let old = recording.len().checked_sub(lag).map(|at| recording[at].clone());
+            let old = old.filter(|it: &Item| it.kind() == Some(FrameKind::Train));
+            let both = old.map(|it| (it, port)).into_iter().chain([(frame, 0)]);
+            both.map(|(it, port)| it.sent_from(port, &mut latest)).collect()
+        });
+        assert_eq!(sent, honest, "from port {port}, {lag} items later");
+    }
 }
 
 /// Either end is replaced while trains are on their way, and those arrive afterwards.
