@@ -1,0 +1,16 @@
+# Z3500: A datagram of cargo that comes twice spoils its train
+
+**State:** mended.
+
+**Found by.** A second reading of the changed tests, which saw that the test of replays no longer covered the sender's own address.
+
+**How it showed.** With that case restored, 100 pieces took 7,685 frames where they take 4,487. A replay from any other address did the same, if it came while its train was open. No sum was wrong.
+
+**Cause.** Cargo has no headers, so the receiver took any datagram from the right address for the next. A repeated head also began its train afresh, and an old one took the cargo that followed it.
+
+**Fix.** A head has four bytes of sample for each frame's worth of the body, and cargo counts only where it agrees (`transport/src/arrival.rs`). A head opens its train once, and a train keeps its address.
+
+**Test.** `transport/tests/trains.rs`: `replayed_trains_deliver_nothing_twice_and_cost_nothing`, from both addresses and with four delays.
+
+**What is left.** A sample is made from eight bytes, so it cannot tell apart datagrams that are alike there, as in mostly zero data. Those still cost their train, as does cargo that is forged to match.
+A checksum of each datagram would end the first of those, for one more pass over every byte.
