@@ -10,23 +10,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use graywire_wire::Frame;
 
-use crate::train::{Manifest, TrainId};
+use crate::train::{Manifest, Sample, TrainId, sample_of, sampled};
 use crate::{Block, Heap};
-
-pub(crate) type Sample = [u8; 4];
-
-/// The parts of a body that are sampled: its start and its segments' ends, until the samples fill a
-/// quarter of a frame.
-pub(crate) fn sampled(manifest: &Manifest) -> impl Iterator<Item = Range<usize>> {
-    let count =
-        (manifest.frames() + 1).min(usize::from(manifest.frame_bytes) / 4 / size_of::<Sample>());
-    (0..count).map(|next| manifest.start_of(next).max(8)).map(|end| end - 8..end)
-}
-
-pub(crate) fn sample_of(part: &[u8]) -> Sample {
-    let word = part.first_chunk().map_or(0, |&it| u64::from_le_bytes(it));
-    ((word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32).to_le_bytes()
-}
 
 /// A train whose head has come, and not all of its cargo.
 pub(crate) struct Arrival {

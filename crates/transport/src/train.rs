@@ -16,13 +16,13 @@
 //! its own, and the flow sends no train until it has long been free of loss. See `journal/trains.md`.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut};
 use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
 use graywire_wire::{Frame, FrameKind, Rank};
 
 use crate::HEAD_BYTES;
-use crate::arrival::{Sample, sample_of, sampled};
 use crate::digests::Digest;
 use crate::segment::{MessageHeader, Segment};
 use crate::signer::{Salted, Signer, StreamId, TAG_BYTES};
@@ -177,4 +177,20 @@ impl Manifest {
             payload: &body[self.start_of(index)..self.start_of(index + 1)],
         }
     }
+}
+
+/// A hash of a few bytes of a body, by which a receiver tells whether cargo is in its place.
+pub(crate) type Sample = [u8; 4];
+
+/// The parts of a body that are sampled: its start and its segments' ends, until the samples fill a
+/// quarter of a frame.
+pub(crate) fn sampled(manifest: &Manifest) -> impl Iterator<Item = Range<usize>> {
+    let count =
+        (manifest.frames() + 1).min(usize::from(manifest.frame_bytes) / 4 / size_of::<Sample>());
+    (0..count).map(|next| manifest.start_of(next).max(8)).map(|end| end - 8..end)
+}
+
+pub(crate) fn sample_of(part: &[u8]) -> Sample {
+    let word = part.first_chunk().map_or(0, |&it| u64::from_le_bytes(it));
+    ((word.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32).to_le_bytes()
 }
