@@ -159,15 +159,17 @@ def time_gradients(size_bytes: int) -> None:
         torch.manual_seed(peer)
         return torch.randn(size_bytes // 2).bfloat16()
 
-    own, total, times = gradients(rank), sum(gradients(peer).float() for peer in range(size)), []
+    own, total, times = gradients(rank), sum(gradients(peer).double() for peer in range(size)), []
     for _ in range(7):
         values = own.clone()
+        settle()
         dist.barrier()
         start = settle()
         dist.all_reduce(values)
         times.append((settle() - start) * 1e3)
         # Other libraries round after each term.
-        assert (values - total).abs().max() < size / 16
+        allowed = (total.bfloat16() - total).abs() if args.kind == "graywire" else size / 16
+        assert ((values - total).abs() <= allowed).all()
     least, _, median, _, most = sorted(times[2:])
     say(
         f"all-reduce of {size_bytes} bytes of gradients: {median:.1f} ms ({least:.1f} to {most:.1f})"
