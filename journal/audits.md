@@ -10,7 +10,7 @@ That is no full audit; [the journal](unruly-callers.md#the-check-after-the-last-
 It also missed [a wrong sum](counting-calls.md), which one new trial, [of unruly callers](unruly-callers.md), now covers.
 
 The promises were tested from the outside by five auditors in turn, with a client, an oracle, a clock and a checker
-written without sight of the implementation. [audit/README.md](../audit/README.md) says how to repeat it. This is the fifth audit,
+written without sight of the implementation. Its trials have since [moved into the check](one-check.md). This is the fifth audit,
 which a sixth auditor repeated in part after the last fix.
 
 **Commit audited: `a3b7ce9`** on one machine, and `f2ef09e`, one fix earlier, across five.

@@ -212,7 +212,7 @@ Rank 1 had been replaced 0.3 s earlier, and rank 0's first receive from it came 
 |---|---|---|
 | The check | [`audit/check/run --seed 763620`](../audit/check/README.md): 68 trials of 69, 1,242 faults | Broke B2, B3, B9, D10 and D22, in 63 judgements, of which D22's is the check's own mistake. One trial could not start. It caught all 48 planted lies |
 | Unruly callers | `python audit/unruly.py --seed 763621`: 206 faults | Held |
-| The first audit | [`audit/run --seed 763622`](../audit/README.md): 33 trials | Broke the 200 ms, the name in an error and the limit on needless reroutes, in 12 judgements |
+| The first audit | `audit/run --seed 763622`: 33 trials | Broke the 200 ms, the name in an error and the limit on needless reroutes, in 12 judgements |
 
 ### Each promise
 
@@ -323,7 +323,7 @@ They had eight cores of a machine whose other 24 were busy. No result was wrong,
 |---|---|---|
 | The check | [`audit/check/run --seed 580953`](../audit/check/README.md): 84 trials, 1,707 faults | Broke B2, B3, B9 and D10, in 71 judgements. It caught all 60 planted lies |
 | Unruly callers | `python audit/unruly.py --seed 580954`: 200 faults | Held |
-| The first audit | [`audit/run --seed 580955`](../audit/README.md): 33 trials | Broke the 200 ms and the name in an error, and one step failed with no grave fault, in 30 judgements. Three more were put down to stalls |
+| The first audit | `audit/run --seed 580955`: 33 trials | Broke the 200 ms and the name in an error, and one step failed with no grave fault, in 30 judgements. Three more were put down to stalls |
 
 #### Each promise
 
@@ -444,7 +444,7 @@ Every node was its own process. Each run had eight cores of a busy machine, and 
 | | `--seed 990602`: 84 trials, 1,665 faults | The same four, in 25 |
 | | `--seed 990603`: 84 trials, 1,678 faults | The same four, in 64 |
 | Unruly callers | `python audit/unruly.py --seed 990605`: 205 faults | Held |
-| The first audit | [`audit/run --seed 990604`](../audit/README.md): 33 trials | Broke the 200 ms and the name in an error, in 22 judgements |
+| The first audit | `audit/run --seed 990604`: 33 trials | Broke the 200 ms and the name in an error, in 22 judgements |
 | The repros | 159, of the bugs that the review of `5ce9171` found | 148 held, 6 showed their bug, and 5 can no longer run |
 
 ### Each promise

@@ -3,7 +3,7 @@
 ## The problem
 
 The first audit's clients agree on the step after every failure, so it could not see [mixed sums](counting-calls.md), and its ranks drive one NIC each.
-Someone who wrote none of the library wrote [a trial](../audit/README.md#unruly-callers) from the documents. These are the promises that it checks, and what three seeds gave at `0513d2c`,
+Someone who wrote none of the library wrote [a trial](../audit/check/README.md#unruly-callers) from the documents. These are the promises that it checks, and what three seeds gave at `0513d2c`,
 on 32 cores at a load of 45 to 70.
 
 | Promise | Judged | Broken |

@@ -42,7 +42,7 @@ class Act:
         try:
             self.value, self.outcome = action(), "OK"
         except graywire.GraywireError as error:
-            self.outcome, said = type(error).__name__, {"cause": str(error), "step": getattr(error, "step", None), "blamed": getattr(error, "rank", None)}
+            self.outcome, said = type(error).__name__, {"cause": str(error), "step": getattr(error, "step", None), "blamed": getattr(error, "rank", None), "server": getattr(error, "server", None)}
         note("end", id=self.id, t=now(), began=self.began, waited=waited, outcome=self.outcome, **said, **state())
         if self.outcome in ("GraywireError", "Superseded") or self.verb == "init" and self.outcome != "OK":
             leave()

@@ -24,11 +24,11 @@ def sides():
 
 
 class Call(client.Call):
-    def __init__(self, comm, key, meant, kind, root, count, dtype="i64", op="sum", blocks=True, label=None):
+    def __init__(self, comm, key, meant, kind, root, count, dtype="i64", op="sum", blocks=True, label=None, **options):
         root, count, op = root * (kind in letters.ROOTED), count * (kind != "barrier"), op if kind in oracle.REDUCING else "sum"
         dtype = "i64" if kind == "barrier" else dtype
         drawn = ["again", meant[1] % 2] if oracle.is_ordered(job, locals()) else [here.group, *meant]  # What `ordered` gives can only be compared with what it gave before.
-        self.key, (self.array, self.out) = key, oracle.buffers(seed, tuple(drawn), comm.rank, comm.size, kind, count, dtype, op)
+        self.key, (self.array, self.out) = key, map(self.lend, oracle.buffers(seed, tuple(drawn), comm.rank, comm.size, kind, count, dtype, op))
         if not key:
             self.array[0] = time.monotonic_ns()
         typed = lambda array: graywire.Buffer.bfloat16(array) if dtype == "bf16" and not job.get("rust") else array.view(oracle.VIEWS[dtype])
@@ -38,7 +38,10 @@ class Call(client.Call):
         joins = blocks and isinstance(comm.failure, graywire.StepFailed)
         Act.__init__(self, "sum", deadline + joins * join_timeout, key=key or [f"{pid}", next(client.serials)], label=label, place=comm.calls, joins=joins,
                      meant=meant, drawn=drawn, kind=kind, root=root, count=count, dtype=dtype, op=op, members=comm.members, skip=int(not key))
-        self.wait = (lambda: getattr(comm, kind)(*words)) if blocks else getattr(comm.start, kind)(*words).wait
+        self.wait = (lambda: getattr(comm, kind)(*words, **options)) if blocks else getattr(comm.start, kind)(*words, **options).wait
+
+    def lend(self, array):
+        return array
 
     def state(self):
         state = {"digest": oracle.digest(self.array[int(not self.key):], self.out)}
@@ -159,8 +162,9 @@ def start(**settings):
     return (rust.init if job.get("rust") else functools.partial(graywire.init, without_servers=out, sum="ordered" if job.get("ordered") else None))(**settings)
 
 
-here.group = "world"
-world = client.join(start)
-for name in latest:
-    threading.Thread(target=serve, args=[world, name]).start()
-threading.Event().wait()
+if __name__ == "__main__":
+    here.group = "world"
+    world = client.join(start)
+    for name in latest:
+        threading.Thread(target=serve, args=[world, name]).start()
+    threading.Event().wait()
