@@ -24,7 +24,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z3302: Ranks that lack cores run out of time, and the error blames the network](Z3302-crowded-ranks-blame-the-network.md).
 - [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
 - [Z3304: The check's stubborn caller can retry for longer than the check waits](Z3304-a-stubborn-caller-outlasts-the-check.md). Open. It is a fault of the check.
-- [Z3305: A rank that missed a regrowth is told that its old shrink has won again](Z3305-a-stale-shrink-is-told-ok.md).
 
 ## Partly mended
 
@@ -545,4 +544,5 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z2903: Each job probes by itself, and forgets its verdicts and drains](Z2903-each-job-probes-by-itself.md).
 - [Z3201: `train` raises `TypeError` if its seal reaches a type variable](Z3201-the-seal-fails-on-a-type-variable.md).
 - [Z3301: `close` returns before an overwritten input has been restored](Z3301-close-returns-before-an-input-is-restored.md).
+- [Z3305: A rank that missed a regrowth is told that its old shrink has won again](Z3305-a-stale-shrink-is-told-ok.md).
 - [Z3401: a shrunk job that has outlived its deciders cannot go back](Z3401-a-warned-shrunk-job-cannot-go-back.md).

@@ -171,9 +171,12 @@ impl Engine {
         let (origin, id) = (shrink.origin, self.child_of(shrink, generation));
         let present = self.views.view().group(origin);
         let parent = Some(present).filter(|&it| it != id);
-        if parent.is_some()
-            && [origin, shrink.parent, present].map(|it| self.leave(it)) != [true; 3]
-        {
+        let has_left = match parent {
+            Some(_) => [origin, shrink.parent, present].map(|it| self.leave(it)) == [true; 3],
+            // A join that has answered one request proves nothing of the members' next.
+            None => !self.has_told_of_present_join(id) || self.leave(id),
+        };
+        if !has_left {
             return Ok(());
         }
         self.open(self.effects.now, &shrunk_name(origin, generation), &shrink.ranks)?;

@@ -279,3 +279,33 @@ fn a_winner_that_has_asked_for_a_regrowth_makes_no_call_in_the_shrunk_job() {
         assert!(job.wait(ticket).result.is_err(), "both go on");
     }
 }
+
+#[test]
+fn a_winner_that_is_cut_off_does_not_win_again_by_its_old_join() {
+    for has_regrown in [true, false] {
+        let mut job = Job::new(4, 1);
+        let first = shrink(&mut job, WORLD, &[0, 1, 2]).unwrap();
+        assert_sums(&mut job, first, &[0, 1, 2]);
+        let missed = has_regrown.then(|| job.submit(2, WORLD, Request::ResyncAt(0)));
+        job.run_for(MOMENT);
+        job.storeless.insert(2);
+        job.lagging.insert(2, 4 * DEADLINE);
+        job.cut.extend([0, 1, 3].into_iter().flat_map(|it| [(it, 2), (2, it)]));
+        if let Some(ticket) = missed {
+            resync(&mut job, WORLD, &[0, 1, 3]);
+            assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+        }
+        let second = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+        assert_sums(&mut job, second, &[0, 1]);
+
+        let stale = || Request::Shrink { origin: WORLD, ranks: vec![0, 1, 2] };
+        let ticket = job.submit(2, WORLD, stale());
+        assert_eq!(job.wait(ticket).result, Err(Error::TimedOut(DEADLINE)));
+        job.cut.clear();
+        job.storeless.clear();
+        job.run_for(4 * DEADLINE);
+        let ticket = job.submit(2, WORLD, stale());
+        assert_eq!(job.wait(ticket).result, Err(Error::LeftOut));
+        assert_sums(&mut job, second, &[0, 1]);
+    }
+}

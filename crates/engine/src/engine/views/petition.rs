@@ -143,6 +143,13 @@ impl Engine {
         self.views.welcomes.get(&origin).is_some_and(|it| it.group == group)
     }
 
+    /// Whether the caller has been told of a join in this shrunk communicator's present epoch.
+    pub(in crate::engine) fn has_told_of_present_join(&mut self, id: GroupId) -> bool {
+        let told = self.views.told.get(&self.shrinks.origin_of(id)).filter(|it| it.group == id);
+        let group = self.groups.fetch(id, &mut self.effects);
+        told.zip(group).is_some_and(|(told, group)| told.epoch >= group.epoch())
+    }
+
     /// What this process tells others of the `origin`.
     pub(super) fn reply(&self, origin: GroupId) -> Step {
         let is_of_it = |id: &GroupId| self.shrinks.origin_of(*id) == origin;
