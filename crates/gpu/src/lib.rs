@@ -1,6 +1,6 @@
 //! Sums on NVIDIA GPUs, with the bits that `graywire-sum` gives and in its format of partial sums.
 //!
-//! **It has run only on the emulator in `lab/gpu-emulator`, and never on a GPU.**
+//! It has run on `lab/gpu-emulator` and on one H200 that the ranks shared, and never between GPUs.
 //!
 //! The kernel is in `kernels/`. Its PTX is checked in, and CUDA's driver is loaded at run time, so
 //! nothing here needs CUDA to build or to load.

@@ -95,11 +95,12 @@ pub struct Settings {
     /// How packets are marked, and how much memory RDMA NICs are given. The policy chooses the carrier.
     pub rdma: RdmaSettings,
     /// How much of its GPU's memory a rank takes in order to sum CUDA tensors there: twice the
-    /// tensors of the all-reduces that it has open at once. With 0, the processor sums them.
+    /// tensors of its open all-reduces and of the one before. With 0, the processor sums them.
     ///
-    /// It gains PCIe's time and the processor's: among 2 servers of 8 ranks, 0.21 of a
-    /// tensor crosses each way, in place of all. It is off because only some of its tests have met
-    /// a GPU, and it has never been timed. Turn it on once `scripts/test-gpu` shows it right and
+    /// It gains PCIe's time and the processor's: among 2 servers of 8 ranks, 0.21 of a tensor
+    /// crosses each way, in place of all. It is off because it weakens two promises: a GPU that
+    /// sticks can hold its rank past the deadline, and one that fails after the commit raises on
+    /// that rank alone. Turn it on if you can bear both, and `scripts/test-gpu` shows it right and
     /// faster on your GPUs. See `journal/gpu-sums.md`.
     pub gpu_mib: u32,
     /// How long a call may take.
