@@ -6,9 +6,8 @@ use std::sync::Arc;
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 use graywire_engine::{Buffers, Heap, SharedBuffer};
+use graywire_os::fork;
 use graywire_sum::Dtype;
-
-use crate::fork;
 
 /// A type that collectives can carry.
 pub trait Element: Pod + Send {

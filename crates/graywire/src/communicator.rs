@@ -341,7 +341,7 @@ impl Communicator {
             return Err(Error::Invalid(format!("there is no link {link}")));
         }
         let link = self.driver().identity().nics.homes_of(link)[0];
-        let version = crate::control::drain_version();
+        let version = graywire_control::drain_version();
         self.driver().command(|engine, now| {
             engine.drain(now, link, drained, engine.next_drain_version(link, version))
         })

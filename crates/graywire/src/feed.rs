@@ -6,8 +6,8 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 
-use crate::tuning::QUEUE_BYTES;
 use graywire_engine::Event;
+use graywire_os::tuning::QUEUE_BYTES;
 use graywire_wire::{Key, Rank, Time, datagram};
 use nix::sys::socket::{setsockopt, sockopt};
 

@@ -11,14 +11,14 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use graywire_control::EventCounts;
 use graywire_engine::{Cause, Event, GroupId, NicId, NicMap};
+use graywire_os::Process;
+use graywire_os::background::Background;
+use graywire_os::private_dir::private_root;
 use graywire_wire::{Key, Rank, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::background::Background;
-use crate::control::EventCounts;
-use crate::join::Process;
-use crate::private_dir::private_root;
 use crate::{Settings, now};
 
 const DIRECTORY_VARIABLE: &str = "GRAYWIRE_FLIGHTS";

@@ -19,44 +19,35 @@
 //! socket, shared memory and the store, and runs it on a thread of its own. `docs/library.md` lists the
 //! environment variables and the footguns.
 
-mod background;
 mod borrowed;
 mod buffers;
-mod clock;
 mod collectives;
 mod communicator;
 pub mod connections;
-pub mod control;
-pub mod doctor;
 mod driver;
-mod error;
 mod feed;
 mod flight;
-mod fork;
 mod handle;
-mod join;
 mod machine;
-mod net;
-mod ports;
-mod private_dir;
-mod settings;
-mod shm;
-mod tuning;
-mod watch;
 
 pub use buffers::{Element, SharedVec};
-pub use clock::now;
 pub use communicator::Communicator;
-pub use error::Error;
 pub use feed::Feed;
 pub use flight::FlightRecord;
+pub use graywire_os::{Error, now};
 pub use handle::{Handle, Pending};
+pub use {graywire_control as control, graywire_doctor as doctor};
+
+pub use graywire_join::{spawn::set_store_command, store_daemon::serve_store};
+pub use graywire_settings::{
+    Attachment, RdmaSettings, Settings, Socket, derive_key, fresh_key, read_key,
+};
 #[doc(hidden)]
-pub use join::{bootstrap::Reservation, host::neighbourhood};
-pub use join::{spawn::set_store_command, store_daemon::serve_store};
-pub use settings::{Attachment, RdmaSettings, Settings, Socket, derive_key, fresh_key, read_key};
+pub use {
+    graywire_engine::compute::DeviceMemory, graywire_gpu::GpuBuffers, graywire_shm::gpu::GpuMemory,
+};
 #[doc(hidden)]
-pub use {graywire_engine::compute::DeviceMemory, graywire_gpu::GpuBuffers, shm::gpu::GpuMemory};
+pub use {graywire_join::bootstrap::Reservation, graywire_os::host::neighbourhood};
 
 pub use graywire_engine::{
     Buffers, Call, CarrierKind, Cause, Detection, Detour, Done, Event, FailedRank, FencedCall,
@@ -73,9 +64,9 @@ pub use half::{bf16, f16};
 /// The ways in, for `lab/fuzz`, to parsers that are private.
 #[doc(hidden)]
 pub mod fuzz {
-    pub use crate::doctor::measure::exercise as doctor;
-    pub use crate::watch::handshake::exercise as liveness;
-    pub use crate::watch::neighbours::exercise as offer;
+    pub use graywire_doctor::exercise as doctor;
+    pub use graywire_watch::handshake::exercise as liveness;
+    pub use graywire_watch::neighbours::exercise as offer;
 }
 
 /// Has the guide's example compiled with the tests.

@@ -1,6 +1,6 @@
 //! A process of another build is played by the entries that it would write in the store.
 
-#[path = "../build.rs"]
+#[path = "../../join/build.rs"]
 #[expect(dead_code, reason = "its `main` is for Cargo")]
 mod script;
 

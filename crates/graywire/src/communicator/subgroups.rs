@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use graywire_engine::{Done, Engine, Request, shrunk_name};
+use graywire_os::tuning::SHORT_PATIENCE;
 use graywire_plan::Member;
 use graywire_wire::Rank;
 
 use super::{Communicator, GroupGuard};
 use crate::Error;
-use crate::tuning::SHORT_PATIENCE;
 
 impl Communicator {
     /// The communicator of these `members` of this one, in that order, once they have all asked for

@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_engine::Snapshot;
+use graywire_os::fork::ProcessLocal;
+use graywire_os::inbox::ring;
 use graywire_rdma::rendezvous::{Announcement, Loan};
 use parking_lot::Mutex;
 
 use super::connection::{Connection, Connections, Message};
 use super::handshake::Target;
-use crate::fork::ProcessLocal;
-use crate::shm::peers::ring;
 
 pub enum Command {
     Connect(Target, Arc<Connection>),

@@ -5,14 +5,15 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use graywire_engine::{Config, Detection, Interfaces, Network, NicMap, Policy};
+use graywire_join::membership;
+use graywire_net::interface::same_subnet;
+use graywire_os::host;
 use graywire_plan::Layout;
 use graywire_rdma::rendezvous::PeerId;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::join::{self, host, membership};
-use crate::net::{self, interface::same_subnet};
 
 /// The size of a handle, which is NCCL's limit.
 pub const HANDLE_BYTES: usize = 128;
@@ -50,7 +51,7 @@ impl Target {
 }
 
 fn own_build() -> [u8; 8] {
-    host::digest(join::BUILD.as_bytes()).to_le_bytes()
+    host::digest(graywire_join::BUILD.as_bytes()).to_le_bytes()
 }
 
 impl Handle {
@@ -67,7 +68,10 @@ impl Handle {
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
         let handle = postcard::from_bytes::<Self>(bytes).ok();
         handle.filter(|it| it.build == own_build() && !it.addresses.is_empty()).ok_or_else(|| {
-            Error::Start(format!("the peer does not run this build, which is {}", join::BUILD))
+            Error::Start(format!(
+                "the peer does not run this build, which is {}",
+                graywire_join::BUILD
+            ))
         })
     }
 
@@ -148,7 +152,7 @@ impl Terms {
             fabric: None,
             rate: None,
             link_delay: membership::LINK_DELAY,
-            frame_bytes: net::frame_bytes(datagram_bytes),
+            frame_bytes: graywire_net::frame_bytes(datagram_bytes),
             queue_bytes,
             cross_rail,
             uplinks: Default::default(),

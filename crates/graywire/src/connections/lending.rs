@@ -5,13 +5,13 @@ use std::io::{Error, ErrorKind, Result};
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_os::fork::ProcessLocal;
+use graywire_os::tuning::SEND_RETRY;
 use graywire_rdma::rendezvous::{Loan, Memory};
 use graywire_verbs::VerbsNic;
 use graywire_wire::Time;
 
-use crate::fork::ProcessLocal;
 use crate::now;
-use crate::tuning::SEND_RETRY;
 
 /// The thread's side of all loans.
 pub(super) type Rendezvous = graywire_rdma::rendezvous::Rendezvous<VerbsNic>;

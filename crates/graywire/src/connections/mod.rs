@@ -32,21 +32,21 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 
+use graywire_os::error::During;
+use graywire_os::inbox::new_eventfd;
 use graywire_rdma::SLOT_BYTES;
 pub use graywire_verbs::Kind as MemoryKind;
 use graywire_verbs::Registrar;
 use parking_lot::Mutex;
 
-use crate::driver::new_eventfd;
-use crate::error::During;
-#[doc(hidden)]
-pub use crate::fork::ProcessLocal;
-use crate::net::interface;
-use crate::net::rdma;
-use crate::shm::heap::SharedHeap;
 use crate::{CarrierKind, Error, RdmaSettings, Settings, fresh_key};
 use commands::{Command, Commands, DriverState};
 use connection::{Connection, INHERITED, LINGER};
+use graywire_net::interface;
+use graywire_net::rdma;
+#[doc(hidden)]
+pub use graywire_os::fork::ProcessLocal;
+use graywire_shm::heap::SharedHeap;
 pub use handshake::HANDLE_BYTES;
 use handshake::{Handle, Target};
 use lending::Rendezvous;

@@ -14,6 +14,7 @@ use graywire_engine::{
     EndpointId, FrameCarrier, Heap, NicMap, Outbound, PrivateBoard, PrivateHeap,
 };
 use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage};
+use graywire_net::Carriers;
 use graywire_rdma::rendezvous::{Announcement, Note, PeerConfig, PeerId};
 use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
 use parking_lot::Mutex;
@@ -23,7 +24,6 @@ use super::connection::{Connection, Connections, LINGER, Message, Name, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
 use super::rails::Rail;
 use crate::driver::log;
-use crate::net::Carriers;
 
 /// The multipath layer's streams.
 const PIECES: u64 = 0;

@@ -12,17 +12,17 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::mpsc;
 use std::time::Duration;
 
+use graywire_control::{ControlEndpoint, ControlSocket, NicPlace, Overview, Question, Vitals};
 use graywire_engine::{GroupId, GroupSnapshot, NicLoad, RailCarrier, Snapshot};
+use graywire_net::interface::Interface;
+use graywire_os::fork::Unshared;
+use graywire_os::host;
+use graywire_os::private_dir::private_root;
+use graywire_watch::far_ends::far_ends;
 use graywire_wire::{Key, MAX_RANKS, Rank, Verdict};
 
 use super::commands::{Command, Commands};
 use super::session::Session;
-use crate::control::{ControlEndpoint, ControlSocket, NicPlace, Overview, Question, Vitals};
-use crate::fork::Unshared;
-use crate::join::host;
-use crate::net::interface::Interface;
-use crate::private_dir::private_root;
-use crate::watch::far_ends::far_ends;
 use crate::{Settings, fresh_key, now};
 
 const PATIENCE: Duration = Duration::from_millis(200);

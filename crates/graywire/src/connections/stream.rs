@@ -12,14 +12,14 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use bytes::Bytes;
 use graywire_engine::Heap;
+use graywire_os::fork::ProcessLocal;
 use graywire_rdma::rendezvous::{Announcement, Loan, Memory};
+use graywire_shm::heap::SharedHeap;
 use parking_lot::Mutex;
 
 use super::commands::{Command, Commands};
 use super::connection::{Connection, INHERITED, Message, Part, Route, WINDOW_PIECES};
 use super::lending::{Buffer, Loans};
-use crate::fork::ProcessLocal;
-use crate::shm::heap::SharedHeap;
 
 impl Connection {
     /// Why it is no use to wait. Callers ask this before they look for progress, which may have come just before.

@@ -3,17 +3,17 @@
 use std::io;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
-use graywire_engine::{Detour, Snapshot};
-
-use super::{Driver, Identity};
-use crate::control::{
+use graywire_control::{
     ControlEndpoint, ControlSocket, EventCounts, MONITOR_VARIABLE, NicPlace, Overview, Question,
     Vitals, describe_store,
 };
-use crate::error::During;
-use crate::join::bootstrap::Bootstrap;
-use crate::tuning::LINGER;
-use crate::watch::far_ends::far_ends;
+use graywire_engine::{Detour, Snapshot};
+use graywire_join::bootstrap::Bootstrap;
+use graywire_os::error::During;
+use graywire_os::tuning::LINGER;
+use graywire_watch::far_ends::far_ends;
+
+use super::{Driver, Identity};
 use crate::{Error, Settings, now};
 
 /// The driver, once there is one. A rank answers before that, so that a job which never gathers

@@ -4,11 +4,11 @@
 use std::collections::BTreeSet;
 
 use graywire_engine::{Done, Engine, Error, Ticket};
+use graywire_os::Process;
 use graywire_wire::Rank;
 
 use super::log::Log;
 use super::placement::Placement;
-use crate::join::Process;
 
 const CAUSE: &str = "so much of the job was replaced unseen that the old processes may be going on by themselves; \
                      make sure that they have ended, and start the new ones again with GRAYWIRE_PREDECESSORS_STOPPED=true";

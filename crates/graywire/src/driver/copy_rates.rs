@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use graywire_engine::Buffers;
+use graywire_shm::mapping::is_resident;
 use graywire_wire::Time;
-
-use crate::shm::mapping::is_resident;
 
 /// A smaller result is copied in less than a turn.
 const LEAST_COUNTED_BYTES: usize = 1 << 20;

@@ -11,7 +11,16 @@ use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::Duration;
 
 use graywire_engine::{Engine, Order, Worker};
+use graywire_join::Contact;
+use graywire_net::SocketSet;
+use graywire_os::Process;
+use graywire_os::inbox::ring;
+use graywire_os::tuning::{RETRY, SEND_RETRY, SWEEP_INTERVAL};
+use graywire_shm::gpu::GpuMemory;
+use graywire_shm::heap::SharedHeap;
+use graywire_shm::peers::{Link, Peers};
 use graywire_sum::with_default_floats;
+use graywire_watch::Monitor;
 use graywire_wire::{Rank, Time};
 use parking_lot::Mutex;
 
@@ -20,14 +29,7 @@ use super::panics;
 use super::polling::Polling;
 use super::seats::Seats;
 use super::sleep::{self, Poller, SocketInterest};
-use crate::join::{Contact, Process};
-use crate::net::SocketSet;
 use crate::now;
-use crate::shm::gpu::GpuMemory;
-use crate::shm::heap::SharedHeap;
-use crate::shm::peers::{Link, Peers, ring};
-use crate::tuning::{RETRY, SEND_RETRY, SWEEP_INTERVAL};
-use crate::watch::Monitor;
 
 /// The longest that a worker polls: longer than the gaps between a share's pieces, and
 /// than the commit that follows them.

@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use graywire_engine::{Engine, Error, Event};
+use graywire_net::SocketSet;
+use graywire_os::tuning::SHORT_PATIENCE;
 use graywire_wire::Time;
 
 use super::log::Log;
-use crate::net::SocketSet;
-use crate::tuning::SHORT_PATIENCE;
 
 /// Long enough for a busy machine to have started its engines.
 const WARN_AFTER: Duration = Duration::from_secs(10);

@@ -1,23 +1,22 @@
 //! Input from other threads, which waits here until the driver's next turn.
 
-use std::collections::VecDeque;
-use std::fs::File;
-use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use graywire_engine::{GroupId, Request};
+use graywire_join::Contact;
+use graywire_os::inbox::Inbox;
+use graywire_os::{Exit, Process};
+use graywire_shm::peers::Link;
 use graywire_store::Notice;
+use graywire_watch::Sighting;
 use graywire_wire::{LinkFault, Time};
-use nix::sys::eventfd::{EfdFlags, EventFd};
-use parking_lot::Mutex;
 
 use super::GaveUp;
 use super::slot::Promise;
-use crate::join::{Contact, Exit, Process};
-use crate::shm::peers::{Link, ring};
+
+pub type DriverInbox = Inbox<DriverInput>;
 
 pub enum DriverInput {
     Submit {
@@ -61,56 +60,16 @@ pub enum DriverInput {
     Broken(String),
 }
 
-pub struct DriverInbox {
-    /// `None` once the driver has stopped.
-    queue: Mutex<Option<VecDeque<DriverInput>>>,
-    /// Wakes the driver. Neighbours hold it too.
-    pub eventfd: Arc<File>,
-}
-
-pub fn new_eventfd() -> io::Result<File> {
-    let eventfd = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
-    Ok(OwnedFd::from(eventfd).into())
-}
-
-impl DriverInbox {
-    pub fn new() -> io::Result<Self> {
-        Ok(Self { queue: Mutex::new(Some(VecDeque::new())), eventfd: Arc::new(new_eventfd()?) })
-    }
-
-    /// Adds an input and wakes the driver.
-    pub fn post(&self, input: DriverInput) {
-        self.push(input);
-        self.ring();
-    }
-
-    /// Adds an input, which the caller will drive or ring for. After a stop it is dropped.
-    pub fn push(&self, input: DriverInput) {
-        if let Some(queue) = &mut *self.queue.lock() {
-            queue.push_back(input);
+impl From<Sighting> for DriverInput {
+    fn from(sighting: Sighting) -> Self {
+        match sighting {
+            Sighting::Neighbour(links) => Self::Neighbour(links),
+            Sighting::NeighbourExit(process) => Self::NeighbourExit(process),
+            Sighting::Exit(process, exit) => Self::Exit(process, exit),
+            Sighting::Carrier(index, is_up) => Self::Carrier(index, is_up),
+            Sighting::Renumbered(index, address) => Self::Renumbered(index, address),
+            Sighting::Agent(index, fault, version) => Self::Agent(index, fault, version),
+            Sighting::Broken(why) => Self::Broken(why),
         }
-    }
-
-    pub fn ring(&self) {
-        ring(&self.eventfd);
-    }
-
-    pub fn pop(&self) -> Option<DriverInput> {
-        self.queue.lock().as_mut()?.pop_front()
-    }
-
-    pub fn len(&self) -> usize {
-        self.queue.lock().as_ref().map_or(0, VecDeque::len)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
-    /// Drops all input, present and future, and wakes the driver to find that it has stopped.
-    pub fn close(&self) {
-        let unread = self.queue.lock().take();
-        drop(unread);
-        self.ring();
     }
 }

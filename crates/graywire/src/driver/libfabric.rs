@@ -9,12 +9,13 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use graywire_ofi::Endpoint;
+use graywire_os::error::During;
+use graywire_os::ports;
 use graywire_wire::Key;
 use parking_lot::Mutex;
 
 use super::{DriverInbox, DriverInput};
-use crate::error::During;
-use crate::{Error, fresh_key, ports};
+use crate::{Error, fresh_key};
 
 const SIGNING: &str =
     "signing libfabric's connections, which GRAYWIRE_AUTHENTICATE_DATA=false would do without";

@@ -10,18 +10,18 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use graywire_control::FarEnd;
 use graywire_engine::{Cause, Engine, Event, GroupId, NicMap};
+use graywire_net::interface::Interface;
+use graywire_os::background::Background;
+use graywire_os::tuning::SWEEP_INTERVAL;
 use graywire_store::Notice;
+use graywire_watch::far_ends::far_ends;
 use graywire_wire::{Rank, Time, Verdict};
 use serde_json::{Value, json};
 use tracing::Level;
 
 use super::panics::Panic;
-use crate::background::Background;
-use crate::control::FarEnd;
-use crate::net::interface::Interface;
-use crate::tuning::SWEEP_INTERVAL;
-use crate::watch::far_ends::far_ends;
 
 /// How many lines may wait to be written.
 const MAX_LINES: usize = 1024;

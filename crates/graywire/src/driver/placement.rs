@@ -5,13 +5,12 @@
 
 use std::collections::BTreeMap;
 
+use graywire_os::Process;
 use graywire_wire::Rank;
-
-use crate::join::Process;
 
 pub struct Placement {
     own: Rank,
-    /// This process's [network namespace](crate::join::host::network_namespace).
+    /// This process's [network namespace](graywire_os::host::network_namespace).
     network: u64,
     /// The latest incarnation of each other rank of this server, and its namespace if that is known.
     neighbours: BTreeMap<Rank, Option<(u32, u64)>>,

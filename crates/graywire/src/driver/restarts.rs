@@ -15,10 +15,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use graywire_engine::{Error, Ticket};
+use graywire_os::Process;
 use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
-
-use crate::join::Process;
 
 /// A process's word that its first join has failed for want of the others, and that it is leaving.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

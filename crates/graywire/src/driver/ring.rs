@@ -9,10 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use graywire_os::Process;
 use graywire_plan::Layout;
 use graywire_wire::Rank;
-
-use crate::join::Process;
 
 /// The most servers that all watch each other. A rank has two connections on each rail for each of the others.
 const FEW_SERVERS: usize = 6;

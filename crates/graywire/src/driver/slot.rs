@@ -136,7 +136,7 @@ impl Drop for Promise {
 
 impl Buffers for LentBuffers {
     fn is_private(&self) -> bool {
-        crate::shm::mapping::is_private(self.input())
+        graywire_shm::mapping::is_private(self.input())
     }
     fn input(&self) -> &[u8] {
         self.buffers.as_ref().map_or(&[], |buffers| buffers.input())

@@ -4,10 +4,31 @@ use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use graywire_control::{ControlEndpoint, ControlSocket};
 use graywire_engine::{CarrierKind, Config, Detection, Engine, Network, NicMap};
+use graywire_join::bootstrap::Bootstrap;
+use graywire_join::cores::{Cores, USUAL_THREADS};
+use graywire_join::membership::{self, JobMembership, RankInfo};
+use graywire_join::presence::{Presence, Task};
+use graywire_join::{Contact, Countdown};
+use graywire_net::interface::{self, Interface};
+use graywire_net::socket::DatagramSocket;
+use graywire_net::{Destination, NicConfig, SocketSet};
+use graywire_os::Process;
+use graywire_os::error::During;
+use graywire_os::fork::{ProcessLocal, Unshared};
+use graywire_os::inbox::new_eventfd;
+use graywire_os::ports;
+use graywire_os::tuning::{LINGER, PATIENCE};
 use graywire_plan::Layout;
+use graywire_shm::gpu::GpuMemory;
+use graywire_shm::heap::SharedHeap;
+use graywire_shm::peers::Peers;
 use graywire_store::Client;
 use graywire_sum::with_default_floats;
+use graywire_watch::liveness_connection::{self, LivenessConnections};
+use graywire_watch::neighbours::{LocalPeers, PeerListener};
+use graywire_watch::{Agent, CarrierMonitor, Monitor, Monitored};
 use graywire_wire::{Key, Rank};
 use parking_lot::Mutex;
 
@@ -16,7 +37,6 @@ use super::bar::Bar;
 use super::core::{Core, CoreParts};
 use super::crew::Crew;
 use super::first_join::FirstJoin;
-use super::inbox::new_eventfd;
 use super::libfabric::Provider;
 use super::log::Log;
 use super::placement::Placement;
@@ -26,28 +46,10 @@ use super::slot::Completions;
 use super::store_work::look_up_in;
 use super::verbs::{VerbsNics, VerbsRails};
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
-use crate::control::{ControlEndpoint, ControlSocket};
-use crate::error::During;
+use crate::driver::place::{self, Ended, Place};
 use crate::flight::Recorder;
-use crate::fork::{ProcessLocal, Unshared};
-use crate::join::bootstrap::Bootstrap;
-use crate::join::cores::{Cores, USUAL_THREADS};
-use crate::join::membership::{self, JobMembership, RankInfo};
-use crate::join::place::{self, Ended, Place};
-use crate::join::presence::{Presence, Task};
-use crate::join::{self, Contact, Countdown, Process};
 use crate::machine::Machine;
-use crate::net::interface::{self, Interface};
-use crate::net::socket::DatagramSocket;
-use crate::net::{self, Destination, NicConfig, SocketSet};
-use crate::shm::gpu::GpuMemory;
-use crate::shm::heap::SharedHeap;
-use crate::shm::peers::Peers;
-use crate::tuning::{LINGER, PATIENCE};
-use crate::watch::liveness_connection::{self, LivenessConnections};
-use crate::watch::neighbours::{LocalPeers, PeerListener};
-use crate::watch::{Agent, CarrierMonitor, Monitor, Monitored};
-use crate::{Attachment, Error, Settings, fresh_key, now, ports, settings};
+use crate::{Attachment, Error, Settings, fresh_key, now};
 
 /// Longer than the gaps within a collective, and short beside any real wait. It must be ample: to
 /// wake a sleeper costs the sender time, which lengthens the gaps, so that more ranks fall asleep.
@@ -159,7 +161,7 @@ impl Driver {
             ring::successor(rank, &layout, 0..layout.size()).filter(|_| membership.is_none())
         {
             let first = Process { rank, incarnation: 0 };
-            let contact = join::contact_of(&store, first, countdown.rest())
+            let contact = graywire_join::contact_of(&store, first, countdown.rest())
                 .inspect_err(|_| driver.give_up())?;
             driver.inbox.post(DriverInput::Arrival(first, contact));
         }
@@ -182,10 +184,10 @@ impl Ports {
         };
         let range = settings.ports.as_ref();
         let sockets: std::io::Result<Vec<_>> = match settings.fabric.map(|it| it.socket) {
-            Some(settings::Socket::Inherited(number)) => {
+            Some(graywire_settings::Socket::Inherited(number)) => {
                 DatagramSocket::inherit(number).map(|it| vec![it])
             }
-            Some(settings::Socket::Bind(address)) => {
+            Some(graywire_settings::Socket::Bind(address)) => {
                 DatagramSocket::bind(address).map(|it| vec![it])
             }
             None => interfaces
@@ -201,7 +203,7 @@ impl Ports {
         for (index, socket) in sockets.iter().enumerate() {
             let mtu = interfaces.get(index).map_or(Ok(usize::MAX), |it| socket.mtu_of(&it.name));
             let mtu = mtu.during("reading the MTU")?.min(settings.mtu.unwrap_or(usize::MAX));
-            datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, nics[index]));
+            datagram_bytes = datagram_bytes.min(graywire_net::datagram_bytes(mtu, nics[index]));
             queue_bytes = queue_bytes.min(socket.queue_bytes().during("sizing the NIC's socket")?);
         }
         // Any user of the machine could reach a provider's listener.
@@ -223,7 +225,8 @@ impl Ports {
                 ofi.push(endpoint);
             }
             // The provider cuts datagrams to the MTU.
-            datagram_bytes = net::datagram_bytes(settings.mtu.unwrap_or(usize::MAX), nics[0]);
+            datagram_bytes =
+                graywire_net::datagram_bytes(settings.mtu.unwrap_or(usize::MAX), nics[0]);
             datagram_bytes = ofi.iter().map(|it| it.whole_bytes()).fold(datagram_bytes, usize::min);
             queue_bytes = graywire_ofi::QUEUE_BYTES;
         }
@@ -265,10 +268,10 @@ impl Ports {
             },
             control: control_socket.address(),
             task: Task::own(&nonce),
-            machine: join::host::machine(),
+            machine: graywire_os::host::machine(),
             cores: Cores::own(),
             threads: settings.workers,
-            network: join::host::network_namespace(),
+            network: graywire_os::host::network_namespace(),
             server: membership::server(settings),
             rail_bits: prefix_bits.filter(|_| settings.interfaces.len() > 1),
             datagram_bytes,

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_os::Process;
+use graywire_os::background::Background;
 use graywire_store::Client;
 use graywire_wire::Rank;
 
 use super::{DriverInbox, DriverInput};
-use crate::background::Background;
-use crate::join::{self, Process};
 
 /// The emulated fabric has no list of the job's first processes, so there each is looked up when it is to be watched.
 pub fn look_up_in(
@@ -24,7 +24,7 @@ pub fn look_up_in(
         background.add(|| {
             move || {
                 if let Some(Ok(contact)) =
-                    store.upgrade().map(|it| join::contact_of(&it, first, timeout))
+                    store.upgrade().map(|it| graywire_join::contact_of(&it, first, timeout))
                 {
                     inbox.post(DriverInput::Arrival(first, contact));
                 }

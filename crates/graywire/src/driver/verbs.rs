@@ -5,15 +5,15 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use graywire_engine::{CarrierKind, Config, Engine, Heap, Neighbours, NicMap};
+use graywire_net::interface::Interface;
+use graywire_net::rdma;
 use graywire_rdma::{Arena, RdmaCarrier, RdmaConfig};
+use graywire_shm::heap::SharedHeap;
 use graywire_verbs::VerbsNic;
 use graywire_wire::{Key, Time};
 
 use super::log::Log;
 use super::sleep::Poller;
-use crate::net::interface::Interface;
-use crate::net::rdma;
-use crate::shm::heap::SharedHeap;
 use crate::{Error, Settings, fresh_key, now};
 
 type VerbsCarrier = RdmaCarrier<VerbsNic>;

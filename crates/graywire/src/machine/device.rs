@@ -6,10 +6,9 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixDatagram;
 
+use graywire_net::interface::Interface;
+use graywire_os::host;
 use nix::ifaddrs::getifaddrs;
-
-use crate::join::host;
-use crate::net::interface::Interface;
 
 /// Stands for one interface in one network namespace.
 pub type Device = u64;

@@ -13,6 +13,8 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, mpsc};
 
+use graywire_os::fork::Unshared;
+use graywire_os::local;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::socket::{
     self, AddressFamily, Backlog, ControlMessage, MsgFlags, SockFlag, SockType, UnixAddr,
@@ -23,9 +25,7 @@ use rustix::net::{
 };
 
 use super::election::{Election, News, Peer, TURN};
-use crate::control::local;
 use crate::driver::{DriverInbox, DriverInput, log};
-use crate::fork::Unshared;
 use crate::{fresh_key, now};
 
 /// Enough for a notice about 64 links.

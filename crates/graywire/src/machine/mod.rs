@@ -16,16 +16,17 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use graywire_control::drain_version;
 use graywire_engine::{Claim, Engine, NicId};
+use graywire_net::interface::Interface;
+use graywire_os::Process;
+use graywire_os::inbox::new_eventfd;
+use graywire_os::inbox::ring;
 use graywire_wire::{Time, Verdict, VerdictSource};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 
-use crate::control::drain_version;
-use crate::driver::{DriverInbox, new_eventfd};
-use crate::join::Process;
-use crate::net::interface::Interface;
+use crate::driver::DriverInbox;
 use crate::now;
-use crate::shm::peers::ring;
 pub use election::News;
 use election::{Election, Post, TURN};
 use mesh::Mesh;

@@ -7,11 +7,11 @@ use std::fs;
 use std::io;
 use std::path::PathBuf;
 
+use graywire_os::private_dir::private_root;
 use graywire_wire::{LinkFault, VerdictSource};
 use serde::{Deserialize, Serialize};
 
 use super::device::Device;
-use crate::private_dir::private_root;
 
 /// Whose words a machine holds.
 pub const SOURCES: [VerdictSource; 2] = [VerdictSource::Host, VerdictSource::Operator];

@@ -7,7 +7,7 @@
 //! | A reader cannot join | `a_stranger_can_neither_write_nor_replay`, in `crates/store/tests/embedded.rs` |
 //! | A reader cannot fake an exit | `crates/graywire/tests/forgery.rs` |
 //! | A reader cannot take a link out, change a result or stall a flow by forging | `stranger`, in `lab/fuzz/tests/corpus.rs` |
-//! | A reader has a status question answered again | `a_recorded_question_is_answered_again`, in `crates/graywire/src/control/client.rs` |
+//! | A reader has a status question answered again | `a_recorded_question_is_answered_again`, in `crates/control/src/client.rs` |
 //! | Another user cannot cut the job off from its agent | `tests/agent/strangers.rs` |
 
 use std::io::Write;

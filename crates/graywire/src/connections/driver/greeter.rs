@@ -4,12 +4,11 @@ use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
+use graywire_net::interface::Interface;
+use graywire_net::socket::DatagramSocket;
+use graywire_os::fork::Unshared;
 use nix::sys::socket::ControlMessageOwned::{Ipv4RecvErr, Ipv6RecvErr};
 use nix::sys::socket::{MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
-
-use crate::fork::Unshared;
-use crate::net::interface::Interface;
-use crate::net::socket::DatagramSocket;
 
 pub(super) struct Greeter {
     /// A duplicate of `options`, for plain datagrams.
@@ -65,7 +64,7 @@ impl Greeter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::net::interface;
+    use graywire_net::interface;
 
     #[test]
     fn it_is_bound_to_an_address_that_cannot_be_used_yet() {

@@ -6,6 +6,8 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_net::shared::FarEnd;
+use graywire_net::{Destination, interface};
 use graywire_rdma::rendezvous::PeerConfig;
 use graywire_wire::{Key, Time};
 
@@ -14,8 +16,6 @@ use super::{Driver, GREETINGS, Peer};
 use crate::connections::connection::Connections;
 use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Target, Terms};
 use crate::connections::session::Session;
-use crate::net::shared::FarEnd;
-use crate::net::{Destination, interface};
 use crate::{fresh_key, now};
 
 const GREETING_INTERVAL: Duration = Duration::from_millis(50);
@@ -204,8 +204,9 @@ mod tests {
     use std::net::UdpSocket;
 
     use super::*;
+    use crate::Settings;
     use crate::connections::Node;
-    use crate::{Settings, ports};
+    use graywire_os::ports;
 
     /// Connects to a peer whose port is closed on the first so many of its two addresses, and silent on any other.
     fn refusal(closed: usize, deadline: Duration) -> String {

@@ -4,13 +4,15 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 
+use graywire_net::Carriers;
+use graywire_net::interface::{self, Interface};
+use graywire_net::shared::SharedSockets;
+use graywire_net::socket::DatagramSocket;
+use graywire_os::ports;
+use graywire_os::tuning::UNSENT_BYTES;
+
 use super::{Driver, FIRST_SOCKET};
-use crate::net::interface::{self, Interface};
-use crate::net::shared::SharedSockets;
-use crate::net::socket::DatagramSocket;
-use crate::net::{self, Carriers};
-use crate::tuning::UNSENT_BYTES;
-use crate::{now, ports};
+use crate::now;
 
 /// A socket on each interface, for all sessions whose datagrams are marked and routed alike.
 pub(super) struct Pool {
@@ -41,7 +43,8 @@ impl Driver {
             // An interface that has gone is a dead rail, and keeps its place.
             let mtus = socket.mtu_of(name).into_iter().chain(self.settings.mtu);
             let mtu = mtus.min().unwrap_or(usize::MAX);
-            datagram_bytes = datagram_bytes.min(net::datagram_bytes(mtu, socket.address()?));
+            datagram_bytes =
+                datagram_bytes.min(graywire_net::datagram_bytes(mtu, socket.address()?));
             queue_bytes = queue_bytes.min(socket.queue_bytes()?);
             self.watch(socket.as_fd(), self.token_of(pool, index))?;
             addresses.push(socket.address()?);

@@ -1,0 +1,166 @@
+//! A rank's end of the control protocol: a thread that answers questions, at a limited rate.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::ops::RangeInclusive;
+use std::os::fd::AsFd;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::time::Duration;
+
+use graywire_os::fork::Unshared;
+use graywire_os::ports;
+use graywire_os::tuning::MAX_READS;
+use graywire_settings::fresh_key;
+use graywire_wire::{Key, Rank};
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+
+use crate::Question;
+use crate::listener::{ControlListener, job_name, launch_mark};
+use crate::packet::{ANSWER, MAX_BYTES, PART_BYTES, Packet, QUESTION};
+
+/// The pause after each question, which bounds what a flood of them can take from the job.
+const PAUSE: Duration = Duration::from_millis(1);
+
+/// A bound port that does not answer yet.
+pub struct ControlSocket {
+    sockets: Vec<Unshared<UdpSocket>>,
+    address: SocketAddr,
+    launch: Option<String>,
+}
+
+/// Answers on a thread of its own, until it is dropped.
+pub struct ControlEndpoint {
+    /// The thread watches the other end.
+    _presence: Unshared<UnixStream>,
+}
+
+struct ControlServer<F> {
+    sockets: Vec<Unshared<UdpSocket>>,
+    listener: Unshared<UnixListener>,
+    owner: Unshared<UnixStream>,
+    key: Key,
+    store: String,
+    /// What the next order must bear.
+    ticket: u64,
+    answer: F,
+}
+
+impl ControlSocket {
+    /// Binds a free port on `ip`, or if that is unspecified, on the address that leads to `master`.
+    pub fn bind(ip: IpAddr, master: &str) -> io::Result<Self> {
+        let ip = Self::specify(ip, master)?;
+        Self::bind_all(ip, &[ip], None)
+    }
+
+    /// `ip`, or if that is unspecified, the address that leads to `master`.
+    pub fn specify(ip: IpAddr, master: &str) -> io::Result<IpAddr> {
+        if !ip.is_unspecified() {
+            return Ok(ip);
+        }
+        let prober = UdpSocket::bind((ip, 0))?;
+        prober.connect((master, 9))?;
+        Ok(prober.local_addr()?.ip())
+    }
+
+    /// Binds one port on all of `addresses`, so that a rank answers by any NIC that works.
+    pub fn bind_all(
+        preferred: IpAddr,
+        addresses: &[IpAddr],
+        range: Option<&RangeInclusive<u16>>,
+    ) -> io::Result<Self> {
+        let (sockets, port) = ports::bind_all(addresses, range, |address| {
+            let socket = Unshared::new(UdpSocket::bind(address)?);
+            socket.set_nonblocking(true)?;
+            socket.local_addr().map(|it| (socket, it.port()))
+        })?;
+        Ok(Self { sockets, address: (preferred, port).into(), launch: None })
+    }
+
+    /// Has it answer for a rank of this launch.
+    pub fn for_launch(self, launch: &str) -> Self {
+        Self { launch: Some(launch.into()), ..self }
+    }
+
+    /// Where questions must be sent.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Starts to answer for `rank`, or with `None` for a machine's switches. `answer` gives its answer
+    /// encoded by postcard, or `None` to say nothing.
+    pub fn open(
+        self,
+        job: Option<&str>,
+        rank: Option<Rank>,
+        key: Key,
+        store: String,
+        answer: impl FnMut(Question) -> Option<Vec<u8>> + Send + 'static,
+    ) -> io::Result<ControlEndpoint> {
+        let Self { sockets, address, launch } = self;
+        let listener = ControlListener {
+            job: job_name(job, key),
+            mark: key.tag("job mark", &[]) as u16,
+            pid: std::process::id(),
+            rank,
+            address,
+            launch: launch.map(|it| launch_mark(key, &it)),
+            salt: hex::encode(&fresh_key().map_err(io::Error::other)?.0[..8]),
+        };
+        let (presence, owner) = UnixStream::pair()?;
+        let (listener, owner) = (Unshared::new(listener.listen()?), Unshared::new(owner));
+        let ticket = fresh_key().map_err(io::Error::other)?.tag("ticket", &[]);
+        let mut server = ControlServer { sockets, listener, owner, key, store, ticket, answer };
+        let thread = std::thread::Builder::new().name("graywire-control".into());
+        thread.spawn(move || while server.serve() {})?;
+        Ok(ControlEndpoint { _presence: Unshared::new(presence) })
+    }
+}
+
+impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
+    /// Waits for something to do and does it. `false` once the endpoint has been dropped.
+    fn serve(&mut self) -> bool {
+        let sources = [self.owner.as_fd(), self.listener.as_fd()].into_iter();
+        let sources = sources.chain(self.sockets.iter().map(|socket| socket.as_fd()));
+        let mut sources =
+            Vec::from_iter(sources.map(|source| PollFd::new(source, PollFlags::POLLIN)));
+        let _ = poll(&mut sources, PollTimeout::NONE);
+        if sources[0].any() == Some(true) {
+            return false;
+        }
+        let admit = |_| ControlListener::admit(&self.listener, self.key, &self.store);
+        let _ = (0..MAX_READS).try_for_each(admit);
+        (0..self.sockets.len()).for_each(|index| _ = self.reply(index));
+        std::thread::sleep(PAUSE);
+        true
+    }
+
+    fn reply(&mut self, index: usize) -> Option<()> {
+        let (socket, mut datagram) = (&self.sockets[index], [0; MAX_BYTES]);
+        let arrivals = std::iter::from_fn(|| {
+            let (length, from) = socket.recv_from(&mut datagram).ok()?;
+            let packet = Packet::open(&datagram[..length], self.key, QUESTION);
+            Some(packet.and_then(|it| {
+                Some((from, it.nonce, it.ticket, postcard::from_bytes::<Question>(it.body).ok()?))
+            }))
+        });
+        // Were only one datagram of junk thrown away between pauses, a trickle would lock operators out.
+        let (from, nonce, ticket, question) = arrivals.take(MAX_READS).flatten().next()?;
+        if question.is_order() {
+            if ticket != self.ticket {
+                let packet = Packet { nonce, ticket: self.ticket, part: 0, parts: 0, body: &[] };
+                return socket.send_to(&packet.seal(self.key, ANSWER), from).ok().map(drop);
+            }
+            self.ticket = ticket.wrapping_add(1);
+        }
+        let answer = (self.answer)(question)?;
+        let parts = u16::try_from(answer.len().div_ceil(PART_BYTES).max(1)).ok()?;
+        let mut bodies = answer.chunks(PART_BYTES);
+        for part in 0..parts {
+            let packet =
+                Packet { nonce, ticket, part, parts, body: bodies.next().unwrap_or_default() };
+            // The operator asks again for an answer that does not arrive whole.
+            socket.send_to(&packet.seal(self.key, ANSWER), from).ok()?;
+        }
+        Some(())
+    }
+}

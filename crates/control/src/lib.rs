@@ -1,0 +1,179 @@
+//! How an operator finds a running job and questions it.
+//!
+//! Every rank has a [`ControlEndpoint`]: one thread that sleeps until it is asked. No rank is in charge and
+//! nothing travels by the job's own links, so whichever ranks are alive answer, however stuck the job
+//! is, and a rank that does not answer has thereby said something too.
+//!
+//! ```text
+//! operator --Unix socket, same user--> any local rank      the job's key and store
+//! operator --------------------------> store               where the other machines' ranks listen
+//! operator --UDP, under the key------> every rank          a Question, and its Answer
+//! ```
+
+mod client;
+mod discovery;
+mod endpoint;
+mod listener;
+mod packet;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use graywire_engine::{Cause, NicId, NicMap, Snapshot};
+use graywire_wire::{Rank, Time, Topology, Verdict};
+use serde::{Deserialize, Serialize};
+
+pub use client::{Job, Reply};
+pub use endpoint::{ControlEndpoint, ControlSocket};
+pub use graywire_os::local;
+#[doc(hidden)]
+pub use listener::describe_store;
+
+/// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
+pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";
+
+/// The version for a [`Question::Drain`] that is ordered now. A rank raises it above any that it knows of,
+/// so the wall clock ranks only orders that have not heard of each other.
+pub fn drain_version() -> u64 {
+    let since_epoch = SystemTime::now().duration_since(UNIX_EPOCH);
+    since_epoch.unwrap_or_default().as_micros() as u64
+}
+
+/// What an operator may ask. To ask again does no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// Answered with [`Vitals`].
+    Vitals,
+    /// Answered with an [`Overview`].
+    Overview,
+    /// Answered by the emulated fabric's monitors, with their switches' telemetry.
+    Switches,
+    /// Takes an access link out of service, or ends that. Answered with `()`.
+    Drain {
+        /// The link.
+        link: NicId,
+        /// Whether it is to be out of service.
+        drained: bool,
+        /// Of two orders for one link, the greater stands.
+        version: u64,
+    },
+    /// Has the rank write its flight record now. Answered with the path, or why there is none.
+    Record,
+}
+
+impl Question {
+    /// Whether it has a rank do something.
+    fn is_order(self) -> bool {
+        matches!(self, Self::Drain { .. } | Self::Record)
+    }
+}
+
+/// What one rank says of itself. Its size does not grow with the job's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    /// Who speaks.
+    pub rank: Rank,
+    /// How many ranks its job has.
+    pub size: u32,
+    /// Its machine's name.
+    pub host: String,
+    /// Its process's id there.
+    pub pid: u32,
+    /// Its interfaces, in direct mode.
+    pub interfaces: Vec<String>,
+    /// What each interface of its machine leads to, as far as the agent there knows.
+    pub far_ends: BTreeMap<String, FarEnd>,
+    /// Who knows about its machine's emulated switches.
+    pub monitor: Option<SocketAddr>,
+    /// Its clock, on which the snapshot's times are.
+    pub now: Time,
+    /// Its engine's state, less the lists of links and ranks. `None` while it waits for the job to
+    /// gather.
+    pub snapshot: Option<Snapshot>,
+    /// What it has been through.
+    pub tally: EventCounts,
+}
+
+/// The other end of an interface's link.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FarEnd {
+    /// The switch's name.
+    pub switch: String,
+    /// Its port's.
+    pub port: String,
+}
+
+/// Running totals of one rank's events.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EventCounts {
+    /// Collectives that returned a result.
+    pub collectives: u64,
+    /// The time for which at least one was under way.
+    pub busy: Duration,
+    /// Epochs that failed, other than those that recovery itself ended. Several communicators' count as one.
+    pub failures: u64,
+    /// Times that it gave up on learning an outcome.
+    pub fencings: u64,
+    /// Re-plans.
+    pub replans: u64,
+    /// Times that its own link left service.
+    pub reroutes: u64,
+    /// When the last failure was, and why.
+    pub last_failure: Option<(Time, Cause)>,
+}
+
+/// Where a NIC is, and whose.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NicPlace {
+    /// Its server.
+    pub server: u32,
+    /// Its place among that server's NICs.
+    pub rail: u32,
+    /// The rank that monitors it.
+    pub owner: Rank,
+    /// Its index among that rank's interfaces.
+    pub interface: u32,
+}
+
+impl NicPlace {
+    /// The NICs of a job in which each rank has one of its own.
+    pub fn one_each(servers: u32, nics: u32) -> Vec<Self> {
+        let place = |owner| Self { server: owner / nics, rail: owner % nics, owner, interface: 0 };
+        (0..servers * nics).map(place).collect()
+    }
+
+    #[doc(hidden)]
+    pub fn of(map: &NicMap, nic: NicId) -> Self {
+        let owner = map.rank_of(nic);
+        let interface = map.endpoints_of(owner).iter().position(|&it| it == nic).unwrap_or(0);
+        let (server, rail) = (map.nics().server_of(nic), map.nics().place_of(nic) as u32);
+        Self { server, rail, owner, interface: interface as u32 }
+    }
+}
+
+/// What one rank believes of the whole job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Overview {
+    /// The NIC that each rank prefers.
+    pub homes: Vec<NicId>,
+    /// Where each NIC is.
+    pub nics: Vec<NicPlace>,
+    /// The fabric, if its switches are Graywire's.
+    pub topology: Option<Topology>,
+    /// The verdicts that hold a link faulty, each with how long ago the fault began.
+    #[serde(rename = "sick")]
+    pub faulty: Vec<(Verdict, Duration)>,
+    /// The links that it avoids.
+    pub excluded: Vec<Rank>,
+    /// The ranks that the job has shrunk away.
+    pub left_out: Vec<Rank>,
+    /// The ranks that have exited and not been replaced.
+    pub exited: Vec<Rank>,
+    /// Whether a faulty link's traffic goes to all its server's other NICs, and not just the next.
+    pub spreads: bool,
+    /// Whether NICs of different rails can be relied on to reach each other.
+    pub cross_rail: bool,
+    /// Whether this is one machine of an NCCL job, which has no steps that Graywire can see.
+    pub is_under_nccl: bool,
+}

@@ -1,0 +1,324 @@
+//! Takes a rank, and an incarnation that no other process has had, even from a store that has lost its past.
+//!
+//! A free claim is not enough, since the claims of dead processes are not given back to such a store. The
+//! membership names each rank's first process, and the log announces the others, and those are given back.
+//! If all who could do that are away, two processes may yet take the same, which the engine then tells apart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use graywire_join::bootstrap::Bootstrap;
+use graywire_join::membership::{JobMembership, ROSTER, RankInfo};
+use graywire_join::{ARRIVALS, Countdown, check_build, decode, encode, launches};
+use graywire_net::interface::Interface;
+use graywire_os::Process;
+use graywire_os::error::During;
+use graywire_os::ports;
+use graywire_os::tuning::SHORT_PATIENCE;
+use graywire_settings::PROGRAM;
+use graywire_store::{Access, Branch, Client, Notice, Server};
+use graywire_wire::{Rank, Time};
+
+use super::{DriverInbox, DriverInput, GaveUp};
+use crate::{Error, Settings};
+
+/// Sets the driver's entries apart from the engine's.
+const ARRIVAL: &[u8] = b"graywire arrival";
+const MOVE: &[u8] = b"graywire move";
+const GAVE_UP: &[u8] = b"graywire gave up";
+
+/// A process's place in its job.
+pub struct Place {
+    pub own: Process,
+    pub ended: Ended,
+    /// `None` on the emulated fabric.
+    pub membership: Option<JobMembership>,
+    pub store: Arc<Client>,
+    /// Where the log's entries arrive.
+    pub inbox: Arc<DriverInbox>,
+}
+
+/// The predecessors that a process can see to have ended.
+#[derive(Default)]
+pub struct Ended {
+    /// The first of them. All later ones have too.
+    pub first: u32,
+    /// Those that it knows only by their claims.
+    pub unannounced: Vec<u32>,
+}
+
+impl Place {
+    /// If the store loses anything meanwhile, it may have been the last job's, so this begins again.
+    pub fn take(
+        settings: &Settings,
+        bootstrap: &Bootstrap,
+        rank_info: &RankInfo,
+        rails: Vec<Interface>,
+        countdown: Countdown,
+    ) -> Result<Self, Error> {
+        let sources = Arc::new(move |store| {
+            rails.iter().filter(|rail| rail.is_near(store)).map(|rail| rail.address).collect()
+        });
+        loop {
+            countdown.check().during("coming to the store")?;
+            let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
+            let on_entry = sorter(inbox.clone());
+            let store = Client::connect_from(
+                &bootstrap.store,
+                Access { branch: branch(settings, rank_info), ..bootstrap.access(settings) },
+                sources.clone(),
+                Box::new(on_entry),
+            );
+            let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
+            let other = launches::list(&store, &bootstrap.launch, countdown)
+                .during("claiming a rank")
+                .map_err(|error| bootstrap.explain(error));
+            let place = other.and_then(|other| {
+                let place = Self::enter(&store, settings, rank_info, inbox, countdown);
+                place.map_err(|error| mention(error, &bootstrap.launch, other))
+            });
+            if place.is_ok() || !store.has_lapsed() {
+                return place;
+            }
+        }
+    }
+
+    fn enter(
+        store: &Arc<Client>,
+        settings: &Settings,
+        rank_info: &RankInfo,
+        inbox: Arc<DriverInbox>,
+        countdown: Countdown,
+    ) -> Result<Self, Error> {
+        let Settings { rank, size, .. } = *settings;
+        let began = Instant::now();
+        let claim = |incarnation| claim(store, Process { rank, incarnation }, rank_info, countdown);
+        let (mut own, holders) = claim(0)?;
+        let mut ended = Ended::default();
+        let roster = match settings.fabric {
+            Some(_) => check_build(store, rank, countdown.rest()).map(|()| None)?,
+            None => Some(JobMembership::agree(store, rank, size, countdown)?),
+        };
+        let membership =
+            roster.as_ref().map(|it| JobMembership::read(it, rank, rank_info)).transpose()?;
+        if own.incarnation > 0 || membership.as_ref().is_some_and(|it| !it.lists(rank, rank_info)) {
+            // A store that has kept this process waiting may only just be back, and the others still refilling it.
+            std::thread::sleep(began.elapsed().min(SHORT_PATIENCE).min(countdown.rest()));
+            let entries =
+                store.logged(&arrivals(rank), countdown.rest()).during("claiming a rank")?;
+            let mut known = Vec::from_iter(
+                entries
+                    .iter()
+                    .filter_map(|(_, entry)| arrival(entry))
+                    .map(|(it, info)| (it.incarnation, info)),
+            );
+            let mut claims = BTreeMap::from_iter((0..).zip(holders));
+            let taken = Vec::from_iter(known.iter().map(|it| it.0).chain([0]));
+            if taken.iter().any(|&it| it >= own.incarnation) {
+                let next = taken.into_iter().max().unwrap_or(0).saturating_add(1);
+                let (later, holders) = claim(next)?;
+                own = later;
+                claims.extend((next..).zip(holders));
+            }
+            // A claim may have been free only because the store had lost it, so the membership and the log come first.
+            for (incarnation, claim) in claims {
+                let is_true = |holder: &RankInfo| match incarnation {
+                    0 => membership.as_ref().is_none_or(|it| it.lists(rank, holder)),
+                    _ => known.iter().all(|it| it.0 != incarnation),
+                };
+                let holder = decode::<RankInfo>(&claim, "", "").ok().filter(is_true);
+                ended
+                    .unannounced
+                    .extend((holder.is_some() && incarnation > 0).then_some(incarnation));
+                known.extend(holder.map(|it| (incarnation, it)));
+            }
+            ended.first = first_ended(&known, own.incarnation, rank_info);
+            ended.unannounced.retain(|&it| it >= ended.first);
+        }
+        let charter = Vec::from_iter(roster.as_deref().map(|it| (ROSTER, it)));
+        let notices = inbox.clone();
+        let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
+        let info = rank_info.clone();
+        store.screen(
+            arrivals(rank),
+            Box::new(move |entries| is_dropped_history(entries, own, &info)),
+        );
+        store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
+        Ok(Self { own, ended, membership, store: store.clone(), inbox })
+    }
+}
+
+/// This rank's part in the store's tree. The emulated fabric's store is apart from its network.
+fn branch(settings: &Settings, rank_info: &RankInfo) -> Option<Branch> {
+    let addresses = rank_info.contact.liveness_addresses().into_iter().map(|it| it.ip());
+    let (addresses, range) =
+        (Vec::from_iter(BTreeSet::from_iter(addresses)), settings.ports.clone());
+    let bind = |at| Server::listen(at).and_then(|it| it.local_addr().map(|at| (it, at.port())));
+    let listen = Arc::new(move || Ok(ports::bind_all(&addresses, range.as_ref(), bind)?.0));
+    let branch = Branch { rank: settings.rank, server: rank_info.server, listen };
+    settings.fabric.is_none().then_some(branch)
+}
+
+/// Whether a store whose log has these announcements of this rank would have this process make way only for others
+/// that had come before it, and that it can see to have ended. An earlier restore has then dropped that history.
+///
+/// Once another rank has taken that store for the job's, and given it this process's own announcement, all must.
+fn is_dropped_history(entries: &[Vec<u8>], own: Process, info: &RankInfo) -> bool {
+    let arrivals = entries.iter().filter_map(|it| arrival(it));
+    let mut rivals = arrivals.filter(|it| it.0.incarnation >= own.incarnation).peekable();
+    let is_past =
+        |it: &RankInfo| it.task.arrived_at < info.task.arrived_at && info.task.succeeds(it.task);
+    rivals.peek().is_some() && rivals.all(|it| is_past(&it.1))
+}
+
+/// Adds to a start's failure why this process may be of another launch than was meant.
+fn mention(error: Error, own: &str, other: Option<String>) -> Error {
+    let Error::Start(mut what) = error else { return error };
+    if own.contains(&format!("+{PROGRAM}=")) {
+        what += "; a wrapper started this process, so its ranks must all have the same command \
+                 line, unless the wrapper uses `exec` or they are given one GRAYWIRE_LAUNCH";
+    }
+    if let Some(other) = other {
+        what += &format!(
+            "; this process is of the launch {own}, and a replacement for a rank of the store's \
+             other launch needs GRAYWIRE_LAUNCH={other}"
+        );
+    }
+    Error::Start(what)
+}
+
+/// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.
+fn first_ended(known: &[(u32, RankInfo)], incarnation: u32, own: &RankInfo) -> u32 {
+    let may_run = |&earlier: &u32| {
+        let mut holders = known.iter().filter(|it| it.0 == earlier).peekable();
+        holders.peek().is_none() || !holders.all(|it| own.task.succeeds(it.1.task))
+    };
+    (0..incarnation).rfind(may_run).map_or(0, |it| it + 1)
+}
+
+/// Claims the first incarnation from that of `process` on that is free, and returns the claims before it too.
+fn claim(
+    store: &Client,
+    mut process: Process,
+    rank_info: &RankInfo,
+    countdown: Countdown,
+) -> Result<(Process, Vec<Vec<u8>>), Error> {
+    let (value, mut holders) = (encode(rank_info)?, Vec::new());
+    loop {
+        countdown.check().during("claiming a rank")?;
+        let holder = store
+            .claim(&graywire_join::entry_of(process), &value, countdown.rest())
+            .during("claiming a rank")?;
+        if holder == value {
+            return Ok((process, holders));
+        }
+        let read = |incarnations: Range<u32>| {
+            let names = incarnations
+                .map(|incarnation| graywire_join::entry_of(Process { incarnation, ..process }));
+            store.read_each(names, countdown.rest()).during("claiming a rank")
+        };
+        let later = claims_after(process.incarnation, &value, read)?;
+        process.incarnation += 1 + later.len() as u32;
+        holders.extend([holder].into_iter().chain(later));
+    }
+}
+
+/// The claims that follow an `incarnation`, up to the first that is free or this process's `own`. Twice as many are `read`
+/// each time, since with a round trip for each, every start that failed would leave the next less time.
+fn claims_after(
+    incarnation: u32,
+    own: &[u8],
+    mut read: impl FnMut(Range<u32>) -> Result<Vec<Option<Vec<u8>>>, Error>,
+) -> Result<Vec<Vec<u8>>, Error> {
+    let mut claims = Vec::new();
+    loop {
+        let (first, known) = (incarnation.saturating_add(1 + claims.len() as u32), claims.len());
+        let batch = read(first..first.saturating_add(known as u32 + 1))?;
+        claims.extend(batch.into_iter().map_while(|it| it.filter(|it| it != own)));
+        if claims.len() <= 2 * known {
+            return Ok(claims);
+        }
+    }
+}
+
+/// Posts the log's entries.
+fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
+    move |entry| {
+        let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
+        let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
+        inbox.post(match (arrival(&entry), moved, gave_up) {
+            (Some((process, RankInfo { contact, network, .. })), ..) => {
+                inbox.post(DriverInput::Namespace(process, network));
+                DriverInput::Arrival(process, contact)
+            }
+            (_, Some((process, index, address)), _) => DriverInput::Moved(process, index, address),
+            (.., Some(word)) => DriverInput::GaveUp(word),
+            (None, None, None) => DriverInput::Entry(entry),
+        })
+    }
+}
+
+/// What the names of a rank's announcements begin with.
+fn arrivals(rank: Rank) -> String {
+    format!("{ARRIVALS}{rank}/")
+}
+
+/// The network namespaces of the first processes of these `ranks`, as far as the store remembers them.
+pub fn first_namespaces(
+    store: &Client,
+    ranks: &[Rank],
+    timeout: Duration,
+) -> Result<Vec<(Process, u64)>, Error> {
+    let firsts = ranks.iter().map(|&rank| Process { rank, incarnation: 0 });
+    let claims = store.read_each(firsts.clone().map(graywire_join::entry_of), timeout);
+    let namespace = |(process, claim): (Process, Option<Vec<u8>>)| {
+        Some((process, decode::<RankInfo>(&claim?, "", "").ok()?.network))
+    };
+    Ok(firsts.zip(claims.during("reading the directory")?).filter_map(namespace).collect())
+}
+
+/// Tells the job where a replacement is.
+pub fn announce(store: &Client, process: Process, rank_info: RankInfo) -> Result<(), Error> {
+    let name = format!("{}{}", arrivals(process.rank), process.incarnation);
+    let body = postcard::to_allocvec(&(process, rank_info));
+    store.append(name, [ARRIVAL, &body.during("writing to the store")?].concat());
+    Ok(())
+}
+
+/// Tells the job where a process has come to listen on its interface of some index. `at` makes the name unique.
+pub fn announce_move(
+    store: &Client,
+    news @ (process, index, _): (Process, usize, SocketAddr),
+    at: Time,
+) {
+    let name = format!("move/{}/{}/{index}/{}", process.rank, process.incarnation, at.0);
+    store.append(name, [MOVE, &postcard::to_allocvec(&news).unwrap_or_default()].concat());
+}
+
+/// Tells the job that a process's start has timed out.
+pub fn announce_giving_up(store: &Client, word: GaveUp) {
+    let name = format!("gave-up/{}/{}", word.process.rank, word.process.incarnation);
+    store.append(name, [GAVE_UP, &postcard::to_allocvec(&word).unwrap_or_default()].concat());
+}
+
+/// What [`announce`] wrote, if that is what this entry of the log is.
+fn arrival(entry: &[u8]) -> Option<(Process, RankInfo)> {
+    postcard::from_bytes(entry.strip_prefix(ARRIVAL)?).ok()
+}
+
+#[test]
+fn many_earlier_claims_are_read_in_few_round_trips() {
+    let claim = |incarnation: u32| incarnation.to_le_bytes().to_vec();
+    for last in (0..70).chain([1000]) {
+        let mut trips = 0;
+        let read = |incarnations: Range<u32>| {
+            trips += 1;
+            Ok(incarnations.map(|it| (it <= last).then(|| claim(it))).collect())
+        };
+        assert_eq!(claims_after(0, b"own", read), Ok((1..=last).map(claim).collect()));
+        assert!(trips <= (last + 1).ilog2() + 1, "{trips} for {last}");
+    }
+}

@@ -1,0 +1,44 @@
+//! The list of the [launches](graywire_settings::Settings::launch) that have used a key and a store.
+//!
+//! Each launch has its own part of the store, and no rank finds its job by this list. It is for an
+//! operator, who wants the latest, and for errors. Every rank claims its launch's entry, so whoever
+//! is left gives that back to a store that has lost it.
+
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use graywire_store::{Access, Client, Error};
+
+use crate::Countdown;
+
+/// The names go on with a number that only rises, and then with the launch.
+const LIST: &str = "launch/";
+
+/// Lists the `launch`, and returns the latest other one. A straggler does not move its launch up.
+pub fn list(client: &Client, launch: &str, countdown: Countdown) -> Result<Option<String>, Error> {
+    let entries = entries(client, countdown.rest())?;
+    let own = entries.iter().find(|it| it.1 == launch).map(|it| it.0);
+    // The time keeps it after any entry that the store has lost, and may yet be given back.
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let next = entries.last().map_or(0, |it| it.0.saturating_add(1)).max(now);
+    let name = format!("{LIST}{:020}/{launch}", own.unwrap_or(next));
+    client.claim_common(&name, &[], countdown.rest())?;
+    Ok(entries.into_iter().map(|it| it.1).rfind(|it| it != launch))
+}
+
+/// The launches' names, of which the latest is last.
+pub fn listed(client: &Client, patience: Duration) -> Result<Vec<String>, Error> {
+    Ok(entries(client, patience)?.into_iter().map(|it| it.1).collect())
+}
+
+fn entries(client: &Client, patience: Duration) -> Result<Vec<(u64, String)>, Error> {
+    let parse = |(name, _): (String, _)| {
+        let (number, launch) = name.strip_prefix(LIST)?.split_once('/')?;
+        Some((number.parse().ok()?, launch.into()))
+    };
+    Ok(client.read_common(LIST, patience)?.into_iter().filter_map(parse).collect())
+}
+
+pub fn connect(store: &str, access: Access) -> Result<Client, Error> {
+    Client::connect_from(store, access, Arc::new(|_| Vec::new()), Box::new(drop))
+}

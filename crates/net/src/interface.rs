@@ -1,0 +1,157 @@
+//! Which of the machine's interfaces a rank uses in direct mode.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+
+use graywire_os::Error;
+use graywire_os::error::During;
+use graywire_settings::Settings;
+use graywire_store::Address;
+use graywire_wire::MAX_RANKS;
+use nix::ifaddrs::getifaddrs;
+use nix::net::if_::{InterfaceFlags, if_nametoindex};
+use nix::sys::socket::SockaddrStorage;
+
+const MOST_INTERFACES: usize = 64;
+
+/// One address of one interface.
+#[derive(Clone, Debug)]
+pub struct Interface {
+    pub name: String,
+    pub address: IpAddr,
+    pub prefix_bits: u32,
+    pub has_carrier: bool,
+}
+
+/// All the addresses that can be bound without a scope, IPv4 first.
+pub fn all() -> Vec<Interface> {
+    let ip = |address: SockaddrStorage| {
+        let v4 = address.as_sockaddr_in().map(|v4| IpAddr::from(v4.ip()));
+        v4.or(address.as_sockaddr_in6().map(|v6| v6.ip().into()))
+    };
+    let described = getifaddrs().into_iter().flatten().filter_map(|entry| {
+        let address = ip(entry.address?)?;
+        let is_scoped = matches!(address, IpAddr::V6(v6) if v6.is_unicast_link_local());
+        (!is_scoped).then_some(Interface {
+            address,
+            prefix_bits: bits(ip(entry.netmask?)?).count_ones(),
+            has_carrier: entry.flags.contains(InterfaceFlags::IFF_RUNNING),
+            name: entry.interface_name,
+        })
+    });
+    let mut interfaces: Vec<_> = described.collect();
+    interfaces.sort_by_key(|interface| interface.address.is_ipv6());
+    interfaces
+}
+
+/// The interfaces in the settings' list, or else the one that leads to the master, and the index of this
+/// rank's turn among them.
+pub fn choose(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
+    let (names, turn) = list(settings)?;
+    Ok((names.iter().map(|name| find(name)).collect::<Result<_, _>>()?, turn))
+}
+
+/// The same, but an interface may lack an address, as many lose theirs with their carrier. It is a dead rail, which keeps
+/// its place and has the unspecified address. The turn then passes to the next that has one.
+pub fn choose_with_dead(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
+    let (names, turn) = list(settings)?;
+    let mut turns = (turn..names.len()).chain(0..turn);
+    let turn = turns.find(|&it| find(&names[it]).is_ok()).unwrap_or(turn);
+    let address = unspecified(find(&names[turn])?.address);
+    let each = names.into_iter().map(|name| match find(&name) {
+        Err(_) if if_nametoindex(name.as_str()).is_ok() => {
+            Ok(Interface { name, address, prefix_bits: 0, has_carrier: false })
+        }
+        found => found,
+    });
+    Ok((each.collect::<Result<_, _>>()?, turn))
+}
+
+pub fn unspecified(like: IpAddr) -> IpAddr {
+    if like.is_ipv4() { [0; 4].into() } else { [0_u16; 8].into() }
+}
+
+fn list(settings: &Settings) -> Result<(Vec<String>, usize), Error> {
+    let mut names = settings.interfaces.clone();
+    if names.is_empty() {
+        names.push(route_to_job(settings)?.to_string());
+    }
+    let turn = settings.local_rank.unwrap_or(settings.rank) as usize % names.len();
+    let (own, mut seen) = (names[turn].clone(), BTreeSet::new());
+    // Frames can address only so many endpoints. In a larger job each rank opens one, and its peers relay.
+    let opens_all = names.len() <= MOST_INTERFACES
+        && names.len() * (settings.size as usize) < MAX_RANKS as usize;
+    names.retain(|name| (opens_all || *name == own) && seen.insert(name.clone()));
+    let turn = names.iter().position(|name| *name == own).unwrap_or(0);
+    Ok((names, turn))
+}
+
+/// All the interfaces in the settings' list.
+pub fn rails(settings: &Settings) -> Vec<Interface> {
+    settings.interfaces.iter().filter_map(|name| find(name).ok()).collect()
+}
+
+fn find(wanted: &str) -> Result<Interface, Error> {
+    let address = wanted.parse::<IpAddr>().ok();
+    let found = all().into_iter().find_map(|interface| match address {
+        // All of 127/8 is the loopback's, though it lists one address.
+        Some(address) if address.is_loopback() && interface.is_near(address) => {
+            Some(Interface { address, ..interface })
+        }
+        _ => (interface.name == wanted || Some(interface.address) == address).then_some(interface),
+    });
+    found.ok_or_else(|| Error::Settings(format!("no interface with an address is called {wanted}")))
+}
+
+/// The first address of `host`, IPv4 if it has one.
+pub fn resolve(host: impl ToSocketAddrs + std::fmt::Debug) -> Result<SocketAddr, Error> {
+    let addresses = host.to_socket_addrs().during(&format!("looking up {host:?}"))?;
+    addresses
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| Error::Start(format!("{host:?} has no address")))
+}
+
+/// The address from which this machine reaches the master or, if none was named, the store.
+fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
+    let mut target = resolve((settings.master.as_str(), 1))?;
+    if let Some(store) = settings.store.as_ref().filter(|_| target.ip().is_loopback()) {
+        let first = |mut it: Address| resolve(it.servers_mut().first()?.as_str()).ok();
+        target = store.parse().ok().and_then(first).unwrap_or(target);
+    }
+    if target.ip().is_loopback() {
+        return Ok(target.ip());
+    }
+    let any = unspecified(target.ip());
+    // Connecting a UDP socket consults the routing table, and sends nothing.
+    let source =
+        UdpSocket::bind((any, 0)).and_then(|probe| probe.connect(target).and(probe.local_addr()));
+    Ok(source.during(&format!("finding a route to {}", target.ip()))?.ip())
+}
+
+impl Interface {
+    /// If its address is none of those `here`, what it has now in its place.
+    pub fn renumbered<'a>(&self, here: &'a [Self]) -> Option<&'a Self> {
+        let is_kept =
+            self.address.is_loopback() || here.iter().any(|it| it.address == self.address);
+        let is_alike =
+            |it: &&Self| it.name == self.name && it.address.is_ipv4() == self.address.is_ipv4();
+        here.iter().find(is_alike).filter(|_| !is_kept)
+    }
+
+    /// Whether `other` is on this interface's subnet.
+    pub fn is_near(&self, other: IpAddr) -> bool {
+        same_subnet(self.address, other, self.prefix_bits)
+    }
+}
+
+pub fn same_subnet(a: IpAddr, b: IpAddr, prefix_bits: u32) -> bool {
+    a.is_ipv4() == b.is_ipv4() && (bits(a) ^ bits(b)).leading_zeros() >= prefix_bits
+}
+
+/// An address's bits, from the top of the word.
+fn bits(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(v4) => u128::from(v4.to_bits()) << 96,
+        IpAddr::V6(v6) => v6.to_bits(),
+    }
+}

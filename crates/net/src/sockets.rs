@@ -1,0 +1,203 @@
+//! All of a rank's sockets.
+//!
+//! The preferred one is read in every turn. The others are often idle, so they wait in an epoll set, and cost one
+//! system call a turn between them.
+
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+
+use graywire_engine::NicMap;
+use graywire_os::now;
+use graywire_os::tuning::HURRIED_BYTES;
+use graywire_shm::heap::SharedHeap;
+use graywire_wire::{Rank, Time};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+
+use super::allowance::ReadAllowance;
+use super::ofi::OfiNic;
+use super::socket::DatagramSocket;
+use super::source_ports::SourcePorts;
+use super::{Carriers, Destination, NicConfig, UdpNic};
+
+pub struct SocketSet {
+    map: Arc<NicMap>,
+    route: Destination,
+    /// In the order of the rank's endpoints.
+    nics: Vec<UdpNic>,
+    /// If there are any, they take the sockets' places.
+    ofi_nics: Vec<OfiNic>,
+    preferred: usize,
+    others: Epoll,
+    ready: Vec<EpollEvent>,
+}
+
+impl SocketSet {
+    /// `wiring` is that of the preferred endpoint.
+    pub fn new(
+        sockets: Vec<DatagramSocket>,
+        map: Arc<NicMap>,
+        route: Destination,
+        wiring: NicConfig,
+        heap: &SharedHeap,
+    ) -> std::io::Result<Self> {
+        let endpoints = map.endpoints_of(map.rank_of(wiring.endpoint));
+        let others = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        let (mut nics, mut preferred) = (Vec::new(), 0);
+        for (index, (socket, &endpoint)) in sockets.into_iter().zip(endpoints).enumerate() {
+            match endpoint == wiring.endpoint {
+                true => preferred = index,
+                false => others.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?,
+            }
+            nics.push(UdpNic::new(socket, &route, NicConfig { endpoint, ..wiring }, heap.clone()));
+        }
+        let ready = vec![EpollEvent::empty(); nics.len() - 1];
+        Ok(Self { map, route, nics, ofi_nics: Vec::new(), preferred, others, ready })
+    }
+
+    /// Sends by these `endpoints`, one for each socket, unless there are none.
+    pub fn with_ofi(
+        mut self,
+        endpoints: Vec<graywire_ofi::Endpoint>,
+        wiring: NicConfig,
+        heap: &SharedHeap,
+    ) -> std::io::Result<Self> {
+        for (index, endpoint) in (0..).zip(endpoints) {
+            self.others.add(&endpoint, EpollEvent::new(EpollFlags::EPOLLIN, index))?;
+            self.ofi_nics.push(OfiNic::new(endpoint, wiring, heap.clone()));
+        }
+        Ok(self)
+    }
+
+    /// Lets each frame leave from the port that stands for its path, wherever plain switches may be on the way.
+    pub fn vary_source_ports(&mut self) {
+        let is_direct = !self.has_leaf();
+        for nic in &mut self.nics {
+            if is_direct && nic.socket.address().is_ok_and(|it| !it.ip().is_loopback()) {
+                nic.source_ports = SourcePorts::all();
+            }
+        }
+    }
+
+    /// Whether all further input will make a descriptor readable.
+    pub fn may_sleep(&mut self) -> bool {
+        self.ofi_nics.iter_mut().all(|nic| nic.endpoint.may_sleep())
+    }
+
+    /// What becomes readable when any socket but the preferred one does.
+    pub fn others(&self) -> BorrowedFd<'_> {
+        self.others.0.as_fd()
+    }
+
+    /// Where `rank` listens, in direct mode.
+    pub fn addresses_of(&self, rank: Rank) -> impl Iterator<Item = SocketAddr> {
+        self.map.endpoints_of(rank).iter().filter_map(|&endpoint| match &self.route {
+            Destination::Direct(addresses) => addresses.get(endpoint as usize).copied(),
+            Destination::Leaf(..) => None,
+        })
+    }
+
+    /// Learns where a rank's new process listens.
+    pub fn readdress(&mut self, rank: Rank, news: &[SocketAddr]) {
+        for (index, &address) in news.iter().enumerate() {
+            self.readdress_one(rank, index, address);
+        }
+    }
+
+    /// Learns where a rank listens on its interface of this `index`.
+    pub fn readdress_one(&mut self, rank: Rank, index: usize, address: SocketAddr) {
+        if rank < self.map.ranks().size()
+            && let Some(&endpoint) = self.map.endpoints_of(rank).get(index)
+        {
+            self.route.readdress(endpoint, address);
+        }
+    }
+
+    /// Moves the socket of this `index` to its interface's new address, and returns where it listens. If it is the
+    /// preferred one, it must be in no poller.
+    pub fn rebind(&mut self, index: usize, ip: IpAddr) -> std::io::Result<SocketAddr> {
+        let nic = &mut self.nics[index];
+        let old = nic.socket.address()?;
+        let address = SocketAddr::new(ip, old.port());
+        if !old.ip().is_unspecified() {
+            let socket = nic.socket.moved_to(address)?;
+            if index != self.preferred {
+                self.others.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;
+                let _ = self.others.delete(&nic.socket);
+            }
+            (nic.socket, nic.overflows) = (socket, 0);
+            nic.source_ports.close();
+        }
+        Ok(address)
+    }
+
+    /// Puts `endpoint` in the place of libfabric's of this `index`, and returns where it listens.
+    pub fn replace_ofi(
+        &mut self,
+        index: usize,
+        endpoint: graywire_ofi::Endpoint,
+    ) -> std::io::Result<SocketAddr> {
+        let address = endpoint.address()?;
+        self.others.add(&endpoint, EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;
+        let old = std::mem::replace(&mut self.ofi_nics[index].endpoint, endpoint);
+        let _ = self.others.delete(&old);
+        Ok(address)
+    }
+
+    /// Gives the engine what the sockets hold, and says whether there was anything. Also returns a time by
+    /// which timers may run, as [`UdpNic::receive`] does.
+    ///
+    /// Each socket has its share of the time, so that a flood on one leaves the others heard. From `hurry_at` on there
+    /// is little.
+    pub fn receive(&mut self, engine: &mut impl Carriers, hurry_at: Time) -> (Time, bool) {
+        let allowance = |shares: usize| ReadAllowance { shares: shares as u32, hurry_at };
+        let mut read = |index: usize, shares| {
+            self.nics[index].receive(&self.route, engine.carrier(index), allowance(shares))
+        };
+        let (time, mut any) = read(self.preferred, 1 + usize::from(!self.ready.is_empty()));
+        if !self.ready.is_empty() {
+            let count = self.others.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
+            for event in &self.ready[..count] {
+                any |= read(event.data() as usize, 2 * count).1;
+            }
+        }
+        let allowance = allowance(self.ofi_nics.len());
+        for (index, nic) in self.ofi_nics.iter_mut().enumerate() {
+            any |= nic.receive(engine.carrier(index), allowance);
+        }
+        (time, any)
+    }
+
+    /// Sends one batch of frames by each socket, and says whether the engine has more. From `hurry_at` on the batches
+    /// are small.
+    pub fn transmit(&mut self, engine: &mut impl Carriers, at: Time, hurry_at: Time) -> bool {
+        let most_bytes = || if now() < hurry_at { usize::MAX } else { HURRIED_BYTES };
+        if !self.ofi_nics.is_empty() {
+            let each = self.ofi_nics.iter_mut().enumerate();
+            return each.fold(false, |more, (index, nic)| {
+                nic.transmit(&self.route, engine, index, at, most_bytes()) | more
+            });
+        }
+        let each = self.nics.iter_mut().enumerate();
+        each.fold(false, |more, (index, nic)| {
+            nic.transmit(&self.route, engine, index, at, most_bytes()) | more
+        })
+    }
+
+    /// Whether frames are waiting for room in the kernel.
+    pub fn is_blocked(&self) -> bool {
+        self.nics.iter().any(UdpNic::is_blocked)
+    }
+
+    /// Whether frames go by way of an emulated leaf.
+    pub fn has_leaf(&self) -> bool {
+        matches!(self.route, Destination::Leaf(..))
+    }
+}
+
+/// The preferred socket.
+impl AsFd for SocketSet {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.nics[self.preferred].socket.as_fd()
+    }
+}

@@ -1,0 +1,20 @@
+//! What every part of a real rank needs of the operating system: the clock, ports, local sockets,
+//! threads for what may block, and safety across `fork`.
+
+#![allow(missing_docs, reason = "only the library's other crates use these names")]
+
+pub mod background;
+mod clock;
+pub mod error;
+pub mod fork;
+pub mod host;
+pub mod inbox;
+pub mod local;
+pub mod ports;
+pub mod private_dir;
+mod process;
+pub mod tuning;
+
+pub use clock::now;
+pub use error::Error;
+pub use process::{Exit, Process};

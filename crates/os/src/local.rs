@@ -1,0 +1,83 @@
+//! Finding and trusting this user's other processes on this machine.
+//!
+//! They listen on abstract Unix sockets, which leave no file behind and which the kernel lists. Such
+//! a socket has no permissions, so each end must check the other's user.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+
+use nix::sys::socket::sockopt::PeerCredentials;
+use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr, getsockopt};
+use nix::unistd::geteuid;
+
+/// The flags of a listener in `/proc/net/unix`.
+const LISTENING: &str = "00010000";
+
+/// Whether the kernel vouches that the other end belongs to this user.
+pub fn is_same_user(stream: &impl AsFd) -> bool {
+    getsockopt(stream, PeerCredentials).is_ok_and(|peer| peer.uid() == geteuid().as_raw())
+}
+
+/// Connects to an abstract socket. Neither that nor the connection blocks: a full queue is `WouldBlock`.
+pub fn connect(name: &str, kind: SockType) -> io::Result<OwnedFd> {
+    let flags = SockFlag::SOCK_NONBLOCK | SockFlag::SOCK_CLOEXEC;
+    let socket = socket::socket(AddressFamily::Unix, kind, flags, None)?;
+    socket::connect(socket.as_raw_fd(), &UnixAddr::new_abstract(name.as_bytes())?)?;
+    Ok(socket)
+}
+
+/// A stream to a listener of this user's. It never waits for one whose queue is full.
+pub fn connect_to_own(name: &str) -> io::Result<UnixStream> {
+    let stream = UnixStream::from(connect(name, SockType::Stream)?);
+    stream.set_nonblocking(false)?;
+    is_same_user(&stream).then_some(stream).ok_or(io::ErrorKind::PermissionDenied.into())
+}
+
+/// Anyone's listeners whose names begin with `prefix`, and the inodes that are listed under each name.
+pub fn listeners(prefix: &str) -> io::Result<BTreeMap<String, Vec<String>>> {
+    let mut found = BTreeMap::<_, Vec<_>>::new();
+    for line in String::from_utf8_lossy(&std::fs::read("/proc/thread-self/net/unix")?).lines() {
+        if let [_, _, _, LISTENING, _, _, inode, path] = Vec::from_iter(line.split_whitespace())[..]
+            && let Some(name) = path.strip_prefix('@').filter(|name| name.starts_with(prefix))
+        {
+            found.entry(name.into()).or_default().push(inode.into());
+        }
+    }
+    Ok(found)
+}
+
+/// What follows `prefix` in the names of this user's listeners that begin with it.
+pub fn names_after(prefix: &str) -> io::Result<Vec<String>> {
+    let held = LazyCell::new(own_sockets);
+    let is_held = |inode: &String| held.contains(Path::new(&format!("socket:[{inode}]")));
+    let is_own = |(name, inodes): &(String, Vec<String>)| match connect_to_own(name) {
+        // Its process has been stopped for long, or someone has filled its queue.
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => inodes.iter().all(is_held),
+        connection => connection.is_ok(),
+    };
+    let own = listeners(prefix)?.into_iter().filter(is_own);
+    Ok(own.map(|(name, _)| name[prefix.len()..].into()).collect())
+}
+
+/// The sockets that this user has made and still has, as `/proc` names them.
+fn own_sockets() -> BTreeSet<PathBuf> {
+    let list = |path: PathBuf| std::fs::read_dir(path).into_iter().flatten().flatten();
+    let is_own = |path: &PathBuf| path.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw());
+    let processes = list("/proc".into()).map(|it| it.path()).filter(is_own);
+    let socket = |path: PathBuf| {
+        let target = path.read_link().ok()?;
+        (target.to_str()?.starts_with("socket:") && is_own(&path)).then_some(target)
+    };
+    processes.flat_map(|it| list(it.join("fd"))).filter_map(|it| socket(it.path())).collect()
+}
+
+/// Whether process `pid` has the same working directory as this one.
+pub fn is_in_this_directory(pid: impl std::fmt::Display) -> bool {
+    let directory = |link: &str| std::fs::read_link(link).ok();
+    directory(&format!("/proc/{pid}/cwd")) == directory("/proc/self/cwd")
+}

@@ -1,0 +1,263 @@
+//! Which launcher started this process, and so whose rank, size and name for the start it takes.
+//!
+//! Launchers nest, and a process inherits the variables of all of them. `mpirun` in a batch script
+//! leaves Slurm's rank 0 of 1 beside its own numbers. Only the innermost launcher is believed.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use graywire_os::Error;
+use graywire_os::host::{digest, environments};
+use graywire_wire::Rank;
+use serde::Deserialize;
+
+use super::variables::Variables;
+
+/// Slurm numbers its batch, interactive and external steps from here. `srun` started none of those.
+const SPECIAL_STEPS: u32 = 0xffff_fff0;
+
+/// The kind of word in a launch's name that stands for a command.
+pub const PROGRAM: &str = "program";
+
+/// A launcher, by the variables that it sets. These are the values of `GRAYWIRE_LAUNCHER`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Launcher {
+    /// torchrun, or anyone else who sets `RANK`.
+    Env,
+    OpenMpi,
+    /// The `mpiexec` of MPICH or Intel MPI.
+    Pmi,
+    Slurm,
+}
+
+/// What one launcher says of this process.
+#[derive(Clone, Copy)]
+pub struct Seat {
+    launcher: Launcher,
+    pub rank: Rank,
+    pub size: u32,
+}
+
+/// What a process takes from its launcher.
+pub struct Placement {
+    pub seat: Seat,
+    pub local_rank: Option<u32>,
+    /// Whether the job spans machines, if the launcher says.
+    pub is_spread: Option<bool>,
+    /// See [`Settings::launch`](super::Settings::launch).
+    pub launch: Option<String>,
+}
+
+impl Launcher {
+    const ALL: [Self; 4] = [Self::Env, Self::OpenMpi, Self::Pmi, Self::Slurm];
+
+    /// The variables of the rank, the size, the local rank and the local size.
+    fn names(self) -> [&'static str; 4] {
+        match self {
+            Self::Env => ["RANK", "WORLD_SIZE", "LOCAL_RANK", "LOCAL_WORLD_SIZE"],
+            Self::OpenMpi => [
+                "OMPI_COMM_WORLD_RANK",
+                "OMPI_COMM_WORLD_SIZE",
+                "OMPI_COMM_WORLD_LOCAL_RANK",
+                "OMPI_COMM_WORLD_LOCAL_SIZE",
+            ],
+            Self::Pmi => ["PMI_RANK", "PMI_SIZE", "MPI_LOCALRANKID", "MPI_LOCALNRANKS"],
+            Self::Slurm => ["SLURM_PROCID", "SLURM_NTASKS", "SLURM_LOCALID", ""],
+        }
+    }
+
+    /// The variables whose values together name one start. The first must be there.
+    fn marks(self) -> &'static [&'static str] {
+        match self {
+            Self::Env => &["TORCHELASTIC_ERROR_FILE"],
+            // Open MPI 4's namespace is a hash of 16 bits. The other is random.
+            Self::OpenMpi => &["PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"],
+            Self::Pmi => &["PMI_KVSNAME"],
+            Self::Slurm => &["SLURM_STEP_ID", "SLURM_JOB_ID", "SLURM_CLUSTER_NAME"],
+        }
+    }
+
+    /// Stands for this process's command, unless it is the launcher's own task. A wrapper may run
+    /// several programs, at once or in turn, which all inherit one name.
+    fn wrapped_command(self, env: &Variables<'_>) -> Option<String> {
+        environments().nth(1).filter(|parent| self.is_above(env, parent))?;
+        Some(format!("{:016x}", digest(&std::fs::read("/proc/self/cmdline").ok()?)))
+    }
+
+    /// Whether this launcher's variables are the same in an ancestor's `environment`.
+    fn is_above(self, env: &Variables<'_>, environment: &BTreeMap<String, String>) -> bool {
+        let names = self.names();
+        let mut names = names[..2].iter().chain(self.marks());
+        names.all(|name| env.raw(name).as_ref() == environment.get(*name))
+    }
+}
+
+impl Variables<'_> {
+    pub(super) fn placement(&self) -> Result<Placement, Error> {
+        let mut seats = Vec::new();
+        for launcher in Launcher::ALL {
+            let [rank, size, ..] = launcher.names();
+            let numbers = self.get(rank)?.zip(self.get(size)?);
+            seats.extend(numbers.map(|(rank, size)| Seat { launcher, rank, size }));
+        }
+        let seat = self.choose(&seats)?;
+        // A wrapper may have copied a launcher's numbers. That launcher then knows the rest.
+        seats.retain(|it| it.agrees(seat) && it.launcher != seat.launcher);
+        if seat.launcher != Launcher::Env || self.is_torchruns() {
+            seats.clear();
+        }
+        let sources = Vec::from_iter([seat].into_iter().chain(seats));
+        let first = |index: usize| {
+            self.first(&Vec::from_iter(sources.iter().map(|it| it.launcher.names()[index])))
+        };
+        let has_slurm = sources.iter().any(|it| it.launcher == Launcher::Slurm);
+        let nodes = self.first(&["SLURM_STEP_NUM_NODES"])?.filter(|_| has_slurm);
+        let is_spread = first(3)?.map(|here| here < seat.size);
+        Ok(Placement {
+            seat,
+            local_rank: self.torchruns_local_rank()?.filter(|_| seat.is_env()).or(first(2)?),
+            is_spread: is_spread.or(nodes.is_some_and(|it| it > 1).then_some(true)),
+            launch: self.launch(&sources, is_spread == Some(false)),
+        })
+    }
+
+    fn choose(&self, seats: &[Seat]) -> Result<Seat, Error> {
+        let named = self.get::<Launcher>("GRAYWIRE_LAUNCHER")?;
+        let mut seats = seats.to_vec();
+        seats.retain(|it| named.is_none_or(|named| it.launcher == named));
+        // Going up from this process, the innermost launcher's variables are the first to differ.
+        for environment in (seats.len() > 1).then(environments).into_iter().flatten() {
+            let is_new = |it: &Seat| !it.launcher.is_above(self, &environment);
+            if seats.iter().any(is_new) {
+                seats.retain(is_new);
+                break;
+            }
+        }
+        // A batch script is outside anything else.
+        if seats.len() > 1 && !self.is_step() {
+            seats.retain(|it| it.launcher != Launcher::Slurm);
+        }
+        let Some(&first) = seats.first() else {
+            let [rank, size, ..] = named.unwrap_or(Launcher::Env).names();
+            let name = if self.text(rank).is_none() { rank } else { size };
+            return Err(Error::Settings(format!("{name} is not set; is there a launcher?")));
+        };
+        // Whoever names the start and sets `RANK` is placing the tasks of a smaller launch in it.
+        let is_named = self.is_torchruns() || self.text("GRAYWIRE_LAUNCH").is_some();
+        let is_inside = |it: &Seat| is_named && first.is_env() && it.size <= first.size;
+        match seats.iter().find(|it| !it.agrees(first) && !is_inside(it)) {
+            // `srun` sets the variables of PMI too, and has a name for the start.
+            None if first.launcher == Launcher::Pmi => Ok(seats[seats.len() - 1]),
+            None => Ok(first),
+            Some(other) => Err(Error::Settings(format!(
+                "two launchers disagree, and it is unknown which started this process: {first}, \
+                 but {other}; unset the outer one's variables, or name the inner one in \
+                 GRAYWIRE_LAUNCHER (env, openmpi, pmi or slurm)"
+            ))),
+        }
+    }
+
+    fn is_step(&self) -> bool {
+        self.get::<u32>("SLURM_STEP_ID").ok().flatten().is_some_and(|it| it < SPECIAL_STEPS)
+    }
+
+    /// torchrun sets that variable to nothing if it keeps no logs.
+    fn is_torchruns(&self) -> bool {
+        self.raw("TORCHELASTIC_ERROR_FILE").is_some()
+    }
+
+    /// With `--virtual-local-rank`, `LOCAL_RANK` is 0 on every rank.
+    fn torchruns_local_rank(&self) -> Result<Option<u32>, Error> {
+        let number = |name| self.get::<u32>(name);
+        let here = number("LOCAL_WORLD_SIZE")?;
+        let if_even = here.zip(number("GROUP_WORLD_SIZE")?).and_then(|(a, b)| a.checked_mul(b));
+        let is_even = if_even.is_some() && if_even == number("ROLE_WORLD_SIZE")?;
+        let is_zero = number("LOCAL_RANK")? == Some(0);
+        let rank = number("ROLE_RANK")?.filter(|_| is_even && is_zero);
+        Ok(rank.zip(here).and_then(|(rank, here)| rank.checked_rem(here)))
+    }
+
+    /// The name of this start. Given to a replacement in `GRAYWIRE_LAUNCH`, it stands for itself.
+    fn launch(&self, sources: &[Seat], is_all_here: bool) -> Option<String> {
+        let given = self.text("GRAYWIRE_LAUNCH");
+        if self.text("GRAYWIRE_FABRIC").is_some() {
+            return given;
+        }
+        let named = |it: &Seat| Some((it.launcher, self.start_of(it.launcher, is_all_here)?));
+        let found = sources.iter().find_map(named);
+        let is_slurms = matches!(found, Some((Launcher::Slurm, _)));
+        let port = self.text("MASTER_PORT").map_or(String::new(), |it| format!("-{it}"));
+        let found = found.map(|(launcher, name)| {
+            qualify(name + &port, PROGRAM, launcher.wrapped_command(self).as_deref())
+        });
+        let launch = if sources[0].is_env() && self.is_torchruns() {
+            // Each of its restarts is a start, though all inherit one `GRAYWIRE_LAUNCH`.
+            let never_restarts = self.text("TORCHELASTIC_MAX_RESTARTS").as_deref() == Some("0");
+            given.filter(|_| never_restarts).or(found)
+        } else {
+            given.or(found)
+        };
+        // A job that Slurm has requeued keeps its id, and numbers its steps afresh.
+        let requeues = self.text("SLURM_RESTART_COUNT").filter(|it| is_slurms && it != "0");
+        let launch = qualify(launch?, "requeue", requeues.as_deref());
+        Some(qualify(launch, "job", self.text("GRAYWIRE_JOB").as_deref()))
+    }
+
+    /// What `launcher` has told all its processes, and none of another start.
+    fn start_of(&self, launcher: Launcher, is_all_here: bool) -> Option<String> {
+        let marks = Vec::from_iter(launcher.marks().iter().map(|name| self.text(name)));
+        let short = |text: String| format!("{:016x}", digest(text.as_bytes()));
+        match launcher {
+            Launcher::Env if !self.is_torchruns() => None,
+            // Each attempt of an agent has a folder of its own, unless the agent keeps no logs.
+            Launcher::Env if is_all_here && marks[0].is_some() => {
+                let folder = Path::new(marks[0].as_ref()?).parent()?.parent()?;
+                Some(format!("torchrun-{}", short(folder.display().to_string())))
+            }
+            // Unless the agents lend their store, each start has a fresh port.
+            Launcher::Env => {
+                self.text("TORCHELASTIC_USE_AGENT_STORE").filter(|it| it == "False")?;
+                let words = ["TORCHELASTIC_RUN_ID", "MASTER_ADDR"].map(|name| self.text(name));
+                Some(format!("torchrun-{}", short(format!("{words:?}"))))
+            }
+            Launcher::OpenMpi | Launcher::Pmi => {
+                marks[0].is_some().then(|| format!("mpi-{}", short(format!("{marks:?}"))))
+            }
+            Launcher::Slurm => {
+                let (step, job) = marks[0].as_ref().zip(marks[1].as_ref())?;
+                let cluster = marks[2].as_deref().unwrap_or("slurm");
+                self.is_step().then(|| format!("{cluster}-{job}.{step}"))
+            }
+        }
+    }
+}
+
+impl Seat {
+    fn agrees(&self, other: Self) -> bool {
+        (self.rank, self.size) == (other.rank, other.size)
+    }
+
+    fn is_env(&self) -> bool {
+        self.launcher == Launcher::Env
+    }
+}
+
+impl std::fmt::Display for Seat {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [rank, size, ..] = self.launcher.names();
+        write!(f, "{rank}={} and {size}={}", self.rank, self.size)
+    }
+}
+
+/// Adds a `value` of some `kind` to a launch's name, unless the name has it already.
+pub fn qualify(launch: String, kind: &str, value: Option<&str>) -> String {
+    let word = value.map(|value| format!("+{kind}={value}"));
+    match word.filter(|word| !format!("{launch}+").contains(&format!("{word}+"))) {
+        Some(word) => launch + &word,
+        None => launch,
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,149 @@
+//! Follows the verdicts of this machine's `graywire agent` on this rank's links. They are soft state.
+//!
+//! A link's owner passes it on to the whole job, by whichever NICs work. A verdict lasts only while the agent
+//! repeats it, so an agent that has died or been stopped keeps no link out of service.
+
+use std::collections::BTreeMap;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use graywire_control::drain_version;
+use graywire_net::interface::Interface;
+use graywire_os::fork::Unshared;
+use graywire_os::inbox::Inbox;
+use graywire_os::local;
+use graywire_os::tuning::PATIENCE;
+use graywire_wire::{AGENT_SOCKET, LinkFault};
+use nix::errno::Errno;
+use nix::sys::socket::sockopt::PeerCredentials;
+use nix::sys::socket::{self, MsgFlags, SockType};
+use nix::unistd::geteuid;
+
+use crate::Sighting;
+
+/// How often to look for an agent while there is none.
+const RETRY: Duration = Duration::from_secs(1);
+/// The list of a machine's sockets may be long, so reading it gets one part in this many of the time.
+const SEARCH_SHARE: u32 = 1000;
+/// Enough for 128 faulty interfaces.
+pub(super) const MAX_BYTES: usize = 32 << 10;
+
+type Faults = BTreeMap<String, LinkFault>;
+
+pub struct Agent {
+    /// The rank's interfaces, each with what the engine has been told of it.
+    interfaces: Vec<(String, Option<LinkFault>)>,
+    socket: Option<Unshared<OwnedFd>>,
+    /// When to connect, or when the verdicts lapse.
+    due: Option<Instant>,
+    /// When it may next look for an agent under a spare name. A rank on loopback never does: it has no link to be judged,
+    /// and it may be one of thousands on this machine, whose sockets all lengthen each other's lists.
+    search_at: Option<Instant>,
+    version: u64,
+}
+
+impl Agent {
+    /// Follows the verdicts on these interfaces, if there are any. A name may be a label such as `eth0:1`.
+    pub fn of(interfaces: &[Interface]) -> Option<Self> {
+        let device = |it: &Interface| (it.name.split(':').next().unwrap_or(&it.name).into(), None);
+        let due = Some(Instant::now());
+        (!interfaces.is_empty()).then_some(Self {
+            interfaces: interfaces.iter().map(device).collect(),
+            socket: None,
+            due,
+            search_at: due.filter(|_| interfaces.iter().any(|it| !it.address.is_loopback())),
+            version: 0,
+        })
+    }
+
+    pub fn socket(&self) -> Option<BorrowedFd<'_>> {
+        self.socket.as_ref().map(AsFd::as_fd)
+    }
+
+    /// How long until [`serve`](Self::serve) must be called, if the socket stays quiet.
+    pub fn patience(&self) -> Option<Duration> {
+        // A poll's timeout is rounded down to whole milliseconds.
+        Some(self.due?.saturating_duration_since(Instant::now()) + Duration::from_millis(1))
+    }
+
+    pub fn serve(&mut self, inbox: &Inbox<impl From<Sighting>>) {
+        let now = Instant::now();
+        let faults = match self.read() {
+            Ok(Some(faults)) => {
+                // The agent repeats a verdict every 250 ms.
+                self.due = (!faults.is_empty()).then_some(now + PATIENCE);
+                faults
+            }
+            Ok(None) if self.due.is_none_or(|due| now < due) => return,
+            Ok(None) => {
+                self.socket =
+                    self.socket.take().or_else(|| connect(AGENT_SOCKET)).or_else(|| self.search());
+                self.due = self.socket.is_none().then_some(now + RETRY);
+                Faults::new()
+            }
+            Err(_) => {
+                (self.socket, self.due) = (None, Some(now + RETRY));
+                Faults::new()
+            }
+        };
+        for (index, (name, told)) in self.interfaces.iter_mut().enumerate() {
+            let fault = faults.get(name).copied();
+            if std::mem::replace(told, fault) != fault {
+                self.version = drain_version().max(self.version + 1);
+                inbox.post(Sighting::Agent(index, fault, self.version));
+            }
+        }
+    }
+
+    /// Finds an agent whose usual name another user has taken.
+    fn search(&mut self) -> Option<Unshared<OwnedFd>> {
+        let (due, began) = (self.search_at?, Instant::now());
+        if began < due {
+            return None;
+        }
+        let names = local::listeners(&format!("{AGENT_SOCKET}/")).ok()?;
+        self.search_at = Some(began + (began.elapsed() * SEARCH_SHARE).min(10 * RETRY));
+        names.keys().find_map(|name| connect(name))
+    }
+
+    /// The last packet of all that have come since the last call, if any has.
+    fn read(&self) -> nix::Result<Option<Faults>> {
+        let Some(from) = &self.socket else { return Ok(None) };
+        let (mut packet, mut latest) = ([0; MAX_BYTES], None);
+        loop {
+            let length = match socket::recv(from.as_raw_fd(), &mut packet, MsgFlags::empty()) {
+                Err(Errno::EAGAIN) => return Ok(latest),
+                other => other?,
+            };
+            // The end of the stream reads as an empty packet, which does not parse.
+            latest = Some(serde_json::from_slice(&packet[..length]).map_err(|_| Errno::EPROTO)?);
+        }
+    }
+}
+
+/// Anyone may bind an abstract socket, so only root's is believed, or this user's own.
+pub(super) fn connect(name: &str) -> Option<Unshared<OwnedFd>> {
+    let to = Unshared::new(local::connect(name, SockType::SeqPacket).ok()?);
+    let user = socket::getsockopt(&*to, PeerCredentials).ok()?.uid();
+    (user == 0 || user == geteuid().as_raw()).then_some(to)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_rank_with_a_link_reads_the_list_of_the_machines_sockets() {
+        let will_search = |addresses: &[[u8; 4]]| {
+            let interface = |&it: &[u8; 4]| Interface {
+                name: "e0".into(),
+                address: it.into(),
+                prefix_bits: 8,
+                has_carrier: true,
+            };
+            Agent::of(&Vec::from_iter(addresses.iter().map(interface))).unwrap().search_at.is_some()
+        };
+        assert!(!will_search(&[[127, 0, 0, 1]]));
+        assert!(will_search(&[[127, 0, 0, 1], [10, 0, 0, 1]]));
+    }
+}
