@@ -607,4 +607,16 @@ Four forms of `loans-closes` all passed on the faulty code. In the first three t
 - The lie that was missed could be planted in a call that had begun before the wait timed out, which no rule forbids to fail. It is now planted in a later one.
 - `groups-etcd` and `types-fabric` held in every run, so their stalls were not traced. Z3304 is one way in which a trial of whole steps stalls.
 
-**The first audit stays.** Only it runs across machines, replays datagrams and unmaps buffers, and none of that has been moved.
+The first audit has since [moved into the check](one-check.md).
+
+## The stale shrink's fix, in other orders
+
+The trials `orders-*` were written to try the fix of [Z3305](bugs/Z3305-a-stale-shrink-is-told-ok.md). Their first form drew every move blindly, and missed the bug on the faulty code in 9 runs of 9.
+They now follow who the members are, and often shrink away the rank that has just been cut off.
+
+| Code | Seeds | Trials with a stale OK |
+|---|---|--:|
+| `973f5d79`, before the fix | 420003 to 420005 | 7 of 9, with 20 in all |
+| `961441d0` | 420003 to 420014 | 0 of 36 |
+
+Scripts tried 24 more orders, in the job and in a subgroup. The stale rank had missed the commit of a shrink, a resync or a recovery, had been interrupted, had recovered within a blocking call, had dropped its communicator, or was a replacement. Each got a timeout.

@@ -2,14 +2,14 @@
 
 ## The problem
 
-There were two black-box checks: the first audit in `audit/*.py`, of 3,900 lines, and `audit/check/`. Each had its own client, oracle, record, judge and network.
+There were two black-box checks: the first audit in `audit/*.py`, of 4,000 lines, and `audit/check/`. Each had its own client, oracle, record, judge and network.
 The first was seldom run, and so what only it tried went unchecked. The last whole check had run two of its 37 trials.
 
 ## The options
 
 - **Have the check call the first audit's scripts.** That is one command, but still two of everything, and its findings would not be told apart from known issues.
 - **Delete it.** Reading both showed far more that was its alone than the three things that had been listed.
-- **Write those trials again on the check's worlds and judge.** This was chosen. They come to about 1,200 lines.
+- **Write those trials again on the check's worlds and judge.** This was chosen. They come to about 1,300 lines.
 
 ## Where each part went
 

@@ -3,7 +3,7 @@ import contextlib, secrets, socket, subprocess, sys
 from time import monotonic as now, sleep
 
 from edges.worlds import Routed
-from trials import MIXED, hold, trial
+from trials import LARGE, MIXED, hold, trial
 from world import Fabric
 
 JOB = dict(edges=True, shapes=MIXED, watch=0.005, deadline=2.0, pause=0.02)
@@ -82,4 +82,15 @@ def strangers_direct(*where):
         hold(lambda: w.kill([w.dice.randrange(w.size)]), 0.2)
         w.whole()
         sleep(0.5)
+    return w
+
+
+@trial(3)
+def strangers_trains(*where):
+    """Large calls on fast links, whose payload goes as bare cargo."""
+    w = Routed(*where, 3, 1, 2, "10000mbit", store="own", **dict(JOB, shapes=LARGE[:3], pause=0, deadline=5))
+    w.start()
+    stranger = Stranger(w, {f"down{host}x{n}": f"up{host}x{n}" for host in range(3) for n in range(2)})
+    for how in ("replay", "junk") * 4:
+        stranger.flood(how, 1)
     return w
