@@ -580,7 +580,7 @@ This changed no check. Seeds 7922, 720563 and 703136 are replayed as well, and t
 ## Tests that were only renamed
 
 Nine tests were given plain names, as [reading.md](reading.md) tells. No body, limit or seed changed. Three are in `lab/sim/tests/campaign.rs`,
-four in `crates/engine/tests/job/`, and one each in `crates/wire/src/datagram.rs` and `crates/graywire/src/shm/peers/tests.rs`.
+four in `crates/engine/tests/job/`, and one each in `crates/wire/src/datagram.rs` and `crates/shm/src/peers/tests.rs`.
 
 **Second reader.** The 406 tests of `fa5cb70` were compared by name and by tokens with the 616 of `0513d2c`. None vanished without a successor. Over thirty changed their names, most in `22123fd`, and each successor's body is nearly the same,
 but for those in the entries here. No test that kept its name changed a number or an assertion without an entry, except to add to it. Helpers and scenario files were not compared in this way.

@@ -80,7 +80,7 @@ was the most tried: one process holding both ends runs out of descriptors before
 At first it ran on a thread of whichever rank came first, and another rank took over its file if that one died.
 That covers a kill and not a pause: the [audit](audits.md) paused a rank past the deadline, and in 9 of 32
 runs all the others were fenced. The PyTorch backend had its own process for the store, written in Python, which
-nothing restarted. Both are now one *keeper* (`crates/graywire/src/join/store_daemon.rs`).
+nothing restarted. Both are now one *keeper* (`crates/join/src/store_daemon.rs`).
 
 The difficulty is that a Rust library has no program to start.
 

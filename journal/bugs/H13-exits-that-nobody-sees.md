@@ -12,7 +12,7 @@ whether they have exited or are silent. When a successor exits, the next is dial
 communicator for 400 ms, unless every rail refuses. A refused dial is still no exit, since a firewall can refuse too.
 
 **Test.** `crates/graywire/tests/faults.rs`, `an_exit_is_seen_when_the_servers_on_both_sides_have_been_left_out`;
-`crates/graywire/src/watch/liveness_connection/tests.rs`, `a_join_waits_until_its_successors_exit_would_be_seen`.
+`crates/watch/src/liveness_connection/tests.rs`, `a_join_waits_until_its_successors_exit_would_be_seen`.
 
 **Cost.** A connection on each rail for each further successor, a round trip or three at the first opening, and each rank's addresses in every rank's
 memory. Behind address translation, `init` takes 2 s longer.

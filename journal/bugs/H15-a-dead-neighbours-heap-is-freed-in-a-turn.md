@@ -9,6 +9,6 @@
 **Fix.** It is made in the background, after letting go of 16 MiB at a time, so that the lock on the address space is never held for long. The 500 ms
 still run from when the kernel has finished with the process: it frees a killed rank's own memory before it closes the sockets.
 
-**Test.** `crates/graywire/src/shm/peers/tests.rs`, `a_dead_neighbours_heap_is_unmapped_in_the_background`.
+**Test.** `crates/shm/src/peers/tests.rs`, `a_dead_neighbours_heap_is_unmapped_in_the_background`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The lock is each job's own directory. It is waited for until the join timeout, or for a second in `close`, and the store's command likewise. A program that was run as the store and calls `init` is refused.
 
-**Test.** `crates/graywire/src/join/runtime_dir.rs`, `a_process_that_is_paused_in_the_gate_holds_up_only_its_own_job_and_not_for_ever`; `spawn.rs`, `a_command_that_never_answers_is_given_up`.
+**Test.** `crates/join/src/runtime_dir.rs`, `a_process_that_is_paused_in_the_gate_holds_up_only_its_own_job_and_not_for_ever`; `spawn.rs`, `a_command_that_never_answers_is_given_up`.
 
 **Cost.** The lock is polled for, so a wait for it may be an eighth longer.

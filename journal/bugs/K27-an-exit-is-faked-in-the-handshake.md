@@ -13,7 +13,7 @@ the connection up if any segment has come out of order, and the listener also if
 forged close from a real one, since the process that would vouch for it has gone. So the end of an unsigned connection is no exit, and a kernel that cannot report segments out of order counts as one that cannot sign.
 To dial again, or to ask the rank, was rejected: the stranger can reset each attempt, and a paused rank does not answer.
 
-**Test.** `crates/graywire/src/watch/liveness_connection/tests.rs`, `a_dialler_that_gives_up_in_the_handshake_has_not_exited` and
+**Test.** `crates/watch/src/liveness_connection/tests.rs`, `a_dialler_that_gives_up_in_the_handshake_has_not_exited` and
 `what_came_before_the_signing_confirms_nothing`, and for a segment out of order `a_close_that_was_forged_ahead_of_the_stream_is_no_exit`.
 `crates/graywire/tests/forgery.rs`: `a_forged_reset_is_no_exit_where_kernels_cannot_sign`.
 

@@ -9,6 +9,6 @@
 **Fix.** The default store refuses to start if the limit is under the job's size plus 32, and says what to raise. A store that runs out says so, and has a rank log it. Connections that have not proved the key
 may take half of the descriptors, and the oldest is closed for a newer once it has had 100 ms.
 
-**Test.** `crates/graywire/src/join/store_daemon.rs`, `a_job_that_is_too_large_for_the_limit_on_descriptors_is_told_so`; `tools/cli/tests/store.rs`, `idle_strangers_keep_no_client_out`.
+**Test.** `crates/join/src/store_daemon.rs`, `a_job_that_is_too_large_for_the_limit_on_descriptors_is_told_so`; `tools/cli/tests/store.rs`, `idle_strangers_keep_no_client_out`.
 
 **Cost.** None. 4,096 ranks still need a limit above the kernel's default of 4,096, or etcd.

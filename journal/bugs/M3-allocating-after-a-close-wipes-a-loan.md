@@ -10,6 +10,6 @@
 `SharedVec` still lives. `allocate` of nearly `usize::MAX` overflowed the size's rounding, and now panics as a `Vec` does.
 
 **Test.** `crates/graywire/tests/stopping.rs`, `a_message_outlasts_its_senders_close_and_allocations` and `a_closed_communicator_keeps_no_heap`;
-`crates/graywire/src/shm/heap/tests.rs`, `a_retired_heap_keeps_what_was_in_use` and `a_size_that_no_memory_has_is_refused`.
+`crates/shm/src/heap/tests.rs`, `a_retired_heap_keeps_what_was_in_use` and `a_size_that_no_memory_has_is_refused`.
 
 **Cost.** None.

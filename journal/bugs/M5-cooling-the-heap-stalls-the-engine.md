@@ -8,6 +8,6 @@
 
 **Fix.** An allocation gives back 2 MiB at most, and each turn 2 MiB more until the heap is within its bound.
 
-**Test.** `crates/graywire/src/shm/heap/tests.rs`, `a_block_of_a_new_size_cools_the_old_one_a_little_at_a_time`.
+**Test.** `crates/shm/src/heap/tests.rs`, `a_block_of_a_new_size_cools_the_old_one_a_little_at_a_time`.
 
 **Cost.** The old block's pages stay for a moment longer.

@@ -7,7 +7,7 @@
 **Cause.** Hosts judge only their own links, and a path had nothing to vary. The transport gave a flow that keeps losing another path number (`transport/src/path.rs`), but only Graywire's switches read it.
 A plain switch chooses by the addresses and ports, and each NIC had one port.
 
-**Fix.** The path number chooses among 16 source ports, as in PLB (`graywire/src/net/source_ports.rs`). The other 15 sockets are opened on first use, and only send. The simulator's plain switches hash such a path,
+**Fix.** The path number chooses among 16 source ports, as in PLB (`net/src/source_ports.rs`). The other 15 sockets are opened on first use, and only send. The simulator's plain switches hash such a path,
 so a try may well find the same spine again. No detector changed. These are settled ratios in the simulator, on two seeds each, with eight servers of two NICs and two spines:
 
 | Fault | Steps | Before | After |

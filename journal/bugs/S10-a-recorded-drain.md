@@ -9,6 +9,6 @@
 **Fix.** An order must bear the endpoint's ticket, which is random for each process and changes with each order. That also ends replays
 within a run, and of the order to write a flight record.
 
-**Test.** `crates/graywire/src/control/client.rs`: `a_recorded_order_is_obeyed_neither_by_this_run_nor_by_the_next`.
+**Test.** `crates/control/src/client.rs`: `a_recorded_order_is_obeyed_neither_by_this_run_nor_by_the_next`.
 
 **Cost.** The control packet has one more field, and an order takes one more round trip.

@@ -20,7 +20,7 @@ then cut off as it returns with the same disk. The new processes have the same i
 The first promise gave way: only a running member now lets a replacement into a shrunk job, and the error says to start anew. A job of new processes has no state to hand over, so it loses nothing by that. See [the decision](../one-step-once.md).
 
 **Test.** `crates/engine/tests/job/succession.rs`: `a_rank_that_was_left_out_does_not_go_on_once_every_witness_and_the_store_are_lost`, the one after it, `a_rank_that_was_left_out_does_not_take_new_votes_for_those_of_its_own_shrink`, and `a_shrunk_job_of_new_processes_does_not_believe_an_old_disk`. `python/tests/test_second_jobs.py`, `test_an_old_disk_lets_nobody_into_a_shrunk_job`.
-`a_close_shows_the_last_votes_and_a_reset_shows_none` and the one after it in `crates/graywire/src/watch/liveness_connection/tests.rs`, and `one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed` in `crates/graywire/tests/faults.rs`.
+`a_close_shows_the_last_votes_and_a_reset_shows_none` and the one after it in `crates/watch/src/liveness_connection/tests.rs`, and `one_rank_goes_on_after_the_rest_of_a_shrunk_job_have_closed` in `crates/graywire/tests/faults.rs`.
 With real processes: `a_rank_that_was_left_out_unawares_does_not_go_on_after_the_winners_have_died` in `crates/graywire/tests/store.rs`.
 
 **Cost.** The liveness handshake, the shared header and the log's entry for an exit have changed. Each rank waits once in a shrink for its watch's thread.

@@ -29,7 +29,7 @@ Giving such a rail's tests a fourth reflector on another rail mended no further 
 The healthy one has no partner left, so no bandwidth is lost by it. Under libfabric the interface is not known, so a route between subnets is not found.
 
 **Test.** `crates/probe/tests/blame.rs`: `of_a_rails_last_two_links_only_the_gray_one_is_left`, `a_route_between_the_rails_tells_which_end_of_two_servers_is_faulty`, `and_it_clears_the_third_link_of_a_rail_whose_other_two_are_faulty`
-and `known_issue_a_lone_reflectors_loss_takes_the_healthy_end_out`. `an_arrival_says_whether_it_came_by_the_sockets_own_interface` is in `crates/graywire/src/net/socket.rs`. `a_long_rail_asks_another_before_it_takes_a_dead_uplink_for_its_own_link` is in `lab/sim/tests/direct.rs`.
+and `known_issue_a_lone_reflectors_loss_takes_the_healthy_end_out`. `an_arrival_says_whether_it_came_by_the_sockets_own_interface` is in `crates/net/src/socket.rs`. `a_long_rail_asks_another_before_it_takes_a_dead_uplink_for_its_own_link` is in `lab/sim/tests/direct.rs`.
 Two real hosts with a router between their rails left the right link in six onsets of six, within 200 ms.
 
 **Cost.** Such a test waits for the link that is out. By the code, one that lets only a rare echo through can hold it up, and one that has just died does so for 100 ms. So can a slow router, in a job of two or three servers.

@@ -17,7 +17,7 @@ A fork of the rank would have kept a copy of its memory, and the `graywire` comm
 Bytes held back by `TCP_CORK` leave after 200 ms, so a paused rank would give them away. Whether a socket closes or resets is one secret bit, so a seal would take 64 connections for each of today's.
 
 **Test.** `crates/graywire/tests/forgery.rs`, where a filter of system calls refuses `TCP_MD5SIG`: `an_exit_is_seen_where_kernels_cannot_sign`, `a_forged_close_brings_out_no_will` and
-`known_issue_an_unsigned_exit_goes_unseen_if_no_process_outlives_it`. `crates/graywire/src/watch/liveness_connection/tests.rs`: `a_will_tells_of_an_exit_and_its_last_status` and the three after it.
+`known_issue_an_unsigned_exit_goes_unseen_if_no_process_outlives_it`. `crates/watch/src/liveness_connection/tests.rs`: `a_will_tells_of_an_exit_and_its_last_status` and the three after it.
 No kernel that really lacks the option has been tried.
 
 **Cost.** None where both kernels sign. Elsewhere, a child process for each liveness connection, which a rank that waits for all of its children would wait for. Protocol: the seal.

@@ -17,6 +17,6 @@ a seal covers the votes, the sender and both nonces, and only the last is ever w
 Now a listener keeps only the four newest unsigned connections from one process to one address, and revokes the will of the one that it drops. A dialler that still has three does not dial again, or each new one would push out another.
 Nothing is dropped where a close would count as an exit: on a signed connection, which has no child and ends by TCP's own timeout, or on a network that is trusted.
 
-**Test.** `crates/graywire/tests/wills.rs`, and `nor_does_it_if_the_rank_has_since_lost_the_right_to_kill_its_executor` in `crates/graywire/src/watch/liveness_connection/tests.rs`, which needs root. For the relay, `relayed_handshakes_leave_few_executors_behind` and `a_connection_that_is_dropped_to_make_room_is_no_exit_and_is_not_dialled_again`, in the same file.
+**Test.** `crates/graywire/tests/wills.rs`, and `nor_does_it_if_the_rank_has_since_lost_the_right_to_kill_its_executor` in `crates/watch/src/liveness_connection/tests.rs`, which needs root. For the relay, `relayed_handshakes_leave_few_executors_behind` and `a_connection_that_is_dropped_to_make_room_is_no_exit_and_is_not_dialled_again`, in the same file.
 
 **Cost.** Where a kernel cannot sign and `tail` is in neither directory, an exit waits for the deadline. A relay can make a listener drop a genuine connection, which is then dialled again.

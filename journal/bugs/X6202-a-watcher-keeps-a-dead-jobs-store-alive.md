@@ -10,6 +10,6 @@
 
 **Fix.** An operator's client says that it is only visiting (`Client::visit`), and the store leaves it out of its census.
 
-**Test.** `crates/graywire/src/join/store_daemon.rs`, `an_operator_who_keeps_looking_does_not_keep_a_store_alive`.
+**Test.** `crates/join/src/store_daemon.rs`, `an_operator_who_keeps_looking_does_not_keep_a_store_alive`.
 
 **Cost.** Protocol: one request has a new meaning, which the store of an earlier build ignores.

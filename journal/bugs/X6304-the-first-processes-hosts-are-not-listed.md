@@ -11,6 +11,6 @@ And if a replacement had come to a first process's machine, the loss of that one
 
 **Fix.** The list always names them.
 
-**Test.** `crates/graywire/src/join/membership.rs`, `machines_are_listed_though_each_has_one_server`. `doubles.rs` already had the engine's rules for ranks whose hosts are known.
+**Test.** `crates/join/src/membership.rs`, `machines_are_listed_though_each_has_one_server`. `doubles.rs` already had the engine's rules for ranks whose hosts are known.
 
 **Cost.** The list of ranks is some 11 bytes longer for each machine.

@@ -14,6 +14,6 @@
 
 **What is left.** A paused process makes no handshake. Its kernel would still accept a connection, but only an end that dials can see that, and an exit must be told within 500 ms.
 
-**Test.** `crates/graywire/src/watch/liveness_connection/tests.rs`, `a_socket_that_is_destroyed_is_no_exit` and `known_issue_a_paused_rank_whose_socket_is_destroyed_passes_for_dead`.
+**Test.** `crates/watch/src/liveness_connection/tests.rs`, `a_socket_that_is_destroyed_is_no_exit` and `known_issue_a_paused_rank_whose_socket_is_destroyed_passes_for_dead`.
 
 **Cost.** An exit that only resets show is told 200 ms later.

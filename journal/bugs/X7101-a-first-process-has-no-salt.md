@@ -10,6 +10,6 @@
 
 **Fix.** The salt is a digest of every rank's first nonce. So each process either changes the run's key, or is a replacement.
 
-**Test.** `crates/graywire/src/join/membership.rs`, `nor_do_runs_that_share_only_rank_0s_claim`.
+**Test.** `crates/join/src/membership.rs`, `nor_do_runs_that_share_only_rank_0s_claim`.
 
 **Cost.** None.

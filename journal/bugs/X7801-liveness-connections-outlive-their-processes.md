@@ -11,6 +11,6 @@ Since `7945cef3` a connection never gives up, so that no cut ends it, and the tw
 
 **Fix.** The kernel is given the secret back (`watch/signing.rs`). Two files of the Python tests left 405 such sockets before, and leave none now.
 
-**Test.** `crates/graywire/src/watch/liveness_connection/tests.rs`, `the_end_of_a_connection_is_answered_in_a_way_that_its_kernel_accepts`.
+**Test.** `crates/watch/src/liveness_connection/tests.rs`, `the_end_of_a_connection_is_answered_in_a_way_that_its_kernel_accepts`.
 
 **Cost.** None.

@@ -8,4 +8,4 @@
 
 **Fix.** The provider is refused, and the error names `GRAYWIRE_CARRIER=verbs`, which [replaces it](../rdma-carrier.md).
 
-**Test.** `crates/graywire/src/settings/rdma.rs`, `says_what_would_be_right`.
+**Test.** `crates/settings/src/rdma.rs`, `says_what_would_be_right`.

@@ -7,7 +7,7 @@
 //! It claims the first free `member/INCARNATION/RANK` in the store's directory, which makes its
 //! incarnation unique and publishes its addresses. In direct mode rank 0 condenses the first
 //! incarnations into a [`membership`]. A later incarnation tells the job where it is through the log,
-//! ahead of anything that its engine writes there. A process of another [`build`] gets no further than its claim.
+//! ahead of anything that its engine writes there. A process of another `build` gets no further than its claim.
 
 #![allow(missing_docs, reason = "only the library's other crates use these names")]
 

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::kit::{Kit, Word};
 use crate::{Countdown, build, spawn};
 
-/// What a store daemon is to do. Its [`Kit`] comes by its standard input.
+/// What a store daemon is to do. Its `Kit` comes by its standard input.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct DaemonArgs {
     /// Whether the job has ranks on other machines.

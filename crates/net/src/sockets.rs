@@ -145,7 +145,7 @@ impl SocketSet {
     }
 
     /// Gives the engine what the sockets hold, and says whether there was anything. Also returns a time by
-    /// which timers may run, as [`UdpNic::receive`] does.
+    /// which timers may run, as `UdpNic::receive` does.
     ///
     /// Each socket has its share of the time, so that a flood on one leaves the others heard. From `hurry_at` on there
     /// is little.

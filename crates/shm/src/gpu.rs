@@ -3,7 +3,7 @@
 //! Each rank has an *arena* on its GPU, which its neighbours map for reading. A block of its heap may
 //! have an *annex* there: an offer's is the call's input, and a result's piece's is the same piece.
 //! The block holds the annex, so the loans that keep a block intact do the same for the annex. A
-//! [`Table`] tells readers where each annex is. An annex only saves time: a reader that finds none
+//! `Table` tells readers where each annex is. An annex only saves time: a reader that finds none
 //! takes the bytes from the host.
 
 use std::collections::BTreeMap;

@@ -19,7 +19,7 @@
 //! A nonce's last bit says whether that end's kernel can [sign](super::signing) segments. If both can,
 //! the dialler has it begin just after its proof, and the listener just before its own. Each then makes sure that
 //! nothing unsigned is waiting to be read, such as a forged FIN. The end of a connection that is not signed proves nothing.
-//! There each end leaves a [`Will`]: its last status, and a seal that covers that, both nonces and the sender.
+//! There each end leaves a `Will`: its last status, and a seal that covers that, both nonces and the sender.
 
 use std::io::{self, ErrorKind, Read};
 use std::net::{SocketAddr, TcpStream};

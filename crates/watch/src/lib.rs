@@ -1,5 +1,5 @@
 //! The failure detector for processes: a thread that connects to this rank's peers and notices when they exit.
-//! It uses no heartbeats. It also follows the [`agent`]'s verdicts, and a second thread the [`carrier`] signals.
+//! It uses no heartbeats. It also follows the `agent`'s verdicts, and a second thread the `carrier` signals.
 //!
 //! An exit is certain, unlike silence, so it need not wait for a deadline. The kernel reports one by
 //! closing the process's sockets: [`neighbours`] holds one to each rank of this server, and
