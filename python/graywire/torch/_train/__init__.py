@@ -185,6 +185,7 @@ class _Training:
                     complaint = complaint or str(error)
                 table, costs = snapshots.meet(at, streams, complaint, (paused, stepped, count))
                 if at == check and snapshots.commit(table, self.compare):
+                    _log.info("nothing has failed, but one recovery is rehearsed now")
                     return None
                 if at == due < self.steps:
                     due, check = self.next_due(at, first, costs), at + 1

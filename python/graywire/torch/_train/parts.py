@@ -170,7 +170,11 @@ class Inspector:
 
     def _native_parts(self, it: Any, kind: Any) -> dict[Any, Any]:
         if isinstance(it, torch.Tensor):
-            hooks = {"hooks": it._backward_hooks, "late_hooks": it._post_accumulate_grad_hooks}
+            hooks: dict[str, Any] = {
+                "hooks": it._backward_hooks,
+                "late_hooks": it._post_accumulate_grad_hooks,
+            }
+            hooks["grad_fn"] = not it.is_leaf
             if id(it) in self.saved:
                 strides = it.layout == torch.strided and not self.is_inside and repr(it.stride())
                 return hooks | {"shape": it.shape, "dtype": it.dtype, "stride()": strides}

@@ -19,6 +19,8 @@ Stream = list[Bytes]
 
 #: Replicas share out about this many pieces of a stream, which stay within these sizes.
 _PIECES, _LEAST_BYTES, _MOST_BYTES = 16, 1 << 20, 1 << 28
+#: In elements. No kernel tells a larger alignment from this one.
+_ALIGNMENT = 256
 
 
 def local(tensor: torch.Tensor) -> torch.Tensor:
@@ -60,8 +62,13 @@ class _Pickler(pickle._Pickler):
             super().memoize(it)  # type: ignore[misc]
 
 
-def pack(value: Any, known: Sequence[Any] = (), is_state: bool = False) -> Stream:
-    """A pickle, and then the tensors' data. Objects in ``known`` are referred to by their places."""
+def pack(
+    value: Any, known: Sequence[Any] = (), is_state: bool = False, has_views: bool = False
+) -> Stream:
+    """A pickle, and then the tensors' data. Objects in ``known`` are referred to by their places.
+
+    With ``has_views``, tensors keep their gaps and alignment, on which a kernel's rounding depends.
+    """
     head, data, met = io.BytesIO(), [], list(known)
     meshes = [it for it in known if isinstance(it, DeviceMesh)]
     places = {id(it): place for place, it in enumerate(known)}
@@ -86,8 +93,11 @@ def pack(value: Any, known: Sequence[Any] = (), is_state: bool = False) -> Strea
         places[id(it)] = len(met)
         met.append(it)
         strides = None if it.is_contiguous() else torch.empty_like(it, device="meta").stride()
-        wants_gradient = it.requires_grad and it.is_leaf
-        return "dense", it.dtype, it.shape, strides, it.device.type, wants_gradient
+        offset = 0
+        if has_views and it.numel() and all(it.stride()):
+            strides, offset = it.stride(), int(it.storage_offset()) % _ALIGNMENT
+        role = it.requires_grad and it.is_leaf, type(it) is torch.nn.Parameter
+        return "dense", it.dtype, it.shape, strides, offset, it.device.type, *role
 
     pickler = _Pickler(head, protocol=4)
     pickler.persistent_id = describe  # type: ignore[method-assign, assignment]
@@ -121,11 +131,14 @@ def unpack(stream: Stream, known: Sequence[Any] = ()) -> Any:
                 )
             case "sparse", indices, values, shape, is_coalesced:
                 return torch.sparse_coo_tensor(indices, values, shape, is_coalesced=is_coalesced)
-        _, dtype, shape, strides, device, wants_gradient = description
+        _, dtype, shape, strides, offset, device, wants_gradient, is_parameter = description
         fill(raw(tensor := torch.empty(shape, dtype=dtype, device="cpu")))
-        if strides:
-            tensor = torch.empty_strided(shape, strides, dtype=dtype, device="cpu").copy_(tensor)
-        known.append(tensor.to(device).requires_grad_(wants_gradient))
+        if offset or strides not in (None, tensor.stride()):
+            last = offset + sum((size - 1) * it for size, it in zip(shape, strides, strict=True))
+            memory = torch.empty(last + 1, dtype=dtype, device=device)
+            tensor = memory.set_(memory.untyped_storage(), offset, shape, strides).copy_(tensor)
+        tensor = tensor.to(device).requires_grad_(wants_gradient)
+        known.append(torch.nn.Parameter(tensor, wants_gradient) if is_parameter else tensor)
         return known[-1]
 
     length = int.from_bytes(fill(np.empty(8, np.uint8)).data, "little")

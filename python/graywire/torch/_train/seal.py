@@ -185,6 +185,10 @@ class Seal:
                 raise TypeError(_unseen(path, it, parts[OPAQUE]))
             if address := _address(it):
                 found.append((f"{path}.<memory>", owners.setdefault(address, path)))
+                found += [
+                    (f"{path}.__class__", type(it).__name__),
+                    (f"{path}.<strides>", _gaps(it)),
+                ]
             for key, part in parts.items():
                 if not is_value(part) and not isinstance(part, tuple | frozenset):
                     found.append((_path(path, key), paths.get(id(part), "")))
@@ -212,6 +216,12 @@ def _address(it: Any) -> int:
     return it.ctypes.data if isinstance(it, np.ndarray) and it.size else 0
 
 
+def _gaps(it: Any) -> str:
+    """The strides that matter, of a tensor or an array."""
+    strides = it.strides if isinstance(it, np.ndarray) else (it := local(it)).stride()
+    return repr([stride for stride, size in zip(strides, it.shape, strict=True) if size > 1])
+
+
 def _is_same(a: Any, b: Any) -> bool:
     return a is b or (type(a) is type(b) and is_value(a) and repr(a) == repr(b))
 
@@ -221,7 +231,7 @@ def _unseen(path: str, it: Any, code: str | None) -> str:
         return f"{code} whose state cannot be seen. If it keeps none, put that name in `ignore`"
     return (
         f"`{path}` is a {type(it).__name__}, whose state cannot be seen. Use an object with a "
-        f"`state_dict` in its place, {_REMEDY}"
+        f"`state_dict` in its place, such as torchdata's StatefulDataLoader, {_REMEDY}"
     )
 
 

@@ -1,6 +1,7 @@
 """Saves and loads the declared state: what replicas may have alike, and what is each rank's own."""
 
 import contextlib
+import copy
 import dataclasses
 import random
 import types
@@ -117,15 +118,30 @@ class State:
         drawn, selves = pack(generators()), []
         for name, it in self.selves.items():
             with _naming(f"`{name}` cannot be saved"):
-                selves.append(pack(_state_of(it), self.known, is_state=True))
+                selves.append(pack(_state_of(it), self.known, is_state=True, has_views=True))
+        with _naming("the state cannot be saved"):
+            had = seal.contents()
+            lost = self._try_containers(seal, selves, had)
+        if lost:
+            raise Unsaved(lost)
         if name_of(drawn) != name_of(pack(generators())):
             raise Unsaved("a `state_dict` draws random numbers, so a snapshot would change the run")
         with _naming("the state cannot be saved"):
             optimizers = [(list(it.state.items()), it.param_groups) for it in self.optimizers]
             shared = pack((_values(self.shared), optimizers), self.known, is_state=True)
             flags = [{k: vars(it)[k] for k in _FLAGS if k in vars(it)} for it in self.layers]
-            own = pack((_values(self.own), flags, seal.contents()), self.known)
+            own = pack((_values(self.own), flags, had), self.known)
         return [shared, own, drawn, *selves]
+
+    def _try_containers(self, seal: "Seal", selves: list[Stream], had: dict[str, str]) -> str:
+        """Any step may put anything in a container, so each snapshot loads them, and undoes that."""
+        with contextlib.ExitStack() as undo:
+            pairs = zip(self.selves.values(), selves, strict=True)
+            containers = [(it, stream) for it, stream in pairs if _is_container(it)]
+            for it, stream in containers:
+                undo.callback(_put, it, copy.copy(_state_of(it)))
+                _put(it, unpack(stream, self.known))
+            return _lost(had, seal.contents()) if containers else ""
 
     def load(
         self, seal: "Seal", shared: Stream, own: Stream, drawn: Stream, *selves: Stream
@@ -151,9 +167,20 @@ class State:
             with _naming(f"`{name}` cannot be loaded"):
                 _put(it, unpack(stream, self.known))
         set_generators(unpack(drawn))
-        has = seal.contents()
-        lost = next((path for path in had | has if has.get(path) != had.get(path)), "")
-        return lost and f"`{lost}` is not brought back by a load, or is shared with another object"
+        return _lost(had, seal.contents())
+
+
+def _lost(had: dict[str, str], has: dict[str, str]) -> str:
+    lost = next((path for path in had | has if has.get(path) != had.get(path)), "")
+    return lost and (
+        f"`{lost}` is not brought back by a load, or is shared with another object. Of a tensor, "
+        "keep `detach().clone()`, and of an array, `copy()`"
+    )
+
+
+def _is_container(it: Any) -> bool:
+    is_plain = isinstance(it, dict | list | types.SimpleNamespace) or dataclasses.is_dataclass(it)
+    return is_plain and not hasattr(it, "load_state_dict")
 
 
 def _note_unreduced(wrapper: Module, _inputs: Any) -> None:
