@@ -150,6 +150,25 @@ def test_a_lost_rank_is_forked_again_and_two_at_once_are_a_new_job(cluster):
     run.assert_same_bits(3)
 
 
+def test_z4002_a_spare_replaces_a_host_that_is_lost_before_any_rank_has_reached_train(cluster):
+    stall = """
+if rank == 1 and os.environ["TORCHELASTIC_RESTART_COUNT"] == "0":
+    note("stalls"), time.sleep(1000)
+dist.init_process_group"""
+    script = SCRIPT.replace("dist.init_process_group", stall)
+    (run := cluster(script, "--nnodes=2", "--spares=1")).start(3)
+    give_up = time.monotonic() + PATIENCE_S
+    while not run.events():
+        assert time.monotonic() < give_up, "the job does not start"
+        time.sleep(0.02)
+    os.kill(host := int(run.events()[0][0]), signal.SIGKILL)
+    run.launchers.pop(host).join()
+    run.start()
+    run.await_steps(2)
+    assert run.statuses() == [0, 0, 0]
+    run.assert_same_bits(2)
+
+
 def test_spares_take_the_places_of_killed_paused_cut_off_and_drained_hosts(cluster):
     (run := cluster(SCRIPT, "--nnodes=2", "--spares=1", "--nproc-per-node=2")).start(3)
     hosts, pids = run.await_steps(4)

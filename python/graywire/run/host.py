@@ -31,6 +31,7 @@ class Host:
         #: The variables of each rank that runs, and the last thing that it has said.
         self.ranks: dict[int, dict[str, str]] = {}
         self.said: dict[int, str] = {}
+        self.joining: dict[int, bool] = {}
         #: The directories of the run's snapshots.
         self.directories: set[str] = set()
         self.may_replace = False
@@ -40,7 +41,7 @@ class Host:
         if (plan.restarts, plan.job) == (report.restarts, report.job):
             return
         self.forker.signal_all(signal.SIGKILL)
-        self.start, self.ranks, self.said = self.start + 1, {}, {}
+        self.start, self.ranks, self.said, self.joining = self.start + 1, {}, {}, {}
         self.report = Report(*report[:3], plan.restarts, plan.job, is_leaving=report.is_leaving)
         if not plan.job or self.launcher not in plan.places or report.is_leaving:
             return
@@ -68,6 +69,9 @@ class Host:
                 self.directories.add(detail)
             elif start == self.start and what == "exited":
                 self._on_exit(rank, detail)
+            elif start == self.start and what == "joining":
+                self.joining[rank] = detail
+                self._note(is_joining=any(self.joining.values()))
             elif start == self.start:
                 self._on_word(rank, what, detail)
 

@@ -107,7 +107,7 @@ class Peers:
     def _lead(self, report: Report, now: float) -> None:
         silent = {it for it in self.roster if it != self.id and self._is_silent(it, now)}
         reports = {self.id: report} | {it: Report(*m["report"]) for it, m in self.followers.items()}
-        for launcher in silent - self.silent if not self.plan.end else ():
+        for launcher in (silent - self.silent) & self.heard.keys() if not self.plan.end else ():
             _log.warning("the launcher at %s is silent", self.roster[launcher][1])
         self.silent = silent
         # A newcomer takes the seat of one that is gone.

@@ -37,6 +37,8 @@ class Report(NamedTuple):
     progress: Sequence[int] = ()
     #: Whether a rank has been forked again, and has yet to load its state.
     is_replacing: bool = False
+    #: Whether a rank that has made no collective call yet waits for the others to join a group.
+    is_joining: bool = False
 
 
 class Plan(NamedTuple):
@@ -76,9 +78,12 @@ def decide(
         return plan._replace(end=(0, "every rank has ended well"))
     if refusal := next((it.failure for it in members if it.is_refusal), ""):
         return plan._replace(end=(1, f"{refusal}, and a restart would be refused too"))
-    if not (cause := _cause(plan, reports, members, silent)):
+    # Nothing shows yet whether the script uses `train`, but a new job would lose no work.
+    is_stuck = any(it.is_joining for it in members) and any(it in silent for it in plan.places)
+    is_cheap = plan.is_training or (is_stuck and plan.has_spare and limit != 0)
+    if not (cause := _cause(plan, reports, members, silent, is_cheap)):
         return plan
-    limit = (_MOST_RESTARTS if plan.is_training else 0) if limit is None else limit
+    limit = (_MOST_RESTARTS if is_cheap else 0) if limit is None else limit
     if plan.failures >= limit:
         return plan._replace(end=(1, f"{cause}, and --max-restarts is {limit}"))
     _log.warning("%s: starting a new job", cause)
@@ -86,7 +91,11 @@ def decide(
 
 
 def _cause(
-    plan: Plan, reports: dict[str, Report], members: list[Report], silent: Collection[str]
+    plan: Plan,
+    reports: dict[str, Report],
+    members: list[Report],
+    silent: Collection[str],
+    is_cheap: bool,
 ) -> str:
     for place, launcher in enumerate(plan.places):
         report = reports.get(launcher)
@@ -97,7 +106,7 @@ def _cause(
         elif report and report.is_leaving:
             return f"{report.name} has left place {place}"
         # Outside `train` a restart costs a reload, so the ranks' own deadline decides.
-        elif launcher in silent and (plan.is_training or (report and not has_begun)):
+        elif launcher in silent and (is_cheap or (report and not has_begun)):
             return f"{report.name if report else 'the host'} in place {place} is silent"
     replacements = sum(it.is_replacing for it in members)
     if replacements > 1 or (replacements and any(it.has_returned for it in members)):

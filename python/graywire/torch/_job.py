@@ -13,7 +13,7 @@ import torch
 import torch.distributed as dist
 
 import graywire
-from graywire import _native
+from graywire import _lease, _native
 from graywire._communicator import start_world
 from graywire._launch import identity, is_torchruns, readable, seated
 from graywire._plugin import NAME, torch_version
@@ -193,6 +193,17 @@ def _disown() -> None:
         group.closed = True
 
 
+@contextlib.contextmanager
+def _joining() -> Iterator[None]:
+    """Tells ``graywire.run`` that this rank waits for others, if the rank has no work to lose."""
+    _lease.tell("joining", not any(group.collectives for group in _groups))
+    try:
+        yield
+    finally:
+        _lease.tell("joining", False)
+
+
+@_joining()
 def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     """Answers ``init_process_group`` and ``new_group``."""
     ranks = options.global_ranks_in_group
