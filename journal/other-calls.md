@@ -88,3 +88,18 @@ gives its buffer back while pieces are still on their way.
 
 On 2 x 4, 31.6 ms is still far from [the estimate of 18](several-ranks.md), and a host still sends 1.5 times the least that it must. Packing would send 1.34, but is four times as slow without AVX-512.
 Through a gray link each byte takes a third longer still. Two of a host's six cores are idle there, since a rank's threads are rounded down. Using them is the next thing to try.
+
+## How far each miss is explained
+
+This sums up the runs above and those of [calls-through-pytorch.md](calls-through-pytorch.md). It has no new measurement.
+
+| Miss | Profile | Designs tried | What holds it back | What to try next |
+|---|---|---|---|---|
+| All-to-all | On a busy machine | Writing past the cache; longer turns; no last copy, as a bound | Five passes over each byte, to Gloo's two | Sending from the caller's memory, and writing results early as the all-reduce does |
+| Sends | **None here** | None for equal rails | Probably the same passes | A profile |
+| 2 x 4 | On a busy machine | Four, of which three were kept | Not settled. A third of the cores have no thread, and a host sends 1.5 times the least | `GRAYWIRE_WORKERS=2`, which shows what rounding threads up would gain |
+| The step of 2 GiB | **None** | Only those of 2 x 4 | Not traced | A profile with the gray link |
+| 4 KiB in the library | Flat, and a trace of system calls | Two of the commit; no probes and no votes, as bounds | Five hops of 40 µs. With no votes at all the aim is barely met | Cheaper turns |
+| 4 KiB through PyTorch | Only a lone rank's times | Six, of which three were kept | Not settled | Asynchronous calls are a further gap, and are still in Python |
+| HSDP and torchft | Shares of threads | One prober for each link; no probes, as a bound | Probes, where ranks outnumber cores. That rests on single runs | Repeating those runs |
+| All-gather's bytes | A trace of pieces, from before the last change | Three, of which one was kept | **Not traced** | The same trace again |
