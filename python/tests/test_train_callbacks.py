@@ -81,6 +81,13 @@ REFUSED = {
 }
 #: These run after the others, whose operators are still registered.
 KEPT = {
+    "z3201_an_annotation_and_a_pickler_that_no_step_uses": (
+        "import copyreg, threading, typing\n"
+        "class Shape: memo = threading.local()\n"
+        "pure(); typing.Optional[Shape]; copyreg.pickle(Shape, meter)\n"
+        "undo.callback(copyreg.dispatch_table.pop, Shape)",
+        [],
+    ),
     "no_state": ("pure()", []),
     "a_constant_table": ("impl(lambda x: x + table['gain']['calls'])", []),
     "an_ignored_package": ("impl(lambda x: x + 0 * meter(x))", ["an_ignored_package"]),

@@ -1,6 +1,7 @@
 """Finds the code that a step can run without holding it, because a library holds it."""
 
 import contextlib
+import copyreg
 import functools
 import gc
 import inspect
@@ -10,6 +11,7 @@ import os
 import re
 import sys
 import types
+import typing
 import weakref
 from collections.abc import Container
 from typing import Any
@@ -59,7 +61,7 @@ def held_by_libraries() -> list[tuple[str, Any]]:
     """
     modules = [it for it in list(sys.modules.items()) if issubclass(type(it[1]), types.ModuleType)]
     level: list[Any] = [vars(it) for name, it in modules if _is_searched(name)]
-    walk = _native.Walk([id(sys.modules), *(id(vars(it)) for _, it in modules)])
+    walk = _native.Walk([*map(id, _pythons_tables()), *(id(vars(it)) for _, it in modules)])
     libraries, found = level, list[tuple[str, Any]]()
     while level:
         groups, level = walk.sort(gc.get_referents(*level)), []
@@ -87,6 +89,13 @@ def held_by_libraries() -> list[tuple[str, Any]]:
         if _imports(namespace.get("__file__"), packages[it])
     }
     return [(module, it) for module, it in found if packages[id(it)] not in imported]
+
+
+def _pythons_tables() -> list[Any]:
+    """Globals of Python's library that PyTorch holds or has copied. Any import may add to them."""
+    caches = [it.__self__ for it in typing._cleanups]  # type: ignore[attr-defined]
+    rpc = sys.modules.get("torch.distributed.rpc.internal")
+    return [sys.modules, copyreg.dispatch_table, rpc and rpc._internal_rpc_pickler, *caches]
 
 
 def unseen_operators() -> list[str]:
