@@ -10,4 +10,5 @@
 
 **Test.** The two `z3201` cases of `python/tests/test_train_scripts.py`. They show the bug only from Python 3.12. With the fix, all 138 tests of `train` and the manual passed under Python 3.12 and PyTorch 2.11.
 
-**What is left.** With that plugin loaded, `train`'s tests still fail, for a cause that was not traced. `-p no:jaxtyping` leaves the plugin out, and `scripts/test-gpu` passes that. A small script that only imports jaxtyping trains.
+**A second cause.** With that plugin loaded, `train`'s tests still failed. The search for patches to PyTorch reached jaxtyping's classes through `typing`'s caches, and through RPC's copy of
+`copyreg`'s table. Those are globals of Python's library, which the premise leaves out, and the search now does too. `test_train_recipes.py` then passed beside the plugin, under Python 3.11.
