@@ -85,6 +85,8 @@ KEPT = {
         "import copyreg, threading, typing\n"
         "class Shape: memo = threading.local()\n"
         "pure(); typing.Optional[Shape]; copyreg.pickle(Shape, meter)\n"
+        # RPC copies the table when PyTorch is imported, which is after a plugin of pytest's.
+        "torch.distributed.rpc.internal._internal_rpc_pickler._dispatch_table[Shape] = meter\n"
         "undo.callback(copyreg.dispatch_table.pop, Shape)",
         [],
     ),
