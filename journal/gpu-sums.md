@@ -59,6 +59,21 @@ The arena is made at the start, and its descriptor travels with the heap's. To g
 A rank offers only to neighbours that say that they have mapped it. Otherwise, on a machine without peer access, the engine's thread would fetch every slice itself.
 
 A call takes twice its tensor. Neighbours return blocks along with their later messages, so the last call's memory is often still held when the next begins. **That misses the target of twice the open calls' tensors,** by one call.
+Four ranks of one server made 12 blocking calls back to back, once for each size, on the emulator. The allocator is the product's, but a GPU's timing would differ.
+
+| Arena, in tensors | 2 | 3 | 4, 5 or 6 |
+|---|--:|--:|--:|
+| Calls that found room, of 48. The others went by the host | 34 | 39 | 48 |
+
+With no next call, the memory came back within 51 ms in each of 32 trials, even if the caller kept its `Work`. A return wakes nobody, so it waits for its owner's next turn.
+Twice the tensors should therefore be enough for steps that are further apart than that. Four ways to close the gap were considered, and none was built:
+
+| Option | Why not |
+|---|---|
+| Wake the owner for each return | It shortens the 51 ms, but a neighbour may still be gathering when the next call begins |
+| Wait for the memory | A paused neighbour would hold up the calls of groups that it is not in |
+| Gather the result over the input | An offered input has no guard, since it never changes. A late reader would sum the wrong bytes |
+| Gather straight into the caller's tensor, and keep only the rank's share of the result | This is the one to try. A call would take 1 + 1/n tensors among n ranks, and spare a copy. It moves the gathering to the caller's thread, which needs a GPU to test |
 
 ## Who calls CUDA
 
