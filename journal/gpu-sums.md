@@ -1,7 +1,7 @@
 # Sums on the GPU
 
 **This was designed with no GPU, and has [met one once](#the-first-run-on-a-gpu).** Every choice below rests on counts of bytes, on the machine code, on the emulator or on
-reasoning. No time was measured. `GRAYWIRE_GPU_MIB` stays off until `scripts/test-gpu` has passed on one.
+reasoning. No time was measured. `GRAYWIRE_GPU_MIB` stays off until `scripts/test-gpu` has passed on one, and until a GPU that sticks or fails weakens no promise.
 
 ## The problem
 
@@ -106,11 +106,13 @@ Run `scripts/test-gpu`, and then its `--time`. These are the targets, of which n
 
 | | Target |
 |---|---|
-| The exact sum of 8 x 256 MiB of `bf16` gradients | 1.25 times `torch.sum`'s time. The script's data is normal, and not real gradients |
+| The exact sum of 8 x 256 MiB of `bf16` gradients | 1.25 times `torch.sum`'s time. `benchmarks/nccl/kernel.py` trains a transformer for them. It has run only in miniature, on a processor |
 | 256 MiB among 4 ranks of one server | 10 times the speed of the host's path, and of Gloo |
 | The same among 2 servers of 4 | Twice the speed of Gloo, and of NCCL's sockets |
 
 Expect misses. The engine's windows were tuned for a processor's cache, and let only about 20 pieces into a launch, for 132 multiprocessors. Ranks that share one GPU also take turns on it.
+The first thing to try is to let a call on a device run some MiB past both of its windows: `after_kept` in `Run::peek`, and `begun_bytes` in `Dataflow::find_ready`.
+To fit two blocks on a multiprocessor looks worse: with 64 registers, `ptxas` spills 136 bytes in the kernel and 980 in one of its functions. Neither was timed, so neither is in the product.
 A small call makes several launches, and is probably quicker by the host, but there is no figure to set a threshold by.
 
 ## The first run on a GPU
@@ -127,3 +129,5 @@ A small call makes several launches, and is probably quicker by the host, but th
 | Tensors in the arena | 4 of 4 |
 | CUDA tensors, summed on the GPU | 16 passed, and then the first case of Z3202 failed |
 | The same through faults | Not reached |
+
+No GPU could be had after that, so the present code has not run on one.
