@@ -129,3 +129,24 @@ Those with no file named are in `tools/cli/tests/network/strangers.rs`.
 | | take a socket's name | `another_user_who_takes_the_names_of_dead_ranks_holds_up_no_replacement` |
 | | mislead `status` | `another_user_misleads_no_status` |
 | | cut the job off from its agent | `tools/cli/tests/agent/strangers.rs` |
+
+## Targets for the newer parsers
+
+Nine more targets are in [a patch](../benchmarks/patches/fuzz-new-parsers.patch), which `git apply` takes. It needs a few lines in the product, and came after the code that was audited.
+Each ran for up to 90 s on `961441d0`, on a busy machine.
+
+| Target | Covers | Inputs | Found |
+|---|---|--:|---|
+| `gnmi` | Notifications, counts and hosts' answers | 1,898,573 | |
+| `port_map` | The tables of switches and ports | 76,271 | |
+| `rendezvous` | Announcements and notes of NCCL's lent buffers | 150,487 | |
+| `queue_pairs` | The RDMA carrier's control messages | 15,842 | |
+| `machine` | The election of a machine's prober, and its clues | 40,140 | |
+| `relay` | Requests to a gateway of the store's tree | 8,483 | |
+| `status` | Ranks' answers, as words, JSON and metrics | 11,823 | [Z4102](bugs/Z4102-status-believes-any-size.md) |
+| `views` | Joins, elections, canvasses and entries, through shrinks and replacements | 1,160 | [Z4101](bugs/Z4101-a-receipt-for-no-rank-panics.md) |
+| `trains` | Heads and cargo in datagrams | 74 | A fault of its own: it stopped once nothing was left to send, before the repairs |
+
+The last three stopped at their findings, and have not been fuzzed since. Snapshots and the seats of the store's tree have no target.
+
+We had taken `insider`'s clean runs to cover the messages between servers. [They did not](bugs/Z4100-the-insiders-forgeries-are-refused.md). A forger that copies the product's signing goes stale in silence, unless it checks itself on real messages.
