@@ -13,7 +13,8 @@ use graywire_wire::Time;
 const SAMPLE_BYTES: u64 = 4 << 20;
 /// A link that carries a sample in this time, at 3.4 Gbit/s, is too much for one thread.
 const FAST_TIME: Duration = Duration::from_millis(10);
-/// So many slow samples in a row are no pause of a process.
+/// So many slow samples in a row that agree are no accident. A pause of a process can look like a
+/// queue, and a full link has none while windows open or peers are late.
 const SLOW_SAMPLES: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,7 +41,9 @@ pub(crate) struct DemandMeter {
     last: (Time, Counters),
     was_loaded: bool,
     sample: Sample,
+    /// How many samples in a row have shown that the links are the limit, and that they are not.
     slow_samples: u32,
+    clear_samples: u32,
 }
 
 #[derive(Default)]
@@ -68,9 +71,11 @@ impl DemandMeter {
         }
         let sample = (sample.bytes >= SAMPLE_BYTES).then(|| std::mem::take(sample))?;
         let is_fast = sample.time <= FAST_TIME * times;
-        let is_slow = !is_fast && 2 * sample.queued_bytes > sample.bytes;
+        let is_slow = !is_fast && 4 * sample.queued_bytes > sample.bytes;
         self.slow_samples = if is_slow { self.slow_samples.saturating_add(1) } else { 0 };
-        if sample.queued_bytes == 0 && (is_fast || !sample.has_repeats) {
+        let is_clear = sample.queued_bytes == 0 && (is_fast || !sample.has_repeats);
+        self.clear_samples = if is_clear { self.clear_samples.saturating_add(1) } else { 0 };
+        if is_clear && is_fast || self.clear_samples >= SLOW_SAMPLES {
             return Some(Demand::Proven);
         }
         (self.slow_samples >= SLOW_SAMPLES).then_some(Demand::Unproven)
@@ -94,6 +99,16 @@ mod tests {
     #[test]
     fn a_slow_thread_needs_workers_if_its_links_keep_up() {
         assert_eq!(finding(200, true, false, 0), Some(Demand::Proven));
+    }
+
+    #[test]
+    fn a_slow_link_whose_queue_is_sometimes_gone_needs_no_workers() {
+        let mut meter = DemandMeter::default();
+        for ms in 0..1000 {
+            let totals = Counters { bytes_sent: ms * 250_000, ..Counters::default() };
+            let load = Load { totals, is_loaded: true, has_queue: ms % 200 > 50 };
+            assert_ne!(meter.measure(Time(ms * 1_000_000), 1, load), Some(Demand::Proven));
+        }
     }
 
     #[test]
