@@ -3,7 +3,7 @@
 ## The problem
 
 The aim is twice the better rival's speed, with 4 hosts of 3 cores and one rank each. [Workers](workers.md) and [trains](trains.md) reached 0.87, and a [first attempt](#the-first-attempt) a tie.
-A throw-away data path had reached 2.0 on another kind of machine. [performance.md](../docs/performance.md#one-rank-a-host) has today's figures: 1.48 at 25 MiB, and 1.64 at 256 MiB.
+A throw-away data path had reached 2.0 on another kind of machine. [performance.md](../docs/performance.md#one-rank-a-host) has today's figures, and [the third comparison](last-comparison.md) a later profile. The runs below gave 1.48 at 25 MiB, and 1.64 at 256 MiB.
 
 In the same runs `c8ec037e` took 62, 85 and 84 ms at 25 MiB, and 2.58, 3.15 and 3.19 processor seconds for each GB. Today's 1.88, 1.88 and 1.92 are 0.60 of that, by medians.
 Beside it at 1 Gbit/s, TCP kept 440, 429 and 429 Mbit/s, or 48%. Today it keeps 449, 463 and 516, or 50 to 55%. Nothing was aimed at that, and the [earlier loss](speed-and-its-costs.md) may have been noise.
@@ -103,8 +103,8 @@ Connected sockets, with the head spliced too, saved about 4 us a packet in the s
 It costs 1.32 to 1.37, where the aim is 1.1. The time itself, 29 ms, is no more than it was. But a re-plan cuts the weak server's cell into pieces of 24 and 12 KB, which nearly doubles a round's packets.
 Splicing from 10 KiB, and not from 32, took Genoa from 25.4 and 24.5 ms to 22.8 and 21.4, and is in those figures.
 
-[`turns.patch`](../benchmarks/data-path/turns.patch) has owners take turns at whole cells. It gave 23.4 ms against 22.1 in one noisy series, and 24.1 against 30.0 in another. It would make a plan depend on its dealing,
-which a test forbids, so it waits for a quiet machine. [`tiles.patch`](../benchmarks/data-path/tiles.patch) sends less of an inexact block the slow way under AVX2, and gained nothing visible.
+[`turns.patch`](../benchmarks/data-path/turns.patch) has owners take turns at whole cells. It gave 23.4 ms against 22.1 in one noisy series, and 24.1 against 30.0 in another. [The third comparison](last-comparison.md#two-designs-for-a-lost-nic) has its later form.
+[`tiles.patch`](../benchmarks/data-path/tiles.patch) sends less of an inexact block the slow way under AVX2, and gained nothing visible.
 
 A call of 7 MiB is slower than Open MPI's. That was not traced.
 

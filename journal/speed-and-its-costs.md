@@ -2,7 +2,7 @@
 
 [Workers](workers.md), [trains](trains.md), [plain partial sums](several-ranks.md) and [the detector's changes](payload-as-evidence.md) were each measured alone. Here they are together:
 "before" is `c8ec037e`, and "after" is `45611e12`, or for the races `82b8cb78`, which has the same product code. The two ran in turn, three times each, on a virtual AMD EPYC of 32 cores with no AVX-512.
-Each cell gives every run, in order. Results were checked, and none was wrong. The README's figures are from [a second comparison](#the-second-comparison), of later builds.
+Each cell gives every run, in order. Results were checked, and none was wrong. [A second comparison](#the-second-comparison) is of later builds, and the README's figures are from [a third](last-comparison.md).
 
 ## The races
 
@@ -124,7 +124,7 @@ The last two rows are uneven traffic with heavy tails: `race.py buckets:bf16:93M
 | 19 MiB, skewed all-to-all | 32.33, 17.32, 17.45 | 16.02, 12.16, 11.3 | 1.44 | 1.43 |
 
 **On links of 1 Gbit/s Graywire became slower,** by 23% with no fault, 18% with a lossy NIC and 10% with a dead one. In each of those rows every run after is slower than every run before, while the rivals' times held.
-Processor time there rose 1.5 to 2.2 times. With the lossy NIC Graywire now only matches Open MPI. The cause has not been traced, and those rows were not run again alone.
+Processor time there rose 1.5 to 2.2 times. With the lossy NIC Graywire now only matches Open MPI. The cause was [Z3501](bugs/Z3501-workers-start-on-a-full-link.md).
 
 The aims of 2.0 for the first two rows and 1.5 for the fourth are still missed. For 4 KiB and for four ranks a host, the ranges before and after overlap, and [other runs](other-calls.md) put the second at 0.93 of Open MPI's speed.
 Earlier runs against Open MPI's ring alone gave 1.48 at 25 MiB (17.8, 18.4, 18.3 against 27.2, 27.0, 25.8) and 1.64 at 256 MiB (157, 162, 163 against 256, 267, 301). Neither lead was repeated here.

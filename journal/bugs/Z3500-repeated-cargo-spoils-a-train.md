@@ -8,9 +8,11 @@
 
 **Cause.** Cargo has no headers, so the receiver took any datagram from the right address for the next. A repeated head also began its train afresh, and an old one took the cargo that followed it.
 
-**Fix.** A head has four bytes of sample for each frame's worth of the body, and cargo counts only where it agrees (`transport/src/arrival.rs`). A head opens its train once, and a train keeps its address.
+**Fix.** A head has four bytes of sample for each frame's worth of the body, and cargo counts only where it agrees (`transport/src/arrival.rs`). A head opens its train once.
 
 **Test.** `transport/tests/trains.rs`: `replayed_trains_deliver_nothing_twice_and_cost_nothing`, from both addresses and with four delays.
 
 **What is left.** A sample is made from eight bytes, so it cannot tell apart datagrams that are alike there, as in mostly zero data. Those still cost their train, as does cargo that is forged to match.
 A checksum of each datagram would end the first of those, for one more pass over every byte.
+
+**An old head that is replayed from the sender's own address still costs the open train.** The transport handles that if it is told the address, as the test tells it, but the socket's code does not yet. [`address.patch`](../../benchmarks/data-path/address.patch) is that one line.
