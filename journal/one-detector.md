@@ -52,12 +52,17 @@ No quiet machine was to be had. So each run here gives how long its virtual core
 So the lower rate made no difference that showed, and the host's load made a large one. In most late onsets that were traced, the first loss came within 80 ms, and the test then took 130 to 280 ms in place of 40.
 Whether 99 in 100 holds for an idle link on a quiet machine is not shown. In the model, 400 of 400 were in time.
 
-Beside a tenant that overfilled one queue of 32 to 280 packets, at 40 to 200 Mbit/s, four real jobs of 105 s met 1.9 million drops and left no link. That is 7 minutes, and the promise is for an hour.
+Beside a tenant that overfilled one queue of 32 to 280 packets, at 40 to 200 Mbit/s, four real jobs of 105 s met 1.9 million drops and left no link. That is 7 minutes.
+
+At `973f5d79` one job then ran for the hour, **met 9,847,911 queue drops, and left no healthy link.** It had four servers of two NICs, all on one busy core, and a tenant overfilled one queue:
+`measure.py --load slow-steps --nics 2 --congest 40mbit --queue 64 --tenant 42 --seconds 3600`. That program does not check that the ranks are still stepping at the end.
 
 ## 4,096 links
 
 In `scenarios/direct/4096-links.toml`, the 32 links of a leaf that drops 1% were left within 64 ms, once each, and none came back. No other was left, in 62,714 queue drops. Steps then cost 1.235 times, which is over the 15%.
 The run is only 2.6 s long, which is little more than two of the first hold-down. An hour of it would take over 100 hours of a core, so one false reroute an hour is not shown.
+
+At `973f5d79`, with `job.steps=20`, it ran for 8.6 s. The leaf's 32 links were left within 64 ms, in 32 removals, and no other was left in 237,230 queue drops. The median step then cost 1.045 times, and the worst 1.83.
 
 ## Each change by itself
 

@@ -10,6 +10,8 @@ Each verdict then became a message from every rank to each of its neighbours, ho
 
 **Fix.** At most four messages of verdicts are on their way to a peer, and later news is merged (`multipath/src/news.rs`). That leaves the tests of links as they were.
 
+**Tried.** [A model](../shared-bottleneck.md) shows that most of the load is a silence's single probes, which no budget limits. [A patch](../../benchmarks/probe-backoff.patch) backs them off, and the model's job then steps unless the queue holds over a second. It has not met real ranks, and is not applied.
+
 **Test.** `verdicts_do_not_pile_up_for_peers_that_are_slow_to_take_them`, in `crates/multipath/tests/crowds.rs`, held 4,500 messages before. The rest has no test.
 
 **Cost.** No result is wrong. On 500 separate machines, each with its own tunnel, every detector ran and none gave a false verdict.
