@@ -163,3 +163,6 @@ The older entries use names that the code has since exchanged for the field's ow
 - [plugin-over-verbs.md](plugin-over-verbs.md): NCCL's plugin on RDMA.
 - [speed-and-its-costs.md](speed-and-its-costs.md): the new data path against the first release, and what got worse.
 - [fabric-at-size.md](fabric-at-size.md): the figures of the emulated fabric at 64 to 4,096 ranks.
+- [library-crates.md](library-crates.md): how the library was split along its seams, and what that costs.
+- [newcomer.md](newcomer.md): what stopped a reader who followed the manual from a wheel to a lost host.
+- [one-check.md](one-check.md): what moved from the first audit into the check.
