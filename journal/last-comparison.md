@@ -58,6 +58,18 @@ The first two are 0.67 and 0.55 of what they were, where the aim is 0.6. The thi
 | A NIC loses 5% | 0.18, 0.02, 0.25 | 0.23, 0.22, 0.26 | 14.4, 11.6, 13.5 |
 | A NIC dies | 0.16, 0.06, 0.26 | 0.16, 0.02, 0.16 | stalls |
 
+## The product itself
+
+`d6b205a8`, with no patch, then ran in turn with `c8ec037e` on a quiet machine, one race at a time and with no rival.
+
+| 25 MiB, ms | Before | After |
+|---|--:|--:|
+| Two NICs | 89.1, 79.5, 84.3 | 16.2, 17.8, 17.2 |
+| ... processor s for each GB | 3.31, 3.07, 3.06 | 1.72, 1.84, 1.82 |
+| Four NICs | 97.0, 105, 108 | 22.5, 21.2, 21.7 |
+| ... one loses 0.5% | 106, 110, 85.4 | 29.8, 29.9, 32.0 |
+| ... one is dead | 106, 103, 108 | 29.2, 30.2, 29.4 |
+
 ## Two designs for a lost NIC
 
 In the plan of the patch's test, the weak server owns nothing. The other three then have cells of 80 KiB, and each takes two packets.
@@ -69,7 +81,7 @@ In the plan of the patch's test, the weak server owns nothing. The other three t
 | The plan ignores the lost NIC | 20.0, 18.7 | 3,560 |
 
 Those times are mostly noise: with no loss it took 37.8 and 35.7. The last design would cost a third where fast links are the limit. With turns, the first table has 1.10 and 1.09 of the healthy time, by medians,
-where another series had 1.35 and 1.32 without. The two were not timed in turn on a quiet machine. The patch passes the planner's and the engine's tests, but no outside check has run on it, so it is not in the product.
+where the product has 1.38 and 1.36. The two were not timed in turn on a quiet machine. The patch passes the planner's and the engine's tests, but no outside check has run on it, so it is not in the product.
 
 ## Where a worker's time goes
 
