@@ -166,3 +166,5 @@ The older entries use names that the code has since exchanged for the field's ow
 - [library-crates.md](library-crates.md): how the library was split along its seams, and what that costs.
 - [newcomer.md](newcomer.md): what stopped a reader who followed the manual from a wheel to a lost host.
 - [one-check.md](one-check.md): what moved from the first audit into the check.
+- [shared-bottleneck.md](shared-bottleneck.md): how probes jam a shared network, and a backoff that is kept as a patch.
+- [last-comparison.md](last-comparison.md): every run behind the README's figures.

@@ -23,8 +23,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z3202: Work that is queued on the GPU after a call can hold that call up](Z3202-later-gpu-work-holds-up-a-call.md).
 - [Z3302: Ranks that lack cores run out of time, and the error blames the network](Z3302-crowded-ranks-blame-the-network.md).
 - [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
-- [Z4100: The fuzzer's insider forges no segment that is accepted](Z4100-the-insiders-forgeries-are-refused.md).
-- [Z4101: A receipt that names no rank of the job panics an engine](Z4101-a-receipt-for-no-rank-panics.md).
 - [Z4102: `status` believes any size that a rank claims](Z4102-status-believes-any-size.md).
 - [Z4103: A model with a restart reaches no OK call after a resync](Z4103-a-model-reaches-no-call-after-a-resync.md).
 - [Z4201: A launch that loses every process and its store runs anew, and a backup of its first run then bars replacements](Z4201-one-launch-that-runs-twice.md).
@@ -555,3 +553,5 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z3501: One sample with no queue starts workers on a full link](Z3501-workers-start-on-a-full-link.md).
 - [Z4001: A load changed a view's strides or a parameter's class, and `train` ended with other bits](Z4001-a-load-changes-a-views-strides.md).
 - [Z4002: No spare replaced a host that was lost before any rank had reached `train`](Z4002-a-host-is-lost-before-train.md).
+- [Z4100: The fuzzer's insider forges no segment that is accepted](Z4100-the-insiders-forgeries-are-refused.md).
+- [Z4101: A receipt that names no rank of the job panics an engine](Z4101-a-receipt-for-no-rank-panics.md).
