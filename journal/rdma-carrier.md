@@ -146,8 +146,36 @@ It gave medians of 424 and 223 ms, beside 373 and 177 with no fault, and one cal
 
 A kill made the rig's short set fail in half of its runs. That was [a wrong count](bugs/Z2801-frames-of-a-replaced-process-counted-as-forged.md), and no late write.
 
+## Where a gray link's time goes
+
+Each row is one job of 4 MiB all-reduces in the dev profile, on three cores of a busy machine. The packets are all those that host 0 sent, RDMA's and UDP's, during twelve all-reduces and the small calls between them.
+
+| | Seconds | Packets on rail 0 | On each other rail |
+|---|--:|--:|--:|
+| Four NICs | 11.4 | 6,800 | 5,700 to 6,800 |
+| Three NICs | 11.0 | 6,100 | 6,900 to 7,500 |
+| Four, and rail 0 loses 0.5% | 18.8 | 28,500 | 7,800 to 9,200 |
+
+The carrier is not the cause. The link was named within two calls, one queue pair was abandoned, and only 67 packets of payload reached host 0 by that rail. A re-plan did not double the other rails' packets either.
+The gray rail still carried more packets than the other three together, and those can only be probes and their echoes. In a longer job they went on at 1,700 a second over 43 s.
+
+By the code, this follows from the correction above. The send time prices a probe only while no test is open, and a link that is out of service is under test. A profile of that job is flat: the guest is a quarter idle, and no other symbol has over 4%.
+The mend would be to price a held link's probes by their send time once its test has lost one, since such a link is not about to return. That has not been built, so both targets are still missed.
+It would not reach a tenth of Open MPI's time by itself, since three sound NICs take 0.08 to 0.41 of that.
+
+## The runs on one commit
+
+| | Commit | Result |
+|---|---|---|
+| `scripts/test-rdma` | `973f5d79` | All 34 passed |
+| DDP through six faults of links | `973f5d79` | 92 steps kept every bit |
+| The campaign, on new seeds | `f27773c8` | 85 runs passed and none failed: 201 to 239, and 301 to 346. The other 115 were not finished, for want of processors |
+
+Runs 240 and 347 were under way when the campaign was stopped. Run 240's calls were going on, but its flapping link had been out of service for 100 s, with four guests on three shared cores.
+
 ## Left to do
 
+- Fewer probes on a link that is out of service and still loses, where the processor is slow.
 - A day on two real servers: the doctor first, then speed, PFC and mlx5's counters.
 - The gray link's targets on a quiet machine, or with KVM.
 - A queue pair for each worker. One thread cannot fill a real NIC.
