@@ -23,6 +23,9 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z3202: Work that is queued on the GPU after a call can hold that call up](Z3202-later-gpu-work-holds-up-a-call.md).
 - [Z3302: Ranks that lack cores run out of time, and the error blames the network](Z3302-crowded-ranks-blame-the-network.md).
 - [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
+- [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md).
+- [Z4100: The fuzzer's insider forges no segment that is accepted](Z4100-the-insiders-forgeries-are-refused.md).
+- [Z4101: A receipt that names no rank of the job panics an engine](Z4101-a-receipt-for-no-rank-panics.md).
 - [Z4102: `status` believes any size that a rank claims](Z4102-status-believes-any-size.md).
 - [Z4103: A model with a restart reaches no OK call after a resync](Z4103-a-model-reaches-no-call-after-a-resync.md).
 - [Z4201: A launch that loses every process and its store runs anew, and a backup of its first run then bars replacements](Z4201-one-launch-that-runs-twice.md).
@@ -549,9 +552,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z3304: The check's stubborn caller can retry for longer than the check waits](Z3304-a-stubborn-caller-outlasts-the-check.md). Mended. It was a fault of the check.
 - [Z3305: A rank that missed a regrowth is told that its old shrink has won again](Z3305-a-stale-shrink-is-told-ok.md).
 - [Z3401: a shrunk job that has outlived its deciders cannot go back](Z3401-a-warned-shrunk-job-cannot-go-back.md).
-- [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md).
 - [Z3501: One sample with no queue starts workers on a full link](Z3501-workers-start-on-a-full-link.md).
 - [Z4001: A load changed a view's strides or a parameter's class, and `train` ended with other bits](Z4001-a-load-changes-a-views-strides.md).
 - [Z4002: No spare replaced a host that was lost before any rank had reached `train`](Z4002-a-host-is-lost-before-train.md).
-- [Z4100: The fuzzer's insider forges no segment that is accepted](Z4100-the-insiders-forgeries-are-refused.md).
-- [Z4101: A receipt that names no rank of the job panics an engine](Z4101-a-receipt-for-no-rank-panics.md).

@@ -1,6 +1,6 @@
 # Z3500: A datagram of cargo that comes twice spoils its train
 
-**State:** mended.
+**State:** open.
 
 **Found by.** A second reading of the changed tests, which saw that the test of replays no longer covered the sender's own address.
 
