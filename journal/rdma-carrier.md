@@ -170,6 +170,8 @@ It would not reach a tenth of Open MPI's time by itself, since three sound NICs 
 | `scripts/test-rdma` | `973f5d79` | All 34 passed |
 | DDP through six faults of links | `973f5d79` | 92 steps kept every bit |
 | The campaign, on new seeds | `f27773c8` | 85 runs passed and none failed: 201 to 239, and 301 to 346. The other 115 were not finished, for want of processors |
+| A dead NIC, 20 trials | `f27773c8` | The longest call was 309 ms at the median, beside 203 with no fault. That misses 200 ms. The cores were shared, and a usual call took 121 ms, against 58 when the target was met |
+| DDP through a killed rank, by `benchmarks/rdma/ddp-kill.patch` | `973f5d79` | The one trial had not ended after 140 s, when the run's limit stopped it. The ranks' output was lost, so the cause may be the script, a slow import of PyTorch or the product |
 
 Runs 240 and 347 were under way when the campaign was stopped. Run 240's calls were going on, but its flapping link had been out of service for 100 s, with four guests on three shared cores.
 
