@@ -1695,3 +1695,17 @@ No trial's faults, limits or calls changed. A second reader found the first four
 - The lie `a_retry_after_a_wait_runs` is planted only in a call that began after the wait had ended.
 - A buffer is sampled the moment that its call ends, as well as read whole. That is stricter.
 - `known.py` has entries for Z3302 and Z3303. Those are new allowances: such findings now count as known, which is still no pass.
+
+## A second reading of the changes from 973f5d79 to f99f6dfc
+
+The reader wrote none of these changes, and read the differences. No seed, limit or deadline of a fault test was changed.
+
+| Change | Ruling |
+|---|---|
+| `forged_frames_change_nothing…` changes or cuts cargo at any byte | As strict as it first was |
+| `replayed_trains_deliver_nothing_twice…` also replays from the sender's own address, and at three more lags | Stricter. It found Z3500 |
+| Unit tests moved with their files to the new crates | Only names and paths changed |
+| The GPU's timed sums must be nearest to the true sum, and `speed` checks every piece of real gradients | Stricter. The figures of `speed` cannot be compared with older ones |
+
+Another reader took the checker's own changes. The 12 s of [Z3304](bugs/Z3304-a-stubborn-caller-outlasts-the-check.md) were accepted, though longer runs of retries are no longer tried.
+That reader read the account of [the moved trials](one-check.md), not their code, and found three things looser. All three were restored, which nobody else has read.

@@ -585,7 +585,7 @@ These were release builds, on a machine of 32 cores whose load was 50 to 85.
 | Code | Seed | What ran | What broke anew |
 |---|---|---|---|
 | Views and early results, just before they were merged | 330217 | The trials of those, of workers, types, groups, scripts and whole steps | No result, outcome or message. Z2303 in `workers-default`, since mended; [Z3302](bugs/Z3302-crowded-ranks-blame-the-network.md); [Z3303](bugs/Z3303-a-heavy-loss-both-ways-is-sometimes-late.md); [Z3304](bugs/Z3304-a-stubborn-caller-outlasts-the-check.md); and a wait that was 109 ms late on full cores |
-| `f180a3c6` | 330859 | All 124 trials | [The audit](../docs/audit.md) has it |
+| `f180a3c6` | 330859 | All 124 trials, with 2,847 faults | None of 255,657 results. 39 findings were known and 53 new: 48 steps that ran out of time on crowded cores, four links that agents left in 201 to 258 ms, and one late wait. All 100 lies were caught |
 | The same | 330859 | The first audit's `lone` and `lone-ordered` | Four errors of 186 named nobody, as on older code. All 1,325 buffers were left alone |
 | `92cf1b34` | 330978 | The trials of views, shrinks, heirs, two servers, scripts and disks | [Z3305](bugs/Z3305-a-stale-shrink-is-told-ok.md), once |
 
@@ -620,3 +620,15 @@ They now follow who the members are, and often shrink away the rank that has jus
 | `961441d0` | 420003 to 420014 | 0 of 36 |
 
 Scripts tried 24 more orders, in the job and in a subgroup. The stale rank had missed the commit of a shrink, a resync or a recovery, had been interrupted, had recovered within a blocking call, had dropped its communicator, or was a replacement. Each got a timeout.
+
+The older trials of shrinks then ran on `961441d0`, with seed 420015. No shrink was wrong. They found [Z4201](bugs/Z4201-one-launch-that-runs-twice.md), and one join that was 56 ms late.
+
+## Three seeds on `ab0b4a47`
+
+[The audit](../docs/audit.md) has their sum. They ran side by side, and the project's tests ran on the same cores for their last ten minutes.
+
+| Seed | New | Known | Lies that were missed |
+|---|--:|--:|---|
+| 440211 | 64 | 36 | None of 121 |
+| 440322 | 18 | 29 | `a_step_leaves_the_weights_of_the_last`, of 122 |
+| 440433 | 201 | 66 | `a_healthy_rank_is_fenced`, of 117 |
