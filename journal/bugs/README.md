@@ -29,6 +29,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z4102: `status` believes any size that a rank claims](Z4102-status-believes-any-size.md).
 - [Z4103: A model with a restart reaches no OK call after a resync](Z4103-a-model-reaches-no-call-after-a-resync.md).
 - [Z4201: A launch that loses every process and its store runs anew, and a backup of its first run then bars replacements](Z4201-one-launch-that-runs-twice.md).
+- [Z4202: A healthy rank is fenced where its call should fail](Z4202-two-needless-fences.md).
 
 ## Partly mended
 
