@@ -98,3 +98,5 @@ One worker's samples at 25 MiB, on an EPYC with AVX-512:
 | The rest of Graywire and the C library, with no item over 1 | 21 |
 
 That agrees with [the roofline](data-path.md#the-roofline): passes over bytes are about a quarter, and no function is worth mending alone. Shares that follow each thread's speed were not tried. One core a host and the call of 7 MiB were not profiled.
+
+`round.py` failed the type check, and was taken out of the tree. `git show 82955bd6:benchmarks/readme/round.py` gives it.

@@ -13,7 +13,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(ROOT / "benchmarks" / "race"))
 
-import race as race  # noqa: E402
+import race  # noqa: E402
 
 GRAYWIRE = str(Path(sys.executable).with_name("graywire"))
 LIMITED = "bf16:8M --mbits 1000 1000 --patience 20 --loss"
