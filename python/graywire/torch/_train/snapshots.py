@@ -111,6 +111,10 @@ class Snapshots:
         self._keep()
         return streams
 
+    def claim(self, made: dict[str, str], given: dict[str, str]) -> bool:
+        """Whether what :meth:`fetch` returned is this call's. Nothing is compared yet."""
+        return True
+
     def meet(
         self, step: int, streams: list[Stream], complaint: str, news: Any
     ) -> tuple[Table, Any]:
@@ -146,7 +150,7 @@ class Snapshots:
             )
         return False
 
-    def begin(self, step: int, first: int, due: int, is_rehearsal: bool) -> None:
+    def begin(self, step: int, first: int, due: int, is_rehearsal: bool = False) -> None:
         """Copies the pieces that were last named. Those for other hosts travel during the next step."""
         table, rank, holders = [it[1] for it in self.rows], self.world.rank, self.keepers
         owners = _owners(table)
