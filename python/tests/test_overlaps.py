@@ -172,3 +172,21 @@ def test_different_views_that_share_an_element_are_refused(job, ahead, first, se
         return second(matrix).equal(2 * before)
 
     assert job.run(main) == [True] * 2
+
+
+def test_a_sparse_tensor_is_in_open_calls_of_one_group_only(job, ahead):
+    def main():
+        graywire.torch.init_process_group()
+        rank, group, tensor = dist.get_rank(), dist.new_group([0, 1]), torch.ones(1).to_sparse()
+        ahead(rank, 1)
+        works = [dist.all_reduce(tensor, async_op=True) for _ in range(2)]
+        if rank == 0:
+            with pytest.raises(ValueError, match=IN_USE):
+                dist.all_reduce(tensor, group=group, async_op=True)
+        ahead(rank, 0)
+        for work in works:
+            work.wait()
+        dist.all_reduce(tensor, group=group)
+        return tensor.to_dense().item()
+
+    assert job.run(main) == [8] * 2

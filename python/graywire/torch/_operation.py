@@ -221,10 +221,14 @@ class Deferred(Operation):
     """A call that can be described only when all before it have finished."""
 
     def __init__(
-        self, communicator: Communicator, describe: Callable[[], tuple[Handle, Flat, Flat]]
+        self,
+        communicator: Communicator,
+        describe: Callable[[], tuple[Handle, Flat, Flat]],
+        reserved: Flat,
     ) -> None:
+        """Until then, ``reserved`` stands for what the call will write."""
         # If `describe` raises, the communicator is abandoned, and it refuses and counts this instead.
-        super().__init__(communicator._lazy.barrier(), None, None)
+        super().__init__(communicator._lazy.barrier(), None, reserved)
         self._describe = describe
 
     def follow(self, previous: Operation | None, rival: Operation | None) -> None:

@@ -12,7 +12,18 @@ from graywire import Handle
 from graywire._communicator import Starter
 from graywire.torch._cuda import copy_all
 from graywire.torch._operation import Deferred, Operation
-from graywire.torch._tensors import Flat
+from graywire.torch._tensors import Flat, View
+
+
+class _Whole(Flat):
+    """A sparse tensor, as other calls must mind it. A result gives it new memory, so the address of
+    the tensor itself stands for its content.
+    """
+
+    is_copy, is_on_gpu = True, False
+
+    def __init__(self, tensor: Tensor) -> None:
+        self.views = [View((tensor._cdata, tensor._cdata + 1), (1,), (1,))]
 
 
 class _Rows(Flat):
@@ -69,7 +80,7 @@ def all_reduce(tensor: Tensor, calls: Callable[[], Starter]) -> list[Operation]:
         flat = _Rows(tensor, union, rows)
         return third.all_reduce(flat.buffer), flat, flat
 
-    return [Deferred(first._communicator, describe) for describe in (lengths, indices, values)]
+    return [Deferred(first._communicator, it, _Whole(tensor)) for it in (lengths, indices, values)]
 
 
 def _unique_columns(indices: Tensor, tensor: Tensor) -> tuple[Tensor, Tensor]:

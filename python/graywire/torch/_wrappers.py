@@ -21,6 +21,8 @@ from graywire._plugin import NAME
 from graywire.torch._gradients import check_cleared, mark_lost
 
 _wrappers: weakref.WeakSet[Module] = weakref.WeakSet()
+#: The DDPs from before a recovery that held nothing of a step, and so may go on or be replaced.
+_spared: weakref.WeakSet[Module] = weakref.WeakSet()
 
 
 def reset_wrappers() -> None:
@@ -35,12 +37,32 @@ def reset_wrappers() -> None:
 
 
 def _retire(wrapper: Any) -> None:
-    if isinstance(wrapper, DistributedDataParallel) and wrapper._lazy_init_ran:
-        # Its hooks would sum the gradients of the next wrapper too, for as long as it is referred to.
+    if not isinstance(wrapper, DistributedDataParallel):
+        if getattr(wrapper, "_is_root", False):
+            _refuse(wrapper, "build it again and load its weights, or use `fully_shard`")
+    # The failure may have ended its constructor.
+    elif getattr(wrapper, "_lazy_init_ran", False):
+        _retire_ddp(wrapper)
+    else:
+        _spared.add(wrapper)
+
+
+def _retire_ddp(wrapper: Any) -> None:
+    """Its hooks would sum the gradients of the next wrapper too, which a replacement's do once."""
+    if hasattr(wrapper, "reducer"):
         wrapper._remove_autograd_hooks()
-        _refuse(wrapper, "wrap its `module` in DistributedDataParallel again")
-    elif not isinstance(wrapper, DistributedDataParallel) and wrapper._is_root:
-        _refuse(wrapper, "build it again and load its weights, or use `fully_shard`")
+    for handle in getattr(wrapper, "_accum_grad_hooks", ()):
+        handle.remove()
+    # It keeps no handles of the hooks for a delayed all-reduce and for mixed precision.
+    tables = [it._backward_hooks or {} for it in wrapper.parameters()]
+    for hooks in [*tables, *(it._forward_pre_hooks for it in wrapper.modules())]:
+        for key in [key for key, it in hooks.items() if getattr(it, "__self__", None) is wrapper]:
+            del hooks[key]
+    for parameter in wrapper._delay_all_reduce_params:
+        # The next wrapper sums only a gradient that it has made itself.
+        parameter.grad = None
+    _spared.discard(wrapper)
+    _refuse(wrapper, "wrap its `module` in DistributedDataParallel again")
 
 
 def _reset_fsdp2(root: Any) -> None:
@@ -98,10 +120,25 @@ def _is_a(value: object, module: str, name: str) -> bool:
     return isinstance(value, getattr(sys.modules.get(f"torch.distributed.fsdp.{module}"), name, ()))
 
 
-def _note_wrapper(parent: Module, _name: str, _child: Module) -> None:
+def _note_wrapper(parent: Module, _name: str, child: Module | None) -> None:
     is_fsdp1 = _is_a(parent, "fully_sharded_data_parallel", "FullyShardedDataParallel")
-    if is_fsdp1 or isinstance(parent, DistributedDataParallel):
+    if child is not None and (is_fsdp1 or isinstance(parent, DistributedDataParallel)):
         _wrappers.add(parent)
+        for earlier in list(_spared):
+            if earlier is not parent and set(earlier.parameters()) & set(child.parameters()):
+                _retire_ddp(earlier)
+
+
+def _note_copies() -> None:
+    """A wrapper that is copied or unpickled registers no module."""
+    original: Any = DistributedDataParallel.__setstate__
+
+    def set_state(self: DistributedDataParallel, state: dict[str, Any]) -> None:
+        original(self, state)
+        _note_wrapper(self, "module", self.module)
+
+    DistributedDataParallel.__setstate__ = set_state  # type: ignore[method-assign]
 
 
 register_module_module_registration_hook(_note_wrapper)
+_note_copies()
