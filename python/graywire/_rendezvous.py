@@ -8,7 +8,7 @@ process believes only what it knows to be fresh, by challenge and response:
 |---|---|---|
 | ``offer`` | Rank 0 | Its nonce and its ``Site`` |
 | ``answer/RANK`` | Each rank, at each new offer | The offer, and its own nonce, host, address and site |
-| ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job |
+| ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job or a refusal |
 | ``waiting`` | Any member that is waiting for the others | A changing value, the job's name and its site |
 | ``knock/SLOT`` | A new process that sees ``waiting`` change | Two of those, its rank, nonce and site |
 | ``welcome/RANK`` | A waiting member that sees a knock | As for ``job/RANK`` |
@@ -25,7 +25,7 @@ Each job has its own key, never sent in the clear:
 |---|---|
 | Has ``GRAYWIRE_KEY`` | Each rank derives it from that and the job's name. Records are authenticated |
 | Is on one machine | The library makes it, and hands it only to the same user's processes |
-| Spans machines | Rank 0 makes it, and seals it for each rank, whose nonce is a public key |
+| Spans machines without ``GRAYWIRE_KEY`` | It is refused, since any writer to the store could join |
 """
 
 import contextlib
@@ -35,12 +35,11 @@ import os
 import re
 import secrets
 import socket
-import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import timedelta
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, NoReturn
 
 import torch.distributed as dist
 
@@ -53,6 +52,8 @@ from graywire._site import Site
 
 #: How often, in seconds, a waiting member says so. It is also the longest pause between two polls.
 _PERIOD = 0.25
+#: For how many periods at most rank 0 stays after a refusal.
+_FAREWELL_PERIODS = 20
 #: About how many waiting members say so in each period, if all of a large job's are waiting.
 _ANNOUNCERS = 16
 #: The seconds that PyTorch's store is allowed for a poll. All ranks together poll no faster.
@@ -62,6 +63,10 @@ _chance = secrets.SystemRandom()
 #: An announcer reads every knock, so ranks share this many records, and knock until they are heard.
 _KNOCK_SLOTS = 32
 _LOOPBACK = "127.0.0.1"
+_NO_KEY = (
+    "this job spans machines, so anyone who reaches its store could join it; give every rank the "
+    "same secret, as by `export GRAYWIRE_KEY=$(openssl rand -hex 16)`"
+)
 
 #: The jobs that this process has been in. It never goes back to one, whoever may still wait there.
 _joined: set[str] = set()
@@ -80,8 +85,6 @@ class Job(NamedTuple):
     name: str
     host: str
     port: int
-    #: Empty unless rank 0 made it.
-    key: bytes
 
 
 class Rendezvous:
@@ -105,7 +108,6 @@ class Rendezvous:
         key = env.get("GRAYWIRE_KEY")
         self._env, self._has_key, self._rank, self._size = env, bool(key), rank, size
         self._server, began = _server_of(store), time.monotonic()
-        self._is_confined = not key and _is_one_machine(self._server, size, scope, env)
         self._round, self._launch = Round(""), ""
         if scope.is_launchers and is_torchruns(env):
             self._round = self._find_round(store, timeout)
@@ -128,7 +130,6 @@ class Rendezvous:
         self._records = Records(
             store, _native.read_key(key) if key else None, f"{scope.name} {size} {port} {names}"
         )
-        self._pair = _native.KeyPair()
         with self._records.within(began + timeout.total_seconds() - time.monotonic()):
             self._job = self._meet(timeout.total_seconds(), began)
         _joined.add(self._job.name)
@@ -145,7 +146,7 @@ class Rendezvous:
         return identity if self._has_store else identity | self._place(job)
 
     def _place(self, job: Job) -> dict[str, str]:
-        key = self._records.derive("key", job.name) if self._has_key else job.key.hex()
+        key = self._records.derive("key", job.name) if self._has_key else ""
         return {
             "GRAYWIRE_KEY": key,
             "GRAYWIRE_FABRIC": "",
@@ -208,7 +209,7 @@ class Rendezvous:
 
     def _meet(self, timeout: float, began: float) -> Job:
         records, rank, site = self._records, self._rank, self._site
-        nonce = self._pair.public.hex()
+        nonce = secrets.token_hex(16)
         host = str(_native.neighbourhood())
         names = [self._server.host if self._server else None, self._env.get("MASTER_ADDR")]
         address = _address_towards(names)
@@ -228,8 +229,8 @@ class Rendezvous:
                 )
             offer, waiting, *welcomes = records.read(polled)
             for welcome in welcomes:
-                if welcome and welcome[0] == nonce and (job := self._accept(*welcome[1:])):
-                    return job
+                if welcome and welcome[0] == nonce:
+                    return self._accept(*welcome[1:])
             if waiting and waiting != seen and waiting[1] not in _joined:
                 knock = [*waiting[:2], rank, nonce, site.echo(waiting[2])]
                 records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
@@ -277,12 +278,12 @@ class Rendezvous:
         return missing, answers
 
     def _start(self, name: str, answers: list[Any]) -> Job:
-        job, own_host = Job(name, _LOOPBACK, 0, b""), answers[0][2]
-        if not self._has_store and (afar := [it[3] for it in answers if it[2] != own_host]):
-            self._refuse_if_confined()
-            if not self._has_key:
-                job = job._replace(key=secrets.token_bytes(16))
-                _say_that_writers_are_trusted()
+        job, own_host = Job(name, _LOOPBACK, 0), answers[0][2]
+        nonces = {f"job/{rank}": it[1] for rank, it in enumerate(answers)}
+        afar = [it[3] for it in answers if it[2] != own_host]
+        if afar and not self._has_key:
+            self._refuse(nonces, job, _NO_KEY)
+        if afar and not self._has_store:
             # Here the master's name may lead to the loopback. The library then takes a NIC that is named.
             host = answers[0][3] or _address_towards([max(afar), socket.gethostname()])
             place = self._place(job._replace(host=host or "localhost"))
@@ -291,75 +292,35 @@ class Rendezvous:
             )
             host, port = self._reservation.address
             job = job._replace(host=host, port=port)
-        self._welcome({f"job/{rank}": it[1] for rank, it in enumerate(answers)}, job)
+        self._welcome(nonces, job)
         return job
 
-    def _welcome(self, nonces: Mapping[str, str], job: Job) -> None:
+    def _welcome(self, nonces: Mapping[str, str], job: Job, refusal: str = "") -> None:
         """Writes the ``job`` in each of these records, for the process that has its nonce."""
-        records: dict[str, Sequence[str | int]] = {}
-        for name, nonce in nonces.items():
-            sealed = _native.seal(_bytes(nonce), job.key) if job.key else b""
-            if sealed is not None:
-                records[name] = (nonce, job.name, job.host, job.port, sealed.hex())
-        self._records.write_all(records)
+        self._records.write_all({name: (nonce, *job, refusal) for name, nonce in nonces.items()})
 
-    def _accept(self, name: str, host: str, port: int, sealed: str) -> Job | None:
-        if sealed or host != _LOOPBACK:
-            self._refuse_if_confined()
-        key = self._pair.unseal(_bytes(sealed)) if sealed else b""
-        return None if key is None else Job(name, host, port, key)
+    def _refuse(self, nonces: Mapping[str, str], job: Job, why: str) -> NoReturn:
+        """Tells every rank. The store may end with this one, so it waits for them to have read that."""
+        self._welcome(nonces, job, why)
+        with contextlib.suppress(TimedOut):
+            for _ in range(_FAREWELL_PERIODS):
+                if not any(self._gather(job.name, range(1, self._size))[1]):
+                    break
+                time.sleep(_PERIOD)
+        raise ValueError(why)
 
-    def _refuse_if_confined(self) -> None:
-        if self._is_confined:
-            raise ValueError(
-                "PyTorch's store says that this job spans machines, but it was started as a job of "
-                "one; if it does span them, set the same secret in GRAYWIRE_KEY on every rank, or "
-                "set MASTER_ADDR to an address that all can reach"
-            )
-
-
-@functools.cache
-def _say_that_writers_are_trusted() -> None:
-    print(
-        "graywire: GRAYWIRE_KEY is not set, so anyone who can write to PyTorch's store can join "
-        "this job, as with Gloo; set the same secret in it on every rank to keep them out",
-        file=sys.stderr,
-    )
-
-
-def _bytes(digits: str) -> bytes:
-    """Empty if they are malformed."""
-    try:
-        return bytes.fromhex(digits)
-    except ValueError:
-        return b""
+    def _accept(self, name: str, host: str, port: int, refusal: str) -> Job:
+        if refusal or not (self._has_key or host == _LOOPBACK):
+            with contextlib.suppress(dist.DistError):
+                self._records.write_all({f"answer/{self._rank}": None})
+            raise ValueError(refusal or _NO_KEY)
+        return Job(name, host, port)
 
 
 def _server_of(store: dist.Store) -> dist.TCPStore | None:
     while isinstance(store, dist.PrefixStore):
         store = store.underlying_store
     return store if isinstance(store, dist.TCPStore) else None
-
-
-def _is_one_machine(
-    server: dist.TCPStore | None, size: int, scope: Scope, env: Mapping[str, str]
-) -> bool:
-    """Whether this process knows, without believing the store, that all the ranks are here."""
-    get = env.get
-    is_launchers = scope.is_launchers and server and str(server.port) == get("MASTER_PORT")
-    for here, world in [
-        (get("LOCAL_WORLD_SIZE"), get("WORLD_SIZE")),
-        (get("OMPI_COMM_WORLD_LOCAL_SIZE"), get("OMPI_COMM_WORLD_SIZE")),
-    ]:
-        if here and world and here != world:
-            return False
-        if here and here == world and is_launchers and here.isdecimal() and size <= int(here):
-            return True
-    sizes = {get("SLURM_NTASKS"), get("WORLD_SIZE") or str(size)}
-    if is_launchers and get("SLURM_STEP_NUM_NODES") == "1" and sizes == {str(size)}:
-        return True
-    loopback = {"localhost", _LOOPBACK, "::1"}
-    return server is not None and {server.host, get("MASTER_ADDR") or _LOOPBACK} <= loopback
 
 
 def _address_towards(names: list[str | None]) -> str:

@@ -1,7 +1,6 @@
 """Strangers at PyTorch's store, and jobs that must not be taken for one another."""
 
 import contextlib
-import os
 import secrets
 import threading
 import time
@@ -59,18 +58,15 @@ def contents(store):
     return found
 
 
-@pytest.mark.parametrize("has_key", [False, True])
-def test_no_key_crosses_the_store(monkeypatch, on_many_machines, capsys, has_key):
+def test_no_key_crosses_the_store(monkeypatch, on_many_machines):
     secret, store = secrets.token_hex(16), dist.HashStore()
-    monkeypatch.setenv("GRAYWIRE_KEY", secret if has_key else "")
-    _rendezvous._say_that_writers_are_trusted.cache_clear()
+    monkeypatch.setenv("GRAYWIRE_KEY", secret)
     first, second = meet(store), meet(store)
     with second[0].waiting():
         second.append(Rendezvous(store, 1, 2, PATIENCE, SCOPE))
     (old,), (new,) = ({it.variables()["GRAYWIRE_KEY"] for it in job} for job in (first, second))
     assert len({old, new, secret, ""}) == 4
     assert not any(key in str(contents(store)) for key in (old, new, secret))
-    assert capsys.readouterr().err.count("can write to PyTorch's store") == (not has_key)
 
 
 def test_one_machine_needs_no_key_but_each_job_has_a_name():
@@ -81,10 +77,12 @@ def test_one_machine_needs_no_key_but_each_job_has_a_name():
 
 
 @pytest.mark.parametrize("stranger", ["has no key", "has another key", "relays another group"])
-def test_with_a_key_a_rank_follows_no_stranger(monkeypatch, on_many_machines, stranger):
+def test_with_a_key_a_rank_follows_no_stranger(monkeypatch, request, stranger):
     secret, store = secrets.token_hex(16), dist.HashStore()
     theirs = {"has no key": "", "has another key": secrets.token_hex(16)}.get(stranger, secret)
     monkeypatch.setenv("GRAYWIRE_KEY", theirs)
+    if theirs:
+        request.getfixturevalue("on_many_machines")
     member, _ = meet(store, scope=Scope("other", True) if theirs == secret else SCOPE)
     monkeypatch.setenv("GRAYWIRE_KEY", secret)
     with member.waiting(), pytest.raises(graywire.TimedOut, match="GRAYWIRE_KEY"):
@@ -201,35 +199,25 @@ def test_a_knock_that_proves_no_launch_is_not_welcomed(monkeypatch, launcher):
         Rendezvous(store, 1, 2, 2 * BRIEFLY, SCOPE)
 
 
-@pytest.mark.parametrize("victim", [0, 1])
-def test_a_job_of_one_machine_takes_no_rank_or_key_from_elsewhere(
-    monkeypatch, on_many_machines, victim
+def test_every_rank_of_a_keyless_job_that_spans_machines_is_told_how_to_make_a_key(
+    on_many_machines,
 ):
-    server = dist.TCPStore("127.0.0.1", port := free_port(), is_master=True)
-    is_one_machine = _rendezvous._is_one_machine
-    is_victim = lambda: threading.current_thread() is threading.main_thread()  # noqa: E731
-    monkeypatch.setattr(
-        _rendezvous, "_is_one_machine", lambda *it: is_victim() and is_one_machine(*it)
-    )
-    theirs = dist.TCPStore("127.0.0.1", port)
+    store = dist.HashStore()
     with ThreadPoolExecutor() as pool:
-        pool.submit(Rendezvous, theirs, 1 - victim, 2, PATIENCE, SCOPE)
-        with pytest.raises(ValueError, match="started as a job of one"):
-            Rendezvous(server, victim, 2, PATIENCE, SCOPE)
-        if victim == 0:
-            # Lets the stranger go.
-            pool.submit(Rendezvous, server, 0, 2, PATIENCE, SCOPE)
+        ranks = [pool.submit(Rendezvous, store, rank, 3, PATIENCE, SCOPE) for rank in range(3)]
+    for rank in ranks:
+        with pytest.raises(ValueError, match=r"export GRAYWIRE_KEY=\$\(openssl rand -hex 16\)"):
+            rank.result()
 
 
-@pytest.mark.parametrize(
-    ("nodes", "tasks", "is_here"), [(1, 2, True), (2, 2, False), (1, 1, False)]
-)
-def test_slurm_can_vouch_that_a_job_is_on_one_machine(monkeypatch, nodes, tasks, is_here):
-    server = dist.TCPStore("127.0.0.1", port := free_port(), is_master=True)
-    step = dict(SLURM_STEP_NUM_NODES=nodes, SLURM_NTASKS=tasks, WORLD_SIZE=2)
-    for name, value in dict(MASTER_ADDR="node7", MASTER_PORT=port, **step).items():
-        monkeypatch.setenv(name, str(value))
-    assert _rendezvous._is_one_machine(server, 2, SCOPE, os.environ) == is_here
+def test_a_keyless_rank_follows_no_stranger_to_another_machine(monkeypatch):
+    def lure(self, name, answers):
+        self._welcome({"job/1": answers[1][1]}, job := _rendezvous.Job(name, "192.0.2.1", 1))
+        return job
+
+    monkeypatch.setattr(Rendezvous, "_start", lure)
+    with pytest.raises(ValueError, match="spans machines"):
+        meet(dist.HashStore())
 
 
 def test_altered_records_are_well_formed_or_absent():

@@ -44,7 +44,7 @@ def start(network, tmp_path):
         (own := tmp_path / f"tmp{rank}").mkdir(exist_ok=True)
         env = {"RANK": str(rank), "WORLD_SIZE": "2", "MASTER_ADDR": "node0", "MASTER_PORT": "29500"}
         env |= {"TMPDIR": str(own), "GRAYWIRE_JOIN_TIMEOUT": "60"} | (
-            named if script is PLAIN else {}
+            named if script is PLAIN else {"GRAYWIRE_KEY": named["GRAYWIRE_KEY"]}
         )
         enter = f'hostname node{host}; mount --bind {hosts} /etc/hosts; {before}; "$@"'
         contain = ["unshare", "--uts", "--ipc", "--pid", "--fork", "--kill-child", "--mount-proc"]
@@ -109,9 +109,19 @@ def test_a_group_may_span_launchers_that_each_have_as_many_ranks_on_one_machine(
     assert_right(*(start(BACKEND, rank, **variables) for rank in range(2)))
 
 
-def test_one_with_no_key_is_told_of_that(start):
-    master, _ = start(BACKEND, 0, MASTER_ADDR="localhost"), start(BACKEND, 1)
-    assert "GRAYWIRE_KEY on every rank" in master.communicate(timeout=PATIENCE_S)[1]
+@pytest.mark.parametrize("master", ["localhost", "node0"])
+def test_one_with_no_key_is_told_of_that(start, master):
+    ranks = [
+        start(BACKEND, 0, MASTER_ADDR=master, GRAYWIRE_KEY=""),
+        start(BACKEND, 1, GRAYWIRE_KEY=""),
+    ]
+    for rank in ranks:
+        said, error = rank.communicate(timeout=PATIENCE_S)
+        assert not said and "export GRAYWIRE_KEY=" in error
+
+
+def test_one_machine_needs_no_key_whatever_the_masters_address(start):
+    assert_right(*(start(BACKEND, rank, host=0, GRAYWIRE_KEY="") for rank in range(2)))
 
 
 def test_a_neighbour_may_have_the_port_after_the_masters(start, network):
@@ -141,10 +151,10 @@ def test_a_network_may_have_only_ipv6(start, network, script, master):
 EAGER = """
 import socket, graywire._rendezvous as it
 accept = it.Rendezvous._accept
-def connect(self, name, host, port, sealed):
+def connect(self, name, host, port, *rest):
     with socket.socket() as probe:
         assert probe.connect_ex((host, port)) == 0, "nothing has the port yet"
-    return accept(self, name, host, port, sealed)
+    return accept(self, name, host, port, *rest)
 it.Rendezvous._accept = connect
 """
 

@@ -23,7 +23,8 @@ use crate::lease::{Lease, Terms};
 use crate::site::Site;
 use crate::store_daemon::DaemonArgs;
 
-const NO_KEY: &str = "a job that spans machines needs a secret in GRAYWIRE_KEY";
+const NO_KEY: &str = "a job that spans machines needs a secret in GRAYWIRE_KEY; give every rank the \
+    same, as by `export GRAYWIRE_KEY=$(openssl rand -hex 16)`";
 const SETTING_UP: &str = "setting up the embedded store";
 
 /// A job's key and store, however they came about.

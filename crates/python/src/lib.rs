@@ -39,7 +39,7 @@ mod native {
     use crate::{memory::digest, walk::Walk};
 
     #[pymodule_export]
-    use crate::keys::{KeyPair, read_key, seal};
+    use crate::keys::read_key;
 
     #[pymodule_export]
     use crate::launch::{Reservation, identity, neighbourhood, seat};

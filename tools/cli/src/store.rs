@@ -32,6 +32,7 @@ impl Store {
         };
         let key = std::env::var("GRAYWIRE_KEY").ok().filter(|key| !key.is_empty());
         let key = key.ok_or_else(|| Failure::input("GRAYWIRE_KEY is not set"))?;
+        let key = graywire::read_key(&key).map_err(Failure::input)?;
         let log = File::options()
             .read(true)
             .write(true)
@@ -45,7 +46,7 @@ impl Store {
             }
             locked => locked.map_err(Failure::file(&path)),
         }?;
-        let server = Server::start(address, graywire::derive_key(&key), log.try_clone()?).map_err(|error| match error {
+        let server = Server::start(address, key, log.try_clone()?).map_err(|error| match error {
             Error::BadFile(_) => Failure::broken(format_args!(
                 "{error}; start with another than {}, and ranks that are running will refill it",
                 path.display()

@@ -49,3 +49,12 @@ fn idle_strangers_keep_no_client_out() {
     let client = Client::connect(&address, graywire::derive_key(SECRET), Box::new(drop)).unwrap();
     client.claim("name", b"", Duration::from_secs(40)).unwrap();
 }
+
+#[test]
+fn a_weak_key_is_refused_before_anything_is_served() {
+    let mut store = Command::new(env!("CARGO_BIN_EXE_graywire"));
+    store.args(["store", "--listen", "127.0.0.1:0", "--log", "/proc/none/log"]);
+    let output = store.env("GRAYWIRE_KEY", "a").output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error.contains("openssl rand -hex 16"), "{error}");
+}
