@@ -1,22 +1,28 @@
 """A rank's side of ``python -m graywire.run``: the lease on its host's place, and its reports.
 
-A rank inherits both by the fork. Under any other launcher there is neither, and nothing waits.
+A forked rank inherits both. A program that a rank executes opens them anew through ``/proc``, as a
+wrapper may close descriptors. Under any other launcher there is neither, and nothing waits.
 """
 
 import json
+import logging
 import mmap
 import os
 import signal
-import socket
 import time
-from typing import Any
+from typing import Any, NamedTuple
+
+#: Leads a program to its launcher's descriptors.
+_VARIABLE = "_GRAYWIRE_LEASE"
+_BYTES = 24
 
 
 class Lease:
     """Memory that the launcher writes and its ranks read."""
 
-    def __init__(self) -> None:
-        self._numbers = memoryview(mmap.mmap(-1, 24)).cast("d")
+    def __init__(self, file: int) -> None:
+        os.ftruncate(file, _BYTES)
+        self.file, self._numbers = file, memoryview(mmap.mmap(file, _BYTES)).cast("d")
 
     def grant(self, start: int, until: float, is_draining: bool) -> None:
         """Lets the ranks of this launcher's ``start`` go on until then, by the monotonic clock."""
@@ -32,23 +38,63 @@ class Lease:
         return bool(self._numbers[2])
 
 
-#: In a rank: the lease, the number of the start that the rank is of, and the way to its launcher.
-current: tuple[Lease, int, socket.socket] | None = None
+class Seat(NamedTuple):
+    """What a rank has from its launcher."""
+
+    lease: Lease
+    #: The pipe for reports.
+    pipe: int
+    #: Which of the launcher's starts the rank is of.
+    start: int
+    rank: int
+
+
+def take(seat: Seat, forker: int) -> None:
+    """For a rank that has just been forked by the process that keeps these descriptors."""
+    global current
+    current, name = seat, os.readlink(f"/proc/self/fd/{seat.lease.file}")
+    os.environ[_VARIABLE] = json.dumps([f"/proc/{forker}/fd", name, seat.lease.file, *seat[1:]])
+
+
+def _inherited() -> Seat | None:
+    if _VARIABLE not in os.environ:
+        return None
+    folder, name, file, pipe, start, rank = json.loads(os.environ[_VARIABLE])
+    try:
+        if os.readlink(f"{folder}/{file}") != name:
+            raise ProcessLookupError("another process has its number")
+        lease = Lease(os.open(f"{folder}/{file}", os.O_RDWR))
+        return Seat(lease, os.open(f"{folder}/{pipe}", os.O_RDWR), start, rank)
+    except OSError as error:
+        logging.getLogger("graywire").warning(
+            "graywire.run is out of this rank's sight (%s), and cannot recover it: run the launcher "
+            "in the rank's container, as the same user",
+            error,
+        )
+        return None
+
+
+current = _inherited()
 
 
 def hold() -> None:
     """Waits while the lease has lapsed. The launcher then either renews it or ends this process."""
-    while current and not current[0].holds(current[1]):
+    while current and not current.lease.holds(current.start):
         time.sleep(0.01)
 
 
 def is_draining() -> bool:
-    return bool(current and current[0].is_draining)
+    return bool(current and current.lease.is_draining)
 
 
 def tell(what: str, detail: Any = None) -> None:
     if current:
-        current[2].send(json.dumps([what, current[1], int(os.environ["RANK"]), detail]).encode())
+        report(current.pipe, what, current.start, current.rank, os.getpid(), detail)
+
+
+def report(pipe: int, *fields: Any) -> None:
+    """One write, which the kernel keeps whole up to 4 KiB."""
+    os.write(pipe, json.dumps(fields, separators=(",", ":")).encode() + b"\n")
 
 
 def park() -> None:

@@ -5,7 +5,6 @@ import importlib
 import logging
 import os
 import select
-import shutil
 import signal
 import sys
 import time
@@ -19,8 +18,6 @@ _log = logging.getLogger("graywire.run")
 
 #: What most scripts import, or PyTorch does for them in their first step.
 PRELOADED = ["torch._dynamo", "torch.distributed.checkpoint", "graywire.torch._train"]
-#: The seconds that ranks have to exit when the launcher is told to end, as under torchrun.
-_GRACE_S = 30
 
 
 def main() -> int:
@@ -33,7 +30,7 @@ def main() -> int:
     os.environ.setdefault("PYTORCH_NVML_BASED_CUDA_CHECK", "1")
     for name in filter(None, [*PRELOADED, *options.preload.split(",")]):
         importlib.import_module(name)
-    forker, host = Forker(options), None
+    forker, host, status = Forker(options), None, 1
     try:
         peers = Peers(options)
         host = Host(options, forker, peers.id, peers.address)
@@ -41,21 +38,32 @@ def main() -> int:
     except (OSError, ValueError) as error:
         status, why = 1, str(error)
     finally:
-        forker.close()
-        for directory in host.directories if host else ():
-            shutil.rmtree(directory, ignore_errors=True)
+        forker.close(is_well=not status)
+        if host:
+            host.copies.end(is_over=True, is_well=not status)
     _log.log(logging.ERROR if status else logging.INFO, "%s", why)
     return status
 
 
 def _supervise(options: argparse.Namespace, peers: Peers, host: Host) -> tuple[int, str]:
     signals: dict[int, float] = {}
-    for number in signal.SIGINT, signal.SIGTERM, signal.SIGUSR1:
+    for number in *options.signals, signal.SIGUSR1:
         signal.signal(number, lambda it, _: signals.setdefault(it, time.monotonic()))
     well_at, ends_at, ending = time.monotonic(), None, None
     while True:
-        select.select([peers.socket, host.forker.socket], [], [], PERIOD / 2)
+        select.select([peers.socket.fileno(), host.forker.pipe], [], [], PERIOD / 2)
+        before = host.report
         host.listen()
+        if not ending and (ending := next((it for it in signals if it in options.signals), None)):
+            host.forker.stop(host.start, ending)
+        if ending:
+            # Neither the ranks' exits nor a new plan may cut their time short.
+            host.report = before._replace(is_leaving=True)
+            peers.turn(before._replace(is_leaving=False))
+            host.forker.lease.grant(host.start, peers.lease, False)
+            if host.has_stopped or time.monotonic() > signals[ending] + options.grace:
+                return 128 + ending, f"ended by signal {ending}"
+            continue
         peers.turn(host.report)
         plan, now = peers.plan, time.monotonic()
         if plan.end:
@@ -65,11 +73,6 @@ def _supervise(options: argparse.Namespace, peers: Peers, host: Host) -> tuple[i
         host.follow(plan)
         is_draining = signal.SIGUSR1 in signals and plan.has_spare
         host.forker.lease.grant(host.start, peers.lease, is_draining)
-        if not ending and (ending := next((it for it in signals if it != signal.SIGUSR1), None)):
-            host.report = host.report._replace(is_leaving=True)
-            host.forker.signal_all(ending)
-        if ending and (not host.ranks or now > signals[ending] + _GRACE_S):
-            return 128 + ending, f"ended by signal {ending}"
         if signal.SIGUSR1 in signals and plan.job and peers.id not in plan.places:
             return 0, "this host has been drained"
         # A job that is not under `train` needs no lease for as long as its ranks run.

@@ -1,142 +1,215 @@
-"""A fork server: a process with one thread that has imported PyTorch, and forks ranks on request."""
+"""A fork server: a process with one thread that has imported PyTorch, and forks ranks on request.
+
+Each rank leads a process group, as under torchrun, and signals go to the whole group.
+"""
 
 import argparse
 import atexit
 import contextlib
 import ctypes
+import fcntl
 import gc
 import json
 import os
-import runpy
+import secrets
 import select
 import signal
 import socket
 import sys
 from collections.abc import Iterator
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
-import numpy as np
 import torch
 import torch.distributed as dist
 
 from graywire import _lease
+from graywire.run import script
 
-_PR_SET_PDEATHSIG = 1
+#: The rank of the process that serves PyTorch's store.
+STORE = -1
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 
 
 class Forker:
-    """The launcher's end. Reports are ``[what, start, rank, detail]``, from the forker or a rank."""
+    """The launcher's end. Reports are ``[what, start, rank, pid, detail]``, from the forker or a rank."""
 
     def __init__(self, options: argparse.Namespace) -> None:
-        self.lease = _lease.Lease()
-        self.socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self.lease = _lease.Lease(os.memfd_create(f"graywire-lease-{secrets.token_hex(8)}"))
+        self._socket, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        (self.pipe, pipe), self._partial = os.pipe(), b""
+        os.set_blocking(self.pipe, False)
         # Otherwise each fork's first collection would copy every page of the imports.
         gc.freeze()
         # Native modules report whatever is still frozen at the exit as a leak.
         atexit.register(gc.unfreeze)
-        self.pid = _fork()
-        if not self.pid:
-            self.socket.close()
-            start, variables = _serve(theirs)
-            _lease.current = self.lease, start, theirs
+        self._pid = _fork()
+        if not self._pid:
+            self._socket.close()
+            os.close(self.pipe)
+            start, variables = _Server(theirs, pipe).serve([*options.signals, signal.SIGUSR1])
+            _lease.take(_lease.Seat(self.lease, pipe, start, int(variables["RANK"])), os.getppid())
             _run(options, variables)
         theirs.close()
+        os.close(pipe)
 
     def fork(self, start: int, variables: dict[str, str]) -> None:
-        """A process whose ``RANK`` is -1 serves PyTorch's store."""
-        self.socket.send(json.dumps([start, variables]).encode())
+        self._ask("fork", start, variables)
 
-    def signal_all(self, number: int) -> None:
-        """After ``SIGKILL``, nothing is forked until all have exited."""
-        self.socket.send(json.dumps([number, None]).encode())
+    def stop(self, start: int, number: int) -> None:
+        """Signals the ranks, but not the store. "stopped" is reported once their groups are empty."""
+        self._ask("stop", start, number)
+
+    def kill(self) -> None:
+        """Nothing is forked until the ranks and the store have exited."""
+        self._ask("kill", None, None)
 
     def reports(self) -> Iterator[Any]:
-        if os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+        if os.waitid(os.P_PID, self._pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
             raise ChildProcessError("the process that forks the ranks has ended")
         with contextlib.suppress(BlockingIOError):
-            while message := self.socket.recv(1 << 16, socket.MSG_DONTWAIT):
-                yield json.loads(message)
+            *lines, self._partial = (self._partial + os.read(self.pipe, 1 << 16)).split(b"\n")
+            yield from map(json.loads, lines)
 
-    def close(self) -> None:
-        """Returns once every rank has exited."""
+    def close(self, is_well: bool) -> None:
+        """Returns once every rank has exited. If the run ``is_well``, what they have started goes on."""
         with contextlib.suppress(OSError):
-            self.signal_all(signal.SIGKILL)
-        self.socket.shutdown(socket.SHUT_WR)
-        os.waitpid(self.pid, 0)
+            self._ask("release" if is_well else "kill", None, None)
+        self._socket.shutdown(socket.SHUT_WR)
+        os.close(self.pipe)
+        os.waitpid(self._pid, 0)
+
+    def _ask(self, *request: Any) -> None:
+        self._socket.send(json.dumps(request).encode())
+
+
+class _Group(NamedTuple):
+    start: int
+    rank: int
+    #: A pipe. The kernel kills the group if the forker's end closes, however the forker has died.
+    tether: tuple[int, int]
+
+
+class _Server:
+    def __init__(self, launcher: socket.socket, pipe: int) -> None:
+        self.launcher, self.pipe = launcher, pipe
+        #: The groups that have any process, and those whose rank has not been reaped.
+        self.groups: dict[int, _Group] = {}
+        self.running: set[int] = set()
+        #: The start whose ranks have been told to stop.
+        self.stopping: int | None = None
+
+    def serve(self, signals: list[int]) -> tuple[int, dict[str, str]]:
+        """Returns only in a new rank."""
+        # An orphan that nobody reaps would count as a member of its group.
+        ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+        # A scheduler may signal all of a job's processes, and the launcher decides what follows.
+        for it in signals:
+            signal.signal(it, signal.SIG_IGN)
+        while True:
+            self.reap()
+            if not select.select([self.launcher], [], [], 0.02)[0]:
+                continue
+            if not (message := self.launcher.recv(1 << 16)):
+                self.kill()
+                os._exit(0)
+            what, start, detail = json.loads(message)
+            ranks = [pid for pid, it in self.groups.items() if it.rank != STORE]
+            if what == "kill":
+                self.kill()
+            elif what == "stop":
+                self.stopping = start
+                for pid in ranks:
+                    _signal(pid, detail)
+            elif what == "release":
+                for pid in set(ranks) - self.running:
+                    self.forget(pid)
+            elif not self.fork(start, int(detail["RANK"]), signals):
+                return start, detail
+
+    def fork(self, start: int, rank: int, signals: list[int]) -> int:
+        theirs, ours = os.pipe()
+        # A signal that comes at once must wait until the rank no longer ignores it.
+        usual = signal.pthread_sigmask(signal.SIG_BLOCK, signals)
+        if pid := _fork():
+            self.groups[pid] = _Group(start, rank, (theirs, ours))
+            self.running.add(pid)
+        else:
+            self.launcher.close()
+            for file in ours, *(it for group in self.groups.values() for it in group.tether):
+                os.close(file)
+            os.set_inheritable(theirs, True)
+            fcntl.fcntl(theirs, fcntl.F_SETOWN, -os.getpid())
+            fcntl.fcntl(theirs, fcntl.F_SETSIG, signal.SIGKILL)
+            fcntl.fcntl(theirs, fcntl.F_SETFL, os.O_ASYNC)
+            for it in signals if rank != STORE else ():
+                is_interrupt = it == signal.SIGINT
+                signal.signal(it, signal.default_int_handler if is_interrupt else signal.SIG_DFL)
+        signal.pthread_sigmask(signal.SIG_SETMASK, usual)
+        return pid
+
+    def reap(self) -> None:
+        with contextlib.suppress(ChildProcessError):
+            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+                if (pid := ended[0]) in self.running:
+                    self.running.remove(pid)
+                    status = os.waitstatus_to_exitcode(ended[1])
+                    self.report("exited", *self.groups[pid][:2], pid, status)
+        for pid in self.groups.keys() - self.running:
+            try:
+                os.killpg(pid, 0)
+            except OSError:
+                self.forget(pid)
+        if self.stopping is not None and all(it.rank == STORE for it in self.groups.values()):
+            self.report("stopped", self.stopping, STORE, 0, None)
+            self.stopping = None
+
+    def report(self, *fields: Any) -> None:
+        # A launcher that is leaving reads no more.
+        with contextlib.suppress(BrokenPipeError):
+            _lease.report(self.pipe, *fields)
+
+    def kill(self) -> None:
+        for pid in list(self.groups):
+            _signal(pid, signal.SIGKILL)
+            self.forget(pid)
+        while self.running:
+            os.waitpid(self.running.pop(), 0)
+
+    def forget(self, pid: int) -> None:
+        theirs, ours = self.groups.pop(pid).tether
+        fcntl.fcntl(theirs, fcntl.F_SETFL, 0)
+        os.close(theirs)
+        os.close(ours)
 
 
 def _fork() -> int:
     """The child has a session of its own, and is killed when its parent ends."""
-    parent = os.getpid()
+    parent, (wait, ready) = os.getpid(), os.pipe()
     sys.stdout.flush()
     if not (pid := os.fork()):
         os.setsid()
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
         if os.getppid() != parent:
             os._exit(1)
+    # Until the child has closed its end, it may have no group to signal.
+    os.close(ready)
+    os.read(wait, 1)
+    os.close(wait)
     return pid
 
 
-def _serve(launcher: socket.socket) -> tuple[int, dict[str, str]]:
-    """Returns only in a new rank."""
-    children: dict[int, tuple[int, int]] = {}
-    # A scheduler may signal all of a job's processes, and the launcher decides what follows.
-    usual = {it: signal.signal(it, signal.SIG_IGN) for it in (signal.SIGTERM, signal.SIGUSR1)}
-    while True:
-        while children and (ended := os.waitpid(-1, os.WNOHANG))[0]:
-            report = ["exited", *children.pop(ended[0]), os.waitstatus_to_exitcode(ended[1])]
-            launcher.send(json.dumps(report).encode())
-        if not select.select([launcher], [], [], 0.02)[0]:
-            continue
-        message = b""
-        with contextlib.suppress(ConnectionResetError):
-            message = launcher.recv(1 << 16)
-        if not message:
-            os._exit(0)
-        number, variables = json.loads(message)
-        if variables is None:
-            _signal(children, number)
-        elif pid := _fork():
-            children[pid] = number, int(variables["RANK"])
-        else:
-            for it, handler in usual.items():
-                signal.signal(it, handler)
-            return number, variables
-
-
-def _signal(children: dict[int, Any], number: int) -> None:
-    for pid in children:
-        os.kill(pid, number)
-    while number == signal.SIGKILL and children:
-        # A data loader's workers go too.
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(pid := children.popitem()[0], number)
-        os.waitpid(pid, 0)
+def _signal(group: int, number: int) -> None:
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        os.killpg(group, number)
 
 
 def _run(options: argparse.Namespace, variables: dict[str, str]) -> NoReturn:
     os.environ.update(variables)
-    if variables["RANK"] == "-1":
-        address, port = variables["MASTER_ADDR"], int(variables["MASTER_PORT"])
-        _store = dist.TCPStore(address, port, is_master=True, wait_for_workers=False)
+    if int(variables["RANK"]) == STORE:
+        port = int(variables["MASTER_PORT"])
+        _store = dist.TCPStore("127.0.0.1", port, is_master=True, wait_for_workers=False)
         while True:
             signal.pause()
     if "OMP_NUM_THREADS" in variables:
         torch.set_num_threads(1)
-    # Every fork would draw the same numbers.
-    torch.default_generator.seed()
-    np.random.seed()
-    script, sys.argv = (
-        options.training_script,
-        [options.training_script, *options.training_script_args],
-    )
-    if options.no_python:
-        os.execvp(script, sys.argv)
-    # As torchrun's `python -u` does, so that a killed rank's last lines are not lost.
-    sys.stdout.reconfigure(line_buffering=True)  # type: ignore[union-attr]
-    if options.module:
-        runpy.run_module(script, run_name="__main__", alter_sys=True)
-    else:
-        sys.path[0] = os.path.dirname(os.path.realpath(script))
-        runpy.run_path(script, run_name="__main__")
-    sys.exit()
+    script.run(options)

@@ -3,7 +3,6 @@
 import argparse
 import logging
 import os
-import signal
 import socket
 from typing import Any
 
@@ -11,6 +10,7 @@ from torch.distributed.run import determine_local_world_size
 
 from graywire.run.forker import Forker
 from graywire.run.plan import Plan, Report
+from graywire.torch._train.copies import Copies
 
 _log = logging.getLogger("graywire.run")
 
@@ -32,15 +32,14 @@ class Host:
         self.ranks: dict[int, dict[str, str]] = {}
         self.said: dict[int, str] = {}
         self.joining: dict[int, bool] = {}
-        #: The directories of the run's snapshots.
-        self.directories: set[str] = set()
+        self.copies, self.has_stopped = Copies(), False
         self.may_replace = False
 
     def follow(self, plan: Plan) -> None:
         report = self.report
         if (plan.restarts, plan.job) == (report.restarts, report.job):
             return
-        self.forker.signal_all(signal.SIGKILL)
+        self.forker.kill()
         self.start, self.ranks, self.said, self.joining = self.start + 1, {}, {}, {}
         self.report = Report(*report[:3], plan.restarts, plan.job, is_leaving=report.is_leaving)
         if not plan.job or self.launcher not in plan.places or report.is_leaving:
@@ -64,9 +63,13 @@ class Host:
             self.forker.fork(self.start, self.ranks[int(rank)])
 
     def listen(self) -> None:
-        for what, start, rank, detail in self.forker.reports():
+        for what, start, rank, _, detail in self.forker.reports():
             if what == "keeps":
-                self.directories.add(detail)
+                self.copies.note(detail)
+            elif what == "stopped":
+                self.has_stopped = True
+            elif what in ("shares", "unfit", "recovering", "foreign"):
+                continue
             elif start == self.start and what == "exited":
                 self._on_exit(rank, detail)
             elif start == self.start and what == "joining":
@@ -132,6 +135,7 @@ class Host:
             "TORCHELASTIC_RESTART_COUNT": plan.restarts,
             "TORCHELASTIC_MAX_RESTARTS": options.max_restarts or 0,
             "TORCHELASTIC_USE_AGENT_STORE": True,
+            "TORCH_NCCL_ASYNC_ERROR_HANDLING": os.getenv("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
         }
         if self.size > 1 and "OMP_NUM_THREADS" not in os.environ:
             values["OMP_NUM_THREADS"] = 1
