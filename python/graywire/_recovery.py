@@ -5,7 +5,6 @@ and its replacement then waits for this rank in another, which had been whole a 
 waits here keeps rejoining all the others. That hides no failure, as a recovery keeps the count of calls.
 """
 
-import contextlib
 import time
 from collections.abc import Callable, Iterable, Sequence
 from datetime import timedelta
@@ -13,7 +12,7 @@ from datetime import timedelta
 from graywire import _native
 from graywire._calls import describe
 from graywire._communicator import Communicator
-from graywire._errors import Fenced, ResyncNeeded, StepFailed
+from graywire._errors import Fenced, LeftOut, ResyncNeeded, StepFailed, StepMismatch
 
 _REJOIN_PERIOD = timedelta(milliseconds=50)
 
@@ -35,10 +34,40 @@ def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | Non
     """Like ``parent.shrink``, for callers that go on from here whichever calls each had made."""
     rest = _countdown(timeout or parent._native.join_timeout)
     shrunk = Communicator(parent._native.shrink(members, rest()))
-    # If they may be at different steps, its collectives say that they must give their step.
-    with contextlib.suppress(ResyncNeeded):
-        shrunk._native.resync(None, rest()).result()
+    native = shrunk._native
+    # No other member gives the step of one that may have left its place.
+    is_in_doubt = parent.failure or shrunk.failure or shrunk.must_resync
+    place = 2**64 - 1 - shrunk.rank if is_in_doubt else shrunk.calls
+    # Members that have had no error are at one place if they have made as many calls. If they may
+    # be at different steps, its collectives say that they must give their step.
+    for step in (None, place):
+        resync = native.resync(step, rest())
+        if not isinstance(resync.error(), ResyncNeeded):
+            resync.result()
+            break
     return shrunk
+
+
+def recover_each(
+    communicators: Sequence[Communicator], step: int | None, timeout: timedelta
+) -> None:
+    """Resyncs communicators of which none spans the others, as those beside Gloo's default group.
+
+    All begin at once, and all end before any error is raised. So a rank's n-th recovery meets its
+    peers' n-th in each, and none waits in one for a rank that waits in another.
+    """
+    resyncs = [each._native.resync(step, timeout) for each in communicators]
+    errors = [resync.error() for resync in resyncs]
+
+    def gravity(error: Exception | None) -> tuple[bool, bool, int]:
+        is_mismatch = isinstance(error, StepMismatch)
+        return isinstance(error, LeftOut), not is_mismatch, getattr(error, "highest", 0)
+
+    for resync, error in zip(resyncs, errors, strict=True):
+        if error is None:
+            resync.result()
+    if any(errors):
+        resyncs[errors.index(max(filter(None, errors), key=gravity))].result()
 
 
 def recover_all(
@@ -97,14 +126,23 @@ def _ends_while_whole(handle: _native.Handle, world: Communicator) -> bool:
 
 
 class _Rejoiner:
-    """Keeps one recovery under way for each of some communicators. A whole one's ends at once."""
+    """Keeps one recovery under way for each of some communicators. A whole one's ends at once.
+
+    They have no timeout. One may outlast the wait, and its withdrawal would fail the messages of a
+    communicator whose members have only closed in good order.
+    """
 
     def __init__(self, communicators: Iterable[Communicator]) -> None:
-        self._joins = {each: each._native.join() for each in communicators}
+        self._joins = {each: each._native.join(timedelta.max) for each in communicators}
 
     def wait(self, handle: _native.Handle) -> _native.Handle:
         while not handle.wait(_REJOIN_PERIOD):
             for communicator, join in self._joins.items():
-                if join.wait(timedelta()):
-                    self._joins[communicator] = communicator._native.join()
+                if not join.wait(timedelta()):
+                    continue
+                if isinstance(join.error(), LeftOut):
+                    # It cannot be joined until the caller has been told.
+                    handle.abandon()
+                    join.result()
+                self._joins[communicator] = communicator._native.join(timedelta.max)
         return handle

@@ -20,6 +20,7 @@ use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictS
 
 use self::shrinks::Shrinks;
 pub use self::shrinks::shrunk_name;
+pub use self::usage::Heard;
 use self::views::Views;
 pub use self::workers::MOST_WORKERS;
 use crate::agent_verdicts::AgentVerdicts;
@@ -36,7 +37,9 @@ use crate::processes::{ProcessStage, Processes};
 use crate::recent::Recent;
 use crate::unconfirmed::Unconfirmed;
 use crate::worker::Demand;
-use crate::{Completion, Config, Detour, Event, FailedRank, GroupId, Neighbours, Snapshot, Votes};
+use crate::{
+    Completion, Config, Detour, Error, Event, FailedRank, GroupId, Neighbours, Snapshot, Votes,
+};
 
 /// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
 ///
@@ -376,16 +379,32 @@ impl Engine {
         !self.effects.completions.is_empty()
     }
 
-    /// The next request that has ended.
+    /// The next request that has ended, for a driver that tells its caller at once.
     pub fn poll_completion(&mut self) -> Option<Completion> {
+        let (completion, group) = self.next_completion()?;
+        if let (Some(group), Err(error)) = (group, &completion.result)
+            && !matches!(error, Error::Invalid(_))
+        {
+            let (ticket, is_outlived) = (Some(completion.ticket), *error == Error::Outlived);
+            self.handle_heard(Heard { group, ticket, is_outlived });
+        }
+        Some(completion)
+    }
+
+    /// The same for a driver whose caller may hear later or never, and that [says when](Self::handle_heard).
+    pub fn poll_unheard(&mut self) -> Option<Completion> {
+        self.next_completion().map(|it| it.0)
+    }
+
+    fn next_completion(&mut self) -> Option<(Completion, Option<GroupId>)> {
         let completion = self.effects.completions.pop_front()?;
-        self.note_completion(&completion);
+        let group = self.note_completion(&completion);
         self.links
             .multipath
             .carriers_mut()
             .iter_mut()
             .for_each(|it| it.frames_mut().handle_completion(self.effects.now));
-        Some(completion)
+        Some((completion, group))
     }
 
     /// The next thing that observers may care about.

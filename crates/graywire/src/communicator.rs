@@ -1,6 +1,5 @@
 //! A group of ranks that make collective calls together.
 
-mod lives;
 mod subgroups;
 
 use std::sync::{Arc, mpsc};
@@ -11,6 +10,7 @@ use graywire_plan::{Layout, Member};
 use graywire_sum::SumMode;
 use graywire_wire::{Rank, Time};
 
+use crate::driver::record::{Kind, Made, Record, Seat};
 use crate::driver::{CompletionSlot, Driver, Identity};
 use crate::{Error, Handle, Settings, now};
 
@@ -36,7 +36,7 @@ pub struct Communicator {
 }
 
 /// Closes the driver when no communicator is left. Handles keep the driver alive, but not open.
-struct DriverGuard(Arc<Driver>);
+struct DriverGuard(Arc<Driver>, Arc<Record>);
 
 impl Drop for DriverGuard {
     fn drop(&mut self) {
@@ -47,6 +47,7 @@ impl Drop for DriverGuard {
             tracing::error!(%error, "the last communicator was dropped");
         }
         self.0.close();
+        self.1.close();
     }
 }
 
@@ -87,21 +88,21 @@ impl Communicator {
     /// The same, with `timeout` for the start. Later joins have the settings' own.
     pub fn connect_within(settings: Settings, timeout: Duration) -> Result<Self, Error> {
         settings.check()?;
-        let seat = lives::Seat::new(&settings);
+        let (seat, Settings { size, rank, deadline, sum, .. }) = (Seat::new(&settings), &settings);
+        let (members, member, deadline, sum) = ((0..*size).collect(), *rank, *deadline, *sum);
+        let driver = Driver::start(settings, timeout)?;
+        let record = Record::new(seat, &driver);
         let world = Self {
             group: GroupId::WORLD,
             origin: GroupId::WORLD,
             _group_guard: None,
-            members: (0..settings.size).collect(),
-            member: settings.rank,
-            deadline: settings.deadline,
-            sum: settings.sum,
+            members,
+            member,
+            deadline,
+            sum,
             step: None,
-            process: Arc::new(DriverGuard(Driver::start(settings, timeout)?)),
+            process: Arc::new(DriverGuard(driver, record)),
         };
-        if seat.follows_an_error(world.settings().launch.clone(), world.driver().has_failed()) {
-            world.follow_an_error()?;
-        }
         if let Some(feed) = crate::feed::observer(world.rank(), world.settings().key) {
             world.observe(feed);
         }
@@ -218,8 +219,8 @@ impl Communicator {
 
     /// Starts any request, to end within `deadline`.
     pub fn submit_within(&self, request: Request, deadline: Duration) -> Handle {
-        let is_message = request.stream().is_some();
-        self.handle(self.driver().submit(self.group, self.label(request), deadline), is_message)
+        let made = self.make(&request);
+        self.handle(self.driver().submit(self.group, self.label(request), deadline), made)
     }
 
     /// Runs any request to its end. It is quicker than `submit` and `wait`, since the caller does
@@ -231,17 +232,19 @@ impl Communicator {
     /// Like [`run`](Self::run), but returns after `patience` even if the request is still under way,
     /// so that the caller can look for signals.
     pub fn run_for(&self, request: Request, patience: Duration) -> Handle {
-        let (deadline, is_message) = (self.deadline_for(&request), request.stream().is_some());
+        let deadline = self.deadline_for(&request);
         let mut request = self.label(request);
         if let Err(error) = self.check(&mut request) {
             return self.refuse(request, error);
         }
-        self.handle(self.driver().run(self.group, request, deadline, now() + patience), is_message)
+        let made = self.make(&request);
+        self.handle(self.driver().run(self.group, request, deadline, made.at + patience), made)
     }
 
     /// Ends a request with this `error`, without starting or counting it.
     pub fn refuse(&self, request: Request, error: Error) -> Handle {
-        self.handle(CompletionSlot::refused(request, error), false)
+        let made = self.describe(&request);
+        self.handle(CompletionSlot::refused(request, error), made)
     }
 
     /// Waits until every member, or its replacement, has called this too. After [`Error::Failed`] or
@@ -269,7 +272,8 @@ impl Communicator {
     /// It must treat a call that did not commit as the others treat [`Error::Failed`], and must not repeat one
     /// that did. If an end is not known, this is [`Error::Fenced`] too, and only a resync can go on.
     pub fn acknowledge(&self) -> Result<Vec<FencedCall>, Error> {
-        self.driver().command(|engine, _| engine.acknowledge(self.group))?
+        let calls = self.driver().command(|engine, _| engine.acknowledge(self.group));
+        calls.flatten().inspect_err(|_| self.note_error())
     }
 
     /// What [`acknowledge`](Self::acknowledge) would say, or `None` if there is nothing to acknowledge.
@@ -300,12 +304,14 @@ impl Communicator {
     pub fn unacknowledge(&self, calls: &[FencedCall]) {
         let fence =
             |engine: &mut Engine, _| calls.iter().for_each(|&it| engine.fence(self.group, it));
+        self.note_error();
         // A stopped engine takes no calls anyway.
         let _ = self.driver().command(fence);
     }
 
     /// Fences a caller that may not have heard that its [`resync`](Self::resync) succeeded, and breaks its streams, until the next.
     pub fn miss_resync(&self) {
+        self.note_error();
         let _ = self.driver().command(|engine, _| engine.miss_resync(self.group));
     }
 
@@ -332,6 +338,9 @@ impl Communicator {
 
     /// Ends this communicator's unfinished calls at once: here as fenced, and elsewhere as failed.
     pub fn abandon(&self) {
+        if self.driver().command(|engine, _| engine.has_requests(self.group)) == Ok(true) {
+            self.note_error();
+        }
         self.driver().abandon(self.group);
     }
 
@@ -384,7 +393,8 @@ impl Communicator {
     /// Goes on with a [`flush`](Self::flush) that `began` then, but gives `None` after `patience`, so that the
     /// caller can look for signals.
     pub fn flush_for(&self, began: Time, patience: Duration) -> Option<Result<(), Error>> {
-        self.driver().flush(began + self.deadline, now() + patience)
+        let flushed = self.driver().flush(began + self.deadline, now() + patience)?;
+        Some(flushed.inspect_err(|_| self.note_error()))
     }
 
     /// Leaves the job, with all of this process's communicators, after a [`flush`](Self::flush), whose error it returns.
@@ -398,11 +408,13 @@ impl Communicator {
     /// other ranks still need from this one gets out. Unfinished calls end with an error.
     pub fn abort(&self) {
         self.driver().close();
+        self.record().close();
     }
 
     /// Leaves after a first join that has failed. It lingers only for what is left of the start's timeout.
     pub fn give_up(&self) {
         self.driver().give_up();
+        self.record().close();
     }
 
     /// Lets the send or the receive that this communicator has started as `handle` last `time` more at most. It then
@@ -419,6 +431,7 @@ impl Communicator {
 
     /// Breaks a stream as a timeout would. That is for a caller who cannot tell whether a send or a receive took effect.
     pub fn break_stream(&self, stream: StreamEnd) {
+        self.note_error();
         // A stopped engine has none.
         let _ = self.driver().command(|engine, now| engine.break_stream(now, self.group, stream));
     }
@@ -427,6 +440,27 @@ impl Communicator {
     /// does not, nor does one that members' orderly exits do not concern.
     pub fn needs_recovery(&self, request: &Request) -> bool {
         self.driver().command(|engine, _| engine.needs_recovery(self.group, request)) != Ok(false)
+    }
+
+    /// For bindings: says that the caller has been handed an error or an interruption that no
+    /// [`Handle`] has returned, and so may go on from anywhere.
+    #[doc(hidden)]
+    pub fn note_error(&self) {
+        self.record().note_interruption(self.group, self.origin);
+    }
+
+    /// For bindings that give each job a launch of their own making. Jobs of one `lineage` take
+    /// each other's place in the caller's program. It must come before the first join.
+    #[doc(hidden)]
+    pub fn set_lineage(&self, lineage: &str) {
+        self.record().set_lineage(lineage);
+    }
+
+    /// For bindings: says that a framework answers for this job's steps, so that it shares no
+    /// errors with the process's other jobs.
+    #[doc(hidden)]
+    pub fn set_apart(&self) {
+        self.record().set_apart();
     }
 
     fn join(&self, request: Request) -> Result<u64, Error> {
@@ -440,8 +474,22 @@ impl Communicator {
         &self.process.0
     }
 
-    fn handle(&self, slot: Arc<CompletionSlot>, is_message: bool) -> Handle {
-        Handle { driver: self.driver().clone(), slot, group: self.group, is_message }
+    fn record(&self) -> &Arc<Record> {
+        &self.process.1
+    }
+
+    fn describe(&self, request: &Request) -> Made {
+        Made { group: self.group, origin: self.origin, kind: Kind::of(request), at: now() }
+    }
+
+    fn make(&self, request: &Request) -> Made {
+        let made = self.describe(request);
+        self.record().note_request(made);
+        made
+    }
+
+    fn handle(&self, slot: Arc<CompletionSlot>, made: Made) -> Handle {
+        Handle { driver: self.driver().clone(), slot, record: self.record().clone(), made }
     }
 
     fn identity(&self) -> &Identity {

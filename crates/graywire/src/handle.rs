@@ -6,10 +6,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Buffers, Done, GroupId};
+use graywire_engine::{Buffers, Done};
 use graywire_wire::Time;
 
 use crate::buffers::Owned;
+use crate::driver::record::{Kind, Made, Record};
 use crate::driver::{CompletionSlot, Driver};
 use crate::{Element, Error, now};
 
@@ -18,16 +19,33 @@ use crate::{Element, Error, now};
 pub struct Handle {
     pub(crate) driver: Arc<Driver>,
     pub(crate) slot: Arc<CompletionSlot>,
-    pub(crate) group: GroupId,
-    pub(crate) is_message: bool,
+    pub(crate) record: Arc<Record>,
+    pub(crate) made: Made,
 }
 
 impl Handle {
     /// Blocks until the request ends, which it does by its deadline.
+    ///
+    /// An error counts from when it is returned, each time. So one of a request from before a
+    /// [resync](crate::Communicator::resync_at) calls for another: drop such handles instead.
     pub fn wait(&self) -> Result<Done, Error> {
+        self.wait_since(now())
+    }
+
+    /// For bindings: a [`wait`](Self::wait) by a caller that has been listening `since` then.
+    #[doc(hidden)]
+    pub fn wait_since(&self, since: Time) -> Result<Done, Error> {
+        let since = since.max(self.made.at);
+        self.peek()
+            .inspect_err(|it| self.record.note_error(self.made, self.slot.ticket(), it, since))
+    }
+
+    /// For bindings: a [`wait`](Self::wait) whose error will not reach the caller.
+    #[doc(hidden)]
+    pub fn peek(&self) -> Result<Done, Error> {
         loop {
             if let Some(result) = self.driver.wait(&self.slot, Time::NEVER) {
-                return result;
+                return result.inspect(|done| self.record.note_success(self.made, done));
             }
         }
     }
@@ -41,9 +59,9 @@ impl Handle {
         if self.is_done_within(timeout) {
             return Some(self.wait());
         }
-        match self.is_message {
-            true => self.driver.limit(self.group, &self.slot, Duration::ZERO),
-            false => self.driver.abandon(self.group),
+        match self.made.kind {
+            Kind::Message => self.driver.limit(self.made.group, &self.slot, Duration::ZERO),
+            _ => self.driver.abandon(self.made.group),
         }
         Some(self.wait()).filter(|it| !matches!(it, Err(Error::Fenced { .. } | Error::TimedOut(_))))
     }
@@ -67,6 +85,16 @@ impl Handle {
     /// Has `callback` run once the request ends. Callbacks run in order on a thread of their own, so
     /// they may block or make calls without holding up the engine.
     pub fn on_done(&self, callback: impl FnOnce(Result<Done, Error>) + Send + 'static) {
+        // A ticket matters only if the request is from before a resync, and then it has one.
+        let (record, made, ticket, since) =
+            (self.record.clone(), self.made, self.slot.ticket(), now());
+        let callback = move |result: Result<Done, Error>| {
+            match &result {
+                Ok(done) => record.note_success(made, done),
+                Err(error) => record.note_error(made, ticket, error, since),
+            }
+            callback(result)
+        };
         self.driver.on_done(&self.slot, Box::new(callback));
     }
 

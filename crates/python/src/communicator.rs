@@ -91,13 +91,12 @@ impl Communicator {
         self.0.is_inherited()
     }
 
-    #[getter]
-    fn is_left_with_an_error(&self) -> bool {
-        self.0.is_left_with_an_error()
+    fn set_lineage(&self, lineage: &str) {
+        self.0.set_lineage(lineage);
     }
 
-    fn follow_an_error(&self, py: Python<'_>) -> PyResult<()> {
-        py.detach(|| self.0.follow_an_error()).map_err(raise)
+    fn set_apart(&self) {
+        self.0.set_apart();
     }
 
     fn shortened_for(&self, py: Python<'_>) -> PyResult<Duration> {
@@ -151,16 +150,24 @@ impl Communicator {
         if !resync.is_done() {
             self.abandon(py);
         }
-        if py.detach(|| resync.wait()).is_ok() {
-            py.detach(|| self.0.miss_resync());
-            self.1.note_error(&Error::Fenced { step: py.detach(|| self.0.calls()).unwrap_or(0) });
+        match py.detach(|| resync.peek()) {
+            Ok(_) => self.require_resync(py),
+            Err(Error::Invalid(_)) => {}
+            Err(_) => self.0.note_error(),
         }
+    }
+
+    /// Fences this rank, and breaks its streams, until the next resync.
+    fn require_resync(&self, py: Python<'_>) {
+        py.detach(|| self.0.miss_resync());
+        self.1.note_error(&Error::Fenced { step: py.detach(|| self.0.calls()).unwrap_or(0) });
     }
 
     /// Fences this rank, whose caller was interrupted in these calls and cannot tell how they ended. If it
     /// `counts` them, the collectives that had not started do so now, and are refused. No list tells of a send or a
     /// receive that took effect, so that breaks its stream.
     fn interrupt(&self, py: Python<'_>, calls: Vec<Py<Handle>>, counts: bool) {
+        self.0.note_error();
         self.abandon(py);
         if counts {
             let counted = calls.iter().map(Py::get).filter(|call| call.stream.is_none());
@@ -347,7 +354,7 @@ impl Communicator {
         loop {
             match py.detach(|| self.0.flush_for(began, SIGNAL_PERIOD)) {
                 Some(flushed) => return flushed.map_err(raise),
-                None => py.check_signals()?,
+                None => py.check_signals().inspect_err(|_| self.0.note_error())?,
             }
         }
     }

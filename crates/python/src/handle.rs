@@ -82,7 +82,7 @@ impl Handle {
         let handle = self.started(py, true, true);
         // The arrays are unpinned only if it has ended.
         drop(handle.take_buffers());
-        handle.is_done() && handle.wait().is_ok()
+        handle.is_done() && handle.peek().is_ok()
     }
 
     /// The error of a request that has been refused as it started.
@@ -117,6 +117,11 @@ impl Handle {
         })
     }
 
+    /// Ends the unfinished requests of its communicator.
+    fn abandon(&self, py: Python<'_>) {
+        py.detach(|| self.communicator.abandon());
+    }
+
     /// Breaks the stream of a send or a receive.
     pub fn break_stream(&self, py: Python<'_>) {
         py.detach(|| self.stream.into_iter().for_each(|it| self.communicator.break_stream(it)));
@@ -128,7 +133,7 @@ impl Handle {
         let start = Instant::now();
         let handle = self.started(py, timeout.is_none(), false);
         while !handle.is_done() {
-            py.check_signals().inspect_err(|_| py.detach(|| self.communicator.abandon()))?;
+            py.check_signals().inspect_err(|_| self.abandon(py))?;
             let left =
                 timeout.map_or(Duration::MAX, |timeout| timeout.saturating_sub(start.elapsed()));
             if left.is_zero() && !self.communicator.is_inherited() {
@@ -147,20 +152,30 @@ impl Handle {
 
     /// Waits, and returns the request's error. So whatever this raises came from a signal handler.
     fn error(&self, py: Python<'_>) -> PyResult<Option<PyErr>> {
-        Ok(self.outcome(py)?.err().map(raise))
+        self.wait(py, None)?;
+        Ok(self.started(py, true, false).peek().err().map(raise))
     }
 
     /// Like `error`, for when the caller is being told, so that it becomes the communicator's failure.
     fn report(&self, py: Python<'_>) -> PyResult<Option<PyErr>> {
         let error = self.outcome(py)?.err();
-        // An old handle's error says nothing about a communicator that has recovered since.
-        if self.recoveries.get() == Some(&self.standing.recoveries()) {
+        // An old handle's error is no failure of a communicator that has recovered since.
+        if self.is_current() {
             error.iter().for_each(|error| self.standing.note_error(error));
             if self.stream.is_some() && matches!(error, Some(Error::Failed { .. })) {
                 self.standing.note_failed_transfer();
             }
         }
         Ok(error.map(raise))
+    }
+
+    /// For a caller that has only asked whether the request has ended, and may never wait. An error
+    /// becomes the communicator's failure, unless there has been a recovery since.
+    fn notice(&self, py: Python<'_>) -> PyResult<()> {
+        if self.is_current() {
+            self.report(py)?;
+        }
+        Ok(())
     }
 
     /// Waits, and gives a receive's sender or a join's count of committed collectives.
@@ -229,9 +244,15 @@ impl Handle {
         self.communicator.refuse(request, Error::Invalid(IN_USE.into()))
     }
 
+    fn is_current(&self) -> bool {
+        self.recoveries.get() == Some(&self.standing.recoveries())
+    }
+
+    /// Waits for an outcome that the caller will be given.
     pub fn outcome(&self, py: Python<'_>) -> PyResult<Result<Done, Error>> {
+        let since = graywire::now();
         self.wait(py, None)?;
         // The request has ended, so this does not block.
-        Ok(self.started(py, true, false).wait())
+        Ok(self.started(py, true, false).wait_since(since))
     }
 }

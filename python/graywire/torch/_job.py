@@ -17,7 +17,7 @@ from graywire import _lease, _native
 from graywire._communicator import start_world
 from graywire._launch import identity, is_torchruns, readable, seated
 from graywire._plugin import NAME, torch_version
-from graywire._recovery import open_subgroup, recover_all, shrink_to
+from graywire._recovery import open_subgroup, recover_all, recover_each, shrink_to
 from graywire._rendezvous import Rendezvous, Scope
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks, has_callbacks
@@ -91,14 +91,26 @@ def recover(step: int | None = None) -> None:
     this again. To give none raises :class:`graywire.ResyncNeeded` wherever the ranks may be at
     different steps: see :meth:`graywire.Communicator.resync`.
     """
-    _rejoin(step)
-    reset_wrappers()
+    # A step that makes no sense is refused before anything is ended.
+    _live()[0].communicator._native.resync(step, lazy=True)
+    try:
+        _rejoin(step)
+        reset_wrappers()
+    except graywire.GraywireError:
+        raise
+    except BaseException:
+        # The ranks may have met, and the caller must still find that it has to recover.
+        for group in _groups:
+            group.communicator._native.require_resync()
+            group.communicator._native.abandon()
+        raise
 
 
 def _rejoin(step: int | None) -> None:
-    rest = end_calls()
+    rest, groups = end_calls(), _live()
+    spans = groups[0].is_default or all(groups[0].shares_engine_with(it) for it in groups)
     with _waiting():
-        recover_all([group.communicator for group in _live()], step, rest)
+        (recover_all if spans else recover_each)([it.communicator for it in groups], step, rest)
 
 
 def end_calls() -> timedelta:
@@ -255,10 +267,12 @@ def start_job(
         store = dist.PrefixStore("graywire", _meeting_place or store)
         rendezvous = Rendezvous(store, rank, size, timeout, scope, has_store=has_store)
         variables |= rendezvous.variables()
-    lineage = f"default group {os.environ.get('GRAYWIRE_LAUNCH', '')}" if is_default else None
+    # torchft answers for its quorums' steps, and begins each quorum at one place.
+    is_apart = not scope.is_launchers
+    lineage = None if is_apart else f"PyTorch {os.environ.get('GRAYWIRE_LAUNCH', '')}"
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         spent = timedelta(seconds=time.monotonic() - began)
-        world = start_world({**os.environ, **variables}, (), (timeout, spent), lineage)
+        world = start_world({**os.environ, **variables}, (), (timeout, spent), lineage, is_apart)
     _leave_at_exit()
     group = Group(world, timeout, is_default=is_default)
     group.rendezvous = rendezvous

@@ -105,6 +105,8 @@ impl Engine {
         self.follow_joins();
         if let Request::Collective(..) = request {
             self.cancel_answers(group);
+        }
+        if matches!(request, Request::Collective(..)) || request.stream().is_some() {
             self.note_call(group);
         }
         let intent = match request {
@@ -117,7 +119,7 @@ impl Engine {
             && let Err(error) = self.check_join(group)
         {
             self.release_messages(group);
-            self.note_error(group);
+            self.note_request(ticket, group, &Request::Join);
             self.effects.complete(ticket, Err(error), None);
             return ticket;
         }
@@ -232,7 +234,6 @@ impl Engine {
 
     /// Counts among the fenced calls one that has ended, but whose caller may not have heard how.
     pub fn fence(&mut self, group: GroupId, call: FencedCall) {
-        self.note_error(group);
         if let Some(group) = self.groups.get_mut(group) {
             group.fence(call);
         }
@@ -240,7 +241,6 @@ impl Engine {
 
     /// Fences a caller that may not have heard of its last resync, and breaks its streams, until the next.
     pub fn miss_resync(&mut self, group: GroupId) {
-        self.note_error(group);
         if let Some(group) = self.groups.get_mut(group) {
             group.miss_resync();
         }
@@ -255,7 +255,6 @@ impl Engine {
     /// Breaks a stream as a timeout would, since its caller cannot tell which of its messages comes next.
     pub fn break_stream(&mut self, now: Time, group: GroupId, stream: StreamEnd) {
         self.effects.now = now;
-        self.note_error(group);
         if let Some(group) = self.groups.get_mut(group) {
             group.break_stream(stream, &mut self.effects);
         }

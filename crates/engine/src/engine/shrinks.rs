@@ -33,6 +33,8 @@ pub(super) struct Shrinks {
     stays: BTreeMap<GroupId, Stay>,
     /// The origin of each communicator of those.
     origins: BTreeMap<GroupId, GroupId>,
+    /// The origins whose stays may have fresh counts.
+    with_fresh: BTreeSet<GroupId>,
 }
 
 /// A request that has not been answered.
@@ -201,6 +203,7 @@ impl Engine {
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
         self.end_petition(shrink.origin);
         if let (Some((_, petition)), Ok(_)) = (&shrink.child, &result) {
+            self.note_join(petition.group, false);
             self.arrive(petition.group, false);
         }
         for id in [shrink.origin, shrink.parent, self.views.view().group(shrink.origin)] {

@@ -66,7 +66,9 @@ impl Dormant {
     pub fn require_step(&mut self) {
         match self {
             Self::Whole(group) => group.require_step(),
-            Self::Counters(it) if it.membership.size() > 1 => it.participant.require_step(),
+            Self::Counters(it) if it.membership.size() > 1 || it.point_to_point.is_some() => {
+                it.participant.require_step()
+            }
             Self::Counters(_) => {}
         }
     }

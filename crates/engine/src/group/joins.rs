@@ -96,6 +96,9 @@ impl Group {
         (called_at, deadline): (Time, Duration),
         effects: &mut Effects,
     ) {
+        // A lone member is at one place, whether or not it says which.
+        let is_alone = intent == Intent::Resync(None) && self.size() == 1;
+        let intent = if is_alone { Intent::Resync(Some(0)) } else { intent };
         let is_resync = intent != Intent::Recover;
         let is_rival = |it: &Joiner| ![intent, Intent::Recover].contains(&it.intent);
         if let Some(ticket) = ticket.filter(|_| is_resync && self.joiners.iter().any(is_rival)) {
@@ -168,9 +171,9 @@ impl Group {
     }
 
     /// Fails its calls, and has its next join find the callers' places in doubt, unless all give
-    /// one step. A lone member has nobody to differ from.
+    /// one step. A lone member can differ only from its own messages.
     pub fn require_step(&mut self) {
-        if self.membership.size() > 1 {
+        if self.membership.size() > 1 || self.has_had_messages() {
             self.participant.require_step();
         }
     }

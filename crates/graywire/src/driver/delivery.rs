@@ -1,7 +1,5 @@
 //! Waiting for the messages that were sent OK to arrive, and cutting short the transfers that are under way.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use graywire_engine::{Delivery, Engine, GroupId};
@@ -24,8 +22,8 @@ impl Driver {
         let mut has_failed = false;
         loop {
             match self.with_core(look) {
-                // A stopped engine has said what it had to.
-                Ok(Delivery::Complete) | Err(_) => return Some(Ok(())),
+                Ok(Delivery::Complete) => return Some(Ok(())),
+                Err(stopped) => return Some(self.last_delivery(stopped)),
                 Ok(Delivery::UnderWay) if now() >= until => return None,
                 Ok(Delivery::UnderWay) => self.inbox.post(DriverInput::Nudge),
                 Ok(Delivery::Failed(rank)) if has_failed => {
@@ -42,9 +40,14 @@ impl Driver {
         }
     }
 
-    /// Whether a step has failed or been refused, and no collective has succeeded since.
-    pub fn has_failed(&self) -> &Arc<AtomicBool> {
-        &self.completions.has_failed
+    /// A forked child has sent nothing.
+    fn last_delivery(&self, stopped: Error) -> Result<(), Error> {
+        match self.completions.last_delivery.get() {
+            _ if self.is_inherited() => Ok(()),
+            Some(Delivery::Complete) => Ok(()),
+            Some(&Delivery::Failed(rank)) => Err(Error::Undelivered(rank)),
+            Some(Delivery::UnderWay) | None => Err(stopped),
+        }
     }
 
     /// See [`Engine::abandon`].

@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{GroupId, Request};
+use graywire_engine::{GroupId, Heard, Request};
 use graywire_join::Contact;
 use graywire_os::inbox::Inbox;
 use graywire_os::{Exit, Process};
@@ -30,6 +30,10 @@ pub enum DriverInput {
     },
     /// A communicator and all its clones have been dropped.
     Release(GroupId),
+    /// These three are from the [record of errors](super::record).
+    Heard(Heard),
+    CalledElsewhere,
+    FollowsAnError,
     /// An entry of the log that is the engine's.
     Entry(Vec<u8>),
     Arrival(Process, Contact),

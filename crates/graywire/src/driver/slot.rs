@@ -6,12 +6,10 @@
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
 
 use graywire_engine::compute::DeviceMemory;
-use graywire_engine::{Buffers, Done, Request, SharedBuffer};
+use graywire_engine::{Buffers, Delivery, Done, Request, SharedBuffer, Ticket};
 use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
 
@@ -26,6 +24,7 @@ pub struct CompletionSlot {
     outcome: OnceLock<(Result<Done, Error>, Time)>,
     /// A collective's place in the count of calls, and its step, once the engine has it.
     place: OnceLock<(u64, u64)>,
+    ticket: OnceLock<Ticket>,
     held: Mutex<SlotState>,
     ended: Condvar,
 }
@@ -52,7 +51,8 @@ struct LentBuffers {
 /// What all of a driver's requests share.
 pub struct Completions {
     why_closed: OnceLock<String>,
-    pub has_failed: Arc<AtomicBool>,
+    /// How far the messages had got when the engine stopped.
+    pub last_delivery: OnceLock<Delivery>,
     /// To the thread that runs the caller's code. It is started at once, since later there may be no thread to be had.
     deferred_calls: mpsc::Sender<DeferredCall>,
 }
@@ -75,6 +75,10 @@ impl CompletionSlot {
 
     pub fn place(&self) -> Option<(u64, u64)> {
         self.place.get().copied()
+    }
+
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.ticket.get().copied()
     }
 
     pub fn take_buffers(&self) -> Option<Box<dyn Buffers>> {
@@ -101,6 +105,12 @@ impl Promise {
         }
     }
 
+    pub fn set_ticket(&self, ticket: Ticket) {
+        if let Some(slot) = &self.slot {
+            let _ = slot.ticket.set(ticket);
+        }
+    }
+
     pub fn is_for(&self, slot: &CompletionSlot) -> bool {
         self.slot.as_deref().is_some_and(|own| std::ptr::eq(own, slot))
     }
@@ -115,10 +125,6 @@ impl Drop for Promise {
     fn drop(&mut self) {
         let Some(slot) = self.slot.take() else { return };
         let result = self.result.take().unwrap_or_else(|| Err(self.completions.stopped()));
-        let is_failure = matches!(result, Err(Error::Failed { .. } | Error::Fenced { .. }));
-        if is_failure || slot.place().is_some() {
-            self.completions.has_failed.store(result.is_err(), SeqCst);
-        }
         let mut held = slot.held.lock();
         let _ = slot.outcome.set((result.clone(), now()));
         for callback in held.callbacks.drain(..) {
@@ -175,7 +181,7 @@ impl Completions {
         let (deferred_calls, queue) = mpsc::channel::<DeferredCall>();
         let work = || queue.into_iter().for_each(|call| drop(catch_unwind(AssertUnwindSafe(call))));
         std::thread::Builder::new().name("graywire-calls".into()).spawn(work)?;
-        Ok(Self { why_closed: OnceLock::new(), has_failed: Arc::default(), deferred_calls })
+        Ok(Self { why_closed: OnceLock::new(), last_delivery: OnceLock::new(), deferred_calls })
     }
 
     /// Makes the two ends of a request, and the request as the engine must be given it.

@@ -29,11 +29,16 @@ impl Shrinks {
 }
 
 impl Engine {
-    /// Comes before each call.
+    /// Comes before each collective, send or receive. A step may be made of those of any communicator,
+    /// but for one that the caller has left. Another thread may make them while a shrink waits.
     pub(in crate::engine) fn note_call(&mut self, id: GroupId) {
-        if let Some(stay) = self.shrinks.stay_of(id).filter(|it| it.group == id) {
-            stay.fresh.clear();
-        }
+        let own = self.shrinks.origin_of(id);
+        let Shrinks { requests, stays, with_fresh, .. } = &mut self.shrinks;
+        with_fresh.retain(|&origin| {
+            let is_beside = origin != own && requests.iter().all(|it| it.origin != origin);
+            let moved = stays.get_mut(&origin).filter(|it| it.group == id || is_beside);
+            moved.map(|it| it.fresh.clear()).is_none()
+        });
     }
 
     /// Takes a recovery or a resync that the caller is told of.
@@ -52,6 +57,7 @@ impl Engine {
             self.shrinks.stays.insert(origin, stay);
         }
         self.shrinks.origins.insert(child, origin);
+        self.shrinks.with_fresh.insert(origin);
         let is_new = !self.has_joined(child);
         if let Some(stay) = self.shrinks.stay_of(child).filter(|_| is_new) {
             match parent.is_some_and(|it| stay.is_up_to_date(it)) {
@@ -77,6 +83,7 @@ impl Engine {
             group.require_resync();
         }
         stay.fresh.insert(stay.group);
+        self.shrinks.with_fresh.insert(origin);
         self.shrinks.stays.insert(origin, Stay { group: id, ..stay });
     }
 

@@ -15,13 +15,9 @@ impl Engine {
         if self.is_retired(group) { Err(Error::LeftOut) } else { verdict }
     }
 
-    /// The caller must be given the error, which comes only once.
-    pub(in crate::engine) fn check_outlived(&mut self, origin: GroupId) -> Result<(), Error> {
-        if !self.has_outlived(origin) {
-            return Ok(());
-        }
-        self.renew_outlook(origin);
-        Err(Error::Outlived)
+    /// Every join is refused until a caller has [heard](Self::handle_heard) the error.
+    pub(in crate::engine) fn check_outlived(&self, origin: GroupId) -> Result<(), Error> {
+        if self.has_outlived(origin) { Err(Error::Outlived) } else { Ok(()) }
     }
 
     /// Refuses the joins that are already waiting, before they can vote with a replacement.
@@ -36,7 +32,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn renew_outlook(&mut self, origin: GroupId) {
+    pub(in crate::engine) fn renew_outlook(&mut self, origin: GroupId) {
         let (replacements, store) = (self.processes.replacements(), self.effects.store_instance);
         let outlook = Outlook { replacements, store };
         self.views.first_outlook.get_or_insert(outlook);

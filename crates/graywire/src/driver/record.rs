@@ -1,0 +1,301 @@
+//! The process's one record of the errors that its callers have been handed.
+//!
+//! A caller that hears of an error may repeat or skip any of its calls: in that communicator, in the
+//! job's others, in another job that it takes part in, or in one that it joins afterwards. So each
+//! error is written here as it is handed over, which may be long after its request has ended, or
+//! never. The engines that it concerns then refuse calls until their members have given one step.
+//!
+//! Two jobs have the same caller if one thread has made requests of both. The ranks of one job never
+//! do, though they may share a process. See `journal/record-of-errors.md`.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Weak};
+
+use graywire_engine::{Done, GroupId, Heard, Request, Ticket};
+use graywire_os::fork::ProcessLocal;
+use graywire_wire::{Rank, Time};
+use parking_lot::Mutex;
+
+use super::{Driver, DriverInbox, DriverInput};
+use crate::{Error, Settings, now};
+
+/// A program may start a thread for each call. Its first threads and its latest are kept.
+const MOST_THREADS: usize = 1024;
+
+/// The jobs that are in use, and those that were left with an error and have no successor yet.
+static JOBS: Mutex<Vec<Arc<Record>>> = Mutex::new(Vec::new());
+
+/// One job's part of the record.
+pub struct Record {
+    inbox: Weak<DriverInbox>,
+    /// As the settings were given, and as the start has filled them in.
+    seats: [Seat; 2],
+    state: ProcessLocal<Mutex<State>>,
+    /// These spare a healthy call the lock.
+    has_errors: AtomicBool,
+    last_thread: AtomicU64,
+    /// When the latest collective, send or receive was made.
+    last_call: AtomicU64,
+}
+
+#[derive(Default)]
+struct State {
+    threads: BTreeSet<u64>,
+    lineage: Option<String>,
+    /// Whether it shares no errors with the jobs that run beside it.
+    is_apart: bool,
+    /// Until then its caller has made no call that it could repeat.
+    has_joined: bool,
+    is_closed: bool,
+    /// When each origin's latest error was heard, until the caller has gone on from that.
+    errors: BTreeMap<GroupId, Time>,
+    /// When each communicator's latest resync was asked for.
+    resyncs: BTreeMap<GroupId, Time>,
+    /// When the job's ranks were last shown to be at one place.
+    agreed_at: Time,
+}
+
+/// Tells apart the ranks of jobs that share a launch, but not a key or a meeting place.
+#[derive(PartialEq)]
+pub struct Seat {
+    launch: Option<String>,
+    key: Option<[u8; 16]>,
+    store: Option<String>,
+    port: u16,
+    rank: Rank,
+}
+
+/// What the record needs to know of a request.
+#[derive(Clone, Copy)]
+pub struct Made {
+    pub group: GroupId,
+    pub origin: GroupId,
+    pub kind: Kind,
+    pub at: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    Collective,
+    Message,
+    Join,
+    Resync,
+}
+
+impl Kind {
+    pub fn of(request: &Request) -> Self {
+        match request {
+            Request::Collective(..) => Self::Collective,
+            Request::Join | Request::Shrink { .. } => Self::Join,
+            Request::Resync | Request::ResyncAt(_) => Self::Resync,
+            _ => Self::Message,
+        }
+    }
+}
+
+impl Seat {
+    pub fn new(settings: &Settings) -> Self {
+        let &Settings { ref launch, key, ref store, master_port: port, rank, .. } = settings;
+        Self { launch: launch.clone(), key: key.map(|it| it.0), store: store.clone(), port, rank }
+    }
+}
+
+impl Record {
+    pub fn new(given: Seat, driver: &Driver) -> Arc<Self> {
+        let settings = &driver.identity.settings;
+        let state =
+            State { is_apart: settings.retry_in_place, agreed_at: now(), ..State::default() };
+        let (has_errors, last_thread, last_call) = Default::default();
+        let record = Arc::new(Self {
+            inbox: Arc::downgrade(&driver.inbox),
+            seats: [given, Seat::new(settings)],
+            state: ProcessLocal::new(Mutex::new(state)),
+            has_errors,
+            last_thread,
+            last_call,
+        });
+        let mut jobs = JOBS.lock();
+        jobs.retain(|it| {
+            !it.state.is_inherited() && (Arc::strong_count(it) > 1 || it.has_errors.load(SeqCst))
+        });
+        jobs.push(Arc::clone(&record));
+        record
+    }
+
+    pub fn set_lineage(&self, lineage: &str) {
+        self.change(|it| it.lineage = Some(lineage.into()));
+    }
+
+    pub fn set_apart(&self) {
+        self.change(|it| it.is_apart = true);
+    }
+
+    pub fn close(&self) {
+        self.change(|it| it.is_closed = true);
+    }
+
+    /// Comes before the engine is given the request.
+    pub fn note_request(&self, made: Made) {
+        let thread = this_thread();
+        if self.last_thread.swap(thread, Relaxed) != thread
+            && self.change(|it| it.add_thread(thread)) == Some(true)
+        {
+            self.inherit();
+        }
+        match made.kind {
+            Kind::Collective | Kind::Message => self.last_call.store(made.at.0, Relaxed),
+            Kind::Resync => {
+                self.change(|it| it.resyncs.insert(made.group, made.at));
+                self.tell_of_calls_in(&self.siblings());
+            }
+            Kind::Join => {}
+        }
+    }
+
+    /// A caller has gone on from an error once a later collective or resync has succeeded.
+    pub fn note_success(&self, made: Made, done: &Done) {
+        if *done == Done::Finished && !self.has_errors.load(SeqCst) || made.kind == Kind::Message {
+            return;
+        }
+        self.change(|state| {
+            state.has_joined = true;
+            let is_of_all = made.kind == Kind::Resync && made.origin == GroupId::WORLD;
+            if is_of_all {
+                state.agreed_at = state.agreed_at.max(made.at);
+            }
+            if made.kind != Kind::Join {
+                state.errors.retain(|&it, at| *at > made.at || !is_of_all && it != made.origin);
+            }
+        });
+    }
+
+    /// Comes as a request's error is handed to a caller that has been listening for it `since`.
+    /// A caller that has asked for a resync meanwhile has ended the request itself.
+    pub fn note_error(&self, made: Made, ticket: Option<Ticket>, error: &Error, since: Time) {
+        let is_answered =
+            |it: &mut State| it.resyncs.get(&made.group).is_some_and(|&it| it > since);
+        if !matches!(error, Error::Invalid(_)) && self.change(is_answered) == Some(false) {
+            let is_outlived = *error == Error::Outlived;
+            self.write(made.origin, Heard { group: made.group, ticket, is_outlived });
+        }
+    }
+
+    /// The same for an error or an interruption that is no request's outcome.
+    pub fn note_interruption(&self, group: GroupId, origin: GroupId) {
+        self.write(origin, Heard { group, ticket: None, is_outlived: false });
+    }
+
+    fn write(&self, origin: GroupId, heard: Heard) {
+        let siblings = self.siblings();
+        self.tell_of_calls_in(&siblings);
+        self.keep(origin, heard);
+        for it in siblings {
+            it.post(DriverInput::CalledElsewhere);
+            it.keep(
+                GroupId::WORLD,
+                Heard { group: GroupId::WORLD, ticket: None, is_outlived: false },
+            );
+        }
+    }
+
+    fn keep(&self, origin: GroupId, heard: Heard) {
+        self.change(|it| it.has_joined.then(|| it.errors.insert(origin, now())));
+        self.post(DriverInput::Heard(heard));
+    }
+
+    fn tell_of_calls_in(&self, siblings: &[Arc<Self>]) {
+        let last_call = siblings.iter().map(|it| Time(it.last_call.load(Relaxed))).max();
+        if last_call > self.change(|it| it.agreed_at) {
+            self.post(DriverInput::CalledElsewhere);
+        }
+    }
+
+    /// The other jobs of the same caller that are open.
+    fn siblings(&self) -> Vec<Arc<Self>> {
+        let Some(Some(threads)) = self.change(|it| (!it.is_apart).then(|| it.threads.clone()))
+        else {
+            return Vec::new();
+        };
+        let is_sibling = |other: &&Arc<Self>| {
+            let (own, seat, it) = (&self.seats[1], &other.seats[1], other.state.lock());
+            let is_peer =
+                (&own.launch, own.key) == (&seat.launch, seat.key) && own.rank != seat.rank;
+            !(std::ptr::eq(self, &***other)
+                || is_peer
+                || it.is_apart
+                || it.is_closed
+                || it.threads.is_disjoint(&threads))
+        };
+        JOBS.lock().iter().filter(is_sibling).cloned().collect()
+    }
+
+    /// A job whose ranks have all joined anew is taken to be at its first call. But a caller that
+    /// answers an error by joining again may mean to retry, beside a script that has been restarted.
+    fn inherit(&self) {
+        let Some((lineage, threads)) = self.change(|it| (it.lineage.clone(), it.threads.clone()))
+        else {
+            return;
+        };
+        let mut follows_an_error = false;
+        JOBS.lock().retain(|other| {
+            let mut it = other.state.lock();
+            let pairs = || self.seats.iter().flat_map(|a| other.seats.iter().map(move |b| (a, b)));
+            let has_its_launch = pairs().any(|(a, b)| a.launch.is_some() && a.launch == b.launch);
+            let has_its_lineage = lineage.is_some() && it.lineage == lineage;
+            let takes_its_place = pairs().any(|(a, b)| a == b && a.launch.is_some())
+                || it.is_closed
+                    && (has_its_lineage || has_its_launch && !it.threads.is_disjoint(&threads));
+            follows_an_error |=
+                (takes_its_place || has_its_lineage && !it.is_apart) && !it.errors.is_empty();
+            if takes_its_place {
+                it.errors.clear();
+            }
+            !takes_its_place || std::ptr::eq(self, &**other)
+        });
+        if follows_an_error {
+            self.change(|it| it.errors.insert(GroupId::WORLD, Time::ZERO));
+            self.post(DriverInput::FollowsAnError);
+        }
+    }
+
+    /// A forked child may find the lock held, and has no part in its parent's jobs.
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> Option<T> {
+        let mut state = (!self.state.is_inherited()).then(|| self.state.lock())?;
+        let result = change(&mut state);
+        self.has_errors.store(!state.errors.is_empty(), SeqCst);
+        Some(result)
+    }
+
+    /// The engine reads it before any later request or command.
+    fn post(&self, input: DriverInput) {
+        if !self.state.is_inherited()
+            && let Some(inbox) = self.inbox.upgrade()
+        {
+            inbox.post(input);
+        }
+    }
+}
+
+impl State {
+    /// Says whether it is the first.
+    fn add_thread(&mut self, thread: u64) -> bool {
+        let is_first = self.threads.is_empty();
+        if self.threads.len() >= MOST_THREADS
+            && let Some(&middle) = self.threads.iter().nth(MOST_THREADS / 2)
+        {
+            self.threads.remove(&middle);
+        }
+        self.threads.insert(thread);
+        is_first
+    }
+}
+
+/// Threads are numbered from 1, in the order of their first requests.
+fn this_thread() -> u64 {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    thread_local!(static NUMBER: Cell<u64> = Cell::new(NEXT.fetch_add(1, Relaxed)));
+    NUMBER.get()
+}
