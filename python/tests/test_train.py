@@ -193,8 +193,8 @@ def test_a_recovery_reads_no_checkpoint_and_goes_back_no_further_than_the_last_s
     faults = [(2, "step", 7, "host"), (0, "end", 11, "rank")]
     Drill(tmp_path, {"": (lambda trip: counting(tmp_path, trip), faults)}).run()
     done = (tmp_path / "did0").read_text().split("start")[1]
-    # Step 2 is rehearsed. The rank that died in the last step still does all of that step (X9312).
-    assert done == " 0 1 2 2 3 4 5 6 4 5 6 7 8 9 10 8 9 10 11 "
+    # The rank that died in the last step still does all of that step (X9312).
+    assert done == " 0 1 2 3 4 5 6 4 5 6 7 8 9 10 8 9 10 11 "
 
 
 def test_without_the_comparison_a_step_need_not_be_deterministic(tmp_path):
@@ -218,7 +218,9 @@ def test_without_the_comparison_a_step_need_not_be_deterministic(tmp_path):
 def test_by_default_snapshots_take_a_fortieth_of_the_time(job, monkeypatch):
     """By this clock a step takes 1 s, and saving 0.1 s, which happens twice for each snapshot."""
     clock, saves = [0.0], []
-    monkeypatch.setattr("graywire.torch._train.time", SimpleNamespace(monotonic=lambda: clock[0]))
+    monkeypatch.setattr(
+        "graywire.torch._train.loop.time", SimpleNamespace(monotonic=lambda: clock[0])
+    )
 
     class Timed(dict):
         def state_dict(self):
@@ -414,7 +416,9 @@ def test_retries_outlast_deadlines_that_a_wait_for_a_core_has_shortened(job, tmp
 
     def main():
         if init() == 0:
-            graywire.torch._train.time = SimpleNamespace(sleep=pass_time, monotonic=time.monotonic)
+            graywire.torch._train.loop.time = SimpleNamespace(
+                sleep=pass_time, monotonic=time.monotonic
+            )
             graywire._native.Communicator.shortened_for = lambda _: timedelta(seconds=10)
         try:
             return train(counting(tmp_path, trip), 7, every=1, most_retries=4).state["total"].item()

@@ -46,7 +46,7 @@ REFUSED = {
     "a_callable": ("impl(Meter())", CHANGED),
     "a_method": ("impl(Meter().__call__)", CHANGED),
     "a_partial": ("impl(functools.partial(count, {'gain': {'calls': 0}}))", CHANGED),
-    "a_layer": ("impl(torch.nn.BatchNorm1d(1, affine=False))", "running_mean` has changed"),
+    "a_layer": ("impl(torch.nn.BatchNorm1d(1, affine=False))", "tracked` has changed"),
     "a_backward_pass": ("pure().register_autograd(lambda _, g: meter(g))", CHANGED),
     "a_late_backward_pass": (
         "impl(torch.clone, 'cpu'); library.register_autograd(NAME, lambda _, g: meter(g))",

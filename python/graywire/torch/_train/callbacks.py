@@ -26,6 +26,8 @@ from graywire.torch._train.trust import PACKAGES, is_trusted
 
 #: In the dispatcher's account of an operator, the file that registered a kernel.
 _SITE = re.compile(r"^\S+(?: \(inactive\))?: registered (?:at )?(.*?)(?::\d+)? ::", re.MULTILINE)
+#: How the site of a kernel in Python ends. PyTorch 2.8 names no file for one.
+_PYTHONS = ".py", ">", "/dev/null"
 _TORCH = os.path.dirname(torch.__file__) + "/"
 #: These lead to the whole program, or to its output.
 _ENDS = types.ModuleType, types.FrameType, logging.Filterer, io.IOBase
@@ -72,7 +74,7 @@ def held_by_libraries() -> list[tuple[str, Any]]:
             if issubclass(kind, _ENDS) or kind is types.BuiltinFunctionType:
                 continue
             for alike in ([it] for it in group) if issubclass(kind, _VARIOUS) else [group]:
-                if _is_foreign(module := _module_of(alike[0])):
+                if _is_foreign(module := module_of(alike[0])):
                     found += ((module, it) for it in alike)
                 elif kind is types.FunctionType:
                     level += (cell for it in alike for cell in it.__closure__ or ())
@@ -150,7 +152,7 @@ def _is_unseen(name: str) -> bool:
     """Whether a kernel of this operator is neither PyTorch's own nor among the noted ones."""
     is_missed = name in _kernels.missed
     return any(
-        is_missed if site.endswith((".py", ">")) else not site.startswith(_sources())
+        is_missed if site.endswith(_PYTHONS) else not site.startswith(_sources())
         for site in _SITE.findall(torch._C._dispatch_dump(name))
         if not site.startswith(_TORCH) or site == torch.library.__file__
     )
@@ -164,19 +166,19 @@ def _sources() -> str:
 
 
 def is_foreign(it: Any, ignored: Container[str] = ()) -> bool:
-    module = _module_of(it)
+    module = module_of(it)
     return _is_foreign(module) and not (is_trusted(module, ignored) or issubclass(type(it), _ENDS))
 
 
-def _module_of(it: Any) -> str:
+def module_of(it: Any) -> str:
     """That of the code which this object runs."""
     kind = type(it)
     if kind is types.FunctionType:
         return str(it.__globals__.get("__name__"))
     if kind is types.MethodType:
-        return _module_of(it.__func__)
+        return module_of(it.__func__)
     if kind is functools.partial or kind is functools.partialmethod:
-        return _module_of(it.func)
+        return module_of(it.func)
     return str((it if issubclass(kind, type) else kind).__module__)
 
 

@@ -12,18 +12,23 @@ import torch.distributed as dist
 
 from graywire import Fenced, GraywireError, TimedOut, _lease
 from graywire.torch import _job
-from graywire.torch._train import callbacks, state
+from graywire.torch._train import callbacks, chance, compiling, loaders
 from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
-from graywire.torch._train.pieces import Stream, pack, unpack
+from graywire.torch._train.packing import pack, unpack
+from graywire.torch._train.pieces import Stream
 from graywire.torch._train.seal import Seal
+from graywire.torch._train.session import Saved, Session, Survey, given
 from graywire.torch._train.snapshots import Snapshots
+from graywire.torch._train.state import Unsaved
+from graywire.torch._train.trust import is_trusted
+from graywire.torch._train.twin import Twin
 
 _log = logging.getLogger("graywire")
 
 #: By default, snapshots take about this share of the steps' time.
 _SHARE = 0.025
-#: The snapshot after this many steps is rehearsed. By then optimizers have made their state.
-_REHEARSED = 2
+#: The second snapshot comes after this many steps. By then optimizers have made their state.
+_EARLY = 2
 #: How long, in seconds, a rank that has been fenced may take to read how its call ended.
 _READING_S = 5
 
@@ -56,22 +61,17 @@ class _Training:
         self.build, self.steps, self.every, self.compare = build, steps, every, compare
         self.snapshots, self.groups = snapshots, len(_job._live())
         #: The random generators as the first ``build`` found them. Each later one starts from here.
-        self.origin = pack(state.generators())
+        self.origin = pack(chance.generators())
         #: What ``build`` can reach. This seal outlives rebuilds, so it sees what they leave behind.
         self.outer: Seal | None = None
-        #: The undeclared values that the last ``build`` made.
-        self.constants: dict[str, str] = {}
-        #: Whether the libraries' globals hold others' code, and the operators that cannot be looked
-        #: into. To find out takes most of a second, so snapshots tell a replacement.
-        self.survey: Stream = []
-        self.furthest, self.failures = -1, 0
+        #: Digests of what the outer seal has found, by which a snapshot is known for this call's.
+        self.given: dict[str, str] = {}
+        self.furthest, self.failures, self.has_stepped = -1, 0, False
 
     def run(self, most_retries: int) -> Run:
         while True:
             try:
-                if run := self.attempt():
-                    return run
-                continue
+                return self.attempt()
             except Exception as error:
                 # From inside DDP's backward pass, a failure comes as a plain RuntimeError.
                 is_fault = _job.has_failed() or isinstance(error, TimedOut)
@@ -87,11 +87,10 @@ class _Training:
             _job.label(0)
             _job.recover(0)
 
-    def attempt(self) -> Run | None:
-        """Returns nothing to ask for the rehearsal, which is a recovery with no fault."""
+    def attempt(self) -> Run:
         _job.label(0)
         snapshots = self.snapshots
-        run, declared, seal, at = self.restore()
+        run, session, twin, at = self.restore()
         _lease.tell("loaded")
         known = snapshots.record
         due = known.due if known else at
@@ -107,24 +106,30 @@ class _Training:
                     group.stream.drain()
                 _raise_if_failed()
                 try:
-                    complaint = "" if at == check != due and at < self.steps else seal.broken()
-                    streams = [self.origin, self.survey, *declared.save(seal)]
-                except state.Unsaved as error:
+                    complaint = (
+                        "" if at == check != due and at < self.steps else session.seal.broken()
+                    )
+                    streams = [self.origin, *session.save()]
+                except Unsaved as error:
                     complaint = complaint or str(error)
+                if twin.session and first < at == due < self.steps:
+                    complaint = twin.rehearse(session, streams, complaint)
+                _lease.hold()
                 table, costs = snapshots.meet(at, streams, complaint, (paused, stepped, count))
-                if at == check and snapshots.commit(table, self.compare):
-                    _log.info("nothing has failed, but one recovery is rehearsed now")
-                    return None
+                if at == check:
+                    is_replay = known and at == known.step + 1
+                    table = session.comparable(table, known.after) if known and is_replay else table
+                    snapshots.commit(table, self.compare)
                 if at == due < self.steps:
                     due, check = self.next_due(at, first, costs), at + 1
-                    snapshots.begin(at, first, due, is_rehearsal=at == first + _REHEARSED)
+                    snapshots.begin(at, first, due)
                     paused = stepped = count = 0.0
                 paused += time.monotonic() - began
             if at >= self.steps:
                 _await_the_others()
                 return run
             _lease.hold()
-            began = time.monotonic()
+            began, self.has_stepped = time.monotonic(), True
             run.step(at)
             _raise_if_failed()
             at, count, stepped = at + 1, count + 1, stepped + time.monotonic() - began
@@ -133,67 +138,90 @@ class _Training:
 
     def next_due(self, at: int, first: int, costs: list[tuple[float, float, float]]) -> int:
         if at == first:
-            return at + _REHEARSED
+            return at + _EARLY
         if self.every:
             return at - at % self.every + self.every
         # The other ranks' pauses include their wait for the slowest.
         paused, stepped, count = min(costs)
         return at + max(math.ceil(paused * count / max(_SHARE * stepped, 1e-9)), 1)
 
-    def restore(self) -> tuple[Run, state.State, Seal, int]:
-        saved = self.snapshots.fetch()
-        self.origin = [it.copy() for it in saved[0]] if saved else self.origin
-        run, complaint = self.rebuild()
-        declared = state.State(run.state)
-        is_patched, unseen = unpack(saved[1]) if saved else (True, callbacks.unseen_operators())
-        patches = callbacks.held_by_libraries() if is_patched else []
-        self.survey = pack((bool(patches), unseen))
-        roots = {"step": run.step, "": callbacks.Operators(unseen)}
-        # The seal comes first, since neither `start` nor a load may change what is not declared.
-        seal = Seal(roots, run.ignore, declared, self.outer, patches)
-        complaint = complaint or seal.remade(self.constants)
+    def restore(self) -> tuple[Run, Session, Twin, int]:
+        while not (claimed := self.claim()):
+            pass
+        run, session, twin, saved = claimed
         # Later, a thread may be one that a step has started to write a checkpoint.
-        complaint = complaint or ("" if self.furthest >= 0 else seal.shared_with_a_thread())
-        if known := self.snapshots.record:
-            at, complaint = known.step, complaint or _load(declared, seal, saved[2:])
+        complaint = "" if self.furthest >= 0 else session.seal.shared_with_a_thread()
+        complaint = complaint or session.adopt(saved.built if saved else twin.built)
+        if saved and (known := self.snapshots.record):
+            # A load makes collective calls, so all ranks must come to it.
+            _agree(complaint, at := known.step)
             _log.info("replaying from step %d", at)
+            complaint = session.load(saved)
         elif not isinstance(at := run.start(), int) or at < 0:
             raise TypeError(f"`start` must return the first step's number, and not {at!r}")
-        _raise_if_failed()
-        catch_up()
-        rows = gather((complaint, at))
-        refuse_if_any([it[0] for it in rows], at)
-        if len(firsts := {it[1] for it in rows}) > 1:
-            raise Refused(f"`start` gave the ranks different first steps: {sorted(firsts)}")
-        return run, declared, seal, at
+        _agree(complaint, at)
+        return run, session, twin, at
 
-    def rebuild(self) -> tuple[Run, str]:
+    def claim(self) -> tuple[Run, Session, Twin, Saved | None] | None:
+        """Builds for the furthest snapshot. Returns nothing if that turns out to be another call's."""
+        streams = self.snapshots.fetch()
+        saved = Saved(streams) if streams else None
+        origin = [it.copy() for it in streams[0]] if saved else self.origin
+        # A rank whose kernels are those of a plain loop at its start keeps them.
+        if saved or self.has_stepped:
+            compiling.load(saved.compiled if saved else {})
+        # The twin comes first, so that whatever a build registers anywhere is the living one's.
+        twin = Twin(None if saved else self.rebuild(origin, None)[1])
+        run, session = self.rebuild(origin, saved.survey if saved else twin.survey)
+        assert self.outer
+        made, complaint = {}, ""
+        try:
+            made = session.fingerprint()
+        except Unsaved as error:
+            complaint = str(error)
+        # PyTorch names groups by a count, in which survivors would be ahead of a replacement.
+        if len(_job._live()) != self.groups:
+            complaint = "`build` made a process group. Make groups and meshes before `train`"
+        _agree(complaint, None)
+        if not self.snapshots.claim(made, self.given):
+            return None
+        self.origin = origin
+        return run, session, twin, saved
+
+    def rebuild(self, origin: Stream, survey: Survey | None) -> tuple[Run, Session]:
         if self.outer:
             # Modules are full of cycles, and two models may not fit.
             gc.collect()
-        state.set_generators(unpack(self.origin))
+        chance.set_generators(unpack(origin))
         catch_up()
+        loaders.watch()
         earlier, run = callbacks.kernels(), self.build()
+        loaders.watch()
         if not isinstance(run, Run):
             raise TypeError(f"`build` must return a graywire.torch.Run, and not {run!r}")
-        self.outer = self.outer or Seal({"build": self.build}, run.ignore, held=earlier)
-        # PyTorch names groups by a count, in which survivors would be ahead of a replacement.
-        has_more = len(_job._live()) != self.groups
-        return run, has_more * "`build` made a process group. Make groups and meshes before `train`"
+        if not self.outer:
+            self.outer = Seal({"build": self.build}, run.ignore, held=earlier)
+            self.given = given(self.outer)
+        session = Session(run, self.outer, survey)
+        session.has_kernels = any(
+            not is_trusted(by) for by, _ in callbacks.kernels()[len(earlier) :]
+        )
+        return run, session
+
+
+def _agree(complaint: str, at: int | None) -> None:
+    _raise_if_failed()
+    catch_up()
+    rows = gather((complaint, at))
+    refuse_if_any([it[0] for it in rows], at)
+    if len(firsts := {it[1] for it in rows}) > 1:
+        raise Refused(f"`start` gave the ranks different first steps: {sorted(firsts)}")
 
 
 def _raise_if_failed() -> None:
     """A step may have caught the error, and the groups that it did not strike would go on."""
     if _job.has_failed():
         raise GraywireError("a collective call has failed, and the step went on without it")
-
-
-def _load(declared: state.State, seal: Seal, streams: list[Stream]) -> str:
-    try:
-        # A failed step may have left a global changed, which its replay would change back.
-        return seal.broken() or declared.load(seal, *streams) or seal.broken()
-    except state.Unsaved as error:
-        return str(error)
 
 
 def _await_the_others() -> None:

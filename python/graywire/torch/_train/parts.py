@@ -8,9 +8,7 @@ import functools
 import gc
 import io
 import logging
-import os
 import pathlib
-import re
 import sys
 import threading
 import types
@@ -22,13 +20,18 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch.distributed.fsdp import FSDPModule
+from torch.distributed.tensor import DTensor
 from torch.nn import Module
 from torch.optim import Optimizer
 
 from graywire import Communicator
+from graywire.torch._train import libraries, loaders, wrappers
 from graywire.torch._train.callbacks import Operators, is_foreign, kernels
-from graywire.torch._train.pieces import local, name_of, pack
-from graywire.torch._train.state import State, is_loader, numpys_state
+from graywire.torch._train.chance import numpys_state
+from graywire.torch._train.packing import local, pack
+from graywire.torch._train.pieces import name_of
+from graywire.torch._train.settings import Settings
+from graywire.torch._train.state import State
 from graywire.torch._train.trust import is_trusted
 
 #: The key that says that an object has state which cannot be listed.
@@ -64,38 +67,6 @@ _NOISE |= {"modules_buffers", "named_module_buffers", "_static_graph_delay_allre
 _NOISE |= {"_module_parameters", "_dynamo_static_input_type"}
 _DYNAMOS = "_torchdynamo", "get_compiler_config", "aot_compile"
 _LOGGING = {*vars(logging.Logger("")), "manager"}
-_FLAG = r"_get_(cudnn|cublas|mkldnn|\w+_sdp)_(enabled|benchmark|deterministic|allow_.*)"
-_SETTINGS = "get_default_dtype get_default_device is_grad_enabled get_num_threads"
-_SETTINGS += " are_deterministic_algorithms_enabled get_float32_matmul_precision"
-_GETTERS = {f"torch.{it}()": getattr(torch, it) for it in _SETTINGS.split()}
-_GETTERS |= {f"torch._C.{k}()": v for k, v in vars(torch._C).items() if re.fullmatch(_FLAG, k)}
-_GETTERS |= {"os.getcwd()": os.getcwd} | {
-    f"torch.{it}({device!r})": functools.partial(getattr(torch, it), device)
-    for it in ("is_autocast_enabled", "get_autocast_dtype")
-    for device in ("cpu", "cuda")
-}
-
-
-class Settings:
-    """Stands for the process's environment, and PyTorch's settings and global hooks."""
-
-    def parts(self, ignored: set[str]) -> dict[Any, Any]:
-        # `torch.compile` notes where its caches are.
-        parts: dict[Any, Any] = {
-            f"$os.environ[{name!r}]": value
-            for name, value in sorted(os.environ.items())
-            if name not in ignored and not name.startswith(("TORCHINDUCTOR_", "TRITON_"))
-        }
-        for name, get in _GETTERS.items():
-            # PyTorch's newer settings of precision make the getters of the older ones raise.
-            with contextlib.suppress(RuntimeError, OSError):
-                parts[f"${name}"] = repr(get())
-        for module in "torch.nn.modules.module", "torch.optim.optimizer":
-            items = vars(sys.modules[module]).items()
-            parts |= {
-                f"${k}": v for k, v in items if k.startswith("_global_") and k.endswith("hooks")
-            }
-        return parts
 
 
 class Inspector:
@@ -103,18 +74,17 @@ class Inspector:
         """One that ``is_inside`` looks at objects that save themselves."""
         self.ignored = ignored
         self.saved, self.is_inside = state.saved, is_inside
-        if is_inside:
-            self.saved = self.saved | dict.fromkeys(map(id, state.moments()), ("_local_tensor",))
-        self.loaders = {name: it for name, it in state.selves.items() if is_loader(it)}
+        #: By an object's id, what it counts as wherever it is held.
+        self.aliases: dict[int, Any] = {}
+        #: By an object's id, another that is looked into in its place.
+        self.stand_ins: dict[int, Any] = {}
 
     def parts(self, it: Any) -> dict[Any, Any]:
         """An object's parts, by name. Where it has bytes of its own, their digest is one."""
-        parts = self._parts(it)
-        # A declared loader saves its present iterator, whichever object that is.
-        for name, loader in () if self.is_inside else self.loaders.items():
-            if (now := loader._iterator) is not None:
-                parts |= {key: f"iter({name})" for key, part in parts.items() if part is now}
-        return parts
+        parts = self._parts(self.stand_ins.get(id(it), it))
+        if not self.aliases or self.aliases.keys().isdisjoint(map(id, parts.values())):
+            return parts
+        return {key: self.aliases.get(id(part), part) for key, part in parts.items()}
 
     def is_a_librarys(self, it: Any) -> bool:
         """Whether this is an object in which a library may keep handles and the like."""
@@ -147,32 +117,43 @@ class Inspector:
             return {"__bases__": it.__bases__} | ({} if is_shut else parts)
         if kind is types.FunctionType:
             return self._variables(it)
-        if kind is types.BuiltinFunctionType and not self._is_trusted(it.__module__ or "builtins"):
-            return {OPAQUE: f"`{it.__module__.partition('.')[0]}` has a native function"}
+        if kind is types.BuiltinFunctionType:
+            # Some extensions give their module itself, and not its name.
+            module = str(getattr(it.__module__, "__name__", it.__module__) or "builtins")
+            if not self._is_trusted(module):
+                return {OPAQUE: f"`{module.partition('.')[0]}` has a native function"}
+            if type(it.__self__).__name__ == "PyCapsule":
+                # That is where older versions of pybind11 keep a function's signature.
+                return {}
         if issubclass(kind, weakref.ref):
             return {"<target>": it()}
         if kind in (io.TextIOWrapper, io.BufferedWriter, io.FileIO) and (
             it.closed or not it.readable()
         ):
             return {}
-        if self.is_inside and is_loader(it, "_StatefulBaseDataLoaderIter"):
-            return _digest(it.state_dict())
-        if self.is_inside and kind.__module__ == torch.amp.GradScaler.__module__:
+        if self.is_inside and loaders.is_iterator(it):
+            return _digest(it.state_dict()) | {"<order>": loaders.order_of(it)}
+        if self.is_inside and libraries.is_scaler(it):
             # It makes its tensors at its first use, from the numbers that were loaded.
-            return dict(it.state_dict())
+            return dict(it.state_dict()) | libraries.overflows(it)
         saved = _LOGGING if issubclass(kind, logging.Logger) else self.saved.get(id(it), ())
+        if self.is_inside and issubclass(kind, DTensor):
+            saved = ("_local_tensor",)
         attributes = dict(vars(it)) if _shows_attributes(kind) else {}
         for name, slot in _slots(kind):
             with contextlib.suppress(AttributeError):
                 attributes[name] = slot.__get__(it)
+        if not self.is_inside and libraries.is_notebook(it):
+            saved = libraries.notes_of(it)
         parts = {k: v for k, v in attributes.items() if k not in _NOISE and k not in saved}
         return parts | {"__class__": kind} | self._native_parts(it, kind)
 
     def _native_parts(self, it: Any, kind: Any) -> dict[Any, Any]:
         if isinstance(it, torch.Tensor):
+            # A tensor that `torch.load` has made has an empty table, where others have none.
             hooks: dict[str, Any] = {
-                "hooks": it._backward_hooks,
-                "late_hooks": it._post_accumulate_grad_hooks,
+                "hooks": it._backward_hooks or None,
+                "late_hooks": it._post_accumulate_grad_hooks or None,
             }
             hooks["grad_fn"] = not it.is_leaf
             if id(it) in self.saved:
@@ -193,17 +174,18 @@ class Inspector:
                 numpys_state(it) if isinstance(it, np.random.Generator) else it.get_state()
             )
         if isinstance(it, Optimizer):
-            groups = [[id(p) for p in group["params"]] for group in it.param_groups]
+            # A load brings back which of the declared tensors each group has.
+            groups = [all(id(p) in self.saved for p in x["params"]) for x in it.param_groups]
             return {"params": repr(groups)} if id(it) in self.saved else {}
         if isinstance(it, FSDPModule):
-            return _held_by_fsdp(it)
+            return wrappers.held_by_fsdp(it, id(it) in self.saved)
         if isinstance(it, collections.defaultdict):
             return _members(it) | {"<default_factory>": it.default_factory}
         if isinstance(it, dict | list | tuple | set | frozenset | collections.deque):
             return _members(it)
         if not (natives := _native_bases(kind)):
             return {}
-        parts = {} if natives <= _LISTED else _digest(it)
+        parts = {} if natives <= _LISTED else _digest(libraries.lasting(it))
         return parts if OPAQUE in parts else parts | dict(enumerate(gc.get_referents(it)))
 
     def _variables(self, function: types.FunctionType) -> dict[Any, Any]:
@@ -275,22 +257,6 @@ def _own_modules() -> list[str]:
         name for name, file in files.items() if file.endswith(".py") and "-packages/" not in file
     )
     return [name for name in own if not name.startswith("__")]
-
-
-def _held_by_fsdp(layer: FSDPModule) -> dict[Any, Any]:
-    """FSDP2 keeps the gradients that it has not yet reduced to itself."""
-    state = layer._get_fsdp_state()
-    groups = getattr(state, "_fsdp_param_groups", None) or filter(None, [state._fsdp_param_group])
-    held, settings, hooks = [], [], {}
-    for at, group in enumerate(groups):
-        hooks[f"<hook {at}>"] = group._all_reduce_hook
-        settings.append((group.reduce_grads, group.all_reduce_grads, group.gradient_divide_factor))
-        held += [group._partial_reduce_output]
-        for it in group.fsdp_params:
-            held += [it.unsharded_accumulated_grad]
-            held += [getattr(getattr(it, "_unsharded_param", None), "grad", None)]
-    has_any = any(it is not None for it in held)
-    return {"<unreduced gradients>": has_any, "<FSDP2's settings>": repr(settings), **hooks}
 
 
 @functools.lru_cache(4096)

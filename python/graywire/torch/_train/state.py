@@ -1,30 +1,30 @@
 """Saves and loads the declared state: what replicas may have alike, and what is each rank's own."""
 
+import collections
 import contextlib
 import copy
 import dataclasses
-import random
 import types
-from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from collections.abc import Container, Iterable, Iterator
+from typing import Any
 
 import numpy as np
 import torch
-from torch.distributed.fsdp import FSDPModule
 from torch.distributed.tensor import DTensor
 from torch.nn import Module
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from graywire.torch import _job
-from graywire.torch._train.pieces import Stream, local, name_of, pack, unpack
-
-if TYPE_CHECKING:
-    from graywire.torch._train.seal import Seal
+from graywire.torch._train import chance, libraries, loaders, wrappers
+from graywire.torch._train.packing import local, pack, unpack
+from graywire.torch._train.pieces import Stream
 
 #: A module's attributes that are saved with it. The last is DDP's.
 _FLAGS = ("training", "require_forward_param_sync")
 _UNREDUCED = "<unreduced gradients>"
+#: Begins the name of a tensor that has only its place in an optimizer, and sorts after any other.
+_NAMELESS = "\U0010ffff"
 _USUAL = set(vars(Module()))
 
 
@@ -32,150 +32,215 @@ class Unsaved(Exception):
     """Some state could not be saved or loaded."""
 
 
-def generators() -> Any:
-    gpus = torch.cuda.get_rng_state_all() if torch.cuda.is_available() else []
-    # As one array, Python's 625 numbers are pickled much sooner.
-    version, numbers, gauss = random.getstate()
-    return (version, np.array(numbers), gauss), np.random.get_state(), torch.get_rng_state(), gpus
-
-
-def set_generators(states: Any) -> None:
-    version, numbers, gauss = states[0]
-    random.setstate((version, tuple(numbers.tolist()), gauss))
-    np.random.set_state(states[1])
-    torch.set_rng_state(states[2])
-    torch.cuda.set_rng_state_all(states[3])
-
-
-def numpys_state(generator: np.random.Generator) -> tuple[Any, int]:
-    bits = generator.bit_generator
-    return bits.state, getattr(bits.seed_seq, "n_children_spawned", 0)
-
-
-def is_loader(it: Any, kind: str = "StatefulDataLoader") -> bool:
-    """Whether this is of a class of torchdata's, which need not be installed."""
-    return any(base.__name__ == kind for base in type(it).__mro__)
-
-
 class State:
     def __init__(self, objects: dict[str, Any]) -> None:
         self.objects = objects
-        self.layers: list[Module] = []
-        self.optimizers: list[Optimizer] = []
-        #: The objects that save themselves. A load must bring back every value in them.
-        self.selves: dict[str, Any] = {}
+        #: Each kind of thing that is saved, by name.
+        self.named: dict[str, dict[str, Any]] = {"objects": dict(objects)}
+        self.named |= {it: {} for it in ("shared", "own", "layers", "optimizers", "selves")}
         #: By an object's id, those of its attributes that are saved.
         self.saved: dict[int, Any] = {}
-        shared: list[torch.Tensor] = []
-        own: list[torch.Tensor] = []
         for name, it in objects.items():
             if isinstance(it, Module):
-                for path, layer in it.named_modules(prefix=name):
-                    self.layers.append(layer)
-                    self.saved[id(layer)] = set(_FLAGS)
-                    if isinstance(layer, DistributedDataParallel) and layer.find_unused_parameters:
-                        vars(layer)[_UNREDUCED] = False
-                        layer.register_forward_pre_hook(_note_unreduced)
-                    if type(layer).get_extra_state is not Module.get_extra_state:
-                        self.saved[id(layer)] |= set(vars(layer)) - _USUAL
-                        self.selves[path] = layer
-                self.settle()
-                shared += it.parameters()
-                own += it.buffers()
+                self._add_module(name, it)
             elif isinstance(it, Optimizer) and type(it).state_dict is Optimizer.state_dict:
-                shared += [p for group in it.param_groups for p in group["params"]]
-                self.optimizers.append(it)
-                self.saved[id(it)] = {"state", "param_groups"}
+                held = (p for group in it.param_groups for p in group["params"])
+                self.named["shared"] |= {f"{_NAMELESS}{name}.{at}": p for at, p in enumerate(held)}
+                self.named["optimizers"][name] = it
+                self.saved[id(it)] = {"state", "param_groups", "defaults"}
             elif isinstance(it, torch.Tensor):
-                own.append(it)
+                self.named["own"][name] = it
             else:
-                self.selves[name] = it
-                if is_loader(it) and hasattr(it.sampler, "set_epoch"):
-                    self.saved[id(it.sampler)] = {"epoch", "yielded", "next_yielded"}
-        self.shared = list({id(it): it for it in shared}.values())
-        self.own = list({id(it): it for it in own}.values())
-        self.tensors = [*self.shared, *self.own]
+                self.named["selves"][name] = it
+                for sampler in loaders.samplers(it) if loaders.is_loader(it) else ():
+                    self.saved[id(sampler)] = loaders.counts(sampler)
+        self._list()
+        aliases = wrappers.aliases(self.layers)
+        for kind in "shared", "own":
+            self.named[kind] = _once(
+                (k, aliases.get(id(v), v)) for k, v in self.named[kind].items()
+            )
+        self._list()
         self.saved |= dict.fromkeys(map(id, self.tensors), ("_local_tensor",))
-        meshes = dict.fromkeys(it.device_mesh for it in self.tensors if isinstance(it, DTensor))
-        self.known = [*self.tensors, *meshes, *objects.values()]
 
-    def moments(self) -> list[torch.Tensor]:
-        """The tensors that optimizers keep for their parameters."""
-        tables = (x for it in self.optimizers for x in it.state.values() if isinstance(x, dict))
-        return [it for table in tables for it in table.values() if isinstance(it, torch.Tensor)]
+    def _add_module(self, name: str, module: Module) -> None:
+        for path, layer in module.named_modules(prefix=name):
+            self.named["layers"][path] = layer
+            self.saved[id(layer)] = set(_FLAGS)
+            if isinstance(layer, DistributedDataParallel) and layer.find_unused_parameters:
+                vars(layer)[_UNREDUCED] = False
+                layer.register_forward_pre_hook(_note_unreduced)
+            if type(layer).get_extra_state is not Module.get_extra_state:
+                self.saved[id(layer)] |= set(vars(layer)) - _USUAL
+                self.named["selves"][path] = layer
+        self.named["shared"] |= module.named_parameters(name, remove_duplicate=False)
+        self.named["own"] |= module.named_buffers(name, remove_duplicate=False)
+
+    def _list(self) -> None:
+        self.shared, self.own, self.layers, self.optimizers = (
+            list(self.named[it].values()) for it in ("shared", "own", "layers", "optimizers")
+        )
+        #: The objects that save themselves. A load must bring back every value in them.
+        self.selves = self.named["selves"]
+        self.tensors = [*self.shared, *self.own]
+        meshes = dict.fromkeys(it.device_mesh for it in self.tensors if isinstance(it, DTensor))
+        self.known = [*self.tensors, *meshes, *self.named["objects"].values()]
+        self.known += self.named.get("settings", {}).values()
+
+    def complete(self, sealed: list[tuple[str, Any]]) -> None:
+        """Takes what the seal has reached, with the paths."""
+        paths = {id(it): path for path, it in sealed}
+        self.named["shared"] = _numbered(
+            (paths.get(id(it), name) if name.startswith(_NAMELESS) else name, it)
+            for name, it in self.named["shared"].items()
+        )
+        # A load must not part an optimizer's setting from the constant that it is.
+        self.named["settings"] = _numbered(
+            (paths[id(x)], x) for x in self.settings() if id(x) in paths
+        )
+        self.named["notebooks"] = _numbered(x for x in sealed if libraries.is_notebook(x[1]))
+        self._list()
+
+    def names(self) -> dict[str, list[str]]:
+        return {kind: list(it) for kind, it in self.named.items()}
+
+    def arrange(self, names: dict[str, list[str]]) -> None:
+        """Lists everything in the order of a snapshot's streams, which another process has made."""
+        for kind, wanted in names.items():
+            if odd := self.named[kind].keys() ^ wanted:
+                raise Unsaved(
+                    f"`build` has made `{min(odd)}` in one of its runs, and not in another"
+                )
+            self.named[kind] = {it: self.named[kind][it] for it in wanted}
+        self._list()
 
     def settings(self) -> list[Any]:
         groups = (group for it in self.optimizers for group in it.param_groups)
         return [it for group in groups for key, it in group.items() if key != "params"]
 
-    def settle(self) -> None:
-        """A forward pass with no backward pass leaves FSDP2's whole parameters in the root module."""
-        for layer in self.layers:
-            if isinstance(layer, FSDPModule):
-                layer.reshard()
+    def aliases(self) -> dict[int, Any]:
+        """What stands for a part of the state for now: by its id, that part."""
+        # A declared loader saves its present iterator, whichever object that is.
+        iterators = ((k, it._iterator) for k, it in self.selves.items() if loaders.is_loader(it))
+        named = {id(it): f"iter({name})" for name, it in iterators if it is not None}
+        return named | wrappers.aliases(self.layers)
 
-    def save(self, seal: "Seal") -> list[Stream]:
-        drawn, selves = pack(generators()), []
+    def save_selves(self) -> list[Stream]:
+        selves = []
         for name, it in self.selves.items():
-            with _naming(f"`{name}` cannot be saved"):
+            with naming(f"`{name}` cannot be saved"):
                 selves.append(pack(_state_of(it), self.known, is_state=True, has_views=True))
-        with _naming("the state cannot be saved"):
-            had = seal.contents()
-            lost = self._try_containers(seal, selves, had)
-        if lost:
-            raise Unsaved(lost)
-        if name_of(drawn) != name_of(pack(generators())):
-            raise Unsaved("a `state_dict` draws random numbers, so a snapshot would change the run")
-        with _naming("the state cannot be saved"):
-            optimizers = [(list(it.state.items()), it.param_groups) for it in self.optimizers]
-            shared = pack((_values(self.shared), optimizers), self.known, is_state=True)
-            flags = [{k: vars(it)[k] for k in _FLAGS if k in vars(it)} for it in self.layers]
-            own = pack((_values(self.own), flags, had), self.known)
-        return [shared, own, drawn, *selves]
+        return selves
 
-    def _try_containers(self, seal: "Seal", selves: list[Stream], had: dict[str, str]) -> str:
-        """Any step may put anything in a container, so each snapshot loads them, and undoes that."""
-        with contextlib.ExitStack() as undo:
-            pairs = zip(self.selves.values(), selves, strict=True)
-            containers = [(it, stream) for it, stream in pairs if _is_container(it)]
-            for it, stream in containers:
-                undo.callback(_put, it, copy.copy(_state_of(it)))
-                _put(it, unpack(stream, self.known))
-            return _lost(had, seal.contents()) if containers else ""
+    def save(self, had: dict[str, str]) -> list[Stream]:
+        """The tensors, optimizers and flags. ``had`` is kept with them, and `load` returns it."""
+        optimizers = [(list(it.state.items()), it.param_groups) for it in self.optimizers]
+        shared = pack((_values(self.shared), optimizers), self.known, is_state=True)
+        flags = [{k: vars(it)[k] for k in _FLAGS if k in vars(it)} for it in self.layers]
+        return [shared, pack((_values(self.own), flags, had), self.known)]
+
+    def save_internals(self) -> list[Stream]:
+        """What libraries keep beside their `state_dict`. The second is alike on many ranks."""
+        selves = self.selves.items()
+        internals = {
+            "wrappers": [wrappers.save(it) for it in self.layers],
+            "defaults": [it.defaults for it in self.optimizers],
+            "orders": {k: loaders.save_order(it) for k, it in selves if loaders.is_loader(it)},
+            "scalers": {
+                k: libraries.save_scaler(it, self.known)
+                for k, it in selves
+                if libraries.is_scaler(it)
+            },
+            "notes": [libraries.notes_of(it) for it in self.named["notebooks"].values()],
+        }
+        return [pack(internals, self.known), pack([wrappers.gathered(it) for it in self.layers])]
+
+    def copies(self, selves: list[Stream]) -> dict[int, Any]:
+        """By each container's id, another into which its stream has been loaded."""
+        copies = {}
+        for it, stream in zip(self.selves.values(), selves, strict=True):
+            if _is_container(it):
+                copies[id(it)] = other = copy.copy(it)
+                if getattr(it, "__dict__", None) is it:
+                    other.__dict__ = other
+                _put(other, unpack(stream, self.known))
+        return copies
+
+    def has_own_loads(self) -> bool:
+        """Whether some object is loaded by code that is not Graywire's."""
+        return any(hasattr(it, "load_state_dict") for it in self.selves.values())
 
     def load(
-        self, seal: "Seal", shared: Stream, own: Stream, drawn: Stream, *selves: Stream
-    ) -> str:
-        """Returns a complaint if some value has not come back."""
-        with _naming("the state cannot be loaded into what `build` has made"), torch.no_grad():
+        self, streams: list[Stream], internals: dict[str, Any], spared: Container[int] = ()
+    ) -> dict[str, str]:
+        """Leaves alone the objects whose ids are ``spared``."""
+        shared, own, drawn, *selves = streams
+        with naming("the state cannot be loaded into what `build` has made"), torch.no_grad():
             values, optimizers = unpack(shared, self.known)
             own_values, flags, had = unpack(own, self.known)
-            for tensor, (value, *rest) in zip(self.tensors, values + own_values, strict=True):
-                if (value.shape, value.dtype) != (local(tensor).shape, tensor.dtype):
-                    raise ValueError(f"a tensor of {tensor.shape} was of {value.shape}")
-                local(tensor).copy_(value)
-                tensor.requires_grad, tensor.grad = rest
+            in_buckets = wrappers.in_buckets(self.layers)
+            for tensor, saved in zip(self.tensors, values + own_values, strict=True):
+                if id(tensor) not in spared:
+                    _put_tensor(tensor, id(tensor) in in_buckets, *saved)
             for optimizer, (items, groups) in zip(self.optimizers, optimizers, strict=True):
+                if id(optimizer) in spared:
+                    continue
                 # `load_state_dict` would cast the state to the parameters' type.
-                optimizer.state.clear()
-                optimizer.state.update(items)
+                _put(optimizer.state, items)
                 for group, saved in zip(optimizer.param_groups, groups, strict=True):
                     _put(group, saved)
+            for optimizer, saved in zip(
+                self.optimizers, internals.get("defaults", ()), strict=False
+            ):
+                if id(optimizer.defaults) not in spared:
+                    _put(optimizer.defaults, saved)
             for layer, saved in zip(self.layers, flags, strict=True):
                 vars(layer).update(saved)
+            for pair in zip(
+                self.named["notebooks"].values(), internals.get("notes", ()), strict=False
+            ):
+                libraries.put_notes(*pair)
         for (name, it), stream in zip(self.selves.items(), selves, strict=True):
-            with _naming(f"`{name}` cannot be loaded"):
-                _put(it, unpack(stream, self.known))
-        set_generators(unpack(drawn))
-        return _lost(had, seal.contents())
+            if id(it) in spared:
+                continue
+            with naming(f"`{name}` cannot be loaded"):
+                saved = unpack(stream, self.known)
+                if loaders.is_loader(it):
+                    loaders.load(it, saved, internals.get("orders", {}).get(name))
+                else:
+                    _put(it, saved)
+                if name in internals.get("scalers", ()):
+                    libraries.load_scaler(it, *internals["scalers"][name])
+        chance.set_generators(unpack(drawn))
+        return had  # type: ignore[no-any-return]
 
 
-def _lost(had: dict[str, str], has: dict[str, str]) -> str:
-    lost = next((path for path in had | has if has.get(path) != had.get(path)), "")
-    return lost and (
-        f"`{lost}` is not brought back by a load, or is shared with another object. Of a tensor, "
-        "keep `detach().clone()`, and of an array, `copy()`"
-    )
+def _once(pairs: Iterable[tuple[str, Any]]) -> dict[str, Any]:
+    """Each object where it first comes, under the least of its names."""
+    found: dict[int, tuple[str, Any]] = {}
+    for name, it in pairs:
+        found[id(it)] = min(name, found.get(id(it), (name,))[0]), it
+    return dict(found.values())
+
+
+def _numbered(pairs: Iterable[tuple[str, Any]]) -> dict[str, Any]:
+    """Variables of different functions may have one name."""
+    counts, found = collections.Counter[str](), {}
+    for name, it in pairs:
+        found[f"{name} ({counts[name]})" if counts[name] else name] = it
+        counts[name] += 1
+    return found
+
+
+def _put_tensor(
+    tensor: torch.Tensor, is_in_bucket: bool, value: torch.Tensor, learns: bool, gradient: Any
+) -> None:
+    if (value.shape, value.dtype) != (local(tensor).shape, tensor.dtype):
+        raise ValueError(f"a tensor of {tensor.shape} was of {value.shape}")
+    local(tensor).copy_(value)
+    if is_in_bucket and gradient is not None and tensor.grad is not None:
+        gradient = tensor.grad.copy_(gradient)
+    tensor.requires_grad, tensor.grad = learns, gradient
 
 
 def _is_container(it: Any) -> bool:
@@ -196,14 +261,8 @@ def _values(tensors: list[torch.Tensor]) -> list[Any]:
 def _state_of(it: Any) -> Any:
     if isinstance(it, Module):
         return it.get_extra_state()
-    if is_loader(it):
-        # Asked for its state, a loader that has no iterator would make one.
-        position = it.next_iter_state if it._iterator is None else it.state_dict()
-        generator, epoch = (
-            it.generator and it.generator.get_state(),
-            getattr(it.sampler, "epoch", None),
-        )
-        return it._iterator is not None, position, generator, epoch
+    if loaders.is_loader(it):
+        return loaders.save(it)
     if hasattr(it, "state_dict") and hasattr(it, "load_state_dict"):
         return it.state_dict()
     match it:
@@ -213,12 +272,8 @@ def _state_of(it: Any) -> Any:
             return list(it)
         case np.ndarray():
             return it.copy()
-        case torch.Generator() | np.random.RandomState():
-            return it.get_state()
-        case random.Random():
-            return it.getstate()
-        case np.random.Generator():
-            return numpys_state(it)
+        case _ if isinstance(it, chance.GENERATORS):
+            return chance.state_of(it)
         case _ if dataclasses.is_dataclass(it) or isinstance(it, types.SimpleNamespace):
             return vars(it)
     raise TypeError(f"a {type(it).__name__} has no `state_dict` and `load_state_dict`")
@@ -227,8 +282,6 @@ def _state_of(it: Any) -> Any:
 def _put(it: Any, saved: Any) -> None:
     if isinstance(it, Module):
         it.set_extra_state(saved)
-    elif is_loader(it):
-        _put_loader(it, *saved)
     elif hasattr(it, "load_state_dict"):
         it.load_state_dict(saved)
     elif isinstance(it, dict):
@@ -236,37 +289,14 @@ def _put(it: Any, saved: Any) -> None:
         it.update(dict(saved))
     elif isinstance(it, list | np.ndarray):
         it[:] = saved
-    elif isinstance(it, np.random.Generator):
-        it.bit_generator.state, spawned = saved
-        if more := spawned - numpys_state(it)[1]:
-            it.spawn(more)
     elif dataclasses.is_dataclass(it) or isinstance(it, types.SimpleNamespace):
         _put(vars(it), saved)
     else:
-        it.setstate(saved) if isinstance(it, random.Random) else it.set_state(saved)
-
-
-def _put_loader(loader: Any, has_iterator: bool, position: Any, generator: Any, epoch: Any) -> None:
-    """torchdata loads into the next iterator, but the script may hold the one that `build` made."""
-    held = loader._iterator
-    if epoch is not None:
-        loader.sampler.epoch = epoch
-    loader.load_state_dict(position or {})
-    if has_iterator:
-        loader._iterator = loaded = loader._get_iterator()
-        # A distributed sampler would skip ahead only at its next use, which may be in a new epoch.
-        if (drawn := getattr(loader.sampler, "next_yielded", None)) is not None:
-            loader.sampler.next_yielded, loader.sampler.yielded = drawn - 1 if drawn else None, 0
-            if drawn:
-                next(getattr(loaded._sampler_iter, "sampler_iter", loaded._sampler_iter))
-        if held is not None:
-            held.__dict__, loaded.__dict__, loader._iterator = vars(loaded), vars(held), held
-    if generator is not None:
-        loader.generator.set_state(generator)
+        chance.put(it, saved)
 
 
 @contextlib.contextmanager
-def _naming(what: str) -> Iterator[None]:
+def naming(what: str) -> Iterator[None]:
     try:
         yield
     except Exception as error:

@@ -1,0 +1,60 @@
+"""The states of random generators."""
+
+import contextlib
+import random
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import torch
+
+GENERATORS = torch.Generator, np.random.RandomState, np.random.Generator, random.Random
+#: The global generators of the host.
+GLOBAL = random.random.__self__, np.random.mtrand._rand, torch.default_generator  # type: ignore[attr-defined]
+
+
+def generators() -> Any:
+    gpus = torch.cuda.get_rng_state_all() if torch.cuda.is_available() else []
+    # As one array, Python's 625 numbers are pickled much sooner.
+    version, numbers, gauss = random.getstate()
+    return (version, np.array(numbers), gauss), np.random.get_state(), torch.get_rng_state(), gpus
+
+
+def set_generators(states: Any) -> None:
+    version, numbers, gauss = states[0]
+    random.setstate((version, tuple(numbers.tolist()), gauss))
+    np.random.set_state(states[1])
+    torch.set_rng_state(states[2])
+    torch.cuda.set_rng_state_all(states[3])
+
+
+@contextlib.contextmanager
+def undone() -> Iterator[None]:
+    """What is drawn from the global generators in here is drawn again afterwards."""
+    states = generators()
+    try:
+        yield
+    finally:
+        set_generators(states)
+
+
+def numpys_state(generator: np.random.Generator) -> tuple[Any, int]:
+    bits = generator.bit_generator
+    return bits.state, getattr(bits.seed_seq, "n_children_spawned", 0)
+
+
+def state_of(generator: Any) -> Any:
+    if isinstance(generator, np.random.Generator):
+        return numpys_state(generator)
+    return generator.getstate() if isinstance(generator, random.Random) else generator.get_state()
+
+
+def put(generator: Any, state: Any) -> None:
+    if isinstance(generator, np.random.Generator):
+        generator.bit_generator.state, spawned = state
+        if (more := spawned - numpys_state(generator)[1]) > 0:
+            generator.spawn(more)
+    elif isinstance(generator, random.Random):
+        generator.setstate(state)
+    else:
+        generator.set_state(state)

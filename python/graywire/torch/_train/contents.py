@@ -1,0 +1,143 @@
+"""Lists every value in the state that saves itself, so that one which a load loses shows."""
+
+import collections
+from typing import Any
+
+import numpy as np
+import torch
+from torch.distributed.tensor import DTensor
+from torch.nn import Module
+
+from graywire.torch._train.packing import local, pack, unpack
+from graywire.torch._train.parts import OPAQUE, Inspector, is_value
+from graywire.torch._train.paths import Views, by_path, path_of, unseen, values, walk
+from graywire.torch._train.pieces import Stream
+from graywire.torch._train.seal import Seal
+
+_TENSORS, _GRADIENTS = "<the tensors' memory>", "<the gradients' memory>"
+
+
+class Contents:
+    def __init__(self, seal: Seal) -> None:
+        self.seal, self.state = seal, seal.state
+        self.arrays = list(filter(_address, seal.seen.values()))
+        self.sharing = self._sharing()
+
+    def living(self) -> dict[str, str]:
+        return self._list(self.views(self.state.settings(), self._tables(), {}))
+
+    def copied(self, selves: list[Stream]) -> dict[str, str]:
+        """As they would be after a load of the containers and optimizers, which stay as they are."""
+        tables, known = self._tables(), self.state.known
+        moments = {id(it): it for it in _moments(tables)}.values()
+        gradients = (it.grad for it in self.state.tensors if it.is_leaf)
+        others = {*map(_address, (*self.arrays, *self.state.tensors, *gradients))}
+        users = collections.Counter([*map(_address, moments), *others])
+        # Two copies of the optimizers' state may not fit, and these have nothing else to lose.
+        known = known + [it for it in moments if _is_bare(it) and users[_address(it)] == 1]
+        settings, tables = unpack(pack((self.state.settings(), tables), known), known)
+        has = self._list(self.views(settings, tables, self.state.copies(selves)))
+        # A load gives each gradient its own memory, and tensors share theirs as `build` made them.
+        if _GRADIENTS in has:
+            count = sum(bool(_address(it.grad)) for it in self.state.tensors if it.is_leaf)
+            has[_GRADIENTS] = repr([""] * count)
+        if self._sharing() != self.sharing:
+            has[_TENSORS] = ""
+        return has
+
+    def _sharing(self) -> set[frozenset[int]]:
+        users = collections.defaultdict(set)
+        for it in self.state.tensors:
+            users[_address(it)].add(id(it))
+        return {frozenset(it) for address, it in users.items() if address and len(it) > 1}
+
+    def _tables(self) -> list[Any]:
+        return [x for it in self.state.optimizers for x in it.state.values()]
+
+    def views(self, settings: list[Any], tables: list[Any], copies: dict[int, Any]) -> Views:
+        seal, state = self.seal, self.state
+        roots = {
+            name: {key: vars(it).get(key) for key in sorted(state.saved[id(it)])}
+            if isinstance(it, Module)
+            else it
+            for name, it in state.selves.items()
+        }
+        roots |= {"<optimizers' settings>": settings, "<optimizers' state>": tables}
+        seen = seal.seen.copy()
+        for it in roots.values():
+            if id(it) not in seal.ignored:
+                seen.pop(id(it), None)
+        for it in state.optimizers:
+            # Its `load_state_dict` makes these anew.
+            seen |= {id(x): x for x in (it.state, it.param_groups, *it.param_groups)}
+        inspector = Inspector(seal.inspector.ignored, state, is_inside=True)
+        inspector.saved = state.saved | dict.fromkeys(map(id, _moments(tables)), ())
+        inspector.stand_ins = copies
+        return walk(roots, seen, inspector, seal.names)
+
+    def _list(self, views: Views) -> dict[str, str]:
+        seal, state = self.seal, self.state
+        # A load must not part what was one object or one memory, so each is known by its first path.
+        paths, found = {id(it): path for path, it, _ in views}, values(views)
+        places = {id(it): at for at, it in enumerate(state.tensors)}
+        owners: dict[int, str] = {}
+        for at, address in enumerate(map(_address, state.tensors)):
+            found.append((_TENSORS, owners.setdefault(address, f"tensor {at}")))
+        owners = dict.fromkeys(map(_address, self.arrays), "another's") | owners
+        gradients = [_address(it.grad) for it in state.tensors if it.is_leaf]
+        found += [(_GRADIENTS, owners.get(it, "")) for it in gradients if it]
+        owners = dict.fromkeys(gradients, "a gradient's") | owners
+        for path, it, parts in views:
+            if OPAQUE in parts:
+                raise TypeError(unseen(path, it, parts[OPAQUE]))
+            if address := _address(it):
+                found.append((f"{path}.<memory>", owners.setdefault(address, path)))
+                found += [
+                    (f"{path}.__class__", type(it).__name__),
+                    (f"{path}.<strides>", _gaps(it)),
+                ]
+            if isinstance(it, torch.Tensor) and it.requires_grad:
+                found.append((f"{path}.requires_grad", ""))
+            for key, part in parts.items():
+                if not is_value(part) and not isinstance(part, tuple | frozenset):
+                    found.append((path_of(path, key), paths.get(id(part), "")))
+                if id(part) in places:
+                    found.append((f"{path_of(path, key)}.<which>", str(places[id(part)])))
+        return by_path(found, seal.names)
+
+
+def lost(had: dict[str, str], has: dict[str, str]) -> str:
+    path = next((path for path in had | has if has.get(path) != had.get(path)), "")
+    return path and (
+        f"`{path}` is not brought back by a load, or is shared with another object. Of a tensor, "
+        "keep `detach().clone()`, and of an array, `copy()`"
+    )
+
+
+def _moments(tables: list[Any]) -> list[torch.Tensor]:
+    """The tensors that optimizers keep for their parameters."""
+    held = (it for table in tables if isinstance(table, dict) for it in table.values())
+    return [it for it in held if isinstance(it, torch.Tensor)]
+
+
+def _is_bare(it: torch.Tensor) -> bool:
+    """Whether it is its values and nothing else."""
+    is_dense = type(it) in (torch.Tensor, DTensor) and it.layout == torch.strided
+    return (
+        is_dense and it.is_contiguous() and not (vars(it) or it.requires_grad) and it.grad is None
+    )
+
+
+def _address(it: Any) -> int:
+    """Where the memory begins of which a tensor or an array may be a view."""
+    while isinstance(it, np.ndarray) and isinstance(it.base, np.ndarray | torch.Tensor):
+        it = it.base
+    if isinstance(it, torch.Tensor) and not it.is_sparse and it.numel():
+        return local(it).untyped_storage().data_ptr()
+    return it.ctypes.data if isinstance(it, np.ndarray) and it.size else 0
+
+
+def _gaps(it: Any) -> str:
+    """The strides that matter, of a tensor or an array."""
+    strides = it.strides if isinstance(it, np.ndarray) else (it := local(it)).stride()
+    return repr([stride for stride, size in zip(strides, it.shape, strict=True) if size > 1])

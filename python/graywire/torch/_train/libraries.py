@@ -1,0 +1,77 @@
+"""What a gradient scaler and Transformers keep beside their `state_dict`."""
+
+import functools
+from typing import Any
+
+import torch
+
+#: Transformers notes things in these as it runs, such as the class of a model that it has saved.
+_NOTEBOOKS = {"PretrainedConfig", "PreTrainedConfig", "GenerationConfig"}
+_NOTEBOOKS |= {"PreTrainedTokenizerBase", "DataCollatorMixin"}
+#: A larger table, such as a vocabulary, is no note.
+_MOST_NOTES = 64
+
+
+def is_scaler(it: Any) -> bool:
+    return issubclass(type(it), torch.amp.GradScaler) and type(it).__module__.startswith("torch.")
+
+
+def overflows(scaler: Any) -> dict[str, str]:
+    """What it has found since its last `update`."""
+    found = list(getattr(scaler, "_per_optimizer_states", {}).values())
+    return {"<overflows>": repr(found)} if found else {}
+
+
+def save_scaler(scaler: Any, known: list[Any]) -> Any:
+    """It knows optimizers by their addresses."""
+    optimizers, found = {id(it): it for it in known}, getattr(scaler, "_per_optimizer_states", {})
+    scale = getattr(scaler, "_scale", None)
+    device = None if scale is None else scale.device.type
+    return device, [(optimizers.get(key), it) for key, it in found.items()]
+
+
+def load_scaler(scaler: Any, device: str | None, found: list[Any]) -> None:
+    if device:
+        if scaler._scale is None:
+            scaler._lazy_init_scale_growth_tracker(torch.device(device))
+        scaler._per_optimizer_states.clear()
+        scaler._per_optimizer_states.update((id(optimizer or it), it) for optimizer, it in found)
+
+
+def is_notebook(it: object) -> bool:
+    kind: Any = type(it)
+    return _keeps_notes(kind)
+
+
+@functools.lru_cache(1024)
+def _keeps_notes(kind: Any) -> bool:
+    return any(
+        it.__name__ in _NOTEBOOKS and it.__module__.startswith("transformers.")
+        for it in kind.__mro__
+    )
+
+
+def notes_of(notebook: Any) -> dict[str, Any]:
+    """These attributes are saved, declared or not."""
+    return {key: it for key, it in vars(notebook).items() if _is_note(it)}
+
+
+def put_notes(notebook: Any, saved: dict[str, Any]) -> None:
+    now = notes_of(notebook)
+    for key in now.keys() - saved.keys():
+        del vars(notebook)[key]
+    vars(notebook).update(
+        {key: it for key, it in saved.items() if key not in now or repr(now[key]) != repr(it)}
+    )
+
+
+def _is_note(it: Any, depth: int = 4) -> bool:
+    if type(it) in (dict, list, tuple):
+        parts = (*it, *it.values()) if type(it) is dict and len(it) <= _MOST_NOTES else it
+        return depth > 0 and len(it) <= _MOST_NOTES and all(_is_note(x, depth - 1) for x in parts)
+    return it is None or type(it) in (bool, int, float, str, torch.dtype)
+
+
+def lasting(it: Any) -> Any:
+    """A native object, without what is set anew for each use."""
+    return it

@@ -1,0 +1,237 @@
+"""Saves and loads torchdata's `StatefulDataLoader`, which need not be installed.
+
+For most samplers, torchdata saves only a count, and a load skips that far in an order that it draws
+anew. So the generators and epochs from which each order was drawn are noted here as it is drawn.
+"""
+
+import contextlib
+import functools
+import gc
+import itertools
+import pickle
+import sys
+import types
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+import torch
+
+from graywire.torch._train import chance
+from graywire.torch._train.packing import pack
+from graywire.torch._train.pieces import name_of
+
+_MODULE = "torchdata.stateful_dataloader.stateful_dataloader"
+#: Attributes of an iterator's, and of a loader's during a load.
+_DRAW, _REDRAW = "<draw>", "<redraw>"
+_CURSORS = tuple(map(type, (iter([0]), iter((0,)), iter(np.empty(0)))))
+
+
+@dataclass
+class _Draw:
+    """What an iterator's order was drawn from."""
+
+    #: The conditions when the sampler's iterator was made, and the checkpoint that it was made of.
+    made: Any
+    checkpoint: Any = None
+    #: The conditions before the first batch and the latest that drew something, by their numbers.
+    batches: dict[int, Any] = field(default_factory=dict)
+    first: int = 0
+
+
+def is_loader(it: Any) -> bool:
+    return _is_a(it, "StatefulDataLoader")
+
+
+def is_iterator(it: Any) -> bool:
+    return _is_a(it, "_StatefulBaseDataLoaderIter")
+
+
+def _is_a(it: Any, kind: str) -> bool:
+    return any(base.__name__ == kind for base in type(it).__mro__)
+
+
+def samplers(it: Any) -> list[Any]:
+    """Those of a loader or an iterator, from the outermost in."""
+    found = [it._index_sampler]
+    while (inner := getattr(found[-1], "sampler", None)) is not None and len(found) < 8:
+        found.append(inner)
+    return found
+
+
+def save(loader: Any) -> Any:
+    # Asked for its state, a loader that has no iterator would make one.
+    position = loader.next_iter_state if loader._iterator is None else loader.state_dict()
+    generator = loader.generator and loader.generator.get_state()
+    return loader._iterator is not None, position, generator, getattr(loader.sampler, "epoch", None)
+
+
+def save_order(loader: Any) -> Any:
+    draw = getattr(loader._iterator, _DRAW, None)
+    return _conditions(loader), draw and vars(draw), loader._initial_iter_for_state_dict
+
+
+def load(loader: Any, saved: Any, order: Any) -> None:
+    """torchdata loads into the next iterator, but the script may hold the one that `build` made."""
+    has_iterator, position, generator, epoch = saved
+    conditions, draw, is_unused = order or (None, None, False)
+    held = loader._iterator
+    if epoch is not None:
+        loader.sampler.epoch = epoch
+    loader.load_state_dict(position or {})
+    if has_iterator:
+        vars(loader)[_REDRAW] = draw and _Draw(**draw)
+        loader._iterator = loaded = loader._get_iterator()
+        _redraw(loaded)
+        # A distributed sampler would skip ahead only at its next use, which may be in a new epoch.
+        if not draw and (drawn := getattr(loader.sampler, "next_yielded", None)) is not None:
+            loader.sampler.next_yielded, loader.sampler.yielded = drawn - 1 if drawn else None, 0
+            if drawn and loaded._sampler_iter_yielded:
+                next(getattr(loaded._sampler_iter, "sampler_iter", loaded._sampler_iter))
+            else:
+                loader.sampler.next_yielded, loader.sampler.yielded = None, drawn
+        if held is not None:
+            held.__dict__, loaded.__dict__, loader._iterator = vars(loaded), vars(held), held
+    loader._initial_iter_for_state_dict = is_unused
+    if conditions:
+        _impose(loader, conditions)
+    if generator is not None:
+        loader.generator.set_state(generator)
+
+
+def order_of(iterator: Any) -> str:
+    """A digest of the indices that it has drawn and not yet used, as far as they can be seen."""
+    hidden = []
+    is_spent = False
+    with contextlib.suppress(TypeError):
+        is_spent = iterator._sampler_iter_yielded >= len(iterator._index_sampler)
+    inner = getattr(iterator._sampler_iter, "sampler_iter", None)
+    if not (is_spent or _saves_itself(inner) or any(map(_saves_itself, samplers(iterator)))):
+        hidden += _indices(inner, has_tensors=True)
+    fetcher = getattr(iterator, "_dataset_fetcher", None)
+    rows = getattr(fetcher, "dataset_iter", None)
+    if not (iterator._finished or _saves_itself(rows) or _saves_itself(iterator._dataset)):
+        hidden += _indices(rows, has_tensors=False)
+    return name_of(pack(hidden))
+
+
+def _indices(it: Any, has_tensors: bool) -> list[Any]:
+    if isinstance(it, types.FrameType):
+        parts = [x for x in gc.get_referents(it) if not isinstance(x, types.FrameType)]
+    elif isinstance(it, (types.GeneratorType, itertools.islice, enumerate, *_CURSORS)):
+        parts = gc.get_referents(it)
+    elif isinstance(it, torch.Tensor | np.ndarray):
+        is_wanted = has_tensors or isinstance(it, np.ndarray)
+        return [it] if is_wanted and it.ndim == 1 and str(it.dtype).endswith("int64") else []
+    else:
+        return [np.array(it)] if type(it) is list and set(map(type, it)) == {int} else []
+    return [found for part in parts for found in _indices(part, has_tensors)]
+
+
+def _saves_itself(it: Any) -> bool:
+    return hasattr(it, "state_dict") and hasattr(it, "load_state_dict")
+
+
+def _generators(it: Any) -> list[Any]:
+    held = (x for sampler in samplers(it) for x in getattr(sampler, "__dict__", {}).values())
+    return [*chance.GLOBAL, *(x for x in held if isinstance(x, chance.GENERATORS))]
+
+
+def counts(sampler: Any) -> list[str]:
+    """The attributes of a sampler's that are saved with its loader."""
+    names = ("epoch", "yielded", "next_yielded") if hasattr(sampler, "set_epoch") else ()
+    return [it for it in names if it in getattr(sampler, "__dict__", ())]
+
+
+def _conditions(it: Any) -> Any:
+    """As bytes, which are quick to compare."""
+    states = [chance.state_of(x) for x in _generators(it)]
+    states = [x.numpy() if isinstance(x, torch.Tensor) else x for x in states]
+    return pickle.dumps(states), [{k: vars(x)[k] for k in counts(x)} for x in samplers(it)]
+
+
+def _impose(it: Any, conditions: Any) -> None:
+    for generator, state in zip(_generators(it), pickle.loads(conditions[0]), strict=True):
+        is_torchs = isinstance(generator, torch.Generator)
+        chance.put(generator, torch.from_numpy(state) if is_torchs else state)
+    for sampler, its in zip(samplers(it), conditions[1], strict=True):
+        if its:
+            vars(sampler).update(its)
+
+
+def _is_drawn_anew(it: Any) -> bool:
+    """A sampler of the script's that saves itself is left to do so."""
+    own = (x for x in samplers(it) if not _is_a(x, "StatefulDistributedSampler"))
+    last = type(samplers(it)[-1])
+    is_torchdatas = last.__name__ == "RandomSampler" and last.__module__.startswith("torchdata.")
+    return not (it._dataset_kind or is_torchdatas or any(map(_saves_itself, own)))
+
+
+def _redraw(iterator: Any) -> None:
+    """In a load, draws the order that the saved iterator had, and goes to its place in that."""
+    if not (draw := vars(iterator).pop(_REDRAW, None)):
+        return
+    _impose(iterator, draw.made)
+    order = iter(iterator._index_sampler)
+    skipped = draw.first
+    if draw.checkpoint is not None:
+        order.load_state_dict(draw.checkpoint)
+        skipped = 0
+    order = itertools.islice(order, skipped, None) if skipped else order
+    for number in range(draw.first, iterator._sampler_iter_yielded):
+        if number in draw.batches:
+            _impose(iterator, draw.batches[number])
+        next(order)
+    iterator._sampler_iter, vars(iterator)[_DRAW] = order, draw
+
+
+@functools.cache
+def _watch(module: Any) -> None:
+    base = module._StatefulBaseDataLoaderIter
+
+    def around(kind: type, name: str, wrapper: Any) -> None:
+        setattr(kind, name, functools.partialmethod(wrapper, getattr(kind, name)))
+
+    around(base, "__init__", _begin)
+    around(base, "_reset", _begin)
+    around(base, "_next_index", _next_index)
+    around(module._StatefulSingleProcessDataLoaderIter, "load_state_dict", _resume)
+    around(module._StatefulMultiProcessingDataLoaderIter, "_restore_main_state", _resume)
+
+
+def watch() -> None:
+    """From now on, iterators note what their orders are drawn from."""
+    if module := sys.modules.get(_MODULE):
+        _watch(module)
+
+
+def _begin(iterator: Any, begin: Any, loader: Any, *arguments: Any, **options: Any) -> None:
+    if redraw := vars(loader).pop(_REDRAW, None):
+        vars(iterator)[_REDRAW] = redraw
+    if _is_drawn_anew(loader):
+        vars(iterator)[_DRAW] = _Draw(_conditions(loader))
+    begin(iterator, loader, *arguments, **options)
+
+
+def _resume(iterator: Any, resume: Any, state_dict: Any) -> None:
+    if _DRAW in vars(iterator):
+        checkpoint, first = state_dict["_sampler_iter_state"], state_dict["_sampler_iter_yielded"]
+        vars(iterator)[_DRAW] = _Draw(_conditions(iterator), checkpoint, first=first)
+    resume(iterator, state_dict)
+
+
+def _next_index(iterator: Any, next_index: Any) -> Any:
+    _redraw(iterator)
+    if not (draw := vars(iterator).get(_DRAW)):
+        return next_index(iterator)
+    if (number := iterator._sampler_iter_yielded) in draw.batches:
+        # A load is drawing again what the saved iterator had drawn ahead for its workers.
+        _impose(iterator, draw.batches[number])
+    before = _conditions(iterator)
+    index = next_index(iterator)
+    if number == draw.first or before[0] != _conditions(iterator)[0]:
+        draw.batches[number] = before
+        ahead = getattr(iterator, "_prefetch_factor", 0) * iterator._num_workers
+        if len(draw.batches) > 2 + ahead + (getattr(iterator, "_snapshot_interval", 0) or 0):
+            del draw.batches[list(draw.batches)[1]]
+    return index

@@ -1,0 +1,66 @@
+"""Walks over all that some objects can reach, and names what it finds."""
+
+import collections
+from collections.abc import Container, Iterable
+from typing import Any
+
+from graywire.torch._train.parts import OPAQUE, Inspector, is_machinery, is_value
+
+REMEDY = "or name it in `ignore` if no weight depends on it"
+#: Each object that has been reached: its path, itself and its parts.
+Views = list[tuple[str, Any, dict[Any, Any]]]
+
+
+def walk(
+    roots: dict[str, Any], seen: dict[int, Any], inspector: Inspector, ignored: Container[str]
+) -> Views:
+    views, queue = [], collections.deque(roots.items())
+    while queue:
+        path, it = queue.popleft()
+        if is_value(it) or id(it) in seen or is_machinery(it) or path in ignored:
+            continue
+        # A tuple is as good as its copy, so it does not matter who else holds it.
+        if not isinstance(it, tuple | frozenset):
+            seen[id(it)] = it
+        views.append((path, it, parts := inspector.parts(it)))
+        more = [(path_of(path, key), it) for key, it in parts.items() if not is_value(it)]
+        # A table that was filled from a set has another order in each process, but a path may not.
+        if not inspector.is_inside and is_table(it):
+            more.sort(key=lambda it: it[0])
+        queue.extend(more)
+    return views
+
+
+def is_table(it: Any) -> bool:
+    kinds = dict, collections.OrderedDict, collections.defaultdict, collections.Counter
+    return type(it) in kinds and len(it) > 1 and set(map(type, it)) == {str}
+
+
+def path_of(path: str, key: Any) -> str:
+    """As a script would spell it. A function's variables, whose keys begin with ``$``, stand alone."""
+    if isinstance(key, str) and key.startswith("$"):
+        return key[1:]
+    is_silent = key is OPAQUE or key in ("_modules", "_parameters", "_buffers", "<data>")
+    return path if is_silent else f"{path}.{key}"
+
+
+def values(views: Views) -> list[tuple[str, str]]:
+    parts = ((path, *item) for path, _, parts in views for item in parts.items())
+    return [(path_of(path, key), repr(it)) for path, key, it in parts if is_value(it)]
+
+
+def by_path(found: Iterable[tuple[str, str]], ignored: Container[str]) -> dict[str, str]:
+    """Several values may have one path, such as a tensor's identity and its data."""
+    lists = collections.defaultdict(list)
+    for path, value in found:
+        lists[path].append(value)
+    return {path: repr(value) for path, value in lists.items() if path not in ignored}
+
+
+def unseen(path: str, it: Any, code: str | None) -> str:
+    if code:
+        return f"{code} whose state cannot be seen. If it keeps none, put that name in `ignore`"
+    return (
+        f"`{path}` is a {type(it).__name__}, whose state cannot be seen. Use an object with a "
+        f"`state_dict` in its place, such as torchdata's StatefulDataLoader, {REMEDY}"
+    )

@@ -1,0 +1,174 @@
+"""What one call of ``build`` has made, and its streams in a snapshot.
+
+After the first stream, which is the loop's, come: the survey; the tensors that replicas may share;
+the rank's own; the global generators; and one for each object that saves itself. Since the second
+form, four more follow. They say how to load the others, and a replay need not give them alike.
+"""
+
+import hashlib
+import types
+from typing import TYPE_CHECKING, Any, NamedTuple
+
+from graywire.torch._train import callbacks, chance, compiling, libraries, wrappers
+from graywire.torch._train.contents import Contents, lost
+from graywire.torch._train.packing import local, pack, unpack
+from graywire.torch._train.paths import REMEDY, by_path
+from graywire.torch._train.pieces import Stream, name_of
+from graywire.torch._train.seal import Seal
+from graywire.torch._train.state import State, Unsaved, naming
+
+if TYPE_CHECKING:
+    from graywire.torch._train.loop import Run
+
+_FORM, _ADDED = 2, 4
+
+
+class Survey(NamedTuple):
+    """To find this out takes most of a second, so snapshots tell a replacement."""
+
+    #: Whether the libraries' globals hold others' code.
+    is_patched: bool
+    #: The operators that cannot be looked into.
+    unseen: list[str]
+    form: int = 1
+
+
+class Built(NamedTuple):
+    """What the run's first ``build`` made, which each later one must make too."""
+
+    constants: dict[str, str]
+    orders: list[tuple[str, list[str]]]
+    names: dict[str, list[str]]
+
+
+class Saved:
+    """A rank's streams of a snapshot."""
+
+    def __init__(self, streams: list[Stream]) -> None:
+        self.survey = Survey(*unpack(streams[1]))
+        self.state, self.internals = streams[2:], list[Stream]()
+        self.compiled: dict[Any, Any] = {}
+        self.built: Built | None = None
+        if self.survey.form > 1:
+            self.state, (*self.internals, compiled, built) = streams[2:-_ADDED], streams[-_ADDED:]
+            self.compiled, self.built = unpack(compiled), Built(*unpack(built))
+
+
+class Session:
+    def __init__(self, run: "Run", outer: Seal, survey: Survey | None) -> None:
+        survey = survey or Survey(True, callbacks.unseen_operators(), _FORM)
+        patches = callbacks.held_by_libraries() if survey.is_patched else []
+        #: The form of the snapshot that is loaded.
+        self.form, self.survey = survey.form, Survey(bool(patches), survey.unseen, _FORM)
+        self.state = State(run.state)
+        roots = {"step": run.step, "": callbacks.Operators(survey.unseen)}
+        # The seal comes first, since neither `start` nor a load may change what is not declared.
+        self.seal = Seal(roots, run.ignore, self.state, outer, patches)
+        self.state.complete([it[:2] for it in outer.made + self.seal.made])
+        self.contents = Contents(self.seal)
+        self.built = Built(self.seal.constants(), self.seal.orders(), self.state.names())
+        self._built: Stream = []
+        #: The contents as `build` left them, and when they were last saved.
+        self.fresh: dict[str, str] = {}
+        self.had: dict[str, str] = {}
+        #: Whether `build` has registered an operator's kernel.
+        self.has_kernels = False
+
+    def fingerprint(self) -> dict[str, str]:
+        """Digests of the state and the constants as `build` has made them, alike in any process."""
+        named, layout = self.state.named, [*self.state.objects]
+        with naming("the state cannot be saved"), chance.undone():
+            self.fresh = self.contents.living()
+            made = {k: v for k, v in self.fresh.items() if not k.endswith(("memory>", "<which>"))}
+            made = {path: _digest(it) for path, it in (made | self.built.constants).items()}
+            for name, it in (named["shared"] | named["own"]).items():
+                layout.append(f"{name} {it.dtype} {list(it.shape)}")
+                stream = pack(local(it).detach())
+                # Memory that `build` has left for `start` to fill is often all zeros, by chance.
+                if any(part.any() for part in stream[1:]):
+                    made[f"{name} (tensor)"] = name_of(stream)
+            for name, it in named["notebooks"].items():
+                made[f"{name} (notes)"] = _digest(repr(sorted(libraries.notes_of(it).items())))
+        return made | {"the declared names": _digest(repr(sorted(layout)))}
+
+    def adopt(self, built: Built | None) -> str:
+        """Says what `build` has made otherwise than the first time. Only orders may differ."""
+        if built:
+            self.seal.reorder(built.orders)
+            for path, value in self.built.constants.items():
+                if built.constants.get(path, value) != value:
+                    return (
+                        f"`{path}` came out otherwise when `build` ran again, and is not declared. "
+                        f"Derive it from a seed, or put it in `state`, {REMEDY}"
+                    )
+            try:
+                self.state.arrange(built.names)
+            except Unsaved as error:
+                return str(error)
+        self._built = pack(tuple(built or self.built))
+        # A failed step may have left a global changed, which its replay would change back.
+        return self.seal.broken()
+
+    def save(self) -> list[Stream]:
+        """Changes nothing that a step can see."""
+        drawn = pack(chance.generators())
+        with naming("the state cannot be saved"):
+            before = self.contents.living() if self.state.has_own_loads() else None
+        selves = self.state.save_selves()
+        with naming("the state cannot be saved"):
+            self.had = had = self.contents.living()
+            complaint = lost(had, self.contents.copied(selves))
+            tensors, internals = self.state.save(had), self.state.save_internals()
+        if before and (path := next((k for k in before if had.get(k) != before[k]), "")):
+            raise Unsaved(f"a `state_dict` changes `{path}`, so a snapshot would change the run")
+        if complaint:
+            raise Unsaved(complaint)
+        if name_of(drawn) != name_of(pack(chance.generators())):
+            raise Unsaved("a `state_dict` draws random numbers, so a snapshot would change the run")
+        added = *internals, pack(compiling.save()), self._built
+        return [pack(tuple(self.survey)), *tensors, drawn, *selves, *added]
+
+    def load(self, saved: Saved) -> str:
+        """All ranks do this together. Returns a complaint if some value has not come back."""
+        internals = {}
+        try:
+            with naming("the state cannot be loaded into what `build` has made"):
+                if saved.internals:
+                    internals, wholes = (unpack(it, self.state.known) for it in saved.internals)
+                    wrappers.load(self.state.layers, internals["wrappers"], wholes)
+            had = self.state.load(saved.state, internals)
+            with naming("the state cannot be loaded"):
+                has = self.contents.living()
+        except Unsaved as error:
+            return str(error)
+        if self.form == 1:
+            # It listed other parts of some objects.
+            had = {path: it for path, it in had.items() if path in has and "hooks" not in path}
+            has = {path: has[path] for path in had}
+        return lost(had, has) or self.seal.broken()
+
+    def comparable(self, table: list[list[Any]], recorded: list[list[Any]]) -> list[list[Any]]:
+        """The names of all ranks' pieces after a replay, with the recorded ones where they may differ."""
+        rows = zip(table, recorded, strict=True)
+        if self.form == 1:
+            return [[*then[:2], now[2], then[3], *now[4:-_ADDED]] for now, then in rows]
+        return [now[:-_ADDED] + then[-_ADDED:] for now, then in rows]
+
+
+def given(outer: Seal) -> dict[str, str]:
+    """Digests of the values and the script's code that were there before `build`."""
+    functions = (it for it in outer.made if type(it[1]) is types.FunctionType)
+    codes = [
+        (f"{k} (code)", _code(it.__code__)) for k, it, _ in functions if callbacks.is_foreign(it)
+    ]
+    return {k: _digest(it) for k, it in (outer.constants() | by_path(codes, ())).items()}
+
+
+def _code(it: Any) -> str:
+    if isinstance(it, types.CodeType):
+        return repr((it.co_code, it.co_names, [*map(_code, it.co_consts)]))
+    return repr(sorted(map(repr, it)) if isinstance(it, frozenset) else it)
+
+
+def _digest(text: str) -> str:
+    return hashlib.blake2b(text.encode(errors="backslashreplace"), digest_size=12).hexdigest()

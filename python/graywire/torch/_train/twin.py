@@ -1,0 +1,96 @@
+"""Rehearses loads on a second build, which never trains, so that the living one is never touched."""
+
+import contextlib
+import logging
+import os
+import re
+from collections import Counter
+
+import numpy as np
+import torch
+
+from graywire.torch._train import chance
+from graywire.torch._train.agreement import catch_up, gather
+from graywire.torch._train.contents import lost
+from graywire.torch._train.packing import local, unpack
+from graywire.torch._train.pieces import Stream
+from graywire.torch._train.session import Saved, Session
+from graywire.torch._train.state import Unsaved, naming
+
+_log = logging.getLogger("graywire")
+
+#: A twin is kept only if it takes no more than this share of any device's memory.
+_SHARE = 1 / 32
+
+
+class Twin:
+    def __init__(self, session: Session | None) -> None:
+        """All ranks do this together. A recovery has no twin, since its load is a real one."""
+        self.built = session.built if session else None
+        self.survey = session.survey if session else None
+        self.session: Session | None = None
+        #: The values that steps have changed and a load has brought back, without their indices.
+        self.proven: set[str] | None = None
+        if session:
+            # The next build could not register its kernels while these live.
+            can_stay = _fits(session) and not session.has_kernels
+            catch_up()
+            rows = gather((session.state.has_own_loads(), can_stay))
+            is_wanted = any(it[0] for it in rows)
+            self.session = session if is_wanted and all(it[1] for it in rows) else None
+            if is_wanted and not self.session:
+                _log.info("a second build cannot be kept, so no `load_state_dict` is rehearsed")
+
+    def rehearse(self, living: Session, streams: list[Stream], complaint: str) -> str:
+        """Loads the streams if a value has begun to change. All ranks do this together."""
+        had, fresh = living.had, living.fresh
+        changed = {re.sub(r"\d+", "", it) for it in had | fresh if had.get(it) != fresh.get(it)}
+        catch_up()
+        rows = gather((complaint, self.proven is None or not changed <= self.proven))
+        if any(it[0] for it in rows) or not any(it[1] for it in rows):
+            return complaint
+        self.proven = changed | (self.proven or set())
+        complaint = self._load(living, saved := Saved(streams))
+        # A load that skips ahead or appends is right only once, and that spends the twin.
+        is_spent = bool(self._load(living, saved))
+        catch_up()
+        if any(gather(is_spent)):
+            self.session = None
+        return complaint
+
+    def _load(self, living: Session, saved: Saved) -> str:
+        twin = self.session
+        assert twin
+        spared = living.seal.seen.keys() | map(id, living.state.known)
+        try:
+            with chance.undone():
+                internals = unpack(saved.internals[0], twin.state.known)
+                had = twin.state.load(saved.state, internals, spared)
+                with naming("the state cannot be loaded"):
+                    return lost(had, twin.contents.living()) or twin.seal.spoilt()
+        except Unsaved as error:
+            return str(error)
+        finally:
+            for optimizer in twin.state.optimizers:
+                if id(optimizer) not in spared:
+                    optimizer.state.clear()
+
+
+def _fits(session: Session) -> bool:
+    sizes = Counter[torch.device]()
+    views = session.seal.made
+    # The living build will be refused for this, with the reason.
+    with contextlib.suppress(Unsaved), naming("the state cannot be saved"):
+        views = views + session.contents.views(session.state.settings(), [], {})
+    for _, it, _ in views:
+        if isinstance(it, torch.Tensor) and not it.is_meta:
+            sizes[it.device] += local(it).numel() * it.element_size()
+        elif isinstance(it, np.ndarray) and not isinstance(it, np.memmap):
+            sizes[torch.device("cpu")] += it.nbytes
+    return all(size <= _SHARE * _memory(device) for device, size in sizes.items())
+
+
+def _memory(device: torch.device) -> int:
+    if device.type == "cuda":
+        return int(torch.cuda.get_device_properties(device).total_memory)
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
