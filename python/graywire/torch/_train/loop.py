@@ -79,6 +79,7 @@ class _Training:
                 if isinstance(error, Refused) or not is_fault or self.failures > most_retries:
                     raise
                 _log.warning("recovering: %s", str(error).partition("\n")[0])
+            _lease.tell("recovering")
             _job.abandon()
             if 2 * self.failures >= most_retries:
                 # One long wait for a core shortens the next deadlines, and could fail every retry.
