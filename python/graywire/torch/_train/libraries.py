@@ -1,6 +1,7 @@
 """What a gradient scaler and Transformers keep beside their `state_dict`."""
 
 import functools
+import json
 from typing import Any
 
 import torch
@@ -10,6 +11,8 @@ _NOTEBOOKS = {"PretrainedConfig", "PreTrainedConfig", "GenerationConfig"}
 _NOTEBOOKS |= {"PreTrainedTokenizerBase", "DataCollatorMixin"}
 #: A larger table, such as a vocabulary, is no note.
 _MOST_NOTES = 64
+#: Transformers sets these in its native tokenizer.
+_FOR_EACH_CALL = "padding", "truncation"
 
 
 def is_scaler(it: Any) -> bool:
@@ -38,9 +41,17 @@ def load_scaler(scaler: Any, device: str | None, found: list[Any]) -> None:
         scaler._per_optimizer_states.update((id(optimizer or it), it) for optimizer, it in found)
 
 
+def is_compressor(it: Any) -> bool:
+    return type(it).__name__ == "PowerSGDState" and type(it).__module__.startswith("torch.")
+
+
+def save_compressor(compressor: Any) -> dict[str, Any]:
+    return {it: getattr(compressor, it) for it in compressor.__slots__ if it != "process_group"}
+
+
 def is_notebook(it: object) -> bool:
     kind: Any = type(it)
-    return _keeps_notes(kind)
+    return _keeps_notes(kind) or _is_tokenizer(it)
 
 
 @functools.lru_cache(1024)
@@ -53,10 +64,16 @@ def _keeps_notes(kind: Any) -> bool:
 
 def notes_of(notebook: Any) -> dict[str, Any]:
     """These attributes are saved, declared or not."""
+    if _is_tokenizer(notebook):
+        return {it: getattr(notebook, it) for it in _FOR_EACH_CALL}
     return {key: it for key, it in vars(notebook).items() if _is_note(it)}
 
 
 def put_notes(notebook: Any, saved: dict[str, Any]) -> None:
+    if _is_tokenizer(notebook):
+        for name, options in saved.items():
+            getattr(notebook, f"enable_{name}" if options else f"no_{name}")(**options or {})
+        return
     now = notes_of(notebook)
     for key in now.keys() - saved.keys():
         del vars(notebook)[key]
@@ -73,5 +90,11 @@ def _is_note(it: Any, depth: int = 4) -> bool:
 
 
 def lasting(it: Any) -> Any:
-    """A native object, without what is set anew for each use."""
+    """What is sealed of a native object: all but its notes."""
+    if _is_tokenizer(it):
+        return json.dumps(json.loads(it.to_str()) | dict.fromkeys(_FOR_EACH_CALL))
     return it
+
+
+def _is_tokenizer(it: object) -> bool:
+    return (type(it).__module__, type(it).__name__) == ("tokenizers", "Tokenizer")

@@ -66,7 +66,7 @@ class _Training:
         self.outer: Seal | None = None
         #: Digests of what the outer seal has found, by which a snapshot is known for this call's.
         self.given: dict[str, str] = {}
-        self.furthest, self.failures, self.has_stepped = -1, 0, False
+        self.furthest, self.failures, self.is_under_way = -1, 0, False
 
     def run(self, most_retries: int) -> Run:
         while True:
@@ -130,7 +130,7 @@ class _Training:
                 _await_the_others()
                 return run
             _lease.hold()
-            began, self.has_stepped = time.monotonic(), True
+            began, self.is_under_way = time.monotonic(), True
             run.step(at)
             _raise_if_failed()
             at, count, stepped = at + 1, count + 1, stepped + time.monotonic() - began
@@ -169,7 +169,8 @@ class _Training:
         saved = Saved(streams) if streams else None
         origin = [it.copy() for it in streams[0]] if saved else self.origin
         # A rank whose kernels are those of a plain loop at its start keeps them.
-        if saved or self.has_stepped:
+        self.is_under_way |= bool(saved)
+        if self.is_under_way:
             compiling.load(saved.compiled if saved else {})
         # The twin comes first, so that whatever a build registers anywhere is the living one's.
         twin = Twin(None if saved else self.rebuild(origin, None)[1])
@@ -201,7 +202,7 @@ class _Training:
         if not isinstance(run, Run):
             raise TypeError(f"`build` must return a graywire.torch.Run, and not {run!r}")
         if not self.outer:
-            self.outer = Seal({"build": self.build}, run.ignore, held=earlier)
+            self.outer = Seal({"build": self.build}, run.ignore, held=earlier, step=run.step)
             self.given = given(self.outer)
         session = Session(run, self.outer, survey)
         session.has_kernels = any(

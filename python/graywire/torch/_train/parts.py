@@ -159,11 +159,8 @@ class Inspector:
             if id(it) in self.saved:
                 strides = it.layout == torch.strided and not self.is_inside and repr(it.stride())
                 return hooks | {"shape": it.shape, "dtype": it.dtype, "stride()": strides}
-            return (
-                hooks
-                | _digest(None if it.is_meta else local(it))
-                | {"grad": it.is_leaf and it.grad}
-            )
+            shard = local(it).detach() if isinstance(it, DTensor) else it
+            return hooks | _digest(None if it.is_meta else shard) | {"grad": it.is_leaf and it.grad}
         if isinstance(it, np.ndarray) and not it.dtype.hasobject:
             if isinstance(it, np.memmap) and it.mode == "r":
                 return {}

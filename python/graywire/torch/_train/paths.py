@@ -1,6 +1,7 @@
 """Walks over all that some objects can reach, and names what it finds."""
 
 import collections
+import hashlib
 from collections.abc import Container, Iterable
 from typing import Any
 
@@ -64,3 +65,7 @@ def unseen(path: str, it: Any, code: str | None) -> str:
         f"`{path}` is a {type(it).__name__}, whose state cannot be seen. Use an object with a "
         f"`state_dict` in its place, such as torchdata's StatefulDataLoader, {REMEDY}"
     )
+
+
+def digest(text: str) -> str:
+    return hashlib.blake2b(text.encode(errors="backslashreplace"), digest_size=12).hexdigest()

@@ -11,6 +11,7 @@ import threading
 import traceback
 import types
 from collections.abc import Sequence
+from pathlib import PosixPath
 from typing import Any
 
 from torch.nn import Module
@@ -22,6 +23,7 @@ from graywire.torch._train.paths import (
     REMEDY,
     Views,
     by_path,
+    digest,
     is_table,
     path_of,
     unseen,
@@ -44,10 +46,12 @@ class Seal:
         state: State | None = None,
         outer: "Seal | None" = None,
         held: Sequence[tuple[str, Any]] = (),
+        step: Any = None,
     ) -> None:
         """The seal of a step has a ``state``, and includes the ``outer`` one, which is ``build``'s.
 
         ``held`` is the code that libraries hold, by module. Some may be left from an earlier build.
+        The outer seal looks at ``step`` only to learn what the names in ``ignore`` mean.
         """
         self.state, self.outer = state or State({}), outer
         self.names = {it for it in ignore if isinstance(it, str)}
@@ -64,9 +68,11 @@ class Seal:
         roots = (
             dict(sorted(self.state.objects.items())) | roots | ({} if outer else {"": Settings()})
         )
-        self._reach(roots, passed, self.names - (outer.shadowed() if outer else set()))
-        if shadowed := self.shadowed() & self.inspector.ignored:
-            self._reach(roots, passed, self.inspector.ignored - shadowed)
+        self.shadowed: set[str] = outer.shadowed if outer else set()
+        if not outer and any(it in sys.modules for it in self.names):
+            self._reach(roots | {"step": step}, passed, self.names)
+            self.shadowed = self._shadowed()
+        self._reach(roots, passed, self.names - self.shadowed)
         reached = list(self.seen.values())
         codes = (it.__code__ for it in reached if type(it) is types.FunctionType and is_foreign(it))
         if any("__subclasses__" in words_in(it) for it in codes):
@@ -95,7 +101,7 @@ class Seal:
             if f"${name}" in parts and is_foreign(function)
         ]
 
-    def shadowed(self) -> set[str]:
+    def _shadowed(self) -> set[str]:
         """The names in `ignore` that mean a variable, although a package has them too."""
         return {
             name
@@ -109,11 +115,8 @@ class Seal:
         assert self.outer
         found: dict[str, dict[int, Any]] = collections.defaultdict(dict)
         for name, function, it in self.outer._ignored_variables() + self._ignored_variables():
-            cells = dict(
-                zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-            )
             if id(it) not in self.ignored or is_value(it):
-                found[name][id(cells.get(name) if is_value(it) else it)] = function, it
+                found[name][id(_cells(function).get(name) if is_value(it) else it)] = function, it
         return {
             name: [
                 (
@@ -200,23 +203,64 @@ class Seal:
         return ""
 
     def constants(self) -> dict[str, str]:
-        """The undeclared values, as they were when the seal was made."""
+        """The undeclared values as the seal found them, but for those that the outer one has."""
         own = [it for it in self.made if not self.inspector.is_a_librarys(it[1])]
+        if self.outer:
+            given = {id(cell) for _, it, _ in self.outer.made for cell in _cells(it).values()}
+            own = [(path, it, _own_parts(it, parts, given)) for path, it, parts in own]
         return by_path(values(own), self.names)
 
+    def shuffles(self) -> dict[tuple[str, str], str]:
+        """How each list and table of words is arranged, by its path and what it holds.
+
+        A process may have a clock or a name of its own, but the same words in another order are
+        the work of a set or of a directory's listing.
+        """
+        found = {}
+        for path, it, _ in self.made:
+            if is_table(it) and all(map(is_value, it.values())):
+                held, arranged = [*it, *map(repr, it.values())], sorted(it.items())
+            elif (
+                type(it) in (list, tuple) and len(it) > 1 and set(map(type, it)) <= {str, PosixPath}
+            ):
+                held, arranged = [*map(str, it)], list(it)
+            else:
+                continue
+            found[path, digest(repr(sorted(held)))] = digest(repr(arranged))
+        return found
+
+    def _tables(self) -> Views:
+        return [it for it in (self.outer.made if self.outer else []) + self.made if is_table(it[1])]
+
     def orders(self) -> list[tuple[str, list[str]]]:
-        return [(path, list(it)) for path, it, _ in self.made if is_table(it)]
+        return [(path, list(it)) for path, it, _ in self._tables()]
 
     def reorder(self, orders: list[tuple[str, list[str]]]) -> None:
-        """A table that `build` fills from a set gets the order that it had when the run began."""
+        """A table that was filled from a set gets the order that it had when the run began."""
         wanted = collections.defaultdict(list)
         for path, keys in orders:
             wanted[path, frozenset(keys)].append(keys)
-        for path, it, parts in self.made:
-            if is_table(it) and (alike := wanted[path, frozenset(it)]):
-                keys = alike.pop(0)
-                for key in keys if keys != list(it) else ():
-                    it[key], parts[key] = it.pop(key), parts.pop(key)
+        for path, it, parts in self._tables():
+            alike = wanted[path, frozenset(it)]
+            if alike and (keys := alike.pop(0)) != list(it):
+                for key in keys:
+                    it[key] = it.pop(key)
+                for key in filter(parts.__contains__, self.inspector.parts(it)):
+                    parts[key] = parts.pop(key)
+
+
+def _cells(it: Any) -> dict[str, Any]:
+    if type(it) is not types.FunctionType:
+        return {}
+    return dict(zip(it.__code__.co_freevars, it.__closure__ or (), strict=True))
+
+
+def _own_parts(it: Any, parts: dict[Any, Any], given: set[int]) -> dict[Any, Any]:
+    """Leaves out a function's globals, and those of its variables that are among the ``given``."""
+    if type(it) is not types.FunctionType:
+        return parts
+    own = {f"${name}" for name, cell in _cells(it).items() if id(cell) not in given}
+    return {key: part for key, part in parts.items() if key in own or not str(key).startswith("$")}
 
 
 def _is_same(a: Any, b: Any) -> bool:

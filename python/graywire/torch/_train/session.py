@@ -5,14 +5,13 @@ the rank's own; the global generators; and one for each object that saves itself
 form, four more follow. They say how to load the others, and a replay need not give them alike.
 """
 
-import hashlib
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from graywire.torch._train import callbacks, chance, compiling, libraries, wrappers
 from graywire.torch._train.contents import Contents, lost
 from graywire.torch._train.packing import local, pack, unpack
-from graywire.torch._train.paths import REMEDY, by_path
+from graywire.torch._train.paths import REMEDY, by_path, digest
 from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.state import State, Unsaved, naming
@@ -39,6 +38,8 @@ class Built(NamedTuple):
     constants: dict[str, str]
     orders: list[tuple[str, list[str]]]
     names: dict[str, list[str]]
+    #: Of what was there before `build`.
+    shuffles: dict[tuple[str, str], str]
 
 
 class Saved:
@@ -66,7 +67,9 @@ class Session:
         self.seal = Seal(roots, run.ignore, self.state, outer, patches)
         self.state.complete([it[:2] for it in outer.made + self.seal.made])
         self.contents = Contents(self.seal)
-        self.built = Built(self.seal.constants(), self.seal.orders(), self.state.names())
+        self.built = Built(
+            self.seal.constants(), self.seal.orders(), self.state.names(), outer.shuffles()
+        )
         self._built: Stream = []
         #: The contents as `build` left them, and when they were last saved.
         self.fresh: dict[str, str] = {}
@@ -80,7 +83,7 @@ class Session:
         with naming("the state cannot be saved"), chance.undone():
             self.fresh = self.contents.living()
             made = {k: v for k, v in self.fresh.items() if not k.endswith(("memory>", "<which>"))}
-            made = {path: _digest(it) for path, it in (made | self.built.constants).items()}
+            made = {path: digest(it) for path, it in (made | self.built.constants).items()}
             for name, it in (named["shared"] | named["own"]).items():
                 layout.append(f"{name} {it.dtype} {list(it.shape)}")
                 stream = pack(local(it).detach())
@@ -88,8 +91,8 @@ class Session:
                 if any(part.any() for part in stream[1:]):
                     made[f"{name} (tensor)"] = name_of(stream)
             for name, it in named["notebooks"].items():
-                made[f"{name} (notes)"] = _digest(repr(sorted(libraries.notes_of(it).items())))
-        return made | {"the declared names": _digest(repr(sorted(layout)))}
+                made[f"{name} (notes)"] = digest(repr(sorted(libraries.notes_of(it).items())))
+        return made | {"the declared names": digest(repr(sorted(layout)))}
 
     def adopt(self, built: Built | None) -> str:
         """Says what `build` has made otherwise than the first time. Only orders may differ."""
@@ -100,6 +103,11 @@ class Session:
                     return (
                         f"`{path}` came out otherwise when `build` ran again, and is not declared. "
                         f"Derive it from a seed, or put it in `state`, {REMEDY}"
+                    )
+            for key, value in self.built.shuffles.items():
+                if built.shuffles.get(key, value) != value:
+                    return (
+                        f"`{key[0]}` has another order than when the run began. Sort it, {REMEDY}"
                     )
             try:
                 self.state.arrange(built.names)
@@ -161,14 +169,10 @@ def given(outer: Seal) -> dict[str, str]:
     codes = [
         (f"{k} (code)", _code(it.__code__)) for k, it, _ in functions if callbacks.is_foreign(it)
     ]
-    return {k: _digest(it) for k, it in (outer.constants() | by_path(codes, ())).items()}
+    return {k: digest(it) for k, it in (outer.constants() | by_path(codes, ())).items()}
 
 
 def _code(it: Any) -> str:
     if isinstance(it, types.CodeType):
         return repr((it.co_code, it.co_names, [*map(_code, it.co_consts)]))
     return repr(sorted(map(repr, it)) if isinstance(it, frozenset) else it)
-
-
-def _digest(text: str) -> str:
-    return hashlib.blake2b(text.encode(errors="backslashreplace"), digest_size=12).hexdigest()

@@ -263,6 +263,8 @@ def _state_of(it: Any) -> Any:
         return it.get_extra_state()
     if loaders.is_loader(it):
         return loaders.save(it)
+    if libraries.is_compressor(it):
+        return libraries.save_compressor(it)
     if hasattr(it, "state_dict") and hasattr(it, "load_state_dict"):
         return it.state_dict()
     match it:
@@ -282,6 +284,9 @@ def _state_of(it: Any) -> Any:
 def _put(it: Any, saved: Any) -> None:
     if isinstance(it, Module):
         it.set_extra_state(saved)
+    elif libraries.is_compressor(it):
+        for name, value in saved.items():
+            setattr(it, name, value)
     elif hasattr(it, "load_state_dict"):
         it.load_state_dict(saved)
     elif isinstance(it, dict):

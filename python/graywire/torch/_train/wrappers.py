@@ -141,13 +141,18 @@ def _views(ddp: Any) -> list[str]:
 
 def _order(ddp: Any) -> list[str]:
     """DDP lays its buckets out anew after its first pass, which a communication hook can see."""
-    if not (ddp._comm_hooks and ddp._has_rebuilt_buckets):
-        return []
-    if any(getattr(it, "sparse", None) is True for it in ddp.modules()):
+    if not (ddp._comm_hooks and ddp._has_rebuilt_buckets) or _sparse(ddp):
         return []
     names = {id(it): name for name, it in ddp.module.named_parameters()}
     buckets = ddp.reducer._get_zeros_like_grad_buckets()
     return [names[id(it)] for bucket in buckets for it in bucket.parameters()]
+
+
+def _sparse(ddp: Any) -> set[int]:
+    tables = (
+        it for it in ddp.modules() if isinstance(it, torch.nn.Embedding | torch.nn.EmbeddingBag)
+    )
+    return {id(it.weight) for it in tables if it.sparse}
 
 
 class _Giving(torch.autograd.Function):
@@ -170,7 +175,11 @@ def _fill_buckets(ddp: Any, views: list[str], order: list[str]) -> None:
     places = {name: at for at, name in enumerate(order)}
     for it in ddp.module.parameters():
         it.grad = None
-    pairs = list(zip(*ddp._build_parameters_for_reducer(), strict=True))
+    sparse = _sparse(ddp)
+    named = (
+        it for name, it in ddp.module.named_parameters() if name not in ddp.parameters_to_ignore
+    )
+    pairs = [(it, id(it) in sparse) for it in named if it.requires_grad]
     if ddp.static_graph:
         # It would take such a pass for the graph of every step.
         for it, is_sparse in pairs:
