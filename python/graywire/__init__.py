@@ -20,6 +20,7 @@ import sys
 from graywire import _native
 from graywire._buffer import Buffer
 from graywire._calls import Op
+from graywire._command import describe_command
 from graywire._communicator import Communicator, Handle, init
 from graywire._errors import (
     Fenced,
@@ -50,6 +51,7 @@ _STORE = (
     "sys.exit(_native.main([], ['graywire', 'store', '--job', *sys.argv[1:]]))"
 )
 _native.set_store_command([_COMMAND[0], "-S", "-c", _STORE, os.path.dirname(_native.__file__)])
+describe_command()
 
 __all__ = [
     "Buffer",

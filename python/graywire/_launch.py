@@ -1,7 +1,9 @@
 """Finds the identity of a start, in the launcher's variables or else at torchrun's store."""
 
 import contextlib
+import re
 from collections.abc import Mapping
+from datetime import timedelta
 
 from graywire import _native
 
@@ -26,6 +28,16 @@ def identity(variables: Mapping[str, str], rank: int, size: int) -> str | None:
     return None
 
 
+def shared_launch(variables: Mapping[str, str], rank: int, size: int) -> str:
+    """The name that all the ranks at one store must have, which may be empty.
+
+    It is the same whether or not a process's ``RANK`` happens to be that of the task that it is in.
+    The ranks compare their programs, and a replacement may have been given the name of a meeting.
+    """
+    name = identity({**variables, "RANK": ""}, rank, size) or ""
+    return re.sub(r"\+(meeting|program)=[^+]*", "", name)
+
+
 def needs_torchruns_store(variables: Mapping[str, str]) -> bool:
     """Whether only that store can tell this start from the one before it."""
     if not is_torchruns(variables):
@@ -45,3 +57,8 @@ def readable(variables: Mapping[str, str]) -> dict[str, str]:
         for name, value in variables.items()
         if not any("\ud800" <= character <= "\udfff" for character in name + value)
     }
+
+
+def join_timeout(variables: Mapping[str, str]) -> timedelta:
+    name = "GRAYWIRE_JOIN_TIMEOUT"
+    return _native.seat(readable({name: variables.get(name, ""), **seated(0, 1)}))[2]

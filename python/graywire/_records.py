@@ -24,8 +24,9 @@ _ABSENT = "-"
 #: The types of the fields of each kind of record.
 FORMS: dict[str, tuple[type, ...]] = {
     "offer": (str, str),
-    "answer": (str, str, str, str, str),
+    "answer": (str, str, str, str, str, str),
     "job": (str, str, str, int, str),
+    "first": (str, str),
     "waiting": (str, str, str),
     "knock": (str, str, int, str, str),
     "welcome": (str, str, str, int, str),

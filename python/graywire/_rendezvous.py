@@ -7,14 +7,18 @@ process believes only what it knows to be fresh, by challenge and response:
 | Record | Written by | Fields |
 |---|---|---|
 | ``offer`` | Rank 0 | Its nonce and its ``Site`` |
-| ``answer/RANK`` | Each rank, at each new offer | The offer, and its own nonce, host, address and site |
+| ``answer/RANK`` | Each rank, at each offer | The offer, and its nonce, host, address, site and ``Card`` |
 | ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job or a refusal |
+| ``first/RANK`` | Rank 0, just before | The job's name, and that rank's card |
 | ``waiting`` | Any member that is waiting for the others | A changing value, the job's name and its site |
 | ``knock/SLOT`` | A new process that sees ``waiting`` change | Two of those, its rank, nonce and site |
 | ``welcome/RANK`` | A waiting member that sees a knock | As for ``job/RANK`` |
 
 A process that is welcomed replaces a lost member. That takes proof that it is of the same start: the
-same launch, or a torchrun that never starts all ranks anew beside old ones.
+same launch, or the same agent's attempt, and a card that fits the first process's.
+
+Ranks meet at the store that they were given, under the names that they were given. What a process
+only infers is on its card. Rank 0 compares those, and refuses the job to all if they do not fit.
 
 No rank's requests grow with the job. Rank 0 reads and writes its records in batches, the others
 poll more slowly as they are more, and of many waiting members only a few announce it at a time.
@@ -30,11 +34,10 @@ Each job has its own key, never sent in the clear:
 
 import contextlib
 import functools
-import ipaddress
 import os
-import re
 import secrets
 import socket
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -44,11 +47,13 @@ from typing import Any, NamedTuple, NoReturn
 import torch.distributed as dist
 
 from graywire import _native
-from graywire._agent import Round, find_round, has_agent
+from graywire._agent import Agent, Round, find_round
+from graywire._card import Card, problem_among
 from graywire._errors import TimedOut
-from graywire._launch import identity, is_torchruns, readable, seated
+from graywire._launch import is_torchruns, readable, seated, shared_launch
 from graywire._records import Records
-from graywire._site import Site
+from graywire._site import Site, address_towards
+from graywire._stores import Ask, has_callers_prefix, layers, place_of
 
 #: How often, in seconds, a waiting member says so. It is also the longest pause between two polls.
 _PERIOD = 0.25
@@ -101,32 +106,32 @@ class Rendezvous:
         has_store: bool = False,
     ) -> None:
         """A job that ``has_store`` has a key too, and needs only a name."""
-        self._has_store = has_store
+        self._has_store, self._timeout = has_store, timeout
         self._reservation: _native.Reservation | None = None
         self._slots = [f"knock/{slot}" for slot in range(min(size, _KNOCK_SLOTS))]
         self._knocks: list[Any] = []
         key = env.get("GRAYWIRE_KEY")
         self._env, self._has_key, self._rank, self._size = env, bool(key), rank, size
         self._server, began = _server_of(store), time.monotonic()
-        self._round, self._launch = Round(""), ""
-        if scope.is_launchers and is_torchruns(env):
-            self._round = self._find_round(store, timeout)
-        elif scope.is_launchers:
-            # A replacement may have been given a job's name too. The store tells programs apart.
-            self._launch = re.sub(r"\+(attempt|program)=[^+]*", "", identity(env, rank, size) or "")
-        if self._round.store:
-            self._server, store = (
-                self._round.store,
-                dist.PrefixStore(f"graywire {scope.name}", self._round.store),
-            )
-        self._takes_replacements = bool(self._launch) or self._round.is_steady
-        # A writer can neither relay records from another store, nor choose the name of its job.
-        port = self._server.port if self._server else None
+        self._round, self._card, self._launch = Round(""), Card(), ""
+        #: Where this process counts the job among those that it has had, if it does.
+        self.venue: str | None = None
         # Graywire's own launchers name only their own ranks, and torchft's groups span several.
         is_users = not (env.get("GRAYWIRE_FABRIC") or env.get("GRAYWIRE_SUPERVISOR"))
-        launch = self._launch or (is_users and env.get("GRAYWIRE_LAUNCH")) or ""
+        launch, attempt = (env.get(f"GRAYWIRE_{it}", "") * is_users for it in ("LAUNCH", "ATTEMPT"))
+        is_restarted = scope.is_launchers and is_torchruns(env)
+        if scope.is_launchers and not is_restarted and (whole := shared_launch(env, rank, size)):
+            self._launch, launch, attempt = whole, whole, ""
+        names = [env.get("GRAYWIRE_JOB") or "", launch, attempt]
+        if scope.is_launchers:
+            timed = Records(store, None, "")
+            with timed.within(timeout.total_seconds()):
+                self.venue = ascii([place_of(store, timed.ask), scope.name, rank, size, names])
+                store = self._look_around(store, scope, self.venue, timed.ask)
+        self._takes_replacements = self._round.is_steady if is_restarted else bool(launch)
+        # A writer can neither relay records from another store, nor choose the name of its job.
+        port, names = self._server.port if self._server else None, [*names, self._round.name]
         self._site = Site(self._server.host if self._server and key and not launch else None)
-        names = [env.get("GRAYWIRE_JOB") or "", launch, self._round.name]
         self._records = Records(
             store, _native.read_key(key) if key else None, f"{scope.name} {size} {port} {names}"
         )
@@ -137,12 +142,8 @@ class Rendezvous:
     def variables(self) -> dict[str, str]:
         """These name the start, and if it has no store, give its key and say where one is."""
         job = self._job
-        identity = {
-            "GRAYWIRE_LAUNCH": self._launch or "pytorch",
-            "GRAYWIRE_ATTEMPT": self._records.derive("launch", job.name)[:16],
-            # No restart of torchrun's will have this name.
-            "TORCHELASTIC_MAX_RESTARTS": "0",
-        }
+        meeting = self._records.derive("launch", job.name)[:16]
+        identity = {"GRAYWIRE_LAUNCH": f"{self._launch or 'pytorch'}+meeting={meeting}"}
         return identity if self._has_store else identity | self._place(job)
 
     def _place(self, job: Job) -> dict[str, str]:
@@ -197,22 +198,45 @@ class Rendezvous:
         self._welcome(nonces, job)
         return word
 
-    def _find_round(self, store: dist.Store, timeout: timedelta) -> Round:
-        def connect(host: str, port: int) -> Any:
-            if self._server and (self._server.host, self._server.port) == (host, port):
-                return self._server
-            return timed.ask(functools.partial(dist.TCPStore, host, port, timeout=timeout))
+    def _look_around(self, store: dist.Store, scope: Scope, venue: str, ask: Ask) -> dist.Store:
+        """Finds this process's card and its torchrun's round. Returns the store at which to meet."""
+        env, given = self._env, self._server
+        origin, script, is_wrapped, task = _native.origin(readable(env)) or ("", "", False, 0)
+        self._card = Card(
+            origin, *_native.turn(venue), "", script, env.get("ROLE_NAME", ""), is_wrapped
+        )
+        if not is_torchruns(env):
+            return store
+        agent, is_named = Agent(task or os.getpid(), env), bool(env.get("GRAYWIRE_LAUNCH"))
+        if self._size > int(agent.variables.get("WORLD_SIZE") or self._size):
+            # The caller has brought several launchers' ranks together.
+            return store
+        lent = env.get("MASTER_ADDR"), int(agent.variables.get("MASTER_PORT") or 0)
+        is_lent = given is not None and (given.host, given.port) == lent
 
-        timed = Records(store, None, "")
-        with timed.within(timeout.total_seconds()):
-            return find_round(self._env, connect, timed.ask)
+        def connect(host: str, port: int) -> Any:
+            if given and port == given.port and (is_lent or host == given.host):
+                return given
+            return ask(functools.partial(dist.TCPStore, host, port, timeout=self._timeout))
+
+        self._round = found = find_round(agent, is_named, connect, ask)
+        found.check()
+        if found.is_open and not is_named:
+            self._card = self._card._replace(agent=agent.name)
+        if found.store and is_lent and not has_callers_prefix(store, ask):
+            self._server, store = (
+                found.store,
+                dist.PrefixStore(f"graywire {scope.name}", found.store),
+            )
+        # A worker of another round must not write over this one's records.
+        return dist.PrefixStore(ascii(found.name), store) if found.name else store
 
     def _meet(self, timeout: float, began: float) -> Job:
         records, rank, site = self._records, self._rank, self._site
         nonce = secrets.token_hex(16)
         host = str(_native.neighbourhood())
         names = [self._server.host if self._server else None, self._env.get("MASTER_ADDR")]
-        address = _address_towards(names)
+        address = address_towards(names)
         polled = ["offer", "waiting", f"job/{rank}", f"welcome/{rank}"]
         (seen,) = records.read(["waiting"])
         if rank == 0:
@@ -221,22 +245,24 @@ class Rendezvous:
             records.write_all(dict.fromkeys(blank))
             records.write("offer", nonce, site.name)
         answered, missing, has_knocked = None, [0], False
+        obstacle: str | None = None
         while (waited := time.monotonic() - began) <= timeout:
-            if self._round.needs_agent and not has_agent():
-                raise ValueError(
-                    "torchrun's agent has ended, so this rank's start may have been given up; if "
-                    "the agent is only hidden from its workers, run it with --max-restarts=0"
-                )
+            self._round.check()
             offer, waiting, *welcomes = records.read(polled)
             for welcome in welcomes:
                 if welcome and welcome[0] == nonce:
                     return self._accept(*welcome[1:])
             if waiting and waiting != seen and waiting[1] not in _joined:
-                knock = [*waiting[:2], rank, nonce, site.echo(waiting[2])]
-                records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
-                seen, has_knocked = waiting, True
+                seen, told, obstacle = waiting, obstacle, self._obstacle(waiting[1])
+                if not obstacle:
+                    knock, has_knocked = [*waiting[:2], rank, nonce, site.echo(waiting[2])], True
+                    records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
+                elif obstacle != told:
+                    # Its members may yet end, or come to begin another job with this process.
+                    print(f"graywire: rank {rank} waits for a new job; {obstacle}", file=sys.stderr)
             if offer and offer != answered:
-                records.write(f"answer/{rank}", offer[0], nonce, host, address, site.echo(offer[1]))
+                own = [nonce, host, address, site.echo(offer[1]), self._card.text()]
+                records.write(f"answer/{rank}", offer[0], *own)
                 answered = offer
             if not self._has_key and any(map(records.foreign.get, ["offer", "waiting"])):
                 raise ValueError(
@@ -254,18 +280,31 @@ class Rendezvous:
         who = f"ranks {missing[:8]}" if rank == 0 else "rank 0, or a rank that it waits for,"
         hint = ""
         if records.foreign:
-            hint += "; are GRAYWIRE_KEY and GRAYWIRE_LAUNCH the same on every rank?"
+            hint += (
+                "; are GRAYWIRE_KEY, GRAYWIRE_LAUNCH and GRAYWIRE_ATTEMPT the same on all ranks?"
+            )
         if site.other:
             hint += (
                 f"; a rank has reached a store at {site.other}, and this one at {site.name}: if "
                 "that is the same store, give all ranks one GRAYWIRE_LAUNCH"
             )
-        if has_knocked and not self._takes_replacements:
-            hint += (
-                "; a job there is waiting for a replacement, but nothing shows that this process is "
-                "of its start: give all ranks one GRAYWIRE_LAUNCH, new for each start"
-            )
+        if obstacle:
+            hint += f"; {obstacle}"
         raise TimedOut(f"{who} did not reach PyTorch's store within {timeout:g} s{hint}")
+
+    def _obstacle(self, name: str) -> str | None:
+        """Why this process may not take its rank in the job of this ``name``, if it may not."""
+        (first,) = self._records.read([f"first/{self._rank}"])
+        if not self._takes_replacements:
+            why: str | None = (
+                "nothing shows that this process is of its start: give all ranks one "
+                "GRAYWIRE_LAUNCH, new for each start"
+            )
+        elif first and first[0] == name:
+            why = self._card.problem_after(self._rank, Card.read(first[1]))
+        else:
+            why = "a later one has begun"
+        return why and f"a job there is waiting for a replacement, but {why}"
 
     def _gather(self, offer: str, ranks: Sequence[int]) -> tuple[list[int], list[Any]]:
         """Those of the ``ranks`` that have not answered the ``offer``, and the records of all."""
@@ -283,15 +322,18 @@ class Rendezvous:
         afar = [it[3] for it in answers if it[2] != own_host]
         if afar and not self._has_key:
             self._refuse(nonces, job, _NO_KEY)
+        if why := problem_among([Card.read(it[5]) for it in answers]):
+            self._refuse(nonces, job, why)
         if afar and not self._has_store:
             # Here the master's name may lead to the loopback. The library then takes a NIC that is named.
-            host = answers[0][3] or _address_towards([max(afar), socket.gethostname()])
+            host = answers[0][3] or address_towards([max(afar), socket.gethostname()])
             place = self._place(job._replace(host=host or "localhost"))
             self._reservation = _native.Reservation(
                 readable({**self._env, **seated(0, self._size), **place})
             )
             host, port = self._reservation.address
             job = job._replace(host=host, port=port)
+        self._records.write_all({f"first/{rank}": (name, it[5]) for rank, it in enumerate(answers)})
         self._welcome(nonces, job)
         return job
 
@@ -318,24 +360,5 @@ class Rendezvous:
 
 
 def _server_of(store: dist.Store) -> dist.TCPStore | None:
-    while isinstance(store, dist.PrefixStore):
-        store = store.underlying_store
-    return store if isinstance(store, dist.TCPStore) else None
-
-
-def _address_towards(names: list[str | None]) -> str:
-    """This machine's address that faces the first of these hosts, but not its loopback. It may be empty."""
-    for name in filter(None, names):
-        targets: list[Any] = []
-        with contextlib.suppress(OSError, UnicodeError):
-            targets = sorted(
-                socket.getaddrinfo(name, 1, type=socket.SOCK_DGRAM), key=lambda it: it[0]
-            )
-        for family, kind, _, _, target in targets:
-            # Connecting a UDP socket consults the routing table, and sends nothing.
-            with contextlib.suppress(OSError), socket.socket(family, kind) as probe:
-                probe.connect(target)
-                own = ipaddress.ip_address(probe.getsockname()[0])
-                if not (own.is_loopback or (own.version == 6 and own.is_link_local)):
-                    return str(own)
-    return ""
+    root = layers(store)[-1]
+    return root if isinstance(root, dist.TCPStore) else None

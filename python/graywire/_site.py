@@ -4,9 +4,11 @@ Ranks may know one machine by several addresses, but a rank on that machine know
 that either of two ranks takes the other's site for its own.
 """
 
+import contextlib
 import functools
 import ipaddress
 import socket
+from typing import Any
 
 from graywire import _native
 
@@ -58,3 +60,21 @@ def _is_own(address: str) -> bool:
     except (OSError, ValueError):
         return False
     return True
+
+
+def address_towards(names: list[str | None]) -> str:
+    """This machine's address that faces the first of these hosts, but not its loopback. It may be empty."""
+    for name in filter(None, names):
+        targets: list[Any] = []
+        with contextlib.suppress(OSError, UnicodeError):
+            targets = sorted(
+                socket.getaddrinfo(name, 1, type=socket.SOCK_DGRAM), key=lambda it: it[0]
+            )
+        for family, kind, _, _, target in targets:
+            # Connecting a UDP socket consults the routing table, and sends nothing.
+            with contextlib.suppress(OSError), socket.socket(family, kind) as probe:
+                probe.connect(target)
+                own = ipaddress.ip_address(probe.getsockname()[0])
+                if not (own.is_loopback or (own.version == 6 and own.is_link_local)):
+                    return str(own)
+    return ""

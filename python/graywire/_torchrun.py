@@ -11,6 +11,7 @@ from graywire._communicator import Communicator, start_world
 from graywire._errors import TimedOut
 from graywire._launch import readable
 from graywire._rendezvous import Rendezvous, Scope
+from graywire._stores import INITS_PREFIX
 
 
 def meet_and_start(env: Mapping[str, str], without_servers: Sequence[int]) -> Communicator:
@@ -23,13 +24,19 @@ def meet_and_start(env: Mapping[str, str], without_servers: Sequence[int]) -> Co
     has_store = bool(env.get("GRAYWIRE_STORE"))
     try:
         server = dist.TCPStore(env["MASTER_ADDR"], int(env["MASTER_PORT"]), timeout=timeout)
-        store, scope = dist.PrefixStore("graywire.init", server), Scope("", is_launchers=True)
+        store, scope = dist.PrefixStore(INITS_PREFIX, server), Scope("", is_launchers=True)
         rendezvous = Rendezvous(store, rank, size, timeout - spent(), scope, env, has_store)
     except dist.DistError as error:
         raise TimedOut(f"the ranks could not meet at torchrun's store: {error}") from None
     with rendezvous.waiting():
         settings, lineage = {**env, **rendezvous.variables()}, env.get("GRAYWIRE_LAUNCH", "")
-        world = start_world(settings, without_servers, (timeout, spent()), f"torchrun {lineage}")
+        world = start_world(
+            settings,
+            without_servers,
+            (timeout, spent()),
+            f"torchrun {lineage}",
+            venue=rendezvous.venue,
+        )
     # A member that has failed leads the workers of an agent that has restarted them back to the job.
     world._resources.enter_context(rendezvous.waiting(lambda: world.failure))
     return world

@@ -50,7 +50,7 @@ class ProcessGroupGraywire(ProcessGroupWrapper):  # type: ignore[misc]
             group.shutdown()
 
     def _create_pg(self, store: dist.Store, rank: int, world_size: int) -> dist.ProcessGroup:
-        group = start_job(store, rank, world_size, self._timeout, self._scope)
+        group = start_job(store, rank, world_size, self._timeout, self._scope, is_apart=True)
         # Handlers run newest first, and the group's threads must end before its engine does.
         atexit.unregister(self.shutdown)
         atexit.register(self.shutdown)

@@ -73,7 +73,7 @@ def test_one_machine_needs_no_key_but_each_job_has_a_name():
     store = dist.HashStore()
     jobs = [[it.variables() for it in meet(store)] for _ in range(2)]
     assert all(one == other and not one["GRAYWIRE_KEY"] for one, other in jobs)
-    assert jobs[0][0]["GRAYWIRE_ATTEMPT"] != jobs[1][0]["GRAYWIRE_ATTEMPT"]
+    assert jobs[0][0]["GRAYWIRE_LAUNCH"] != jobs[1][0]["GRAYWIRE_LAUNCH"]
 
 
 @pytest.mark.parametrize("stranger", ["has no key", "has another key", "relays another group"])

@@ -12,7 +12,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::driver::record::{Kind, Made, Record, Seat};
 use crate::driver::{CompletionSlot, Driver, Identity};
-use crate::{Error, Handle, Settings, now};
+use crate::{Error, Handle, Settings, Venue, now};
 
 /// How many events a subscriber may fall behind before it misses some.
 const SUBSCRIPTION_EVENTS: usize = 1 << 14;
@@ -90,7 +90,8 @@ impl Communicator {
         settings.check()?;
         let (seat, Settings { size, rank, deadline, sum, .. }) = (Seat::new(&settings), &settings);
         let (members, member, deadline, sum) = ((0..*size).collect(), *rank, *deadline, *sum);
-        let driver = Driver::start(settings, timeout)?;
+        let venue = Venue::of(&settings);
+        let driver = Driver::start(settings, venue.map(Venue::turn).unwrap_or_default(), timeout)?;
         let record = Record::new(seat, &driver);
         let world = Self {
             group: GroupId::WORLD,
@@ -103,6 +104,7 @@ impl Communicator {
             step: None,
             process: Arc::new(DriverGuard(driver, record)),
         };
+        venue.into_iter().for_each(|it| world.count_at(it));
         if let Some(feed) = crate::feed::observer(world.rank(), world.settings().key) {
             world.observe(feed);
         }
@@ -454,6 +456,12 @@ impl Communicator {
     #[doc(hidden)]
     pub fn set_lineage(&self, lineage: &str) {
         self.record().set_lineage(lineage);
+    }
+
+    /// For bindings whose ranks have met elsewhere: makes this job the latest at that `venue`.
+    #[doc(hidden)]
+    pub fn count_at(&self, venue: Venue) {
+        venue.begin(self.record().clone());
     }
 
     /// For bindings: says that a framework answers for this job's steps, so that it shares no

@@ -44,6 +44,12 @@ pub use graywire_settings::{
 };
 #[doc(hidden)]
 pub use {
+    driver::turns::Venue,
+    graywire_join::Turn,
+    graywire_settings::{Command, Origin, set_command},
+};
+#[doc(hidden)]
+pub use {
     graywire_engine::compute::DeviceMemory, graywire_gpu::GpuBuffers, graywire_shm::gpu::GpuMemory,
 };
 #[doc(hidden)]

@@ -5,26 +5,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use graywire_os::Process;
 use graywire_os::error::During;
 use graywire_os::host::digest;
-use graywire_os::tuning::LINGER;
+use graywire_os::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
 use graywire_os::{Error, ports};
 use graywire_settings::Settings;
-use graywire_store::{Access, Client, Credentials, Server};
+use graywire_store::{Access, Client, Credentials, Error as StoreError, Server};
 use graywire_wire::{Key, Rank};
-use parking_lot::Mutex;
 
-use crate::Countdown;
 use crate::lease::{Lease, Terms};
 use crate::site::Site;
 use crate::store_daemon::DaemonArgs;
+use crate::{Countdown, Turn};
 
 const NO_KEY: &str = "a job that spans machines needs a secret in GRAYWIRE_KEY; give every rank the \
     same, as by `export GRAYWIRE_KEY=$(openssl rand -hex 16)`";
+/// The master's ranks say under this which port their store would like, and which it has.
+const PORTS: &str = "ports/";
 const SETTING_UP: &str = "setting up the embedded store";
 
 /// A job's key and store, however they came about.
@@ -33,16 +34,14 @@ pub struct Bootstrap {
     pub store: String,
     /// Where the store is instead, if another program has its port.
     spare_store: Option<String>,
+    /// The port that the store would like, and the one that it has here or may have instead.
+    ports: (u16, u16),
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
     lease: Option<Lease>,
     /// The start's [identity](Settings::identity).
     pub launch: String,
 }
-
-/// How many times this process has joined a job of each name, as each rank, with no key. To join
-/// again is to start a new job, even while the last one's other ranks are still leaving.
-static JOINS: Mutex<BTreeMap<(String, Rank), u32>> = Mutex::new(BTreeMap::new());
 
 /// The store of a job that spans machines, started on a free port before the other ranks are told of it.
 /// Keep it until this process has joined the job.
@@ -53,22 +52,31 @@ pub struct Reservation {
 }
 
 /// Which store the ranks on the master's machine share. One that spans machines serves every launch
-/// of its key, since ranks of the last may linger at its port.
-fn terms(settings: &Settings, launch: &str, site: &Site) -> Terms {
-    let Settings { rank, size, master_port, .. } = *settings;
+/// of its key and address, since ranks of the last may linger at its port.
+fn terms(settings: &Settings, launch: &str, turn: Turn, site: &Site) -> Terms {
+    let Settings { size, master_port, .. } = *settings;
     let is_spread = site.is_spread();
-    let name = if is_spread { site.port.to_string() } else { format!("{launch} {master_port}") };
+    let name = if is_spread { site.address(site.port) } else { format!("{launch} {master_port}") };
     let name = match settings.key {
         Some(key) => key.tag("home", &[name.as_bytes()]),
-        None => {
-            let mut joins = JOINS.lock();
-            let count = joins.entry((name.clone(), rank)).or_default();
-            *count += 1;
-            digest(format!("{name} {count}").as_bytes())
-        }
+        // To join again is to start a new job, even while the last one's other ranks are leaving.
+        None => digest(format!("{name} {}", turn.joined).as_bytes()),
     };
     let daemon = DaemonArgs { is_spread, rails: site.rails.clone(), size, is_back: false };
     Terms { port: site.port, name, daemon }
+}
+
+/// A launcher that has all its ranks here keeps its job on the loopback, whatever `MASTER_ADDR`
+/// says. This has a replacement, which has no launcher to tell it so, go there too.
+pub fn follow_to_loopback(settings: &mut Settings, turn: Turn) {
+    let local = Settings { master: Ipv4Addr::LOCALHOST.to_string(), ..settings.clone() };
+    if settings.master != local.master
+        && let (Ok(launch), Ok(site)) = (local.identity(), Site::of(&local))
+        && settings.origin.is_none()
+        && terms(&local, &launch, turn, &site).are_met()
+    {
+        *settings = local;
+    }
 }
 
 fn find_site(settings: &Settings, countdown: Countdown) -> Result<Site, Error> {
@@ -92,19 +100,30 @@ impl Reservation {
             .during(SETTING_UP)?;
         let port = listener.local_addr().during(SETTING_UP)?.port();
         let site = Site { port, ..site };
-        let lease = Lease::take(settings, terms(settings, "", &site), || Ok(listener), countdown);
+        let terms = terms(settings, "", Turn::default(), &site);
+        let lease = Lease::take(settings, terms, || Ok(listener), countdown);
         Ok(Self { address: (site.host, port).into(), _lease: lease.during(SETTING_UP)? })
     }
 }
 
 impl Bootstrap {
     pub fn find(settings: &Settings, countdown: Countdown) -> Result<Self, Error> {
+        Self::find_after(Turn::default(), settings, countdown)
+    }
+
+    /// The same, for a process that may have been in other jobs of the launch.
+    pub fn find_after(
+        turn: Turn,
+        settings: &Settings,
+        countdown: Countdown,
+    ) -> Result<Self, Error> {
         let launch = settings.identity()?;
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
             return Ok(Self {
                 key,
                 store,
                 spare_store: None,
+                ports: (0, 0),
                 is_spread: false,
                 lease: None,
                 launch,
@@ -117,16 +136,47 @@ impl Bootstrap {
         }
         let listen = || site.listen(settings.key, countdown);
         let lease = (!is_spread || site.is_here())
-            .then(|| Lease::take(settings, terms(settings, &launch, &site), listen, countdown))
+            .then(|| {
+                Lease::take(settings, terms(settings, &launch, turn, &site), listen, countdown)
+            })
             .filter(|it| !it.as_ref().is_err_and(|it| it.kind() == ErrorKind::AlreadyExists))
             .transpose()
             .during(SETTING_UP)?;
         let key = lease.as_ref().map(|it| it.key).or(settings.key);
         let key = key.ok_or_else(|| Error::Settings(NO_KEY.into()))?;
         let port = lease.as_ref().map_or(site.port, |it| it.address.port());
-        let store = settings.store.clone().unwrap_or_else(|| site.address(port));
-        let spare_store = site.spare_port.filter(|_| lease.is_none()).map(|it| site.address(it));
-        Ok(Self { key, store, spare_store, is_spread, lease, launch })
+        // A master that comes back may have another address, as a pod does.
+        let is_named = settings.master.parse::<IpAddr>().is_err() && !site.is_here();
+        let address = |port| {
+            if is_named { format!("{}:{port}", settings.master) } else { site.address(port) }
+        };
+        let store = settings.store.clone().unwrap_or_else(|| address(port));
+        let spare_port = site.spare_port.filter(|_| lease.is_none());
+        let (spare_store, ports) =
+            (spare_port.map(address), (site.port, spare_port.unwrap_or(port)));
+        Ok(Self { key, store, spare_store, ports, is_spread, lease, launch })
+    }
+
+    /// Whether the `store` is this job's. At the spare port there may be that of another job with
+    /// the same key, whose `MASTER_PORT` is one less. That port is then given up.
+    pub fn recognise(&mut self, store: &Client, countdown: Countdown) -> Result<bool, StoreError> {
+        let (wanted, port) = self.ports;
+        let own = format!("{PORTS}{wanted}/{port}");
+        if self.is_spread && self.lease.is_some() {
+            store.claim_common(&own, &[], countdown.rest())?;
+        }
+        if self.spare_store.is_none() {
+            return Ok(true);
+        }
+        let (mut said, since) = (store.read_common(PORTS, countdown.rest())?, Instant::now());
+        while said.is_empty() && since.elapsed() < PATIENCE.min(countdown.rest() / 2) {
+            std::thread::sleep(POLL_INTERVAL / 4);
+            said = store.read_common(PORTS, countdown.rest())?;
+        }
+        let is_said = |name: &str| said.iter().any(|it| it.0 == name);
+        let is_anothers = is_said(&format!("{PORTS}{port}/{port}")) && !is_said(&own);
+        self.spare_store.take_if(|_| is_anothers);
+        Ok(!is_anothers)
     }
 
     pub fn access(&self, settings: &Settings) -> Access {

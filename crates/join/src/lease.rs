@@ -3,6 +3,9 @@
 //! The store has a door, an abstract socket whose name the job's ranks can work out. The first to
 //! bind it makes the [`Kit`] and starts the daemon. The others connect, and are given the kit. The
 //! connection stays open, so each end sees the other's exit.
+//!
+//! Any user may take that name, and drop it again. A rank then binds a name with a random end. So
+//! whoever has bound a door looks for this user's others before it makes a kit, and gives way to any.
 
 use std::io::{self, ErrorKind, Read};
 use std::net::{Shutdown, SocketAddr, TcpListener};
@@ -10,11 +13,11 @@ use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{self as unix, UnixListener, UnixStream};
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use graywire_os::fork::Unshared;
-use graywire_os::local::{connect_to_own, listeners};
-use graywire_os::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
+use graywire_os::local::{connect_to_own, listeners, names_after};
+use graywire_os::tuning::{LINGER, POLL_INTERVAL};
 use graywire_settings::{Settings, fresh_key};
 use graywire_wire::Key;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -29,6 +32,17 @@ use crate::{Countdown, spawn};
 const RESTART_PATIENCE: Duration = Duration::from_secs(60);
 
 type Line = Arc<Unshared<UnixStream>>;
+
+/// How the door's name ends, unless another user has taken that.
+const USUAL_DOOR: &str = "0";
+
+enum Door {
+    /// This rank has bound it.
+    New(String, Unshared<UnixListener>),
+    /// Another has, and has been asked for the kit.
+    Open(String, Line),
+    Gone,
+}
 
 pub struct Lease {
     pub key: Key,
@@ -56,37 +70,27 @@ impl Lease {
         countdown: Countdown,
     ) -> io::Result<Self> {
         spawn::refuse_recursion()?;
-        let (mut number, mut since) = (0, Instant::now());
+        let prefix = terms.doors();
         let (kit, line, door) = loop {
-            let door = format!("{}{:016x}/{number}", doors(terms.port), terms.name);
-            let error = match UnixListener::bind_addr(&unix::SocketAddr::from_abstract_name(&door)?)
-            {
-                Ok(bound) => {
-                    let kit = terms.make_kit(settings, Unshared::new(bound), listen)?;
+            match find_door(&prefix)? {
+                Door::New(door, bound) => {
+                    let kit = terms.make_kit(settings, bound, listen)?;
                     let line = knock(&door, Word::Resume)?;
                     DaemonArgs { is_back: true, ..terms.daemon.clone() }.start(&kit, countdown)?;
                     break (kit, line, door);
                 }
-                Err(error) if error.kind() != ErrorKind::AddrInUse => return Err(error),
-                Err(_) => match knock(&door, Word::Join) {
-                    Ok(line) => match await_kit(&line, countdown) {
-                        Ok(kit) => break (kit, line, door),
-                        // The last job's daemon has ended, or the first rank has given up.
-                        Err(error) if error.kind() == ErrorKind::ConnectionReset => {
-                            since = Instant::now();
-                            error
-                        }
-                        Err(error) => return Err(error),
-                    },
-                    Err(error) => error,
+                Door::Open(door, line) => match await_kit(&line, countdown) {
+                    Ok(kit) => break (kit, line, door),
+                    // The last job's daemon has ended, or the first rank has given up.
+                    Err(error) if error.kind() == ErrorKind::ConnectionReset => {}
+                    Err(error) => return Err(error),
                 },
-            };
-            // Another user has taken the name.
-            if error.kind() == ErrorKind::PermissionDenied || since.elapsed() > PATIENCE {
-                (number, since) = (number + 1, Instant::now());
+                Door::Gone => {}
             }
             countdown.check()?;
-            std::thread::sleep(POLL_INTERVAL / 10);
+            // Two that have each given way to the other must not do so again.
+            let chance = fresh_key().map_err(io::Error::other)?.0[0];
+            std::thread::sleep(POLL_INTERVAL * u32::from(chance) / 1024);
         };
         let (key, address) = (kit.key, kit.listener.local_addr()?);
         let line = Arc::new(Mutex::new(line));
@@ -128,6 +132,15 @@ impl Drop for Lease {
 }
 
 impl Terms {
+    /// Whether this machine has such a store.
+    pub fn are_met(&self) -> bool {
+        connect_to_own(&format!("{}{USUAL_DOOR}", self.doors())).is_ok()
+    }
+
+    fn doors(&self) -> String {
+        format!("{}{:016x}/", doors(self.port), self.name)
+    }
+
     fn make_kit(
         &self,
         settings: &Settings,
@@ -190,6 +203,34 @@ pub fn ask_to_yield(port: u16) -> bool {
 /// What the names of the doors of those stores begin with.
 fn doors(port: u16) -> String {
     format!("gw-store/{}/{port}/", geteuid())
+}
+
+/// Takes the one door of this user's whose name begins with `prefix`, or makes it.
+fn find_door(prefix: &str) -> io::Result<Door> {
+    let bind = |name: &str| {
+        UnixListener::bind_addr(&unix::SocketAddr::from_abstract_name(name)?).map(Unshared::new)
+    };
+    let mut name = format!("{prefix}{USUAL_DOOR}");
+    let bound = match bind(&name) {
+        Err(error) if error.kind() == ErrorKind::AddrInUse => {
+            if let Ok(line) = knock(&name, Word::Join) {
+                return Ok(Door::Open(name, line));
+            }
+            name = format!("{prefix}{}", hex::encode(fresh_key().map_err(io::Error::other)?.0));
+            bind(&name)?
+        }
+        bound => bound?,
+    };
+    // The kernel's list can skip a line while other sockets close, so it is read twice.
+    for _ in 0..2 {
+        let mut others =
+            names_after(prefix).into_iter().flatten().map(|it| format!("{prefix}{it}"));
+        if let Some(other) = others.find(|it| *it != name) {
+            drop(bound);
+            return Ok(knock(&other, Word::Join).map_or(Door::Gone, |line| Door::Open(other, line)));
+        }
+    }
+    Ok(Door::New(name, bound))
 }
 
 fn knock(door: &str, word: Word) -> io::Result<Line> {

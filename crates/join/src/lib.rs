@@ -24,6 +24,7 @@ pub mod presence;
 mod site;
 pub mod spawn;
 pub mod store_daemon;
+mod turn;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -39,6 +40,7 @@ pub use build::{OWN as BUILD, decode, decode_answer, encode};
 pub use countdown::Countdown;
 pub use membership::Contact;
 use membership::RankInfo;
+pub use turn::Turn;
 
 /// What the names of the log's announcements of replacements begin with.
 pub const ARRIVALS: &str = "arrival/";

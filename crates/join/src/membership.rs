@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::absence::{self, Absence};
 use crate::cores::Cores;
 use crate::presence::Task;
-use crate::{Countdown, decode, encode};
+use crate::{Countdown, Turn, decode, encode};
 
 /// A first guess, until the transport has measured.
 pub const LINK_DELAY: Duration = Duration::from_micros(25);
@@ -43,6 +43,7 @@ pub struct RankInfo {
     /// Where it answers an operator.
     pub control: SocketAddr,
     pub task: Task,
+    pub turn: Turn,
     pub machine: u64,
     pub cores: Cores,
     /// How many threads it was told to have.
@@ -70,6 +71,8 @@ pub struct JobMembership {
     /// A digest of every first process's nonce. Some may be an earlier run's, if the store has gone back to a backup.
     salt: [u8; 16],
     slots: Vec<RankSlot>,
+    /// Whether any first process had been in another job of the launch.
+    pub follows_a_job: bool,
     pub datagram_bytes: usize,
     queue_bytes: usize,
     cross_rail: bool,
@@ -213,6 +216,7 @@ impl JobMembership {
         Ok(Self {
             salt: bytemuck::cast(["salt", "salt 2"].map(|it| Key(first.nonce).tag(it, &nonces))),
             slots,
+            follows_a_job: rank_infos.iter().any(|it| it.turn.joined > 0),
             datagram_bytes: least(|rank_info| rank_info.datagram_bytes)
                 .min(queue_bytes / MIN_QUEUE_FRAMES),
             queue_bytes,
@@ -370,6 +374,7 @@ mod tests {
             },
             control: address,
             task: Task::own(&[nonce]),
+            turn: Turn::default(),
             machine: 0,
             cores: Cores::default(),
             threads: None,

@@ -35,12 +35,20 @@ pub fn stat(pid: u32) -> Option<Vec<String>> {
     Some(text.rsplit_once(')')?.1.split_whitespace().map(Into::into).collect())
 }
 
-/// The variables with which this process was started, and then its ancestors, while they can be read.
-pub fn environments() -> impl Iterator<Item = BTreeMap<String, String>> {
+/// A process, and the variables with which it was started.
+#[derive(Default)]
+pub struct Ancestor {
+    pub pid: u32,
+    pub environment: BTreeMap<String, String>,
+}
+
+/// This process, and then its ancestors, while they can be read.
+pub fn ancestors() -> impl Iterator<Item = Ancestor> {
     let parent = |&pid: &u32| stat(pid)?.get(1)?.parse().ok();
     std::iter::successors(Some(std::process::id()), parent).map_while(|pid| {
         let bytes = std::fs::read(format!("/proc/{pid}/environ")).ok()?;
         let pair = |it: &str| it.split_once('=').map(|(name, value)| (name.into(), value.into()));
-        Some(String::from_utf8_lossy(&bytes).split('\0').filter_map(pair).collect())
+        let environment = String::from_utf8_lossy(&bytes).split('\0').filter_map(pair).collect();
+        Some(Ancestor { pid, environment })
     })
 }

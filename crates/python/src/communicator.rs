@@ -95,6 +95,10 @@ impl Communicator {
         self.0.set_lineage(lineage);
     }
 
+    fn count_at(&self, venue: &str) {
+        self.0.count_at(graywire::Venue::named(venue));
+    }
+
     fn set_apart(&self) {
         self.0.set_apart();
     }

@@ -1,27 +1,84 @@
 //! What the rendezvous at PyTorch's store needs to know of this process's launcher and machine.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use graywire::Settings;
+use graywire::{Command, Origin, Rank, Settings, Turn, Venue};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
 use crate::error::raise;
 
 /// The settings that bear on a start's identity. A slip in another is for the start itself to report.
-const NAMING: [&str; 5] = ["LAUNCH", "LAUNCHER", "JOB", "ATTEMPT", "FABRIC"];
+const NAMING: [&str; 6] = ["LAUNCH", "LAUNCHER", "JOB", "ATTEMPT", "FABRIC", "SUPERVISOR"];
 
-/// The identity of the start that these variables describe, and its number of ranks.
-#[pyfunction]
-pub fn identity(variables: BTreeMap<String, String>) -> PyResult<(String, u32)> {
+fn naming(variables: &BTreeMap<String, String>) -> PyResult<Settings> {
     let lookup = |name: &str| match name.strip_prefix("GRAYWIRE_") {
         // With a store there need be no master, which PyTorch may have been given in another way.
         Some("STORE") => Some("any".into()),
         Some(rest) if !NAMING.contains(&rest) => None,
         _ => variables.get(name).cloned(),
     };
-    let settings = Settings::from_lookup(lookup).map_err(raise)?;
+    Settings::from_lookup(lookup).map_err(raise)
+}
+
+/// The identity of the start that these variables describe, and its number of ranks.
+#[pyfunction]
+pub fn identity(variables: BTreeMap<String, String>) -> PyResult<(String, u32)> {
+    let settings = naming(&variables)?;
     Ok((settings.identity().map_err(raise)?, settings.size))
+}
+
+/// Says which script this interpreter runs.
+#[pyfunction]
+pub fn set_command(words: Vec<String>, directory: Option<PathBuf>) {
+    graywire::set_command(Command { words, directory });
+}
+
+/// This process's origin as text, its script, whether it is wrapped, and its task.
+#[pyfunction]
+pub fn origin(variables: BTreeMap<String, String>) -> Option<(String, String, bool, u32)> {
+    let origin = naming(&variables).ok()?.origin?;
+    Some((serde_json::to_string(&origin).ok()?, origin.script, origin.is_wrapped, origin.task))
+}
+
+fn read_origin(text: &str) -> PyResult<Origin> {
+    serde_json::from_str(text).map_err(|error| {
+        PyValueError::new_err(format!("a rank's record in PyTorch's store makes no sense: {error}"))
+    })
+}
+
+/// Whether processes of these origins, which have come to one store, may be ranks of one job.
+#[pyfunction]
+pub fn are_one_program(own: &str, other: &str) -> PyResult<bool> {
+    let (own, other) = (read_origin(own)?, read_origin(other)?);
+    Ok(own.agrees_with(&other) || own.shares_a_task_with(&other))
+}
+
+/// Whether they may hold one rank in turn.
+#[pyfunction]
+pub fn may_replace(own: &str, other: &str) -> PyResult<bool> {
+    Ok(read_origin(own)?.may_replace(&read_origin(other)?))
+}
+
+/// How many jobs this process has had at the `venue`: with no error, and in all.
+#[pyfunction]
+pub fn turn(venue: &str) -> (u32, u32) {
+    let Turn { finished, joined } = Venue::named(venue).turn();
+    (finished, joined)
+}
+
+/// Why processes that have had so many jobs cannot be in one, if they cannot.
+#[pyfunction]
+pub fn compare_turns(
+    rank: Rank,
+    own: (u32, u32),
+    other: Option<Rank>,
+    theirs: (u32, u32),
+) -> Option<String> {
+    let [own, theirs] = [own, theirs].map(|(finished, joined)| Turn { finished, joined });
+    own.problem(rank, other, theirs)
 }
 
 /// The rank, the size and the join timeout that these variables give.

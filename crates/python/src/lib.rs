@@ -42,7 +42,10 @@ mod native {
     use crate::keys::read_key;
 
     #[pymodule_export]
-    use crate::launch::{Reservation, identity, neighbourhood, seat};
+    use crate::launch::{
+        Reservation, are_one_program, compare_turns, identity, may_replace, neighbourhood, origin,
+        seat, set_command, turn,
+    };
 
     #[pymodule_export]
     use crate::{

@@ -3,14 +3,14 @@
 //! Launchers nest, and a process inherits the variables of all of them. `mpirun` in a batch script
 //! leaves Slurm's rank 0 of 1 beside its own numbers. Only the innermost launcher is believed.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
 use graywire_os::Error;
-use graywire_os::host::{digest, environments};
+use graywire_os::host::{Ancestor, ancestors, digest};
 use graywire_wire::Rank;
 use serde::Deserialize;
 
+use super::Origin;
 use super::variables::Variables;
 
 /// Slurm numbers its batch, interactive and external steps from here. `srun` started none of those.
@@ -18,6 +18,10 @@ const SPECIAL_STEPS: u32 = 0xffff_fff0;
 
 /// The kind of word in a launch's name that stands for a command.
 pub const PROGRAM: &str = "program";
+/// One that stands for a start of torchrun's, in a launch that the user has named too.
+const START: &str = "start";
+/// One that the ranks have agreed on at PyTorch's store.
+pub const MEETING: &str = "meeting";
 
 /// A launcher, by the variables that it sets. These are the values of `GRAYWIRE_LAUNCHER`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -47,6 +51,7 @@ pub struct Placement {
     pub is_spread: Option<bool>,
     /// See [`Settings::launch`](super::Settings::launch).
     pub launch: Option<String>,
+    pub origin: Option<Origin>,
 }
 
 impl Launcher {
@@ -78,18 +83,19 @@ impl Launcher {
         }
     }
 
-    /// Stands for this process's command, unless it is the launcher's own task. A wrapper may run
-    /// several programs, at once or in turn, which all inherit one name.
-    fn wrapped_command(self, env: &Variables<'_>) -> Option<String> {
-        environments().nth(1).filter(|parent| self.is_above(env, parent))?;
-        Some(format!("{:016x}", digest(&std::fs::read("/proc/self/cmdline").ok()?)))
+    /// Whether an `ancestor` has this launcher's variables as they are here.
+    fn is_above(self, env: &Variables<'_>, ancestor: &Ancestor) -> bool {
+        env.has_inherited(&self.names()[..2], ancestor) && env.has_inherited(self.marks(), ancestor)
     }
 
-    /// Whether this launcher's variables are the same in an ancestor's `environment`.
-    fn is_above(self, env: &Variables<'_>, environment: &BTreeMap<String, String>) -> bool {
-        let names = self.names();
-        let mut names = names[..2].iter().chain(self.marks());
-        names.all(|name| env.raw(name).as_ref() == environment.get(*name))
+    /// Whether an `ancestor` is of this process's task.
+    fn has_started(self, env: &Variables<'_>, ancestor: &Ancestor) -> bool {
+        if self != Self::Env {
+            return self.is_above(env, ancestor);
+        }
+        // A worker may have given itself another `RANK`.
+        let names = ["TORCHELASTIC_ERROR_FILE", "TORCHELASTIC_RUN_ID", "GRAYWIRE_SUPERVISOR"];
+        names.iter().all(|&name| env.raw(name).as_ref() == ancestor.environment.get(name))
     }
 }
 
@@ -114,11 +120,14 @@ impl Variables<'_> {
         let has_slurm = sources.iter().any(|it| it.launcher == Launcher::Slurm);
         let nodes = self.first(&["SLURM_STEP_NUM_NODES"])?.filter(|_| has_slurm);
         let is_spread = first(3)?.map(|here| here < seat.size);
+        let local_rank = self.torchruns_local_rank()?.filter(|_| seat.is_env()).or(first(2)?);
+        let origin = self.origin(&sources, local_rank);
         Ok(Placement {
             seat,
-            local_rank: self.torchruns_local_rank()?.filter(|_| seat.is_env()).or(first(2)?),
+            local_rank,
             is_spread: is_spread.or(nodes.is_some_and(|it| it > 1).then_some(true)),
-            launch: self.launch(&sources, is_spread == Some(false)),
+            launch: self.launch(&sources, is_spread == Some(false), origin.as_ref()),
+            origin,
         })
     }
 
@@ -127,8 +136,8 @@ impl Variables<'_> {
         let mut seats = seats.to_vec();
         seats.retain(|it| named.is_none_or(|named| it.launcher == named));
         // Going up from this process, the innermost launcher's variables are the first to differ.
-        for environment in (seats.len() > 1).then(environments).into_iter().flatten() {
-            let is_new = |it: &Seat| !it.launcher.is_above(self, &environment);
+        for ancestor in (seats.len() > 1).then(ancestors).into_iter().flatten() {
+            let is_new = |it: &Seat| !it.launcher.is_above(self, &ancestor);
             if seats.iter().any(is_new) {
                 seats.retain(is_new);
                 break;
@@ -158,6 +167,12 @@ impl Variables<'_> {
         }
     }
 
+    /// A variable that the program has removed or emptied shows no launcher.
+    fn has_inherited(&self, names: &[&str], ancestor: &Ancestor) -> bool {
+        let is_same = |name, own| ancestor.environment.get(name) == Some(&own);
+        names.iter().all(|&name| self.text(name).is_none_or(|own| is_same(name, own)))
+    }
+
     fn is_step(&self) -> bool {
         self.get::<u32>("SLURM_STEP_ID").ok().flatten().is_some_and(|it| it < SPECIAL_STEPS)
     }
@@ -178,30 +193,57 @@ impl Variables<'_> {
         Ok(rank.zip(here).and_then(|(rank, here)| rank.checked_rem(here)))
     }
 
+    /// `None` unless a launcher that names its starts has made this process the rank that it is.
+    fn origin(&self, sources: &[Seat], local_rank: Option<u32>) -> Option<Origin> {
+        let is_supervised = self.text("GRAYWIRE_SUPERVISOR").is_some();
+        let names_starts = |it: &&Seat| match it.launcher {
+            Launcher::Env => self.is_torchruns() || is_supervised,
+            other => self.start_of(other, false).is_some(),
+        };
+        let &Seat { launcher, rank, .. } = sources.iter().find(names_starts)?;
+        let node = self.first(&["GROUP_RANK", "SLURM_NODEID"]).ok().flatten();
+        let is_named = self.text("GRAYWIRE_LAUNCH").is_some() && !is_supervised;
+        let seat = [Some(rank), local_rank, node];
+        Some(Origin::find(|it| launcher.has_started(self, it), seat, is_named))
+    }
+
     /// The name of this start. Given to a replacement in `GRAYWIRE_LAUNCH`, it stands for itself.
-    fn launch(&self, sources: &[Seat], is_all_here: bool) -> Option<String> {
-        let given = self.text("GRAYWIRE_LAUNCH");
+    fn launch(
+        &self,
+        sources: &[Seat],
+        is_all_here: bool,
+        origin: Option<&Origin>,
+    ) -> Option<String> {
+        let (given, job) = (self.text("GRAYWIRE_LAUNCH"), self.text("GRAYWIRE_JOB"));
         if self.text("GRAYWIRE_FABRIC").is_some() {
             return given;
         }
-        let named = |it: &Seat| Some((it.launcher, self.start_of(it.launcher, is_all_here)?));
-        let found = sources.iter().find_map(named);
-        let is_slurms = matches!(found, Some((Launcher::Slurm, _)));
-        let port = self.text("MASTER_PORT").map_or(String::new(), |it| format!("-{it}"));
-        let found = found.map(|(launcher, name)| {
-            qualify(name + &port, PROGRAM, launcher.wrapped_command(self).as_deref())
-        });
-        let launch = if sources[0].is_env() && self.is_torchruns() {
-            // Each of its restarts is a start, though all inherit one `GRAYWIRE_LAUNCH`.
-            let never_restarts = self.text("TORCHELASTIC_MAX_RESTARTS").as_deref() == Some("0");
-            given.filter(|_| never_restarts).or(found)
-        } else {
-            given.or(found)
+        let never_restarts = self.text("TORCHELASTIC_MAX_RESTARTS").as_deref() == Some("0");
+        let is_whole = |name: &String| {
+            never_restarts && name.starts_with("torchrun-")
+                || [START, MEETING].iter().any(|kind| has_word(name, kind))
         };
+        if let Some(given) = given.clone().filter(is_whole) {
+            return Some(qualify(given, "job", job.as_deref()));
+        }
+        let named = |it: &Seat| Some((it.launcher, self.start_of(it.launcher, is_all_here)?));
+        let (launcher, found) = sources.iter().find_map(named).unzip();
+        let port = self.text("MASTER_PORT").map_or(String::new(), |it| format!("-{it}"));
+        let is_torchruns = sources[0].is_env() && self.is_torchruns();
+        let launch = match (given, found.map(|it| it + &port)) {
+            // Each of its restarts is a start, though all inherit one `GRAYWIRE_LAUNCH`.
+            (Some(given), found) if is_torchruns => {
+                (found.is_some() || never_restarts).then(|| qualify(given, START, found.as_deref()))
+            }
+            (given, found) => given.or(found),
+        };
+        let program = origin.filter(|it| it.is_wrapped && !it.is_named);
+        let program = program.map(|it| format!("{:016x}", it.program));
         // A job that Slurm has requeued keeps its id, and numbers its steps afresh.
-        let requeues = self.text("SLURM_RESTART_COUNT").filter(|it| is_slurms && it != "0");
-        let launch = qualify(launch?, "requeue", requeues.as_deref());
-        Some(qualify(launch, "job", self.text("GRAYWIRE_JOB").as_deref()))
+        let requeues = self.text("SLURM_RESTART_COUNT");
+        let requeues = requeues.filter(|it| launcher == Some(Launcher::Slurm) && it != "0");
+        let words = [(PROGRAM, program), ("requeue", requeues), ("job", job)];
+        Some(words.iter().fold(launch?, |name, (kind, it)| qualify(name, kind, it.as_deref())))
     }
 
     /// What `launcher` has told all its processes, and none of another start.
@@ -222,7 +264,10 @@ impl Variables<'_> {
                 Some(format!("torchrun-{}", short(format!("{words:?}"))))
             }
             Launcher::OpenMpi | Launcher::Pmi => {
-                marks[0].is_some().then(|| format!("mpi-{}", short(format!("{marks:?}"))))
+                // Open MPI 5's namespace is a host's name and a process id, which containers may
+                // share. Each machine's daemon also has a port.
+                let daemon = self.text("PMIX_SERVER_URI2").filter(|_| is_all_here);
+                marks[0].is_some().then(|| format!("mpi-{}", short(format!("{marks:?}{daemon:?}"))))
             }
             Launcher::Slurm => {
                 let (step, job) = marks[0].as_ref().zip(marks[1].as_ref())?;
@@ -257,6 +302,11 @@ pub fn qualify(launch: String, kind: &str, value: Option<&str>) -> String {
         Some(word) => launch + &word,
         None => launch,
     }
+}
+
+/// Whether a launch's name has a word of this `kind`.
+pub fn has_word(launch: &str, kind: &str) -> bool {
+    launch.contains(&format!("+{kind}="))
 }
 
 #[cfg(test)]

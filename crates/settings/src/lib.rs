@@ -3,6 +3,7 @@
 //! `docs/library.md` lists the variables.
 
 mod launcher;
+mod origin;
 mod rdma;
 mod variables;
 
@@ -24,8 +25,11 @@ use graywire_wire::{Key, MAX_RANKS, Rank};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-pub use launcher::PROGRAM;
+#[doc(hidden)]
+pub use launcher::{MEETING, PROGRAM, has_word};
 use launcher::{Placement, qualify};
+#[doc(hidden)]
+pub use origin::{Command, Origin, set_command};
 pub use rdma::RdmaSettings;
 use variables::Variables;
 
@@ -62,6 +66,9 @@ pub struct Settings {
     /// The identity of this start of the job: the same on all its ranks and their replacements, and on
     /// no other process. Processes that differ in it never meet. A job of several ranks must have one.
     pub launch: Option<String>,
+    /// What was found out about this process's program, if a launcher started it.
+    #[doc(hidden)]
+    pub origin: Option<Origin>,
     /// Added to the `launch`, by a launcher that counts its restarts of all ranks.
     pub attempt: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
@@ -176,6 +183,7 @@ impl Settings {
             store_port: None,
             job: None,
             launch: None,
+            origin: None,
             attempt: None,
             key: None,
             store: None,
@@ -229,7 +237,7 @@ impl Settings {
     fn read(env: &Variables<'_>) -> Result<Self, Error> {
         env.get::<LogStyle>("GRAYWIRE_LOG")?;
         env.get::<bool>("GRAYWIRE_PTRACER")?;
-        let Placement { seat, local_rank, is_spread, launch } = env.placement()?;
+        let Placement { seat, local_rank, is_spread, launch, origin } = env.placement()?;
         let base = Self::new(seat.rank, seat.size);
         let interfaces = env.text("GRAYWIRE_INTERFACES").unwrap_or_default();
         let policy = env.policy()?;
@@ -238,6 +246,7 @@ impl Settings {
             master: env.master(is_spread)?.unwrap_or(base.master),
             job: JOB_NAMES.iter().find_map(|name| env.text(name)),
             launch,
+            origin,
             attempt: env.text("GRAYWIRE_ATTEMPT"),
             master_port: env.get("MASTER_PORT")?.unwrap_or(base.master_port),
             store_port: env.get(STORE_PORT)?,

@@ -15,10 +15,11 @@ import torch.distributed as dist
 import graywire
 from graywire import _lease, _native
 from graywire._communicator import start_world
-from graywire._launch import identity, is_torchruns, readable, seated
+from graywire._launch import identity, is_torchruns, join_timeout, readable, seated
 from graywire._plugin import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, recover_each, shrink_to
 from graywire._rendezvous import Rendezvous, Scope
+from graywire._stores import layers
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import join_apart
@@ -65,6 +66,12 @@ def init_process_group(**options: Any) -> None:
 def _own_launch(rank: int, size: int) -> str | None:
     """The start's identity, if it needs no meeting. torchrun's restarts all inherit the same names."""
     return None if is_torchruns(os.environ) else identity(os.environ, rank, size)
+
+
+def _must_meet(store: dist.Store, launch: str) -> bool:
+    """Whether the ``store`` says more than the ``launch`` does about who is in the job."""
+    is_private = isinstance(layers(store)[-1], dist.HashStore)
+    return not (is_private or "+meeting=" in launch or os.environ.get("GRAYWIRE_FABRIC"))
 
 
 def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicator:
@@ -224,8 +231,10 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
         group = _derive(world, options.group_id, ranks, options.timeout)
     else:
         rank, size = options.group_rank, options.group_size
-        scope = Scope(f"{options.group_id} {ranks}", is_launchers=True)
-        group = start_job(options.store, rank, size, options.timeout, scope, is_default=not ranks)
+        # A side group has no ranks either, but it has a store and numbers of its own.
+        is_default = not ranks and not dist.is_initialized()
+        scope = Scope(f"{options.group_id} {ranks}", is_launchers=is_default or bool(ranks))
+        group = start_job(options.store, rank, size, options.timeout, scope, is_default)
         _groups.append(group)
     if _HAS_BACKENDS:
         return GraywireBackend(group, _derive)
@@ -254,25 +263,29 @@ def start_job(
     timeout: timedelta,
     scope: Scope,
     is_default: bool = False,
+    is_apart: bool = False,
 ) -> Group:
-    """Starts an engine: for the default group, or for a group that is no part of one of Graywire's."""
+    """Starts an engine: for the default group, or for a group that is no part of one of Graywire's.
+
+    One that ``is_apart`` shares no errors with the process's other jobs.
+    """
     variables = seated(rank, size)
     if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
     rendezvous, began = None, time.monotonic()
     has_store = is_default and bool(os.environ.get("GRAYWIRE_STORE"))
-    if has_store and (launch := _own_launch(rank, size)):
+    if has_store and (launch := _own_launch(rank, size)) and not _must_meet(store, launch):
         variables["GRAYWIRE_LAUNCH"] = launch
     else:
         store = dist.PrefixStore("graywire", _meeting_place or store)
-        rendezvous = Rendezvous(store, rank, size, timeout, scope, has_store=has_store)
+        patience = max(timeout, join_timeout({**os.environ, **variables}))
+        rendezvous = Rendezvous(store, rank, size, patience, scope, has_store=has_store)
         variables |= rendezvous.variables()
-    # torchft answers for its quorums' steps, and begins each quorum at one place.
-    is_apart = not scope.is_launchers
     lineage = None if is_apart else f"PyTorch {os.environ.get('GRAYWIRE_LAUNCH', '')}"
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
         spent = timedelta(seconds=time.monotonic() - began)
-        world = start_world({**os.environ, **variables}, (), (timeout, spent), lineage, is_apart)
+        settings, venue = {**os.environ, **variables}, rendezvous.venue if rendezvous else None
+        world = start_world(settings, (), (timeout, spent), lineage, is_apart, venue)
     _leave_at_exit()
     group = Group(world, timeout, is_default=is_default)
     group.rendezvous = rendezvous

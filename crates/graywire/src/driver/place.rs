@@ -18,7 +18,7 @@ use graywire_os::Process;
 use graywire_os::error::During;
 use graywire_os::ports;
 use graywire_os::tuning::SHORT_PATIENCE;
-use graywire_settings::PROGRAM;
+use graywire_settings::{PROGRAM, has_word};
 use graywire_store::{Access, Branch, Client, Notice, Server};
 use graywire_wire::{Rank, Time};
 
@@ -54,7 +54,7 @@ impl Place {
     /// If the store loses anything meanwhile, it may have been the last job's, so this begins again.
     pub fn take(
         settings: &Settings,
-        bootstrap: &Bootstrap,
+        bootstrap: &mut Bootstrap,
         rank_info: &RankInfo,
         rails: Vec<Interface>,
         countdown: Countdown,
@@ -73,7 +73,12 @@ impl Place {
                 Box::new(on_entry),
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
-            let other = launches::list(&store, &bootstrap.launch, countdown)
+            let is_own = bootstrap.recognise(&store, countdown);
+            if matches!(is_own, Ok(false)) {
+                continue;
+            }
+            let other = is_own
+                .and_then(|_| launches::list(&store, &bootstrap.launch, countdown))
                 .during("claiming a rank")
                 .map_err(|error| bootstrap.explain(error));
             let place = other.and_then(|other| {
@@ -138,6 +143,10 @@ impl Place {
             ended.first = first_ended(&known, own.incarnation, rank_info);
             ended.unannounced.retain(|&it| it >= ended.first);
         }
+        let follows_a_job = membership.as_ref().is_some_and(|it| it.follows_a_job);
+        if own.incarnation > 0 || follows_a_job {
+            rank_info.turn.wait_for_all(store, own, (size, follows_a_job), countdown)?;
+        }
         let charter = Vec::from_iter(roster.as_deref().map(|it| (ROSTER, it)));
         let notices = inbox.clone();
         let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
@@ -177,9 +186,10 @@ fn is_dropped_history(entries: &[Vec<u8>], own: Process, info: &RankInfo) -> boo
 /// Adds to a start's failure why this process may be of another launch than was meant.
 fn mention(error: Error, own: &str, other: Option<String>) -> Error {
     let Error::Start(mut what) = error else { return error };
-    if own.contains(&format!("+{PROGRAM}=")) {
+    if has_word(own, PROGRAM) {
         what += "; a wrapper started this process, so its ranks must all have the same command \
-                 line, unless the wrapper uses `exec` or they are given one GRAYWIRE_LAUNCH";
+                 line and directory, unless the wrapper uses `exec` or they are given one \
+                 GRAYWIRE_LAUNCH";
     }
     if let Some(other) = other {
         what += &format!(

@@ -133,6 +133,14 @@ impl Record {
         self.change(|it| it.is_apart = true);
     }
 
+    pub fn has_joined(&self) -> bool {
+        self.change(|it| it.has_joined) == Some(true)
+    }
+
+    pub fn has_errors(&self) -> bool {
+        self.has_errors.load(SeqCst)
+    }
+
     pub fn close(&self) {
         self.change(|it| it.is_closed = true);
     }

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use graywire_control::{ControlEndpoint, ControlSocket};
 use graywire_engine::{CarrierKind, Config, Detection, Engine, Network, NicMap};
-use graywire_join::bootstrap::Bootstrap;
+use graywire_join::bootstrap::{Bootstrap, follow_to_loopback};
 use graywire_join::cores::{Cores, USUAL_THREADS};
 use graywire_join::membership::{self, JobMembership, RankInfo};
 use graywire_join::presence::{Presence, Task};
-use graywire_join::{Contact, Countdown};
+use graywire_join::{Contact, Countdown, Turn};
 use graywire_net::interface::{self, Interface};
 use graywire_net::socket::DatagramSocket;
 use graywire_net::{Destination, NicConfig, SocketSet};
@@ -98,30 +98,41 @@ struct Registration {
 
 impl Driver {
     /// The library's threads inherit the default floating-point mode, and not the caller's traps.
-    pub fn start(settings: Settings, timeout: Duration) -> Result<Arc<Self>, Error> {
+    pub fn start(settings: Settings, turn: Turn, timeout: Duration) -> Result<Arc<Self>, Error> {
         panics::install_hook();
-        with_default_floats(|| Self::join_job(settings, Countdown::start(timeout)))
+        with_default_floats(|| Self::join_job(settings, turn, Countdown::start(timeout)))
     }
 
-    fn join_job(mut settings: Settings, countdown: Countdown) -> Result<Arc<Self>, Error> {
+    fn join_job(
+        mut settings: Settings,
+        turn: Turn,
+        countdown: Countdown,
+    ) -> Result<Arc<Self>, Error> {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
+        follow_to_loopback(&mut settings, turn);
         let wanted = settings.clone();
-        let (mut ports, control_socket) = countdown
-            .within(move || Ports::open(&wanted))
-            .during("looking up the master and this machine's interfaces")??;
+        let (mut ports, control_socket) =
+            countdown
+                .within(move || Ports::open(&wanted, turn))
+                .during("looking up the master and this machine's interfaces")??;
         settings.policy = ports.rank_info.policy;
-        let (bootstrap, driver_cell) =
-            (Bootstrap::find(&settings, countdown)?, DriverCell::default());
+        let (mut bootstrap, driver_cell) =
+            (Bootstrap::find_after(turn, &settings, countdown)?, DriverCell::default());
         (settings.key, settings.store) = (Some(bootstrap.key), Some(bootstrap.store.clone()));
         settings.launch = Some(bootstrap.launch.clone());
         ports.provider.iter_mut().try_for_each(|it| it.admit(bootstrap.key, &mut ports.ofi))?;
         let interfaces = Vec::from_iter(ports.interfaces.iter().map(|own| own.name.clone()));
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
-        let Place { own, ended, membership, store, inbox } =
-            Place::take(&settings, &bootstrap, &ports.rank_info, ports.rails.clone(), countdown)?;
+        let Place { own, ended, membership, store, inbox } = Place::take(
+            &settings,
+            &mut bootstrap,
+            &ports.rank_info,
+            ports.rails.clone(),
+            countdown,
+        )?;
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
@@ -177,7 +188,7 @@ impl Driver {
 }
 
 impl Ports {
-    fn open(settings: &Settings) -> Result<(Self, ControlSocket), Error> {
+    fn open(settings: &Settings, turn: Turn) -> Result<(Self, ControlSocket), Error> {
         let (interfaces, preferred) = match settings.fabric {
             Some(_) => (Vec::new(), 0),
             None => interface::choose_with_dead(settings)?,
@@ -268,6 +279,7 @@ impl Ports {
             },
             control: control_socket.address(),
             task: Task::own(&nonce),
+            turn,
             machine: graywire_os::host::machine(),
             cores: Cores::own(),
             threads: settings.workers,

@@ -1,0 +1,73 @@
+"""What a process has found out about itself, and shows to the others at PyTorch's store.
+
+None of it says where to meet. The ranks compare it there, by the library's rules.
+"""
+
+import itertools
+import json
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from graywire import _native
+
+_ONE_JOB = "if they are one job, give all ranks one GRAYWIRE_LAUNCH"
+
+
+class Card(NamedTuple):
+    #: Its program and its place in the launcher's task, if it has a launcher.
+    origin: str = ""
+    #: How many jobs it has had here: with no error, and in all.
+    finished: int = 0
+    joined: int = 0
+    #: Its static torchrun's agent, if nothing else tells that from another run's.
+    agent: str = ""
+    script: str = ""
+    role: str = ""
+    is_wrapped: bool = False
+
+    @classmethod
+    def read(cls, text: str) -> "Card":
+        try:
+            fields = json.loads(text)
+        except (ValueError, RecursionError):
+            fields = None
+        if not isinstance(fields, list) or [*map(type, fields)] != [*map(type, cls())]:
+            raise ValueError("a stranger, or another build of Graywire, is at PyTorch's store")
+        return cls(*fields)
+
+    def text(self) -> str:
+        return json.dumps(self)
+
+    def problem_beside(self, rank: int, other: "Card", others_rank: int) -> str | None:
+        """Why these two processes cannot begin a job together, if they cannot."""
+        both = f"rank {rank} runs {self.script}, and rank {others_rank} runs {other.script}"
+        if self.origin and other.origin and not _native.are_one_program(self.origin, other.origin):
+            how = " with other arguments or in another directory" * (self.script == other.script)
+            return f"{both}{how}, and each program of a wrapper is a job of its own; {_ONE_JOB}"
+        if self.agent and self.agent != other.agent and self._is_another_script(other):
+            return f"{both}, under static torchruns that may be of two runs; {_ONE_JOB}"
+        return _native.compare_turns(rank, self._turn(), others_rank, other._turn())
+
+    def problem_after(self, rank: int, first: "Card") -> str | None:
+        """Why this process cannot take the ``rank`` with which the ``first`` began a job."""
+        if self.agent != first.agent:
+            return f"another torchrun's agent started its rank {rank}; {_ONE_JOB}"
+        if self.origin and first.origin and not _native.may_replace(self.origin, first.origin):
+            return f"its rank {rank} had another command, which ran {first.script}; {_ONE_JOB}"
+        return _native.compare_turns(rank, self._turn(), None, first._turn())
+
+    def _is_another_script(self, other: "Card") -> bool:
+        return self.role == other.role and self.script != other.script
+
+    def _turn(self) -> tuple[int, int]:
+        return self.finished, self.joined
+
+
+def problem_among(cards: Sequence[Card]) -> str | None:
+    """Why the ranks that have these cards are not one job, if they are not."""
+    ranks = range(len(cards))
+    # Whoever fits the first, the one that is furthest on and a wrapped one fits all the rest.
+    furthest = max(ranks, key=lambda it: cards[it].finished)
+    wrapped = max(ranks, key=lambda it: cards[it].is_wrapped)
+    pairs = itertools.product(sorted({0, furthest, wrapped}), ranks)
+    return next(filter(None, (cards[a].problem_beside(a, cards[b], b) for a, b in pairs)), None)

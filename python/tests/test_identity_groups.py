@@ -1,0 +1,101 @@
+"""Groups of PyTorch's whose stores and numbers are the caller's own, and not the launcher's."""
+
+import os
+import signal
+import time
+from datetime import timedelta
+
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENCE_S, fork
+from launchers import Site
+from torch.distributed.distributed_c10d import _new_process_group_helper, _world
+
+import graywire.torch
+
+TIMEOUT = timedelta(seconds=60)
+
+
+@pytest.fixture
+def site(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        yield site
+
+
+def test_ranks_under_a_wrapper_may_be_given_their_own_numbers(site):
+    site.program("script.py", 'job("sum", 1)')
+    site.launch("srun", "mkdir -p logs; $PYTHON script.py --rank=$R --log logs/rank$R.txt | cat")
+    assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
+@pytest.mark.parametrize("has_store", [False, True])
+def test_each_task_may_spawn_a_job_of_its_launchers_size(site, job, has_store):
+    site.program(
+        "script.py",
+        """
+        import torch
+        def main(rank):
+            os.environ["RANK"] = str(rank)
+            store = f"file://{os.getcwd()}/{RANK}"
+            job(f"{rank}-of", 1000**RANK, init_method=store, rank=rank, world_size=2)
+        torch.multiprocessing.start_processes(main, nprocs=2, start_method="fork")
+        """,
+    )
+    given = {it: job.variables[it] for it in ("GRAYWIRE_KEY", "GRAYWIRE_STORE") if has_store}
+    site.launch("srun", "exec $PYTHON script.py", **given)
+    assert site.hear("0-of-0", "1-of-0", "0-of-1", "1-of-1") == ["2", "2", "2000", "2000"]
+
+
+@pytest.mark.parametrize("default", ["gloo", "graywire"])
+def test_a_side_group_does_not_pass_for_the_default(job, tmp_path, default):
+    job.size, job.variables["GLOO_SOCKET_IFNAME"] = 3, "lo"
+    job.variables["GRAYWIRE_JOIN_TIMEOUT"] = "60"
+
+    def main():
+        rank, os.environ["GRAYWIRE_SERVER"] = int(os.environ["RANK"]), "0"
+        dist.init_process_group(default, f"file://{tmp_path}/default", TIMEOUT, 3, rank)
+        store = dist.PrefixStore("side", dist.FileStore(f"{tmp_path}/side", 3))
+        side, _ = _new_process_group_helper(
+            3, (rank + 1) % 3, [], dist.Backend("graywire"), store, "side", timeout=TIMEOUT
+        )
+        _world.pg_group_ranks[side] = {it: it for it in range(3)}
+        orders = []
+        for group in (dist.new_group([0, 1, 2], TIMEOUT, "graywire"), side):
+            dist.all_gather_into_tensor(ranks := torch.tensor([0] * 3), torch.tensor([rank]), group)
+            orders.append(ranks.tolist())
+        return orders
+
+    assert job.run(main) == [[[0, 1, 2], [2, 0, 1]]] * 3
+
+
+def test_a_replacement_waits_for_the_join_timeout_if_that_is_the_longer(job, tmp_path):
+    job.size, has_come = 2, fork.Event()
+    job.variables |= {"GRAYWIRE_STORE": "", "GRAYWIRE_JOIN_TIMEOUT": "60"}
+
+    def init(timeout):
+        store, rank = dist.FileStore(f"{tmp_path}/store"), int(os.environ["RANK"])
+        dist.init_process_group("graywire", None, timeout, 2, rank, store)
+
+    def first():
+        init(TIMEOUT)
+        dist.barrier()
+        if dist.get_rank() == 0:
+            job_began.set()
+            assert has_come.wait(PATIENCE_S)
+            time.sleep(3)
+            return graywire.torch.recover(1)
+        assert job_began.wait(PATIENCE_S)
+        return os.kill(os.getpid(), signal.SIGKILL)
+
+    def second():
+        has_come.set()
+        init(timedelta(seconds=1))
+        graywire.torch.recover(1)
+        return graywire.torch.communicator().is_replacement
+
+    job_began = fork.Event()
+    job.start(first)
+    job.await_death(1)
+    job.start(second, 1)
+    assert job.results() == [None, True]
