@@ -148,7 +148,7 @@ def test_a_directory_that_others_could_write_to_is_refused(tmp_path):
 
 
 def test_snapshots_that_do_not_fit_are_refused_before_the_first_step(tmp_path, monkeypatch):
-    monkeypatch.setattr(directory.Directory, "room", lambda _: (1000, 0))
+    monkeypatch.setattr(directory.Directory, "room", lambda _: 1000)
     assert "snapshots do not fit" in start(tmp_path, 1, stop_at=0)
     assert not list(tmp_path.iterdir())
     (tmp_path / "file").touch()
@@ -182,5 +182,5 @@ def test_torchruns_restart_resumes_and_its_exit_erases(tmp_path):
         text=True,
         timeout=PATIENCE_S,
     )
-    assert done.stdout.split()[1::2] == list("012234567456789"), done.stderr
+    assert done.stdout.split()[1::2] == list("01234567456789"), done.stderr
     await_empty(memory)

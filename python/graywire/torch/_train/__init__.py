@@ -5,11 +5,13 @@ state then. A recovery loads the snapshot, runs that step again, and must reach 
 """
 
 import os
+import sys
 from collections.abc import Callable
 from typing import Any
 
 from graywire import _lease
 from graywire.torch import _job
+from graywire.torch._train import identity
 from graywire.torch._train.agreement import Refused
 from graywire.torch._train.loop import Run, _Training
 from graywire.torch._train.snapshots import Snapshots
@@ -60,26 +62,24 @@ def train(
     global _calls, _last
     _calls += 1
     _lease.tell("entered")
-    snapshots = Snapshots(memory, _calls, steps, f"{every=}, {compare=}")
+    around = identity.surroundings(sys._getframe(1))
+    snapshots = Snapshots(memory, _calls, steps, f"{every=}, {compare=}", around)
     try:
         _job.label(0)
         # The survivors wait for a replacement in a recovery.
         _job.recover(0) if _job.communicator().is_replacement else _job.meet()
-        # Only now has every rank of this host left the last call, whose directory they share.
-        if _last:
-            _last.erase()
+        # Only now has every rank left the last call.
+        snapshots.follow(_last)
         _last = snapshots
         run = _Training(build, steps, every, compare, snapshots).run(most_retries)
-    except Refused:
-        _lease.tell("refused")
-        snapshots.erase()
+    except BaseException as error:
+        if isinstance(error, Refused):
+            _lease.tell("refused")
+        snapshots.end(error)
         raise
     else:
         _lease.tell("returned")
-        # The launcher would start the job again if a rank were lost now, and erases them at its end.
-        if not _lease.current or os.environ.get("GRAYWIRE_RUN"):
-            snapshots.erase()
+        snapshots.end(None)
     finally:
-        snapshots.close()
         _job.label(None)
     return run

@@ -1,180 +1,170 @@
-"""One process's snapshots, in a private directory that is named after the run and ends with it.
+"""A run's private directory on one host, which has a folder for each process and lineage.
 
-| The run is | Its snapshots outlive | and are erased, if ``train`` has not returned, |
-|---|---|---|
-| ``GRAYWIRE_RUN``, if that is set | Any start | never |
-| One life of torchrun or ``graywire.run`` | That launcher's restarts | when the launcher exits |
-| Otherwise one job | Any rank, while one survives | after the host's last rank has exited |
-
-Whoever uses a run's directory holds a shared lock on it, and one that nobody holds may be erased. A
-watcher (watcher.py) outlives each rank, and holds the lock for as long as the run may come back.
+A lineage is the snapshots that one call of ``train`` has made since it last ran ``start``, through
+any number of restarts. docs/snapshots.md has the layout, and says when a directory is erased.
 """
 
 import contextlib
 import fcntl
 import hashlib
-import itertools
-import mmap
 import os
-import pickle
+import re
+import secrets
 import shutil
+import stat
 import subprocess
 import sys
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-
 from graywire import Communicator, _lease
-from graywire.torch._train import watcher
-from graywire.torch._train.pieces import Bytes, name_of, size_of
+from graywire.torch._train import runs, watcher
+from graywire.torch._train.folder import Folder, entries, locking
+
+NAMED, UNNAMED = "graywire-named-", "graywire-run-"
+#: The lineage of all folders of version 1, whose names gave only a rank.
+_FIRST_VERSION = "1"
 
 
 class Directory:
-    def __init__(
-        self, memory: str | os.PathLike[str], job: str, call: int, world: Communicator
-    ) -> None:
-        base, name = Path(memory).absolute(), os.environ.get("GRAYWIRE_RUN")
-        base.mkdir(0o700, parents=True, exist_ok=True)
-        for other in base.glob("graywire-run-*"):
-            watcher.erase_if_unheld(str(other))
-        pid, launch = _launcher()
-        if call > 1:
-            # A script that is started again may skip calls, so no later call is known to be the same.
-            name, pid, launch = None, 0, ""
-        digest = hashlib.sha256(repr((os.getuid(), name or launch or job)).encode()).hexdigest()
-        self.root = base / f"graywire-{'named' if name else 'run'}-{digest[:32]}"
-        #: The files that this process has filled, by name. To map one again costs more than to fill it.
-        self.mapped: dict[str, Bytes] = {}
-        with contextlib.ExitStack() as stack:
-            stack.callback(self.mapped.clear)
-            lock = _hold(self.root)
-            stack.callback(os.close, lock)
-            # Records are pickles, so nobody may put another directory in the place of this one.
-            self.path = _claim(Path(f"/proc/self/fd/{lock}"), world.rank, stack)
-            command = [sys.executable, "-IS", watcher.__file__, str(self.root)]
-            command += map(str, (lock, os.getpid(), pid, world.size))
-            mute: Any = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.DEVNULL)
-            self.watcher = None
-            if not name:
-                _lease.tell("keeps", str(self.root))
-                self.watcher = subprocess.Popen(
-                    command, pass_fds=[lock], start_new_session=True, cwd="/", **mute
-                )
-            self.close = stack.pop_all().close
+    def __init__(self, memory: str | os.PathLike[str], job: str, world: Communicator) -> None:
+        self.base, self.name, self.launch = Path(memory).absolute(), runs.name(), runs.launch()
+        self.rank, self.size = world.rank, world.size
+        run = repr((os.getuid(), self.name or self.launch.run or job)).encode()
+        self.stem = (NAMED if self.name else UNNAMED) + hashlib.sha256(run).hexdigest()[:32]
+        self.root = self.base / self.stem
+        #: Why the last folder could not be made, if it could not.
+        self.trouble = ""
+        self.folders: dict[str, Folder] = {}
+        #: The run's directories, by inode. Records are pickles, so each is reached only through the
+        #: descriptor by which it was found to be private.
+        self._opened: dict[int, int] = {}
+        self._watchers: list[subprocess.Popen[bytes]] = []
+        for other in entries(self.base):
+            if other.startswith(UNNAMED) and not other.startswith(self.stem):
+                watcher.erase_if_unused(str(self.base / other))
+        # From now on no watcher of an earlier rank erases what this one has yet to look at.
+        with contextlib.suppress(OSError):
+            self._enter()
 
-    def verify(self) -> tuple[list[str], Any]:
-        """The pieces that are here and undamaged, and the newest record."""
-        held, records = [], []
-        for file in self.path.glob("*-*"):
-            data = self.read(file.name) if file.stat().st_size else np.empty(0, np.uint8)
-            if name_of([data]) != file.name.removeprefix("record-"):
-                self._remove(file)
-            elif file.name.startswith("record-"):
-                records.append(pickle.loads(data.data))
-            else:
-                held.append(file.name)
-        return held, max(records, default=None)
+    def folder(self, lineage: str) -> Folder:
+        """This process's. It is made again if it has been deleted."""
+        if lineage not in self.folders or not self.folders[lineage].exists():
+            if old := self.folders.get(lineage):
+                old.close()
+            try:
+                name = f"call.{lineage}.{self.rank}.{secrets.token_hex(4)}"
+                self.folders[lineage], self.trouble = Folder(self._enter() / name), ""
+            except OSError as error:
+                self.folders[lineage], self.trouble = Folder(), str(error)
+            if old:
+                self.folders[lineage].absorb(old.path)
+        return self.folders[lineage]
 
-    def room(self) -> tuple[int, int]:
-        """The bytes that are free, and those that this process holds."""
-        used = sum(it.stat().st_size for it in self.path.iterdir())
-        return shutil.disk_usage(self.path).free, used
+    def all_folders(self) -> list[tuple[str, int, Path]]:
+        """Those of every process, living or not, as :func:`folders_in` gives them."""
+        return [it for _, root in self._roots() if root for it in folders_in(root)]
 
-    def read(self, name: str) -> Bytes:
-        return _map(self.path / name)
+    def room(self) -> int:
+        """The bytes that are free."""
+        with contextlib.suppress(OSError):
+            return 0 if self.trouble else shutil.disk_usage(self.base).free
+        return 0
 
-    def make(self, name: str) -> Bytes:
-        """Memory for a piece. Until that has been filled, :meth:`verify` takes it for damaged."""
-        size, file = size_of(name), self.path / name
-        # A spent piece's pages cost half as much to fill as new ones.
-        spent = (it for it in self.mapped if it.startswith("spent."))
-        if old := min(spent, key=lambda it: abs(len(self.mapped[it]) - size), default=None):
-            (self.path / old).replace(file)
-            self.mapped[name] = self.mapped.pop(old)
-        if not old or len(self.mapped[name]) != size:
-            self.mapped.pop(name, None)
-            with open(file, "ab") as opened:
-                opened.truncate(size)
-                os.posix_fallocate(opened.fileno(), 0, size)
-            self.mapped[name] = _map(file)
-        return self.mapped[name]
+    def erase(self, lineages: Collection[str], even_if_held: bool = False) -> None:
+        for lineage in self.folders.keys() & lineages:
+            self.folders.pop(lineage).close()
+        for lineage, _, path in self.all_folders() if lineages else ():
+            if lineage in lineages:
+                with contextlib.suppress(OSError), locking(path) as is_free:
+                    if is_free or even_if_held:
+                        shutil.rmtree(path, ignore_errors=True)
 
-    def keep(self, record: Any, names: Collection[str]) -> None:
-        """Writes the record, and then gives up all else but these pieces."""
-        data = pickle.dumps(record)
-        name = f"record-{name_of([np.frombuffer(data, np.uint8)])}"
-        if record and not (self.path / name).exists():
-            (self.path / name).write_bytes(data)
-        for file in self.path.glob("spent.*"):
-            self._remove(file)
-        for at, file in enumerate(list(self.path.glob("*-*"))):
-            if file.name == name or file.name in names:
+    def close(self) -> None:
+        """Other processes may then take the folders. A directory that has none left goes."""
+        for folder in self.folders.values():
+            folder.drop_spent()
+            if folder.exists() and not folder.files():
+                shutil.rmtree(folder.path, ignore_errors=True)
+            folder.close()
+        self.folders.clear()
+        # Other jobs of one launcher may be about to use its directory, which its watcher erases.
+        for path, root in self._roots() if self.name or not self.launch.run else ():
+            if root and not folders_in(root):
+                with contextlib.suppress(OSError):
+                    path.rmdir() if self.name else shutil.rmtree(path, ignore_errors=True)
+        while self._opened:
+            os.close(self._opened.popitem()[1])
+        while self._watchers and not os.path.exists(self.root):
+            (process := self._watchers.pop()).kill()
+            process.wait()
+
+    def _roots(self) -> Iterator[tuple[Path, Path | None]]:
+        """This user's directories of the run, each with the way into it if it is private."""
+        for path in (self.base / it for it in entries(self.base) if it.startswith(self.stem)):
+            try:
+                descriptor = os.open(path, os.O_PATH | os.O_NOFOLLOW)
+            except FileNotFoundError:
                 continue
-            if file.name in self.mapped:
-                self.mapped[f"spent.{at}"] = self.mapped.pop(file.name)
-                file.replace(self.path / f"spent.{at}")
-            else:
-                file.unlink()
+            found = os.fstat(descriptor)
+            is_own = found.st_uid == os.getuid() and stat.S_ISDIR(found.st_mode)
+            if not is_own or self._opened.setdefault(found.st_ino, descriptor) != descriptor:
+                os.close(descriptor)
+            if is_own:
+                way = Path(f"/proc/self/fd/{self._opened[found.st_ino]}")
+                yield path, None if found.st_mode & 0o077 else way
 
-    def _remove(self, file: Path) -> None:
-        self.mapped.pop(file.name, None)
-        file.unlink()
+    def _enter(self) -> Path:
+        self.base.mkdir(0o700, parents=True, exist_ok=True)
+        # A directory that can be made but not listed would never be found again.
+        os.listdir(self.base)
+        while True:
+            # Another process may erase a directory for as long as it is empty.
+            with contextlib.suppress(FileNotFoundError):
+                for path, root in self._roots():
+                    self.root = path
+                    if not root:
+                        raise PermissionError(f"{self.root} is not private to this user")
+                    _lease.tell("keeps", str(self.root))
+                    if not self.name:
+                        self._register(root)
+                    return root
+            self._make_root()
 
-    def erase(self) -> None:
-        shutil.rmtree(self.root, ignore_errors=True)
-        if self.watcher:
-            self.watcher.kill()
-            self.watcher.wait()
+    def _make_root(self) -> None:
+        try:
+            (self.base / self.stem).mkdir(0o700)
+        except FileExistsError:
+            if not any(self._roots()):
+                # Another user has taken the name, and cannot guess this one.
+                (self.base / f"{self.stem}-{secrets.token_hex(8)}").mkdir(0o700)
 
-
-def _map(file: Path) -> Bytes:
-    with open(file, "r+b") as opened:
-        mapped = mmap.mmap(opened.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE)
-    # A data loader's workers would keep the pages after they have been erased.
-    mapped.madvise(mmap.MADV_DONTFORK)
-    return np.frombuffer(mapped, np.uint8)
-
-
-def _hold(root: Path) -> int:
-    while True:
-        root.mkdir(0o700, exist_ok=True)
-        # Another process may find it unheld, and erase it, until the lock is taken.
-        with contextlib.suppress(FileNotFoundError), contextlib.ExitStack() as stack:
-            stack.callback(os.close, lock := os.open(root, os.O_DIRECTORY | os.O_NOFOLLOW))
-            if (found := os.fstat(lock)).st_uid != os.getuid() or found.st_mode & 0o077:
-                raise PermissionError(f"{root} is not private to this user")
-            fcntl.flock(lock, fcntl.LOCK_SH)
-            if os.path.samestat(root.stat(), found):
-                stack.pop_all()
-                return lock
-
-
-def _claim(root: Path, rank: int, stack: contextlib.ExitStack) -> Path:
-    """A place that no living process has: this rank's, or another's if a restart has renumbered them."""
-    left = sorted(it.name for it in root.iterdir() if (it / "used").exists())
-    names = [str(rank)] * (str(rank) in left) + left + [str(rank)]
-    for name in itertools.chain(names, (f"{rank}.{it}" for it in itertools.count())):
-        (root / name).mkdir(0o700, exist_ok=True)
-        file = stack.enter_context(open(root / name / "used", "w"))  # noqa: SIM115
-        # Unlike `flock`, this lock does not pass to a data loader's workers.
-        with contextlib.suppress(BlockingIOError):
-            fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            break
-    return root / name
+    def _register(self, root: Path) -> None:
+        """Enters this process and its launcher as users, and starts their watcher."""
+        if (root / (own := watcher.user(os.getpid()))).exists():
+            return
+        launcher = self.launch.launcher
+        size = self.size if self.launch.outlives_launcher or not launcher else 0
+        command = [sys.executable, "-IS", watcher.__file__, str(self.root), str(size)]
+        mute: Any = dict.fromkeys(("stdout", "stderr"), subprocess.DEVNULL)
+        with open(root / own, "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            for name in (launcher, f"watched.{launcher}") if launcher else ():
+                (root / name).touch()
+            options = {"stdin": lock, "start_new_session": True, "cwd": "/", **mute}
+            self._watchers.append(subprocess.Popen([*command, own, launcher], **options))
 
 
-def _launcher() -> tuple[int, str]:
-    """The process that restarts this one, if one is known, and a name that only its ranks have."""
-    if own := os.environ.get("GRAYWIRE_SUPERVISOR"):
-        return int(own.split()[0]), own
-    # torchrun makes a directory with a random name, and in that one for each attempt and rank.
-    if not (file := os.environ.get("TORCHELASTIC_ERROR_FILE")):
-        return 0, ""
-    pid, mark = os.getppid(), f"TORCHELASTIC_ERROR_FILE={file}\0".encode()
-    with contextlib.suppress(OSError):
-        while mark in Path(f"/proc/{pid}/environ").read_bytes():
-            pid = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
-        return pid, f"{pid} {file.rsplit('/', 3)[0]}"
-    return 0, ""
+def folders_in(root: Path) -> list[tuple[str, int, Path]]:
+    """Each folder's lineage, the rank that made it, and its path."""
+    pattern = r"(?:call\.(\w+)\.)?(\d+)(?:\.\w+)?"
+    found = (re.fullmatch(pattern, it) for it in entries(root))
+    return [(it[1] or _FIRST_VERSION, int(it[2]), root / it[0]) for it in found if it]
+
+
+def how_to_resume(root: Path | str) -> str:
+    return (
+        f"the run's snapshots stay in {root}, on each of its hosts. To resume it, start the same "
+        "command with the same GRAYWIRE_RUN. To give it up, remove that directory on each"
+    )

@@ -1,15 +1,7 @@
-"""Values as bytes, such that equal values give equal bytes, in pieces named by their digests."""
-
-import copy
-import io
-import pickle
-from collections.abc import Sequence
-from typing import Any
+"""Streams of bytes, in pieces that are named by their digests."""
 
 import numpy as np
 import numpy.typing as npt
-import torch
-from torch.distributed.tensor import DeviceMesh, DTensor
 
 from graywire._native import Memory, digest
 
@@ -19,18 +11,6 @@ Stream = list[Bytes]
 
 #: Replicas share out about this many pieces of a stream, which stay within these sizes.
 _PIECES, _LEAST_BYTES, _MOST_BYTES = 16, 1 << 20, 1 << 28
-#: In elements. No kernel tells a larger alignment from this one.
-_ALIGNMENT = 256
-
-
-def local(tensor: torch.Tensor) -> torch.Tensor:
-    return tensor._local_tensor if isinstance(tensor, DTensor) else tensor
-
-
-def raw(tensor: torch.Tensor) -> Bytes:
-    """A view of a dense tensor in the host's memory, and a copy of any other."""
-    plain = local(tensor).detach().cpu().resolve_conj().resolve_neg().contiguous()
-    return plain.as_strided((plain.numel(),), (1,)).view(torch.uint8).numpy()
 
 
 def name_of(piece: Stream) -> str:
@@ -53,95 +33,3 @@ def cut(stream: Stream) -> list[Stream]:
             pieces[-1].append(head := part[:room])
             part, room = part[room:], room - len(head)
     return pieces
-
-
-class _Pickler(pickle._Pickler):
-    def memoize(self, it: Any) -> None:
-        """Only what can change in place is the same object again, wherever else it was held."""
-        if isinstance(it, list | dict | np.ndarray) or type(it).__dictoffset__:
-            super().memoize(it)  # type: ignore[misc]
-
-
-def pack(
-    value: Any, known: Sequence[Any] = (), is_state: bool = False, has_views: bool = False
-) -> Stream:
-    """A pickle, and then the tensors' data. Objects in ``known`` are referred to by their places.
-
-    With ``has_views``, tensors keep their gaps and alignment, on which a kernel's rounding depends.
-    """
-    head, data, met = io.BytesIO(), [], list(known)
-    meshes = [it for it in known if isinstance(it, DeviceMesh)]
-    places = {id(it): place for place, it in enumerate(known)}
-
-    def describe(it: Any) -> Any:
-        if id(it) in places:
-            return "known", places[id(it)]
-        if type(it) in (set, frozenset):
-            if is_state and len(it) > 1:
-                raise TypeError("no load can bring back a set's order: use a dictionary's keys")
-            return "set", type(it), sorted(it, key=repr)
-        if not isinstance(it, torch.Tensor):
-            return None
-        if isinstance(it, DTensor):
-            mesh = next((mesh for mesh in meshes if mesh == it.device_mesh), None)
-            # As bytes, so that it does not show which tensors share their placements.
-            layout = pickle.dumps([*map(copy.copy, it.placements), tuple(it.shape), it.stride()])
-            return "shard", local(it), it.device_mesh if mesh is None else mesh, layout
-        if it.is_sparse:
-            return "sparse", it._indices(), it._values(), it.shape, it.is_coalesced()
-        data.append(raw(it))
-        places[id(it)] = len(met)
-        met.append(it)
-        strides = None if it.is_contiguous() else torch.empty_like(it, device="meta").stride()
-        offset = 0
-        if has_views and it.numel() and all(it.stride()):
-            strides, offset = it.stride(), int(it.storage_offset()) % _ALIGNMENT
-        role = it.requires_grad and it.is_leaf, type(it) is torch.nn.Parameter
-        return "dense", it.dtype, it.shape, strides, offset, it.device.type, *role
-
-    pickler = _Pickler(head, protocol=4)
-    pickler.persistent_id = describe  # type: ignore[method-assign, assignment]
-    pickler.dump(value)
-    return [np.frombuffer(head.tell().to_bytes(8, "little") + head.getvalue(), np.uint8), *data]
-
-
-def unpack(stream: Stream, known: Sequence[Any] = ()) -> Any:
-    parts, known = stream[::-1], list(known)
-
-    def fill(out: Bytes) -> Bytes:
-        at = 0
-        while at < len(out):
-            part, room = parts.pop(), len(out) - at
-            out[at : at + len(part)] = part[:room]
-            at += len(part)
-            if len(part) > room:
-                parts.append(part[room:])
-        return out
-
-    def make(description: Any) -> Any:
-        match description:
-            case "known", place:
-                return known[place]
-            case "set", kind, members:
-                return kind(members)
-            case "shard", shard, mesh, layout:
-                *placements, shape, stride = pickle.loads(layout)
-                return DTensor.from_local(
-                    shard, mesh, placements, shape=torch.Size(shape), stride=stride
-                )
-            case "sparse", indices, values, shape, is_coalesced:
-                return torch.sparse_coo_tensor(indices, values, shape, is_coalesced=is_coalesced)
-        _, dtype, shape, strides, offset, device, wants_gradient, is_parameter = description
-        fill(raw(tensor := torch.empty(shape, dtype=dtype, device="cpu")))
-        if offset or strides not in (None, tensor.stride()):
-            last = offset + sum((size - 1) * it for size, it in zip(shape, strides, strict=True))
-            memory = torch.empty(last + 1, dtype=dtype, device=device)
-            tensor = memory.set_(memory.untyped_storage(), offset, shape, strides).copy_(tensor)
-        tensor = tensor.to(device).requires_grad_(wants_gradient)
-        known.append(torch.nn.Parameter(tensor, wants_gradient) if is_parameter else tensor)
-        return known[-1]
-
-    length = int.from_bytes(fill(np.empty(8, np.uint8)).data, "little")
-    unpickler = pickle.Unpickler(io.BytesIO(fill(np.empty(length, np.uint8)).data))
-    unpickler.persistent_load = make  # type: ignore[method-assign]
-    return unpickler.load()

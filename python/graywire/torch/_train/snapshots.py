@@ -1,279 +1,286 @@
-"""Keeps each piece of a snapshot on two hosts, and brings the pieces back to their ranks.
+"""The snapshots of one call of ``train``: which one it goes on from, and what is left when it ends."""
 
-A piece is named by its digest, so replicas share out what they have alike and send none of it, and
-nothing here knows of meshes. Every rank makes the same plan from the same gathered lists.
-"""
-
-import itertools
+import atexit
 import logging
+import math
 import os
 import secrets
 import sys
-from collections import Counter, defaultdict
-from collections.abc import Iterable
-from typing import Any, NamedTuple
+from typing import Any
 
-import numpy as np
 import torch.distributed as dist
 
-from graywire import Handle, _lease
+from graywire import GraywireError, _lease
 from graywire.torch import _job
-from graywire.torch._train.agreement import Refused, gather, refuse_if_any
-from graywire.torch._train.directory import Directory
-from graywire.torch._train.pieces import Bytes, Stream, cut, name_of, size_of
+from graywire.torch._train import identity, runs
+from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
+from graywire.torch._train.directory import Directory, how_to_resume
+from graywire.torch._train.identity import Label
+from graywire.torch._train.keeper import Keeper
+from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, Standing
+from graywire.torch._train.pieces import Stream, cut, name_of
+from graywire.torch._train.records import Record, Table
 
 _log = logging.getLogger("graywire")
-_TAG = 2**32 - 1
 
-#: For each rank, for each of its streams, the names of the pieces.
-Table = list[list[list[str]]]
-
-
-class Record(NamedTuple):
-    """A snapshot. Any rank that has this record proves that the pieces were all on two hosts."""
-
-    #: Counts the run's records.
-    serial: int
-    script: str
-    #: The step before which the snapshot was taken, the run's first step, and the next snapshot's.
-    step: int
-    first: int
-    due: int
-    table: Table
-    #: The names that the state's pieces had one step later.
-    after: Table
-    is_rehearsal: bool
+#: How often a recovery looks again, if copies are damaged even while it reads them.
+_MOST_SEARCHES = 5
+#: After this many steps optimizers have made their state, so snapshots have their full size.
+_GROWN = 2
 
 
 class Snapshots:
-    """For one call of ``train``."""
+    #: These exist from the first :meth:`fetch` on.
+    directory: Directory
+    lineages: Lineages
+    keeper: Keeper
 
-    def __init__(self, memory: str | os.PathLike[str], call: int, steps: int, options: str) -> None:
-        self.memory, self.call, words = memory, call, f"call {call} of train(), for {steps} steps"
+    def __init__(
+        self, memory: str | os.PathLike[str], call: int, steps: int, options: str, around: Label
+    ) -> None:
+        self.memory, self.call, words = memory, call, f"train(), for {steps} steps"
         #: What the ranks must have alike, and what a later start must have.
-        self.terms, self.script = f"{words}, {options}", f"{words}, in {sys.argv}"
-        self.world = _job.communicator()
-        self.directory: Any = None
+        self.terms = f"call {call} of {words}, {options}, GRAYWIRE_RUN={runs.name()}"
+        self.script = f"{words}, in {sys.argv}"
+        self.world, self.pid = _job.communicator(), os.getpid()
         #: No other job ever has this name. A replacement learns it from the survivors.
         self.job = secrets.token_hex(16)
-        self.record: Record | None = None
-        self.serial = 0
-        self.pending: Record | None = None
-        #: The ranks that keep each piece of the last snapshot that was begun or fetched.
-        self.keepers: dict[str, list[int]] = {}
-        self.transfers: list[tuple[Handle, str, Bytes | None]] = []
-        self.complaint = ""
-        #: This rank's pieces, and what all ranks said, when they last met.
+        self.is_open = False
+        #: The snapshots of this process's last call, until this one has made its own.
+        self.previous: Snapshots | None = None
+        #: This rank's label without the part that ``build`` gives, and with it.
+        self.around = self.label = around
+        #: The fetched snapshot's label, and the lineage that the last ``build`` was compared with.
+        self.offered: Stream = []
+        self.compared = ""
+        #: For each lineage that was found to be another call's, what differed.
+        self.differences: dict[str, str] = {}
+        #: The furthest step that a living rank knows to have committed.
+        self.reached = -1
+        #: Until a fault, a host that cannot keep snapshots is refused. After one it may be a spare.
+        self.is_untroubled = not runs.is_restart()
+        self.is_draining = self.is_short = False
+        #: This rank's pieces, and all ranks' names of theirs, when they last met.
         self.live: dict[str, Stream] = {}
-        self.rows: list[Any] = []
+        self.names: Table = []
+
+    @property
+    def record(self) -> Record | None:
+        return self.keeper.record
+
+    def follow(self, previous: "Snapshots | None") -> None:
+        """Notes that the script has gone on from its ``previous`` call to this one."""
+        self.previous = previous if not previous or previous.is_open else previous.previous
+        if self.previous:
+            self.previous.lineages.mark_own(ENDED)
+            self.previous.directory.close()
 
     def fetch(self) -> list[Stream]:
-        """Agrees on the newest snapshot, and returns this rank's streams of it, if there is one.
+        """This rank's streams of the furthest whole snapshot that may be this call's, if there is one.
 
-        Their memory is used again by the next snapshot.
+        Their memory is used again by the next snapshot. :meth:`claim` must come before any load.
         """
-        self.pending, self.transfers, self.live, rank = None, [], {}, self.world.rank
-        is_new_start = self._open()
-        held, own = self.directory.verify()
-        rows = gather((own and own[0], held, self.serial))
-        self.keepers, self.serial = {}, max(max(it[0] or 0, it[2]) for it in rows)
-        newest = [own]
-        dist.broadcast_object_list(newest, max(range(len(rows)), key=lambda it: rows[it][0] or 0))
-        self.record = record = newest[0] and Record(*newest[0])
-        if not record:
-            return []
-        scripts = gather(self.script)
-        if len(record.table) != len(rows) or (is_new_start and record.script != scripts[0]):
-            self.close()
-            self.directory = None
-            raise Refused(
-                f"this run has the name of another, whose snapshots are of {len(record.table)} ranks "
-                f"in {record.script}. Give each run a GRAYWIRE_RUN of its own"
-            )
-        holders, owners = _ranks_by_name(it[1] for it in rows), _owners(record.table)
-        if lost := [ranks[0] for name, ranks in owners.items() if name not in holders]:
-            _log.warning(
-                "every copy of a piece of rank %d's state is lost: back to `start`", lost[0]
-            )
-            self.record = None
-            self._keep()
-            return []
-        self.keepers = self._place(owners, holders)
-        came: dict[str, Bytes] = {}
-        for name, have in holders.items():
-            for taker in sorted({*self.keepers.get(name, ()), *owners.get(name, ())} - set(have)):
-                came |= self._move(name, have[taker % len(have)], taker)
-        self._finish_moves()
-        # Only once every piece has its two copies again may any spare copy go.
-        refuse_if_any(gather(self.complaint))
-        read = self.directory.read
-        streams = [[came[it] if it in came else read(it) for it in s] for s in record.table[rank]]
-        self._keep()
-        return streams
+        fresh, self.live = self._open(), {}
+        for _ in range(_MOST_SEARCHES):
+            found = self.lineages.search()
+            self.keeper = Keeper(self.world, self.directory, found.lineage if found else fresh)
+            if not found:
+                self._begin_afresh()
+                return []
+            if streams := self.keeper.bring(found.record, found.holders):
+                self.offered, *streams = streams
+                return streams
+        raise GraywireError(f"something keeps damaging the snapshots in {self.memory}")
 
     def claim(self, made: dict[str, str], given: dict[str, str]) -> bool:
-        """Whether what :meth:`fetch` returned is this call's. Nothing is compared yet."""
+        """Whether what was fetched is this call's, by what ``build`` made from its first stream.
+
+        If not, the caller must fetch and build again.
+        """
+        earlier, self.label = self.label, Label(made | self.around.made, given | self.around.given)
+        lineage, record = self.keeper.lineage, self.record
+        standing = self.lineages.standings[lineage]
+        if record and standing != Standing.OWN:
+            is_second, self.compared = self.compared == lineage, lineage
+            # A record of version 1 has no labels, and is known by its run's name and its command.
+            theirs = identity.decode(self.offered) if self.offered else self.label
+            odd = self.label.differences(theirs, is_strict=standing == Standing.DOUBTED)
+            # What two builds of one process make otherwise says nothing of whose a snapshot is.
+            noise = self.label.differences(earlier, is_strict=True) if is_second else set()
+            catch_up()
+            rows = gather((min(odd - noise, default=None), is_second))
+            if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(rows) if it[0]]:
+                if all(it[1] for it in rows):
+                    self.differences[lineage] = words[0]
+                    self.lineages.standings[lineage] = Standing.FOREIGN
+                return False
+        self.lineages.adopt(lineage)
+        if record:
+            self.reached, self.is_untroubled = max(self.reached, record.step), False
+            self.lineages.erase_spent(up_to=record.step)
         return True
 
     def meet(
         self, step: int, streams: list[Stream], complaint: str, news: Any
     ) -> tuple[Table, Any]:
         """Tells all ranks the names of this one's pieces. Returns all names, and all ranks' ``news``."""
-        self._finish_moves()
+        self.keeper.transfers.finish()
+        streams = [self.label.encode(), *streams]
         named = [[(name_of(piece), piece) for piece in cut(stream)] for stream in streams]
         self.live = dict(it for stream in named for it in stream)
         names = [[name for name, _ in stream] for stream in named]
-        room = self.directory.room()
-        self.rows = gather(
-            (complaint or self.complaint, names, news, room, self.script, _lease.is_draining())
-        )
-        refuse_if_any([it[0] for it in self.rows], step)
-        return [it[1] for it in self.rows], [it[2] for it in self.rows]
+        rows = gather((complaint or self.keeper.complaint, names, news, _lease.is_draining()))
+        refuse_if_any([it[0] for it in rows], step)
+        self.names, self.is_draining = [it[1] for it in rows], any(it[3] for it in rows)
+        return [it[1:] for it in self.names], [it[2] for it in rows]
 
-    def commit(self, after: Table, compare: bool) -> bool:
-        """One step after a snapshot or a load. Returns whether the snapshot is to be rehearsed."""
-        if self.pending:
-            self.record, self.pending = self.pending._replace(after=after), None
-            self._keep()
-            _lease.tell("committed", [self.call, self.record.step])
-            if any(it[5] for it in self.rows):
-                # No rank begins another step, and the next job goes on from this snapshot.
-                dist.barrier()
-                _lease.park()
-            return self.record.is_rehearsal
-        assert self.record
-        if compare and (odd := [r for r, it in enumerate(after) if it != self.record.after[r]]):
-            raise Refused(
-                f"step {self.record.step} gave other bits when it was run again, on ranks {odd[:8]}. It "
-                "depends on a clock, a file, another process, a library's own state, or a kernel that is "
-                "not deterministic. For such kernels, `compare=False` drops only this comparison"
-            )
-        return False
+    def begin(self, step: int, first: int, due: int) -> None:
+        """Copies the pieces that were last named."""
+        call = self.lineages.script, self.lineages.members, self.lineages.is_first
+        table, labels = [it[1:] for it in self.names], [it[0] for it in self.names]
+        record = Record(*call, step, first, due, table, labels, [])
+        # Later a host's lack of room may pass, and a refusal would cost the steps so far.
+        must_fit = step <= first + _GROWN and self.is_untroubled
+        live, self.live = self.live, {}
+        self.keeper.begin(record, live, self._reclaim, must_fit)
 
-    def begin(self, step: int, first: int, due: int, is_rehearsal: bool = False) -> None:
-        """Copies the pieces that were last named. Those for other hosts travel during the next step."""
-        table, rank, holders = [it[1] for it in self.rows], self.world.rank, self.keepers
-        owners = _owners(table)
-        self.keepers = self._place(owners, holders)
-        self._refuse_unless_it_fits(self.keepers)
-        self.serial += 1
-        script = self.rows[0][4]
-        self.pending = Record(self.serial, script, step, first, due, table, [], is_rehearsal)
-        # A piece that has not changed stays where it is.
-        for name in (it for it in owners if it not in holders):
-            copy = None
-            if rank in self.keepers[name] and name in self.live:
-                np.concatenate(self.live[name], out=(copy := self._make(name)))
-            giver, *others = self.keepers[name]
-            for taker in set(others) - set(owners[name]):
-                self._move(name, giver, taker, copy)
-        self.live = {}
-
-    def erase(self) -> None:
-        if self.directory:
-            self.directory.erase()
-            self.close()
-            self.directory = None
-
-    def close(self) -> None:
-        """Other processes may then take the snapshots, which this one can still erase."""
-        self.live, self.transfers = {}, []
-        if self.directory:
-            self.directory.close()
-
-    def _open(self) -> bool:
-        """Returns whether every rank is new to this call."""
-        terms = f"{self.terms}, GRAYWIRE_RUN={os.environ.get('GRAYWIRE_RUN') or None}"
-        rows = gather((not self.directory, self.job, terms))
-        for rank, (_, _, theirs) in enumerate(rows):
-            if theirs != rows[0][2]:
+    def commit(self, after: Table, compare: bool) -> None:
+        """One step after a snapshot or a load."""
+        if not self.keeper.pending:
+            assert self.record
+            if compare and (odd := [r for r, it in enumerate(after) if it != self.record.after[r]]):
                 raise Refused(
-                    f"rank 0 is in {rows[0][2]}, but rank {rank} is in {theirs}. A replacement can "
+                    f"step {self.record.step} gave other bits when it was run again, on ranks "
+                    f"{odd[:8]}. It depends on a clock, a file, another process, a library's own "
+                    "state, or a kernel that is not deterministic. For such kernels, "
+                    "`compare=False` drops only this comparison"
+                )
+            return
+        record = self.keeper.pending._replace(after=after)
+        # The wait for pieces may have taken longer than a lease lasts.
+        _lease.hold()
+        has_committed = self.keeper.commit(record, is_thorough=self.is_draining)
+        self._report(record.step, has_committed)
+        if not has_committed:
+            return
+        self.reached = record.step
+        self._reclaim(up_to=record.step)
+        _lease.tell("committed", [self.call, record.step])
+        if self.is_draining and self.keeper.is_safe:
+            # No rank begins another step, and the next job goes on from this snapshot.
+            dist.barrier()
+            _lease.park()
+
+    def end(self, error: BaseException | None) -> None:
+        """Erases what nothing can need any more, and leaves the rest for other processes to take."""
+        self.live, self.offered = {}, []
+        # The keeper's transfers hold memory.
+        vars(self).pop("keeper", None)
+        if not self.is_open:
+            return
+        is_launched = bool(self.directory.launch.run)
+        if not error:
+            self.lineages.mark_own(RETURNED)
+            self._reclaim()
+            # A launcher would start the script again if a rank were lost now.
+            if not is_launched:
+                self._erase()
+        elif isinstance(error, Refused) and not (is_launched or runs.name()):
+            # Every rank has left, and nothing but their job knew of the snapshots.
+            self._erase()
+        elif self.reached >= 0:
+            if isinstance(error, Exception):
+                self.lineages.mark_held(RAISED)
+            if runs.name():
+                _log.warning("%s", how_to_resume(self.directory.root))
+        self.directory.close()
+        atexit.register(self._exit, has_returned=not error)
+
+    def _exit(self, has_returned: bool) -> None:
+        if os.getpid() != self.pid:
+            return
+        if not has_returned:
+            # The script has gone on to nothing else, so a restart will make the same call.
+            self.lineages.unmark_own(RAISED)
+        elif runs.name() and not _lease.current and not hasattr(sys, "last_value"):
+            # Only `graywire.run` says how the whole run has ended.
+            self._erase()
+        self.directory.close()
+
+    def _erase(self) -> None:
+        self.directory.erase(self.lineages.own(), even_if_held=True)
+
+    def _reclaim(self, up_to: float = math.inf) -> None:
+        self.lineages.erase_spent(up_to)
+        if previous := self.previous:
+            self.previous = None
+            previous._reclaim(up_to=-1)
+            previous._erase()
+            previous.directory.close()
+            atexit.unregister(previous._exit)
+
+    def _open(self) -> str:
+        """Returns a name for a new lineage."""
+        own = self.job, self.terms, secrets.token_hex(8), self.script, identity.member(self.world)
+        rows = gather((not self.is_open, *own, self.reached, self.is_untroubled))
+        are_new, _, terms, names, scripts, members, reached, calm = zip(*rows, strict=True)
+        for rank, theirs in enumerate(terms):
+            if theirs != terms[0]:
+                raise Refused(
+                    f"rank 0 is in {terms[0]}, but rank {rank} is in {theirs}. A replacement can "
                     "join only a script's first call, so make all the steps in one"
                 )
-        self.job, complaint = min(rows)[1], ""
-        try:
-            self.directory = self.directory or Directory(
-                self.memory, self.job, self.call, self.world
+        self.job, self.reached, self.is_untroubled = min(rows)[1], max(reached), all(are_new + calm)
+        if not self.is_open:
+            self.directory = Directory(self.memory, self.job, self.world)
+            self.lineages = Lineages(self.directory, scripts[0], members, is_first=self.call == 1)
+            for lineage in self.previous.lineages.own() if self.previous else ():
+                self.lineages.standings[lineage] = Standing.FOREIGN
+            self.is_open = True
+        return str(names[0])
+
+    def _begin_afresh(self) -> None:
+        """The last resort, which is refused or logged if the run may have been further."""
+        passed = self.lineages.passed_over()
+        for lineage, head in passed.items():
+            if self.lineages.standings[lineage] != Standing.FOREIGN:
+                self.is_untroubled, why = False, "every copy of some piece of it is lost"
+            else:
+                theirs = f"it is of {len(head.members)} ranks in {head.script}"
+                why = f"it is another call's, as {self.differences.get(lineage, theirs)}"
+                if runs.name() and lineage in self.lineages.unfinished and self.reached < 0:
+                    raise Refused(
+                        f"this run has the name of another. Its snapshot of step {head.step} is not "
+                        f"loaded: {why}. Give each run a GRAYWIRE_RUN of its own, or remove "
+                        f"{self.directory.stem} from each host's `memory`. If this is the same run, "
+                        "and no weight depends on a value that differs, name that in `ignore`"
+                    )
+            _log.warning("back to `start`, and not to the snapshot of step %d: %s", head.step, why)
+        if self.reached >= 0 and not self.lineages.own() & self.lineages.furthest.keys():
+            _log.warning("back to `start`: every copy of step %d's snapshot is lost", self.reached)
+        elif not passed and self.call == 1 and (runs.name() or runs.is_restart()):
+            self._warn_once(f"no host has a snapshot of this run in {self.memory}: on from `start`")
+        troubles = gather(self.directory.trouble)
+        if self.is_untroubled:
+            refuse_if_any([it and f"snapshots cannot be kept in `memory`: {it}" for it in troubles])
+        self.lineages.standings[self.keeper.lineage] = Standing.OWN
+        _lease.tell("shares", [])
+
+    def _report(self, step: int, has_committed: bool) -> None:
+        was_short, self.is_short = self.is_short, not (has_committed and self.keeper.is_safe)
+        if self.is_short:
+            last = f"step {self.record.step}'s stays" if self.record else "there is none yet"
+            fate = (
+                "has only one copy of some pieces" if has_committed else f"is skipped, and {last}"
             )
-        except OSError as error:
-            complaint = f"snapshots cannot be kept in {self.memory}: {error}"
-        refuse_if_any(gather(complaint))
-        return all(it[0] for it in rows)
-
-    def _place(
-        self, owners: dict[str, list[int]], holders: dict[str, list[int]]
-    ) -> dict[str, list[int]]:
-        """Two ranks for each piece, on two hosts if there are two. Those that have it come first."""
-        servers, size = self.world.servers, self.world.size
-        stride = servers.count(servers[0]) % size or 1
-        places = servers if len(set(servers)) > 1 else range(size)
-        load, keepers = Counter[int](), {}
-        for name, ranks in owners.items():
-            sources = holders.get(name, []) + sorted(ranks, key=load.__getitem__)
-            later = ((sources[0] + stride + it) % size for it in range(size))
-            others = (
-                it for it in itertools.chain(sources, later) if places[it] != places[sources[0]]
+            self._warn_once(
+                f"the snapshot of step {step} {fate}: {self.memory} is full or damaged for ranks "
+                f"{self.keeper.short[:8]}"
             )
-            keepers[name] = [sources[0], *itertools.islice(others, 1)]
-            load.update(dict.fromkeys(keepers[name], size_of(name)))
-        return keepers
+        elif was_short:
+            self._warn_once(f"the snapshot of step {step} has all its copies again")
 
-    def _refuse_unless_it_fits(self, keepers: dict[str, list[int]]) -> None:
-        """The last snapshot stays until the next has committed, so each host needs room for two."""
-        servers, needs, used = self.world.servers, Counter[int](), Counter[int]()
-        for name, ranks in keepers.items():
-            for rank in ranks:
-                needs[servers[rank]] += 2 * size_of(name)
-        for server, row in zip(servers, self.rows, strict=True):
-            used[server] += row[3][1]
-        for rank, (server, row) in enumerate(zip(servers, self.rows, strict=True)):
-            if needs[server] > (room := row[3][0] + used[server]):
-                raise Refused(
-                    f"snapshots do not fit: rank {rank}'s host needs {needs[server] / 1e6:.1f} MB for "
-                    f"them, and has {room / 1e6:.1f} MB. Enlarge {self.memory}, or pass another `memory`"
-                )
-
-    def _move(
-        self, name: str, giver: int, taker: int, data: Bytes | None = None
-    ) -> dict[str, Bytes]:
-        """Returns where the piece will be, if this rank takes it."""
-        if self.world.rank == giver:
-            data = self.directory.read(name) if data is None else data
-            self.transfers.append((self.world.start.send(data, taker, _TAG), name, None))
-        if self.world.rank != taker:
-            return {}
-        data = self._make(name)
-        self.transfers.append((self.world.start.receive(data, giver, _TAG), name, data))
-        return {name: data}
-
-    def _finish_moves(self) -> None:
-        transfers, self.transfers = self.transfers, []
-        for handle, name, data in transfers:
-            handle.wait()
-            if data is not None and name_of([data]) != name:
-                self.complaint = "the state changed between two steps, as by another thread"
-
-    def _make(self, name: str) -> Bytes:
-        if self.world.rank in self.keepers[name]:
-            try:
-                return self.directory.make(name)  # type: ignore[no-any-return]
-            except OSError as error:
-                self.complaint = f"snapshots do not fit in {self.memory}: {error}"
-        return np.empty(size_of(name), np.uint8)
-
-    def _keep(self) -> None:
-        kept = {name for name, ranks in self.keepers.items() if self.world.rank in ranks}
-        self.directory.keep(self.record and tuple(self.record), kept)
-
-
-def _owners(table: Table) -> dict[str, list[int]]:
-    return _ranks_by_name(dict.fromkeys(itertools.chain(*streams)) for streams in table)
-
-
-def _ranks_by_name(lists: Iterable[Iterable[str]]) -> dict[str, list[int]]:
-    ranks = defaultdict(list)
-    for rank, names in enumerate(lists):
-        for name in names:
-            ranks[name].append(rank)
-    return dict(ranks)
+    def _warn_once(self, words: str) -> None:
+        """Once on each host."""
+        if self.world.servers.index(self.world.servers[self.world.rank]) == self.world.rank:
+            _log.warning("%s", words)

@@ -1,4 +1,9 @@
-"""A small process that erases a run's snapshots if its ranks are killed and do not come back."""
+"""Erases the directory of a run that has no name, once nothing can come back for it.
+
+Each rank that uses the directory, and each launcher that may start one again, has a file there that
+is named after its process. A watcher is a small process that outlives one rank. It locks such a file
+for as long as that user may come back, which speaks for the user in other containers too.
+"""
 
 import contextlib
 import fcntl
@@ -7,45 +12,99 @@ import shutil
 import sys
 import time
 
-#: With no launcher to watch, how long a host keeps its copies for a replacement that others wait for.
+#: How long a host keeps its copies for a rank or a launcher that other hosts may be waiting for.
 _GRACE_S = 60
+#: How long another container's directory must have been idle, if its watchers have been killed.
+_IDLE_S = 600
+_USER = "user."
 
 
-def erase_if_unheld(root: str) -> None:
-    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-        stack.callback(os.close, lock := os.open(root, os.O_DIRECTORY | os.O_NOFOLLOW))
-        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        if os.fstat(lock).st_uid == os.getuid():
-            shutil.rmtree(root)
+def user(pid: int) -> str:
+    """A name that no other process of this machine ever has, or nothing if this one has ended."""
+    with contextlib.suppress(OSError), open(f"/proc/{pid}/stat", "rb") as file:
+        fields = file.read().rpartition(b")")[2].decode().split()
+        if fields[0] != "Z":
+            return f"{_USER}{pid}.{fields[19]}.{_namespace()}"
+    return ""
 
 
-def _watch(root: str, lock: int, rank: int, launcher: int, size: int) -> None:
-    ends_at = None
-    # One watcher is enough for a launcher, however often that restarts its ranks.
-    if launcher:
-        try:
-            fcntl.flock(
-                os.open(f"{root}/watched", os.O_CREAT, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB
-            )
-        except OSError:
+def erase_if_unused(root: str, is_over: bool = False) -> None:
+    """If the run ``is_over``, nobody who has ended is waited for."""
+    with contextlib.suppress(OSError, ValueError):
+        if os.lstat(root).st_uid != os.getuid():
             return
-    while os.path.exists(root) and (os.getppid() == rank or _is_running(launcher)):
-        time.sleep(0.1)
-    # If every rank of the job was on this host, no survivor elsewhere can be waiting.
-    while not launcher and os.path.exists(root) and len(os.listdir(root)) < size:
-        if time.monotonic() > (ends_at := ends_at or time.monotonic() + _GRACE_S):
-            break
-        time.sleep(0.1)
-    # A data loader's workers may still have this descriptor, so it is not enough to close it.
-    fcntl.flock(lock, fcntl.LOCK_UN)
-    erase_if_unheld(root)
+        if not (names := os.listdir(root)):
+            # This fails if a user has come meanwhile.
+            os.rmdir(root)
+        elif not any(_may_need(root, it, is_over) for it in names if it.startswith(_USER)):
+            shutil.rmtree(root, ignore_errors=True)
 
 
-def _is_running(pid: int) -> bool:
-    with contextlib.suppress(OSError), open(f"/proc/{pid}/stat") as file:
-        return file.read().rpartition(")")[2].split()[0] != "Z"
+def _may_need(root: str, name: str, is_over: bool) -> bool:
+    if name.endswith(f".{_namespace()}"):
+        return _is_running(name) or (not is_over and _is_locked(f"{root}/{name}"))
+    changed = max(os.stat(f"{root}/{it}").st_mtime for it in os.listdir(root))
+    return _is_locked(f"{root}/{name}") or time.time() < changed + _IDLE_S
+
+
+def _namespace() -> int:
+    return os.stat("/proc/self/ns/pid").st_ino
+
+
+def _is_running(name: str) -> bool:
+    return user(int(name.split(".")[1])) == name
+
+
+def _is_locked(path: str) -> bool:
+    try:
+        with contextlib.suppress(FileNotFoundError), open(path) as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
     return False
 
 
+def _watch(root: str, size: int, rank: str, launcher: str) -> None:
+    """``size`` is the job's, or 0 if a launcher that came back would not find this directory.
+
+    The standard input is the rank's file, which is locked already.
+    """
+    lock = sys.stdin.fileno()
+    if launcher:
+        _await_end(root, rank, 0)
+        fcntl.flock(lock, fcntl.LOCK_UN)
+        # One watcher is enough for a launcher, however often that restarts its ranks.
+        turn = os.open(f"{root}/watched.{launcher}", os.O_RDONLY)
+        try:
+            fcntl.flock(turn, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            # If that one is about to end, it may have found this rank still there.
+            if _is_running(launcher):
+                return
+            fcntl.flock(turn, fcntl.LOCK_EX)
+            size = 0
+        fcntl.flock(lock := os.open(f"{root}/{launcher}", os.O_RDONLY), fcntl.LOCK_EX)
+    _await_end(root, launcher or rank, size)
+    fcntl.flock(lock, fcntl.LOCK_UN)
+    erase_if_unused(root)
+
+
+def _await_end(root: str, name: str, size: int) -> None:
+    """Raises if the user's file is removed, since nothing is then left to watch."""
+    ends_at = time.monotonic() + _GRACE_S
+    while os.stat(f"{root}/{name}"):
+        if _is_running(name):
+            ends_at = time.monotonic() + _GRACE_S
+        # If every rank of the job was on this host, nobody elsewhere can be waiting.
+        elif time.monotonic() > ends_at or _count_ranks(root) >= size:
+            return
+        time.sleep(0.1)
+
+
+def _count_ranks(root: str) -> int:
+    return len({it.split(".")[2] for it in os.listdir(root) if it.startswith("call.")})
+
+
 if __name__ == "__main__":
-    _watch(sys.argv[1], *map(int, sys.argv[2:]))
+    with contextlib.suppress(FileNotFoundError):
+        _watch(sys.argv[1], int(sys.argv[2]), *sys.argv[3:])

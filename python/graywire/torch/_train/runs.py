@@ -1,0 +1,64 @@
+"""Which run a process is of, and which of its launcher's attempts."""
+
+import contextlib
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+from graywire.torch._train import watcher
+
+
+class Launch(NamedTuple):
+    """Under no launcher that is known to restart its ranks, every field is empty."""
+
+    #: A name that only this run has, in all of its attempts.
+    run: str = ""
+    #: The launcher's process on this host, as :func:`watcher.user` names it.
+    launcher: str = ""
+    #: The process that the launcher started: this one, or a wrapper that may run several programs.
+    worker: int = 0
+    #: Whether a launcher that is started again joins the same run.
+    outlives_launcher: bool = False
+
+
+def name() -> str | None:
+    return os.environ.get("GRAYWIRE_RUN") or None
+
+
+def is_restart() -> bool:
+    return os.environ.get("TORCHELASTIC_RESTART_COUNT", "0") != "0"
+
+
+def launch() -> Launch:
+    if own := os.environ.get("GRAYWIRE_SUPERVISOR"):
+        pid, _, run = own.partition(" ")
+        return Launch(run, watcher.user(int(pid)), _first_with("GRAYWIRE_SUPERVISOR"), True)
+    # torchrun sets this to nothing if it keeps no logs.
+    if "TORCHELASTIC_ERROR_FILE" in os.environ:
+        worker = _first_with("TORCHELASTIC_ERROR_FILE")
+        if agent := watcher.user(_parent(worker)):
+            boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+            return Launch(f"{agent} {boot}", agent, worker)
+    return Launch()
+
+
+def variables(pid: int) -> dict[str, str]:
+    """Those that a process was started with."""
+    with contextlib.suppress(OSError):
+        entries = os.fsdecode(Path(f"/proc/{pid}/environ").read_bytes()).split("\0")
+        return {key: value for key, _, value in (it.partition("=") for it in entries)}
+    return {}
+
+
+def _first_with(variable: str) -> int:
+    """The earliest of this process and its ancestors that was given the variable."""
+    pid = os.getpid()
+    while variables(parent := _parent(pid)).get(variable) == os.environ[variable]:
+        pid = parent
+    return pid
+
+
+def _parent(pid: int) -> int:
+    with contextlib.suppress(OSError):
+        return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])
+    return 0

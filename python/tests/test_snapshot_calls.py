@@ -1,0 +1,239 @@
+"""Under a launcher that starts scripts again, a snapshot goes to the call that made it, and no other."""
+
+import atexit
+import contextlib
+import os
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENCE_S, Job
+from test_train_runs import await_empty
+from training import init
+
+from graywire.torch import Refused, Run, train
+from graywire.torch._train.copies import Copies
+
+STEPS = 9
+
+#: Each worker is a job of its own. In the first attempt, the first program of each fails by itself.
+PROGRAM = """
+import os, signal, sys, time, torch, torch.distributed as dist, graywire.torch
+dist.init_process_group("graywire", store=dist.HashStore(), rank=0, world_size=1)
+seen = []
+
+def build():
+    total = torch.zeros(1)
+    def step(n):
+        seen.append(n)
+        amount, rank = int(os.environ["AMOUNT"]), int(os.environ["RANK"])
+        total.add_((n == 0) * (amount + rank))
+        if n == 7 and os.environ["TORCHELASTIC_RESTART_COUNT"] == "0":
+            assert amount == 20, "it has diverged"
+            open(f"waits{rank}", "w").close()
+            while rank or not os.path.exists("waits1"):
+                time.sleep(0.01)
+            os.kill(os.getppid(), signal.SIGKILL), os.kill(os.getpid(), signal.SIGKILL)
+    return graywire.torch.Run(step, {"total": total}, ignore=[seen])
+
+run = graywire.torch.train(build, 9, every=2, memory="memory")
+with open("results", "a") as file:
+    file.write(f"{run.state['total'].item():.0f}:{seen[0]} ")
+"""
+
+
+def trial(memory, rate=1, early=0, fails=None, is_noisy=False):
+    """Gives the first step, and the result. No replay shows `early`, which only step 0 reads."""
+    seen, began, faults = [], time.time(), [fails]
+
+    def build():
+        weight = torch.randint(1000, (1,)).double().requires_grad_()
+        optimizer = torch.optim.SGD([weight], rate)
+        notes = {"noise": is_noisy and np.random.default_rng().random(), "drawn": weight.item()}
+
+        def step(n):
+            seen.append((n, time.time() - began))
+            dist.barrier()
+            if n == 7 and faults[0]:
+                raise faults[0]
+            (weight * (1 + early * (n == 0))).sum().backward()
+            optimizer.step(), optimizer.zero_grad()
+
+        return Run(step, dict(weight=weight, sgd=optimizer, notes=notes), ignore=[seen, faults])
+
+    with contextlib.suppress(KeyboardInterrupt, FloatingPointError):
+        state = train(build, STEPS, every=2, memory=memory).state
+        return seen[0][0], state["notes"]["drawn"] - state["weight"].item()
+
+
+@pytest.fixture
+def attempt():
+    """Runs a script as one attempt of a launcher's, whose ranks are then killed."""
+
+    def run(script, **variables):
+        def main():
+            init()
+            torch.seed()
+            try:
+                return script()
+            except Refused as error:
+                return str(error)
+
+        job = Job()
+        job.size = 2
+        job.variables |= {"GRAYWIRE_SUPERVISOR": f"{launcher.pid} run", **variables}
+        try:
+            first, second = job.run(main)
+            assert first == second
+            return first
+        finally:
+            job.end()
+
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as launcher:
+        run.launcher = launcher
+        yield run
+        launcher.kill()
+
+
+def test_a_restart_resumes_despite_random_weights_entropy_and_a_clock(attempt, tmp_path):
+    attempt(lambda: trial(tmp_path, fails=KeyboardInterrupt, is_noisy=True))
+    assert attempt(lambda: trial(tmp_path, is_noisy=True)) == (6, STEPS)
+    attempt.launcher.kill()
+    await_empty(tmp_path)
+
+
+@pytest.mark.parametrize("end", [None, FloatingPointError, KeyboardInterrupt])
+def test_a_trial_that_is_built_otherwise_never_resumes_the_last(attempt, tmp_path, end):
+    attempt(lambda: trial(tmp_path, fails=end))
+    assert attempt(lambda: trial(tmp_path, rate=2)) == (0, 2 * STEPS)
+
+
+@pytest.mark.parametrize("end", [None, FloatingPointError])
+def test_nor_does_one_with_any_other_value_once_the_script_has_left_the_last(
+    attempt, tmp_path, end
+):
+    attempt(lambda: trial(tmp_path, fails=end))
+    assert attempt(lambda: trial(tmp_path, early=5)) == (0, STEPS + 5)
+
+
+def test_nor_does_one_that_differs_only_in_its_seed_or_its_loops_turn(attempt, tmp_path):
+    def seeded(seed, **options):
+        torch.manual_seed(seed)
+        return trial(tmp_path, **options)
+
+    def turn(skipped, **options):
+        for number in range(3):
+            if number >= skipped:
+                return trial(tmp_path, rate=2, **options)
+
+    attempt(lambda: seeded(1, fails=KeyboardInterrupt))
+    assert attempt(lambda: seeded(2)) == (0, STEPS)
+    attempt(lambda: turn(0, fails=KeyboardInterrupt))
+    attempt(lambda: turn(1, fails=KeyboardInterrupt))
+    assert attempt(lambda: turn(1, fails=KeyboardInterrupt)) is None
+    assert attempt(lambda: turn(2)) == (0, 2 * STEPS)
+
+
+def test_a_script_that_exits_on_its_own_error_resumes(attempt, tmp_path):
+    def fail_and_exit():
+        atexit._clear()
+        trial(tmp_path, fails=FloatingPointError)
+        atexit._run_exitfuncs()
+
+    attempt(fail_and_exit)
+    assert attempt(lambda: trial(tmp_path)) == (6, STEPS)
+
+
+def counting(memory, seen, flag=""):
+    def build():
+        total, undeclared = torch.zeros(1), []
+
+        def step(n):
+            seen.append(n)
+            total.add_(1)
+            undeclared.extend([n] * (n == 7 and os.path.exists(flag)))
+
+        return Run(step, {"total": total}, ignore=[seen])
+
+    return train(build, STEPS, every=2, memory=memory).state["total"].item(), seen[0]
+
+
+def end(memory, **how):
+    copies = Copies()
+    for root in memory.iterdir():
+        copies.note(str(root))
+    return copies.end(**how)
+
+
+@pytest.mark.parametrize("name", ["", "named"])
+def test_a_call_that_has_returned_is_not_trained_twice(attempt, tmp_path, name):
+    def script():
+        return counting(tmp_path, [])
+
+    assert [attempt(script, GRAYWIRE_RUN=name) for _ in range(2)] == [(STEPS, 0), (STEPS, 8)]
+    attempt.launcher.kill(), attempt.launcher.wait()
+    assert not end(tmp_path, is_over=True, is_well=True)
+    await_empty(tmp_path)
+
+
+def test_no_refusal_and_no_launchers_end_erases_a_named_run_that_is_unfinished(attempt, tmp_path):
+    def script():
+        return counting(memory, [], str(flag))
+
+    (flag := tmp_path / "flag").touch()
+    memory = tmp_path / "memory"
+    assert "`undeclared" in attempt(script, GRAYWIRE_RUN="a")
+    assert "a GRAYWIRE_RUN of its own" in attempt(lambda: trial(memory), GRAYWIRE_RUN="a")
+    for is_well in False, True:
+        assert f"stay in {next(memory.iterdir())}" in end(memory, is_over=True, is_well=is_well)
+    flag.unlink()
+    assert attempt(script, GRAYWIRE_RUN="a") == (STEPS, 6)
+
+
+def test_no_sweep_erases_a_run_whose_watchers_have_been_killed(attempt, tmp_path):
+    def unwatched():
+        sys.executable = "/bin/true"
+        trial(tmp_path, fails=KeyboardInterrupt)
+
+    attempt(unwatched)
+    assert attempt(lambda: trial(tmp_path), GRAYWIRE_SUPERVISOR="") == (0, STEPS)
+    attempt(unwatched)
+    assert len(list(tmp_path.glob("*/*/record-*"))) == 2
+    attempt.launcher.kill(), attempt.launcher.wait()
+    attempt(lambda: trial(tmp_path), GRAYWIRE_SUPERVISOR="")
+    assert not list(tmp_path.iterdir())
+
+
+def test_a_ranks_orphans_keep_nothing_in_memory(attempt, tmp_path):
+    def fork_a_worker():
+        def step(n):
+            if n == 5 and not os.fork():
+                os.close(write), os.read(read, 1), os._exit(0)
+            if n == 6:
+                raise KeyboardInterrupt
+
+        with pytest.raises(KeyboardInterrupt):
+            train(lambda: Run(step, {}), STEPS, every=4, memory=tmp_path)
+
+    read, write = os.pipe()
+    with open(read), open(write, "w"):
+        attempt(fork_a_worker)
+        assert list(tmp_path.glob("*/*/record-*"))
+        attempt.launcher.kill()
+        await_empty(tmp_path)
+
+
+def test_under_torchrun_each_program_and_each_job_resumes_only_its_own(tmp_path):
+    (tmp_path / "program.py").write_text(PROGRAM)
+    wrapper = '[ $TORCHELASTIC_RESTART_COUNT = 1 ] || AMOUNT=10 "$@"; AMOUNT=20 "$@"; exit'
+    flags = "--standalone --nproc-per-node=2 --max-restarts=1 --log-dir=/dev/null --no-python"
+    command = [sys.executable, "-m", "torch.distributed.run", *flags.split(), "sh", "-c", wrapper]
+    command += "sh", sys.executable, "program.py"
+    done = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 0, done.stderr
+    assert sorted((tmp_path / "results").read_text().split()) == ["20:6", "21:6"]
+    await_empty(tmp_path / "memory")
