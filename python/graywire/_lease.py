@@ -9,6 +9,7 @@ import logging
 import mmap
 import os
 import signal
+import sys
 import time
 from typing import Any, NamedTuple
 
@@ -90,6 +91,13 @@ def is_draining() -> bool:
 def tell(what: str, detail: Any = None) -> None:
     if current:
         report(current.pipe, what, current.start, current.rank, os.getpid(), detail)
+
+
+def has_loaded() -> None:
+    """Also says whether the rank is in a group of another backend, which takes no replacement."""
+    configs = sys.modules["torch.distributed.distributed_c10d"]._world.pg_backend_config.values()
+    backends = {it.rpartition(":")[2] for config in configs for it in config.split(",")}
+    tell("loaded", bool(backends - {"graywire"}))
 
 
 def report(pipe: int, *fields: Any) -> None:

@@ -1,183 +1,219 @@
-"""The launchers' protocol in virtual time, through kills, pauses and cuts drawn from a seed."""
+"""The launchers' protocol in virtual time, through faults that are drawn from a seed."""
 
-import errno
-import random
-import struct
-from types import SimpleNamespace
+import os
 
 import pytest
+from virtual_run import started
 
-from graywire.run import peers
-from graywire.run.plan import Plan, Report, decide
+from graywire.run.launcher import HOST_FAILED
 
-TICK = 0.05
-
-
-class Network:
-    def __init__(self, seed, monkeypatch, hosts, spares):
-        self.now, self.chance, self.hosts = 100.0, random.Random(seed), hosts
-        self.launchers, self.cut, self.paused, self.flying = {}, set(), set(), []
-        self.options = dict(hosts=hosts, spares=spares, rdzv_id="", nproc_per_node="1")
-        self.options |= dict(training_script="", training_script_args=[], join_timeout=0)
-        self.options |= dict(endpoint=("10.0.0.0", 1), max_restarts=10**6)
-        self.addresses = [f"10.0.0.{it}" for it in range(hosts + spares)]
-        monkeypatch.setattr(peers, "time", SimpleNamespace(monotonic=lambda: self.now))
-        monkeypatch.setattr(peers, "threading", SimpleNamespace(Thread=Unstarted))
-        monkeypatch.setattr(peers, "_listen", lambda _, own: (Socket(self, own), own))
-        names = SimpleNamespace(token_hex=lambda size: self.chance.randbytes(size).hex())
-        monkeypatch.setattr(peers, "secrets", names)
-        monkeypatch.setattr("graywire.run.plan.secrets", names)
-
-    def start(self, address):
-        launcher = peers.Peers(SimpleNamespace(**self.options, local_addr=address))
-        launcher.report, launcher.jobs = Report(address, (address, 2)), set()
-        self.launchers[address] = launcher
-
-    def run(self, seconds):
-        for _ in range(round(seconds / TICK)):
-            self.now += TICK
-            due = [it for it in self.flying if it[0] <= self.now]
-            self.flying = [it for it in self.flying if it[0] > self.now]
-            for _, source, target, data in due:
-                if (source, target) in self.cut:
-                    continue
-                if target in self.launchers:
-                    self.launchers[target].socket.inbox.append((data, (source, 1)))
-                elif source in self.launchers and (target, source) not in self.cut:
-                    self.launchers[source].socket.errors.append((target, 1))
-            for address, launcher in self.launchers.items():
-                if address not in self.paused:
-                    self.turn(launcher)
-            assert len(self.whole_jobs()) <= 1, "two jobs hold all their leases"
-
-    def turn(self, launcher):
-        launcher.turn(launcher.report)
-        plan, report = launcher.plan, launcher.report
-        if (plan.restarts, plan.job) != (report.restarts, report.job):
-            failure = "again" * (plan.job in launcher.jobs)
-            launcher.report = Report(
-                *report[:3], plan.restarts, plan.job, failure, is_training=True
-            )
-            launcher.jobs |= {plan.job} - {""}
-
-    def whole_jobs(self):
-        """Those in which every place's launcher runs its ranks and holds its lease."""
-        jobs = [
-            it.plan.job
-            for it in self.launchers.values()
-            if it.plan.job and it.id in it.plan.places
-            if it.lease > self.now and not it.report.failure
-        ]
-        return {it for it in jobs if jobs.count(it) == self.hosts}
+SHAPES = (2, 1), (3, 1), (2, 2), (4, 2), (3, 0), (2, 3), (2, 0), (6, 3)
+KINDS = "kill", "pause", "cut", "cut one way", "outage", "loss", "replay", "drain", "end", "rank"
 
 
-class Unstarted(SimpleNamespace):
-    def start(self):
-        pass
+def strike(network, kind, most):
+    chance, indexes = network.chance, network.indexes
+    side = chance.sample(indexes, chance.randint(1, min(len(indexes) - 1, most)))
+    match kind:
+        case "kill":
+            del network.machines[side[0]]
+        case "pause":
+            network.paused |= set(side)
+        case "loss":
+            network.loss = chance.uniform(0.1, 0.8)
+        case "replay":
+            network.replays_a_tick = 20
+        case "drain":
+            network.drain(*side[: 3 * bool(network.rules.spares)])
+        case "end":
+            network.machines[side[0]].saving_s = chance.choice([0, 2])
+            network.signal(side[0])
+        case "rank":
+            network.machines[side[0]].end_rank(-9)
+        case "outage":
+            network.isolate(*indexes)
+            network.run(chance.uniform(0, 5))
+            while side:
+                network.cut = set()
+                network.isolate(*(side := side[1:]))
+                network.run(chance.choice([0.3, 1, 3]))
+        case _:
+            network.cut = {(a, b) for a in side for b in indexes if b not in side}
+            network.cut |= {it[::-1] for it in network.cut if kind == "cut"}
 
 
-class Socket:
-    def __init__(self, network, address):
-        self.network, self.address, self.inbox, self.errors = network, address, [], []
-
-    def getsockname(self):
-        return self.address, 1
-
-    def sendto(self, data, target):
-        network = self.network
-        if network.chance.random() > 0.02:
-            due = network.now + network.chance.choice([0, 0, 0, 0.1])
-            network.flying.append((due, self.address, target[0], data))
-
-    def recvfrom(self, _):
-        if not self.inbox:
-            raise BlockingIOError
-        return self.inbox.pop(0)
-
-    def recvmsg(self, *_):
-        if not self.errors:
-            raise BlockingIOError
-        return b"", [(0, 0, struct.pack("I", errno.ECONNREFUSED))], 0, self.errors.pop()
-
-
-def started(seed, monkeypatch, hosts, spares):
-    network = Network(seed, monkeypatch, hosts, spares)
-    for address in network.chance.sample(network.addresses, hosts + spares):
-        network.start(address)
-        network.run(network.chance.choice([0, 0.1, 3]))
-    network.run(3)
-    assert network.whole_jobs()
-    return network
-
-
-@pytest.mark.parametrize("seed", range(30))
-def test_one_job_at_most_goes_on_and_one_does_once_the_faults_are_over(monkeypatch, seed):
-    network = started(seed, monkeypatch, *[(2, 1), (3, 1), (2, 2), (4, 2), (3, 0)][seed % 5])
-    chance, addresses = network.chance, network.addresses
-    for _ in range(12):
-        side = chance.sample(addresses, chance.randint(1, len(addresses) - 1))
-        match kind := chance.choice(["kill", "pause", "cut", "cut one way"]):
-            case "kill":
-                del network.launchers[side[0]]
-            case "pause":
-                network.paused |= set(side)
-            case _:
-                network.cut = {(a, b) for a in side for b in addresses if b not in side}
-                network.cut |= {it[::-1] for it in network.cut if kind == "cut"}
-        network.run(chance.uniform(0, 5))
-        network.cut, network.paused = set(), set()
-        if side[0] not in network.launchers:
-            network.start(side[0])
-        network.run(chance.choice([0, 0.3, 4]))
+def go_through_faults(network, kinds, most=99):
+    for kind in kinds:
+        network.start(*network.indexes)
+        strike(network, kind, most)
+        network.run(network.chance.uniform(0, 5))
+        if network.chance.random() < 0.75:
+            mend(network)
+            network.run(network.chance.choice([0, 0.3, 4]))
+    mend(network)
+    # Drained hosts are mended, and come back.
+    for _ in range(15 * network.rules.size):
+        launchers = [it.launcher for it in network.machines.values()]
+        if not any(it.wants_drain or it.ending for it in launchers):
+            break
+        network.run(1)
+        mend(network)
+    else:
+        pytest.fail("a drain never ends")
     network.run(6)
-    assert (job := network.whole_jobs())
+    assert network.places(), "the run stands still"
+    job, snapshot = network.plan.job, network.snapshot
     network.run(5)
-    assert network.whole_jobs() == job
+    assert network.places() and network.plan.job == job and network.snapshot > snapshot
+    assert all(it.launcher.ending or it.launcher.wants_drain for it in network.ended)
+
+
+def mend(network):
+    network.cut, network.paused, network.loss, network.replays_a_tick = set(), set(), 0.02, 0
+    network.start(*network.indexes)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("LAUNCHER_SEEDS", 64))))
+def test_one_job_at_most_goes_on_and_one_does_once_the_faults_are_over(seed):
+    network = started(seed, *SHAPES[seed % len(SHAPES)], ways=[1, 1, 3][seed % 3])
+    go_through_faults(network, network.chance.choices(KINDS, k=12))
+
+
+def test_66_launchers_with_eight_rails_go_through_every_fault():
+    go_through_faults(started(0, 64, 2, ways=9), KINDS, most=3)
+
+
+def test_514_launchers_keep_a_healthy_job_and_replace_their_leader():
+    network = started(0, 512, 2, ways=9)
+    sent, leader, places = network.sent, network.leader, network.places()
+    network.run(3)
+    assert network.plan.restarts == 0 and (network.sent - sent) / 3 < 7000
+    network.isolate(leader)
+    network.run(8)
+    assert [a for a, b in zip(places, network.places(), strict=True) if a != b] == [leader]
 
 
 @pytest.mark.parametrize("victim", range(4))
 @pytest.mark.parametrize(
     ("kind", "seconds"), [("kill", 1.5), ("pause", 3), ("cut", 3), ("deaf", 5)]
 )
-def test_any_one_host_is_replaced_and_the_others_keep_their_places(
-    monkeypatch, victim, kind, seconds
-):
-    network = started(victim, monkeypatch, 3, 1)
-    address, job = network.addresses[victim], network.whole_jobs()
-    lost, other = network.launchers[address], network.launchers[network.addresses[victim - 1]]
-    places = other.plan.places
+def test_any_one_host_is_replaced_and_the_others_keep_their_places(victim, kind, seconds):
+    network = started(victim, 3, 1)
+    lost, job, places = network.machines[victim], network.plan.job, network.places()
     if kind == "kill":
-        del network.launchers[address]
-    network.paused = {address} if kind == "pause" else set()
-    network.cut = {(it, address) for it in network.addresses if kind in ("cut", "deaf")}
+        del network.machines[victim]
+    network.paused = {victim} if kind == "pause" else set()
+    network.cut = {(it, victim) for it in network.indexes if kind in ("cut", "deaf")}
     network.cut |= {it[::-1] for it in network.cut if kind == "cut"}
     network.run(seconds)
-    assert network.whole_jobs() and (network.whole_jobs() == job) == (lost.id not in places)
-    assert all((a == b) == (a != lost.id) for a, b in zip(places, other.plan.places, strict=True))
-    assert kind == "kill" or lost.lease < network.now
+    assert network.places() and (network.plan.job == job) == (victim not in places)
+    assert all((a == b) == (a != victim) for a, b in zip(places, network.places(), strict=True))
+    assert kind == "kill" or lost.agreement.lease[1] < network.now
 
 
-def planned(*news, silent=(), limit=None, **fields):
-    reports = {
-        it: Report(it, ("", 0), job="job", **each) for it, each in zip("ab", news, strict=True)
-    }
-    return decide(Plan("job", ("a", "b"), **fields), reports, silent, 2, limit)
+@pytest.mark.parametrize("seed", range(6))
+def test_an_outage_moves_no_host(seed):
+    network = started(seed, 4, 2)
+    places, order = network.places(), network.chance.sample(network.indexes, 6)
+    for count in range(7):
+        network.cut = set()
+        network.isolate(*order[count:])
+        network.run(0.3 if count else 6)
+    network.run(5)
+    assert network.places() == places and network.plan.restarts == 0
 
 
-def test_silence_ends_only_a_job_under_train():
-    assert planned({}, {}, silent="b").job == "job"
-    assert planned({"is_training": True}, {}, silent="b").job == ""
+def test_a_suspension_longer_than_the_join_timeout_is_no_fault():
+    network = started(0, 2, 1, join_timeout=10)
+    network.paused = set(network.indexes)
+    network.run(12)
+    network.paused = set()
+    network.run(2)
+    assert network.places() and network.plan.restarts == 0 and not network.ended
 
 
-def test_doubt_about_a_replacement_is_a_new_job():
-    replacing = {"is_training": True, "is_replacing": True}
-    assert planned(replacing, {}).job == "job"
-    assert planned(replacing, replacing).job == planned(replacing, {"has_returned": True}).job == ""
+def test_recorded_messages_change_nothing():
+    network = started(0, 2, 1)
+    del network.machines[network.leader]
+    network.run(3)
+    mend(network)
+    network.run(3)
+    plan, sent, network.replays_a_tick = network.plan, network.sent, 300
+    for _ in range(100):
+        network.run(0.1)
+        assert network.places() and network.plan == plan
+    assert network.sent - sent < 1000, "recordings are answered again and again"
 
 
-def test_restarts_are_counted_from_the_last_new_snapshot():
-    failed = {"failure": "x"}
-    assert planned(failed, {}).end and not planned(failed, {}, limit=1).end
-    assert planned(failed, {}, limit=1, failures=1).end
-    assert not planned(failed, {"progress": [1, 8]}, limit=1, failures=1, progress=[1, 4]).end
-    assert planned(failed, {"progress": [1, 8]}, limit=1, failures=1, progress=[2, 4]).end
+@pytest.mark.parametrize("seed", range(8))
+def test_a_returning_host_resets_neither_places_nor_counts(seed):
+    network = started(seed, 2, 0)
+    places, run = network.places(), network.plan.run
+    for losses in 1, 2, 3:
+        del network.machines[places[1]]
+        network.run(3)
+        mend(network)
+        network.run(5)
+        assert (network.places(), network.plan.restarts, network.plan.run) == (places, losses, run)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_woken_spare_does_not_lead_by_its_old_plan(seed):
+    network = started(seed, 2, 3)
+    leader, places = network.leader, network.places()
+    network.paused = {max(set(network.indexes) - {leader, *places})}
+    network.isolate(min(set(places) - {leader}))
+    network.run(5)
+    network.cut = set()
+    network.run(5)
+    places, restarts = network.places(), network.plan.restarts
+    network.isolate(leader)
+    network.run(1.55)
+    network.paused = set()
+    network.run(6)
+    assert all(a in (b, leader) for a, b in zip(places, network.places(), strict=True))
+    assert network.plan.restarts == restarts + (leader in places)
+
+
+def test_hosts_that_stay_off_are_called_seldom_and_sent_no_plan():
+    network = started(0, 16, 2, ways=9)
+    network.isolate(*(off := network.places()[1:4:2]))
+    network.run(10)
+    peers, calls = network.machines[network.leader].agreement.peers, []
+    send = peers._send
+    peers._send = lambda *terms, **named: (send(*terms, **named), calls.extend(peers.outbox))
+    network.run(10)
+    calls = {id(it): it for it in calls if int(it.address[0].split(".")[2]) in off}.values()
+    assert 0 < len(calls) <= 200 and all(it.is_call and not it.plan for it in calls)
+
+
+def test_a_launcher_that_is_cut_off_does_not_say_that_the_run_has_failed():
+    network = started(0, 2, 1, join_timeout=10)
+    network.isolate(spare := min(set(network.indexes) - set(network.places())))
+    network.run(15)
+    assert network.statuses == {spare: HOST_FAILED} and network.places()
+
+
+def test_a_new_host_joins_by_any_address_of_the_endpoint():
+    network = started(0, 2, 1)
+    del network.machines[0]
+    network.endpoints = [0, 1]
+    network.start(3)
+    network.run(5)
+    del network.machines[2]
+    network.run(5)
+    assert sorted(network.places()) == [1, 3]
+
+
+def test_more_launchers_than_were_counted_on_come_to_one_job():
+    network = started(0, 2, 1)
+    network.endpoints, network.places = [3], lambda: None
+    network.is_training = False
+    network.start(3, 4)
+    network.run(5)
+    assert len(network.jobs) == 2
+    for it in network.machines.values():
+        it.agreement.endpoints = [[1, "10.0.0"]]
+    network.run(8)
+    del network.places
+    assert network.places() and len({it.agreement.leader for it in network.machines.values()}) == 1

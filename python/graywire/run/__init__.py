@@ -5,7 +5,17 @@
 | ``options`` | The command line |
 | ``forker`` | The process that has imported PyTorch, and forks the ranks |
 | ``script`` | How a fork becomes the process that torchrun would have started |
+| ``link`` | The sockets, and the key |
+
+The rest is a state machine. It is given the time, messages and the ranks' words, and does no I/O:
+
+| Module | |
+|---|---|
+| ``launcher`` | One launcher's life, and its exit |
 | ``host`` | This host's ranks, and what it reports of them |
-| ``peers`` | How the hosts' launchers find each other, choose a leader and hold their leases |
-| ``plan`` | What the leader decides from the reports |
+| ``peers`` | Which launchers are there, and which messages are fresh |
+| ``agreement`` | How they choose a leader, commit plans and hold their leases |
+| ``plan`` | What reports and plans say |
+| ``decisions`` | When the leader ends a job, or the run |
+| ``places`` | Which hosts it gives the next job, and which it drains |
 """

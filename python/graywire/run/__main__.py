@@ -1,18 +1,27 @@
-"""One host's launcher. See docs/training.md."""
+"""One host's launcher. See docs/run.md."""
 
 import argparse
+import functools
 import importlib
 import logging
 import os
+import secrets
 import select
 import signal
+import socket
 import sys
 import time
 
+from torch.distributed.run import determine_local_world_size
+
+from graywire.run.agreement import Agreement
 from graywire.run.forker import Forker
 from graywire.run.host import Host
+from graywire.run.launcher import HOST_FAILED, Exit, Launcher
+from graywire.run.link import Link
 from graywire.run.options import parse
-from graywire.run.peers import PERIOD, SILENCE, Peers
+from graywire.run.peers import PERIOD
+from graywire.run.plan import Plan, Report, Rules
 
 _log = logging.getLogger("graywire.run")
 
@@ -30,58 +39,102 @@ def main() -> int:
     os.environ.setdefault("PYTORCH_NVML_BASED_CUDA_CHECK", "1")
     for name in filter(None, [*PRELOADED, *options.preload.split(",")]):
         importlib.import_module(name)
-    forker, host, status = Forker(options), None, 1
+    forker, launcher, end = Forker(options), None, Exit(1, "", is_over=options.hosts == 1)
     try:
-        peers = Peers(options)
-        host = Host(options, forker, peers.id, peers.address)
-        status, why = _supervise(options, peers, host)
-    except (OSError, ValueError) as error:
-        status, why = 1, str(error)
+        with _reserve() as port:
+            link = Link(options)
+            launcher = _assemble(options, forker, link, port.getsockname()[1])
+            end = _drive(options, launcher, link)
+    except OSError as error:
+        end = end._replace(status=HOST_FAILED if options.hosts > 1 else 1, why=str(error))
+    except ValueError as error:
+        end = end._replace(why=str(error))
     finally:
-        forker.close(is_well=not status)
-        if host:
-            host.copies.end(is_over=True, is_well=not status)
-    _log.log(logging.ERROR if status else logging.INFO, "%s", why)
-    return status
+        forker.close(end.is_well)
+        copies = launcher and launcher.host.copies
+        if copies and (words := copies.end(is_over=end.is_over, is_well=end.is_well)):
+            _log.info("%s", words)
+    _log.log(logging.ERROR if end.status else logging.INFO, "%s", end.why)
+    return end.status
 
 
-def _supervise(options: argparse.Namespace, peers: Peers, host: Host) -> tuple[int, str]:
-    signals: dict[int, float] = {}
+def _assemble(options: argparse.Namespace, forker: Forker, link: Link, port: int) -> Launcher:
+    name, size = secrets.token_hex(6), determine_local_world_size(options.nproc_per_node)
+    rules = Rules(*(getattr(options, it) for it in Rules._fields))
+    report = Report(socket.gethostname(), port, options.node_rank)
+    variables = functools.partial(_variables, options, size, secrets.token_hex(6))
+    host = Host(name, report, size, rules.max_restarts != 0, forker, variables)
+    return Launcher(Agreement(name, link.contact, rules, report, time.monotonic()), host)
+
+
+def _drive(options: argparse.Namespace, launcher: Launcher, link: Link) -> Exit:
+    def on_signal(number: int, _: object) -> None:
+        if number in options.signals:
+            launcher.ending = launcher.ending or number
+        else:
+            launcher.wants_drain = True
+
     for number in *options.signals, signal.SIGUSR1:
-        signal.signal(number, lambda it, _: signals.setdefault(it, time.monotonic()))
-    well_at, ends_at, ending = time.monotonic(), None, None
+        signal.signal(number, on_signal)
+    agreement, peers = launcher.agreement, launcher.agreement.peers
+
+    def flush() -> None:
+        for datagram in peers.outbox:
+            link.send(datagram)
+        peers.outbox.clear()
+
     while True:
-        select.select([peers.socket.fileno(), host.forker.pipe], [], [], PERIOD / 2)
-        before = host.report
-        host.listen()
-        if not ending and (ending := next((it for it in signals if it in options.signals), None)):
-            host.forker.stop(host.start, ending)
-        if ending:
-            # Neither the ranks' exits nor a new plan may cut their time short.
-            host.report = before._replace(is_leaving=True)
-            peers.turn(before._replace(is_leaving=False))
-            host.forker.lease.grant(host.start, peers.lease, False)
-            if host.has_stopped or time.monotonic() > signals[ending] + options.grace:
-                return 128 + ending, f"ended by signal {ending}"
-            continue
-        peers.turn(host.report)
-        plan, now = peers.plan, time.monotonic()
-        if plan.end:
-            if peers.has_told_all() or now > (ends_at := ends_at or now + SILENCE):
-                return plan.end[0], plan.end[1]
-            continue
-        host.follow(plan)
-        is_draining = signal.SIGUSR1 in signals and plan.has_spare
-        host.forker.lease.grant(host.start, peers.lease, is_draining)
-        if signal.SIGUSR1 in signals and plan.job and peers.id not in plan.places:
-            return 0, "this host has been drained"
-        # A job that is not under `train` needs no lease for as long as its ranks run.
-        if (plan.job and peers.lease > now) or (host.ranks and not plan.is_training):
-            well_at = now
-        elif host.report.is_done and now > well_at + 5 * SILENCE:
-            return 0, "this host's ranks have ended well, and the other hosts are silent"
-        elif now > well_at + options.join_timeout:
-            return 1, f"fewer than {peers.quorum} hosts were there for {options.join_timeout:g} s"
+        for address in link.refusals():
+            peers.refused(address)
+        for message, plan in link.messages():
+            peers.receive(message, plan, time.monotonic())
+            flush()
+        agreement.endpoints, began = link.endpoints, time.thread_time()
+        before = agreement.accepted.number, agreement.plan.number, launcher.host.report
+        end = launcher.turn(time.monotonic())
+        flush()
+        if end:
+            return end
+        # A leader's turn takes longer as the hosts are more, so it lets some messages gather.
+        time.sleep(min(4 * (time.thread_time() - began), PERIOD / 4))
+        if before == (agreement.accepted.number, agreement.plan.number, launcher.host.report):
+            select.select([link.socket.fileno(), launcher.host.forker.pipe], [], [], PERIOD / 4)
+
+
+def _variables(
+    options: argparse.Namespace, size: int, server: str, plan: Plan, place: int
+) -> dict[str, str]:
+    is_named = options.hosts == 1 and options.local_addr
+    values = {
+        "GRAYWIRE_LAUNCH": plan.job,
+        "GRAYWIRE_LAUNCHER": "env",
+        "GRAYWIRE_SUPERVISOR": f"{os.getpid()} {plan.run}",
+        "GRAYWIRE_SERVER": os.environ.get("GRAYWIRE_SERVER") or server,
+        "WORLD_SIZE": options.hosts * size,
+        "ROLE_WORLD_SIZE": options.hosts * size,
+        "LOCAL_WORLD_SIZE": size,
+        "GROUP_RANK": place,
+        "GROUP_WORLD_SIZE": options.hosts,
+        "ROLE_NAME": options.role,
+        "MASTER_ADDR": options.local_addr if is_named else plan.master[0],
+        "MASTER_PORT": plan.master[1],
+        "TORCHELASTIC_RUN_ID": options.rdzv_id,
+        "TORCHELASTIC_RESTART_COUNT": plan.restarts,
+        "TORCHELASTIC_MAX_RESTARTS": options.max_restarts or 0,
+        "TORCHELASTIC_USE_AGENT_STORE": True,
+        "TORCH_NCCL_ASYNC_ERROR_HANDLING": os.getenv("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
+    }
+    if size > 1 and "OMP_NUM_THREADS" not in os.environ:
+        values["OMP_NUM_THREADS"] = 1
+    return {name: str(value) for name, value in values.items()}
+
+
+def _reserve() -> socket.socket:
+    """A port that the kernel gives to nobody else, and at which each job's store can still listen."""
+    port = socket.socket()
+    port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    port.bind(("", 0))
+    return port
 
 
 if __name__ == "__main__":

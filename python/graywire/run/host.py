@@ -1,150 +1,184 @@
 """This host's ranks: it starts and stops them as the plan says, and reports how they fare."""
 
-import argparse
 import logging
-import os
-import socket
+import math
+import signal
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Any
 
-from torch.distributed.run import determine_local_world_size
-
-from graywire.run.forker import Forker
+from graywire.run.forker import STORE, Forker
 from graywire.run.plan import Plan, Report
 from graywire.torch._train.copies import Copies
 
 _log = logging.getLogger("graywire.run")
 
+#: A report must stay small, so a host with more partners says that any host may be one.
+_MOST_PARTNERS = 16
+
+
+@dataclass
+class _Job:
+    """What is known of this host's part in one job."""
+
+    places: tuple[str, ...] = ()
+    #: The variables of each rank that runs.
+    ranks: dict[int, dict[str, str]] = field(default_factory=dict)
+    #: How far each rank has said that it is in ``train``, and which process said so.
+    said: dict[int, tuple[str, int]] = field(default_factory=dict)
+    joining: set[int] = field(default_factory=set)
+    recovering: set[int] = field(default_factory=set)
+    replacing: set[int] = field(default_factory=set)
+    #: The ranks that are in groups of another backend.
+    irreplaceable: set[int] = field(default_factory=set)
+    may_replace: bool = True
+    partners: set[str] = field(default_factory=set)
+
 
 class Host:
     def __init__(
-        self, options: argparse.Namespace, forker: Forker, launcher: str, address: str
+        self,
+        launcher: str,
+        report: Report,
+        size: int,
+        may_restart: bool,
+        forker: Forker,
+        variables: Callable[[Plan, int], dict[str, str]],
     ) -> None:
-        self.options, self.forker, self.launcher, self.address = options, forker, launcher, address
-        self.size: int = determine_local_world_size(options.nproc_per_node)
-        #: Counts the plans that have been followed. Ranks of an earlier one hold no lease.
+        """``variables`` gives those that all ``size`` ranks of a place have."""
+        self.launcher, self.report, self.size = launcher, report, size
+        self.forker, self._variables, self.copies = forker, variables, Copies()
+        self.may_restart = may_restart
+        #: Counts the times that the ranks were killed. Those of an earlier start hold no lease.
         self.start = 0
-        self.jobs: set[str] = set()
-        self.port = _reserve()
-        self.report = Report(
-            socket.gethostname(), (address, self.port.getsockname()[1]), options.node_rank
-        )
-        #: The variables of each rank that runs, and the last thing that it has said.
-        self.ranks: dict[int, dict[str, str]] = {}
-        self.said: dict[int, str] = {}
-        self.joining: dict[int, bool] = {}
-        self.copies, self.has_stopped = Copies(), False
-        self.may_replace = False
+        #: While the ranks have been asked to end: when their time is up.
+        self.kill_at: float | None = None
+        self._job, self._jobs = _Job(), set[str]()
 
-    def follow(self, plan: Plan) -> None:
+    @property
+    def has_ranks(self) -> bool:
+        return bool(self._job.ranks)
+
+    def note(self, **news: Any) -> None:
+        self.report = self.report._replace(**news)
+
+    def stop(self, number: int, kill_at: float) -> None:
+        """Asks the ranks to end. Nothing cuts their time short, and their exits are not reported."""
+        if self.kill_at is None and self._job.places:
+            self.kill_at = kill_at
+            self.forker.stop(self.start, number)
+
+    def follow(self, plan: Plan, kill_at: float) -> None:
         report = self.report
         if (plan.restarts, plan.job) == (report.restarts, report.job):
             return
-        self.forker.kill()
-        self.start, self.ranks, self.said, self.joining = self.start + 1, {}, {}, {}
-        self.report = Report(*report[:3], plan.restarts, plan.job, is_leaving=report.is_leaving)
-        if not plan.job or self.launcher not in plan.places or report.is_leaving:
+        # A host that has missed a plan may find that the next job has begun.
+        if not (plan.job or plan.is_urgent):
+            self.stop(signal.SIGTERM, kill_at)
+        if self.kill_at is not None:
             return
-        if plan.job in self.jobs:
-            self._note(failure="the leader has missed a restart")
+        self._kill()
+        lasting = Report._fields.index("restarts")
+        self.report = Report._make([*report[:lasting], *Report("", 0)[lasting:]])
+        self.note(restarts=plan.restarts, job=plan.job)
+        if not plan.job or self.launcher not in plan.places:
             return
-        self.jobs.add(plan.job)
-        place, self.may_replace = plan.places.index(self.launcher), True
+        if report.is_leaving or plan.job in self._jobs:
+            self.note(failure=f"{report.name} has left the job")
+            return
+        self._jobs.add(plan.job)
+        self._job, place = _Job(plan.places), plan.places.index(self.launcher)
         _log.info("%s takes place %d, after %d restarts", report.name, place, plan.restarts)
         common = self._variables(plan, place)
         if place == 0:
-            self.forker.fork(self.start, common | {"RANK": "-1"})
+            self.forker.fork(self.start, common | {"RANK": str(STORE)})
         for local in range(self.size):
-            rank = str(place * self.size + local)
-            self.ranks[int(rank)] = common | {
-                "RANK": rank,
-                "ROLE_RANK": rank,
-                "LOCAL_RANK": str(local),
-            }
-            self.forker.fork(self.start, self.ranks[int(rank)])
+            rank = place * self.size + local
+            own = {"RANK": str(rank), "ROLE_RANK": str(rank), "LOCAL_RANK": str(local)}
+            self._job.ranks[rank] = common | own
+            self.forker.fork(self.start, common | own)
 
-    def listen(self) -> None:
-        for what, start, rank, _, detail in self.forker.reports():
+    def listen(self, now: float) -> None:
+        for what, start, rank, pid, detail in self.forker.reports():
             if what == "keeps":
                 self.copies.note(detail)
-            elif what == "stopped":
-                self.has_stopped = True
-            elif what in ("shares", "unfit", "recovering", "foreign"):
+            elif start != self.start:
                 continue
-            elif start == self.start and what == "exited":
-                self._on_exit(rank, detail)
-            elif start == self.start and what == "joining":
-                self.joining[rank] = detail
-                self._note(is_joining=any(self.joining.values()))
-            elif start == self.start:
-                self._on_word(rank, what, detail)
+            elif what == "stopped":
+                self.kill_at = -math.inf
+            elif what != "exited":
+                self._on_word(rank, pid, what, detail)
+            elif self.kill_at is None:
+                self._on_exit(rank, pid, detail)
+        if self.kill_at is not None and now > self.kill_at:
+            self._kill()
+            if not self.report.failure and (self.report.has_quit or not self.report.is_done):
+                self.note(failure=f"{self.report.name} has left the job", is_done=False)
+        self.note(
+            is_joining=bool(self._job.joining),
+            is_recovering=bool(self._job.recovering),
+            is_replacing=bool(self._job.replacing),
+        )
 
-    def _on_word(self, rank: int, what: str, detail: Any = None) -> None:
-        if (self.said.get(rank), what) != ("replacing", "entered"):
-            self.said[rank] = what
-        self._note(is_training=True, is_replacing="replacing" in self.said.values())
-        if what == "committed":
-            # A replacement can join only the first call of `train`.
-            self.may_replace = detail[0] == 1
-            self._note(progress=detail)
-        elif what == "returned":
-            self.may_replace = False
-            self._note(has_returned=True)
-        elif what == "drained" and self.forker.lease.is_draining:
-            self._note(is_leaving=True)
+    def _kill(self) -> None:
+        self.forker.kill()
+        self.start, self._job, self.kill_at = self.start + 1, _Job(), None
 
-    def _on_exit(self, rank: int, status: int) -> None:
-        variables, said = self.ranks.pop(rank, None), self.said.get(rank)
+    def _on_word(self, rank: int, pid: int, what: str, detail: Any) -> None:
+        job = self._job
+        if what in ("entered", "loaded", "returned", "refused"):
+            job.said[rank] = what, pid
+            job.recovering.discard(rank)
+        match what:
+            case "joining":
+                job.joining.add(rank) if detail else job.joining.discard(rank)
+            case "entered":
+                self.note(is_training=True)
+            case "recovering":
+                job.recovering.add(rank)
+            case "shares":
+                self._on_shares(detail)
+            case "loaded":
+                job.replacing.discard(rank)
+                job.irreplaceable |= {rank} if detail else set()
+                self.note(has_loaded=True)
+            case "committed":
+                # A replacement can join only the first call of `train`.
+                job.may_replace = detail[0] == 1
+                self.note(progress=tuple(detail))
+            case "returned":
+                self.note(has_returned=True)
+            case "drained":
+                self.note(is_parked=True)
+
+    def _on_shares(self, ranks: list[int] | None) -> None:
+        job = self._job
+        # The set only grows, so that the plan does not change with each snapshot.
+        job.partners.update(job.places[it // self.size % len(job.places)] for it in ranks or ())
+        job.partners.discard(self.launcher)
+        partners = tuple(sorted(job.partners)) if len(job.partners) <= _MOST_PARTNERS else None
+        self.note(partners=(self.launcher,) if ranks is None else partners)
+
+    def _on_exit(self, rank: int, pid: int, status: int) -> None:
+        job, report = self._job, self.report
+        variables, (said, speaker) = job.ranks.pop(rank, None), job.said.pop(rank, ("", 0))
+        job.recovering.discard(rank)
         if not status:
-            self._note(is_done=not self.ranks and not self.report.failure)
+            job.joining.discard(rank)
+            self.note(
+                is_done=not job.ranks and not report.failure,
+                has_quit=report.has_quit or said in ("entered", "loaded"),
+            )
             return
         how = f"was killed by signal {-status}" if status < 0 else f"exited with {status}"
         words = f"rank {rank} {how}" if variables else f"PyTorch's store {how}"
-        is_simple = status < 0 and said in ("loaded", "committed") and self.may_replace
-        if (
-            variables
-            and is_simple
-            and self.options.max_restarts != 0
-            and not self.report.is_leaving
-        ):
+        # A wrapper's child may outlive it, and a wrapper would do again all that came before.
+        is_simple = status < 0 and (said, speaker) == ("loaded", pid) and job.may_replace
+        is_allowed = self.may_restart and rank not in job.irreplaceable and not report.has_returned
+        if variables and is_simple and is_allowed:
             _log.warning("%s: forking it again", words)
-            self.ranks[rank], self.may_replace = variables, False
+            job.ranks[rank], job.may_replace = variables, False
+            job.replacing.add(rank)
             self.forker.fork(self.start, variables)
-            self._on_word(rank, "replacing")
-        elif said == "refused" or not self.report.failure:
-            self._note(failure=words, is_refusal=said == "refused")
-
-    def _note(self, **news: Any) -> None:
-        self.report = self.report._replace(**news)
-
-    def _variables(self, plan: Plan, place: int) -> dict[str, str]:
-        options, world = self.options, self.options.hosts * self.size
-        values = {
-            "GRAYWIRE_LAUNCH": plan.job,
-            "GRAYWIRE_LAUNCHER": "env",
-            "GRAYWIRE_SUPERVISOR": f"{os.getpid()} {self.launcher}",
-            "GRAYWIRE_SERVER": os.environ.get("GRAYWIRE_SERVER") or self.launcher,
-            "WORLD_SIZE": world,
-            "ROLE_WORLD_SIZE": world,
-            "LOCAL_WORLD_SIZE": self.size,
-            "GROUP_RANK": place,
-            "GROUP_WORLD_SIZE": options.hosts,
-            "ROLE_NAME": options.role,
-            "MASTER_ADDR": plan.master[0],
-            "MASTER_PORT": plan.master[1],
-            "TORCHELASTIC_RUN_ID": options.rdzv_id,
-            "TORCHELASTIC_RESTART_COUNT": plan.restarts,
-            "TORCHELASTIC_MAX_RESTARTS": options.max_restarts or 0,
-            "TORCHELASTIC_USE_AGENT_STORE": True,
-            "TORCH_NCCL_ASYNC_ERROR_HANDLING": os.getenv("TORCH_NCCL_ASYNC_ERROR_HANDLING", 1),
-        }
-        if self.size > 1 and "OMP_NUM_THREADS" not in os.environ:
-            values["OMP_NUM_THREADS"] = 1
-        return {name: str(value) for name, value in values.items()}
-
-
-def _reserve() -> socket.socket:
-    """A port that the kernel gives to nobody else, and at which each job's store can still listen."""
-    port = socket.socket()
-    port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    port.bind(("", 0))
-    return port
+        elif said == "refused" or not report.failure:
+            self.note(failure=words, is_refusal=said == "refused")

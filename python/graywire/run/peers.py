@@ -1,243 +1,213 @@
-"""The launchers of one run: how they find each other, choose a leader, and hold their leases.
+"""Which launchers are there, and which of their messages are fresh. It does no I/O.
 
-They speak by UDP, on every network that they have, and need no store, so no host is special once
-they have met. A follower sends its report to its leader, which answers with its plan. Each echoes
-the other's clock, so a message that was delayed or recorded counts for nothing.
-
-A launcher whose leader is silent leads itself, and tells all. Whoever has no leader with a quorum
-follows the strongest that it hears. Only a leader with a quorum plans or grants leases, and a lease
-lapses before its holder counts as silent.
+Each message has a serial number, and echoes its receiver's name and clock. One that does not echo a
+recent time may be a recording, and changes nothing: it is only answered, once, so that a living
+sender can echo the answer. Silence is measured on a clock that stands while this launcher is paused.
 """
 
-import argparse
-import contextlib
-import errno
-import fcntl
-import hmac
-import json
-import logging
-import os
-import secrets
-import socket
-import threading
-import time
-import zlib
-from typing import Any
+import math
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
 
-from graywire.run.plan import Plan, Report, decide
+from graywire.run.plan import Contact, Plan
 
-_log = logging.getLogger("graywire.run")
-
-#: In seconds: between two messages, for which a lease holds, and after which a host is given up.
+#: In seconds: between two reports, for which a lease holds, and after which a host is given up.
 PERIOD, LEASE, SILENCE = 0.1, 1.5, 1.8
-_IP_RECVERR, _SIOCGIFADDR = 11, 0x8915
+#: The most reports that a leader is sent in a second. Large runs report less often.
+_MOST_REPORTS = 2500
+#: A longer gap between two turns is a pause.
+_LONGEST_TURN = 0.25
+#: Datagrams to a host that is off stay in the socket's buffer for seconds, so few are called at once.
+_CALLS_A_PERIOD, _LONGEST_BETWEEN_CALLS = 2, 1.0
 
-#: A launcher's port, and its addresses.
-Contact = list[Any]
+Message = dict[str, Any]
+
+
+class Datagram(NamedTuple):
+    target: Contact
+    way: int
+    message: Message
+    plan: Plan | None = None
+    #: Whether the target has not been heard lately.
+    is_call: bool = False
+
+    @property
+    def address(self) -> tuple[str, int]:
+        return self.target[1 + self.way % (len(self.target) - 1)], self.target[0]
+
+
+@dataclass
+class Peer:
+    contact: Contact
+    #: Of its last fresh message: the serial number, its clock, and the way.
+    serial: int = 0
+    time: float = 0.0
+    way: int = 0
+    #: The latest time of ours that it has echoed, and when that came, by the two clocks.
+    echo: float = -math.inf
+    heard_at: float = -math.inf
+    heard: float = -math.inf
+    #: The addresses at which its port has been closed since, and when the first was.
+    closed: set[str] = field(default_factory=set)
+    closed_since: float = math.inf
 
 
 class Peers:
-    def __init__(self, options: argparse.Namespace) -> None:
-        self.options, self.id = options, secrets.token_hex(6)
-        self.size = options.hosts + options.spares
-        self.quorum = max(options.hosts, self.size // 2 + 1)
-        command = options.rdzv_id, options.hosts, options.spares, options.nproc_per_node
-        words = os.environ.get("GRAYWIRE_KEY"), *command, options.training_script
-        self.key = json.dumps([*words, options.training_script_args]).encode()
-        self.endpoint = _resolve(options.endpoint, options.join_timeout)
-        self.socket, self.address = _listen(self.endpoint, options.local_addr)
-        self.contact = [self.socket.getsockname()[1], *dict.fromkeys([self.address, *_rails()])]
-        self.roster: dict[str, Contact] = {self.id: self.contact}
-        self.plan, self.lease = Plan(), 0.0
-        #: The leader, how strong it says that it is, and its clock.
-        self.leader, self.strength, self.echo = self.id, [False, 0, self.id], 0.0
-        #: By that clock, when the present plan was sent. Networks may reorder messages.
-        self.planned = 0.0
-        #: When each launcher was last heard, and the addresses at which its port has since been closed.
-        self.heard: dict[str, float] = {}
-        self.closed: set[tuple[str, int]] = set()
-        #: For the leader: each follower's last message, and who is known to be silent.
-        self.followers: dict[str, dict[str, Any]] = {}
-        self.silent: set[str] = set()
-        #: When this launcher last spoke, and what it said.
-        self.sent: tuple[float, Any] = 0.0, None
-        self.has_warned = False
-        if options.hosts > 1:
-            threading.Thread(target=self._follow_endpoint, daemon=True).start()
+    def __init__(
+        self,
+        name: str,
+        contact: Contact,
+        size: int,
+        now: float,
+        hear: Callable[[str, Message, Plan | None], None],
+        words: Callable[[str], Message],
+    ) -> None:
+        """Fresh messages go to ``hear``. ``words`` gives what there is to say to a launcher."""
+        self.id, self.contact, self._hear, self._words = name, contact, hear, words
+        self.period = max(PERIOD, size / _MOST_REPORTS)
+        #: The monotonic clock, and the time for which this launcher has run.
+        self.now, self.ran = now, 0.0
+        self.known: dict[str, Peer] = {}
+        self.outbox: list[Datagram] = []
+        self._serial = 0
+        #: The last serial number that was answered, of each sender's messages that were not fresh.
+        self._answered: dict[str, int] = {}
+        self._called: dict[str, float] = {}
+        #: Who was last heard at each port and address.
+        self._owners: dict[tuple[int, str], Peer] = {}
 
-    def turn(self, report: Report) -> None:
-        """Reads what has come, and speaks if that is due or there is news."""
-        self._read()
-        now = time.monotonic()
-        # They claim the lead one after another, so that a large job is not flooded with claims.
-        delay = min(sorted(self.roster).index(self.id) * 0.02, 1)
-        if self.leader != self.id and self._is_silent(self.leader, now - delay):
-            self.heard = dict.fromkeys(self.roster, now) | {self.leader: -SILENCE}
-            self.leader, self.followers = self.id, {}
-        if self.leader == self.id:
-            self._lead(report, now)
-        news = self.leader, self.plan, report, len(self.followers)
-        if now < self.sent[0] + PERIOD and news == self.sent[1]:
+    def advance(self, now: float) -> None:
+        self.now, self.ran = now, self.ran + min(now - self.now, _LONGEST_TURN)
+
+    def receive(self, message: Message, plan: Plan | None, now: float) -> None:
+        """Takes a message whose author has the key, whoever has sent it."""
+        self.advance(now)
+        if message["id"] != self.id:
+            self._handle(message, plan)
+
+    def refused(self, address: tuple[str, int]) -> None:
+        """The kernel there has said that nothing listens at this port."""
+        for peer in self.known.values():
+            if peer.contact[0] == address[1] and address[0] in peer.contact:
+                peer.closed.add(address[0])
+                peer.closed_since = min(peer.closed_since, self.ran)
+
+    def is_closed(self, name: str) -> bool:
+        """Whether that launcher no longer has its port."""
+        peer = self.known[name]
+        port, address = peer.contact[:2]
+        if [port, address] == self.contact[:2] or self._owners.get(
+            (port, address), peer
+        ) is not peer:
+            return True
+        # No key vouches for the kernel's word, so a living launcher has time to contradict it.
+        is_old = self.ran > peer.closed_since + 2 * self.period
+        return is_old and peer.closed.issuperset(peer.contact[1:])
+
+    def unheard(self, name: str) -> float:
+        return self.ran - self.known[name].heard
+
+    def learn(self, roster: Mapping[str, Contact]) -> None:
+        for name, contact in roster.items():
+            if name != self.id and name not in self.known:
+                self.known[name] = Peer(contact)
+
+    def send(self, name: str, asks: bool, way: int | None = None, plan: Plan | None = None) -> None:
+        peer = self.known[name]
+        ways = [peer.way if way is None else way]
+        self._send(name, peer.contact, ways, peer.time, asks, plan=plan)
+
+    def call(self, names: Iterable[str], endpoints: Iterable[Contact]) -> None:
+        """Once a period, tries every address of a few of these: the longer unheard, the less often."""
+        due = {f"~{it}": it for it in endpoints if self._is_due(f"~{it}", self.ran)}
+        due |= {it: self.known[it].contact for it in names if self._is_due(it, self.unheard(it))}
+        # All launchers begin with the one that wins a tie.
+        order = sorted(sorted(due, reverse=True), key=lambda it: self._called.get(it, -math.inf))
+        for name in order[:_CALLS_A_PERIOD]:
+            self._called[name], peer = self.ran, self.known.get(name)
+            ways = range(len(due[name]) - 1)
+            self._send(name, due[name], ways, peer.time if peer else 0.0, True, is_call=True)
+
+    def introduce(self, name: str, contact: Contact, way: int) -> None:
+        """Greets the leader of another launcher."""
+        self.learn({name: contact})
+        if name != self.id and self._is_due(name, 0):
+            self._called[name] = self.ran
+            self._send(name, contact, [way], self.known[name].time, True, is_call=True)
+
+    def _is_due(self, name: str, unheard: float) -> bool:
+        gap = min(max(unheard / 4, self.period), _LONGEST_BETWEEN_CALLS)
+        return self.ran >= self._called.get(name, -math.inf) + gap
+
+    def _handle(self, message: Message, plan: Plan | None) -> None:
+        name, serial, contact = message["id"], message["serial"], message["contact"]
+        if message["to"] != self.id or not self.now - SILENCE < message["echo"] <= self.now:
+            if serial > self._answered.get(name, 0):
+                self._answered[name] = serial
+                self._send(name, contact, [message["way"]], message["time"], True, is_call=True)
             return
-        self.sent = now, news
-        state = [self.plan, self.roster]
-        version = zlib.crc32(json.dumps(state).encode())
-        if self.leader != self.id:
-            self._send(self.roster[self.leader], echo=self.echo, report=report, version=version)
+        peer = self.known.get(name) or self.known.setdefault(name, Peer(contact))
+        if serial <= peer.serial:
             return
-        others = {it: contact for it, contact in self.roster.items() if it != self.id}
-        if self.size > 1 and not any(
-            it[0] == self.endpoint[1] and self.endpoint[0] in it for it in self.roster.values()
-        ):
-            others[""] = [self.endpoint[1], self.endpoint[0]]
-        for launcher, contact in others.items():
-            last = self.followers.get(launcher, {})
-            self._send(
-                contact,
-                strength=self.strength,
-                echo=[launcher, last.get("time", 0)],
-                lease=self.lease - now,
-                state=None if last.get("version") == version else state,
-            )
+        peer.contact, peer.serial = contact, serial
+        peer.time, peer.way = message["time"], message["way"]
+        peer.closed, peer.closed_since = set(), math.inf
+        # A launcher that can send but not hear keeps echoing the same time.
+        if message["echo"] > peer.echo:
+            peer.echo, peer.heard_at, peer.heard = message["echo"], self.now, self.ran
+        if peer.echo >= self._owners.get(port := (contact[0], contact[1]), peer).echo:
+            self._owners[port] = peer
+        self._hear(name, message, plan)
 
-    def has_told_all(self) -> bool:
-        """Whether the leader may leave, since every launcher that runs has the plan."""
-        return self.leader != self.id or self.silent >= self.roster.keys() - {self.id}
-
-    def _lead(self, report: Report, now: float) -> None:
-        silent = {it for it in self.roster if it != self.id and self._is_silent(it, now)}
-        reports = {self.id: report} | {it: Report(*m["report"]) for it, m in self.followers.items()}
-        for launcher in (silent - self.silent) & self.heard.keys() if not self.plan.end else ():
-            _log.warning("the launcher at %s is silent", self.roster[launcher][1])
-        self.silent = silent
-        # A newcomer takes the seat of one that is gone.
-        for launcher in list(silent - set(self.plan.places))[
-            : max(len(self.roster) - self.size, 0)
-        ]:
-            del self.roster[launcher]
-            self.followers.pop(launcher, None)
-        echoes = [now, *(m["echo"] for it, m in self.followers.items() if it not in silent)]
-        echoes = sorted(echoes, reverse=True)[self.quorum - 1 :]
-        self.lease = echoes[0] + LEASE if echoes else 0.0
-        self.strength = [self.lease > now, len(self.roster.keys() - self.silent), self.id]
-        if self.lease > now:
-            silent = silent | (set(self.plan.places) | reports.keys()) - self.roster.keys()
-            self.plan = decide(
-                self.plan, reports, silent, self.options.hosts, self.options.max_restarts
-            )
-
-    def _is_silent(self, launcher: str, now: float) -> bool:
-        port, *addresses = self.roster[launcher]
-        is_closed = all((it, port) in self.closed for it in addresses)
-        return is_closed or now > self.heard.get(launcher, -SILENCE) + SILENCE
-
-    def _read(self) -> None:
-        # The kernel says at once that a killed launcher's port is closed.
-        with contextlib.suppress(BlockingIOError):
-            while True:
-                _, notes, _, target = self.socket.recvmsg(1, 256, socket.MSG_ERRQUEUE)
-                if notes and memoryview(notes[0][2][:4]).cast("I")[0] == errno.ECONNREFUSED:
-                    self.closed.add(target)
-        with contextlib.suppress(OSError):
-            for _ in range(4 * self.size + 64):
-                data, source = self.socket.recvfrom(1 << 16)
-                if hmac.compare_digest(data[:32], hmac.digest(self.key, data[32:], "sha256")):
-                    self._handle(json.loads(zlib.decompress(data[32:])))
-                elif not self.has_warned:
-                    self.has_warned = True
-                    _log.warning("%s has another command line or GRAYWIRE_KEY", source[0])
-
-    def _handle(self, message: dict[str, Any]) -> None:
-        sender, contact, now = message["id"], message["contact"], time.monotonic()
-        if sender == self.id:
-            return
-        self.roster[sender] = contact
-        self.closed -= {(it, contact[0]) for it in contact[1:]}
-        if "see" in message:
-            self.roster.setdefault(*message["see"])
-        elif "report" in message:
-            if self.leader == self.id and now < message["echo"] + SILENCE:
-                self.followers[sender], self.heard[sender] = message, now
-        else:
-            self._hear_leader(sender, message, now)
-
-    def _hear_leader(self, sender: str, message: dict[str, Any], now: float) -> None:
-        if sender != self.leader:
-            # A claim does not show that its sender can hear, so only a newcomer's counts.
-            self.heard.setdefault(sender, now)
-            is_led = self.lease > now
-            if is_led or (
-                message["strength"][1:] < self.strength[1:] and not message["strength"][0]
-            ):
-                if self.leader != self.id:
-                    self._send(message["contact"], see=[self.leader, self.roster[self.leader]])
-                return
-            self.leader, self.followers, self.planned, self.heard = sender, {}, 0.0, {sender: now}
-        self.strength, self.echo = message["strength"], message["time"]
-        launcher, sent = message["echo"]
-        if launcher != self.id or now > sent + SILENCE or message["time"] < self.planned:
-            return
-        self.heard[sender], self.planned = max(self.heard[sender], sent), message["time"]
-        if message["lease"] <= 0:
-            return
-        self.lease = max(self.lease, sent + message["lease"])
-        if message["state"]:
-            plan, roster = message["state"]
-            self.plan, self.roster = Plan(*plan), roster | {self.id: self.contact}
-
-    def _send(self, contact: Contact, **fields: Any) -> None:
-        message = {"id": self.id, "contact": self.contact, "time": time.monotonic(), **fields}
-        body = zlib.compress(json.dumps(message).encode(), 1)
-        for address in contact[1:]:
-            # The first try may only report what became of an earlier datagram.
-            for _ in range(2):
-                with contextlib.suppress(OSError):
-                    self.socket.sendto(
-                        hmac.digest(self.key, body, "sha256") + body, (address, contact[0])
-                    )
-                    break
-
-    def _follow_endpoint(self) -> None:
-        """A pod that is started again has its old name and a new address."""
-        while True:
-            time.sleep(5)
-            with contextlib.suppress(OSError):
-                self.endpoint = _resolve(self.options.endpoint, 0)
+    def _send(
+        self,
+        name: str,
+        contact: Contact,
+        ways: Iterable[int],
+        echo: float,
+        asks: bool,
+        plan: Plan | None = None,
+        is_call: bool = False,
+    ) -> None:
+        self._serial += 1
+        head = {"id": self.id, "serial": self._serial, "time": self.now, "contact": self.contact}
+        message = head | {"to": name, "echo": echo, "asks": asks} | self._words(name)
+        self.outbox += (Datagram(contact, it, message | {"way": it}, plan, is_call) for it in ways)
 
 
-def _resolve(endpoint: tuple[str, int], patience: float) -> tuple[str, int]:
-    (host, port), give_up = endpoint, time.monotonic() + patience
-    while True:
-        try:
-            return socket.gethostbyname(host), port
-        except OSError as error:
-            if time.monotonic() > give_up or ":" in host:
-                raise OSError(f"{host} has no IPv4 address: {error}") from None
-            time.sleep(1)
+class Ways:
+    """A follower sends one report a period, by each of its leader's networks in turn."""
 
+    #: How long and how often a way must fail, while others work, to count as lost.
+    _LOST_S, _LOST_TRIES = 3 * SILENCE, 8
 
-def _listen(endpoint: tuple[str, int], own: str | None) -> tuple[socket.socket, str]:
-    """Takes the endpoint's port if it is free, so that a host which comes back is found again."""
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.connect((endpoint[0], 1))
-        address = socket.gethostbyname(own) if own else probe.getsockname()[0]
-    listener = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
-    listener.setsockopt(socket.SOL_IP, _IP_RECVERR, 1)
-    where = address if endpoint[0] == address == "127.0.0.1" else ""
-    try:
-        listener.bind((where, endpoint[1]))
-    except OSError:
-        listener.bind((where, 0))
-    return listener, address
+    def __init__(self, period: float) -> None:
+        self._period, self._turn = period, 0
+        #: The periods in which a leader was heard, and their count when each way last answered.
+        self._periods = 0
+        self._answered: dict[int, int] = {}
+        self._unanswered: set[int] = set()
 
+    def answered(self, way: int) -> None:
+        self._answered[way] = self._periods
+        self._unanswered.discard(way)
 
-def _rails() -> list[str]:
-    found = []
-    for name in filter(None, os.environ.get("GRAYWIRE_INTERFACES", "").split(",")):
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            if not name[0].isdigit():
-                name = socket.inet_ntoa(
-                    fcntl.ioctl(probe, _SIOCGIFADDR, name.encode().ljust(40, b"\0"))[20:24]
-                )
-            found.append(socket.inet_ntoa(socket.inet_aton(name)))
-    return found
+    def next(self, leader: Peer, unheard: float) -> list[int]:
+        count, is_heard = len(leader.contact) - 1, unheard < 1.5 * self._period
+        self._periods += is_heard
+        ways = [(self._turn + it) % count for it in range(1 if is_heard else 3)]
+        self._turn += len(ways)
+        if not self._unanswered.isdisjoint(ways):
+            ways.insert(0, leader.way)
+        self._unanswered.update(ways)
+        return list(dict.fromkeys(ways))
+
+    def judge(self) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """The ways that work, and those that are lost. For a while a way is neither."""
+        limit = max(self._LOST_S / self._period, self._LOST_TRIES * len(self._answered))
+        ages = sorted((way, self._periods - at) for way, at in self._answered.items())
+        return (
+            tuple(way for way, age in ages if age < limit / 2),
+            tuple(way for way, age in ages if age > limit),
+        )

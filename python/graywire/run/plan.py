@@ -1,18 +1,11 @@
-"""What the leading launcher decides. It does no I/O but logging, and has no clock.
+"""What launchers say to each other: each host's report, and the plan that they all follow."""
 
-The one remedy is a new job: every host stops its ranks, and the places are filled again. A host
-replaces a rank by itself only in the simplest case, and any doubt about that is a new job too.
-"""
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
-import logging
-import secrets
-from collections.abc import Collection, Sequence
-from typing import NamedTuple
-
-_log = logging.getLogger("graywire.run")
-
-#: How often a job under ``train`` is started again in a row with no new snapshot, by default.
-_MOST_RESTARTS = 10
+#: A launcher's port, the address that faces the endpoint, and the address of each of its rails. A
+#: *way* is an index into those addresses, and stands for the same network on every host.
+Contact = list[Any]
 
 
 class Report(NamedTuple):
@@ -20,114 +13,111 @@ class Report(NamedTuple):
 
     name: str
     #: Where the host would serve PyTorch's store, and the place that it would like.
-    master: tuple[str, int]
+    port: int
     wish: int | None = None
-    #: The plan that it has followed, by its count of restarts and its job.
+    #: Whether it has been told to drain, or to end.
+    wants_drain: bool = False
+    is_leaving: bool = False
+    #: The ways by which it reaches its leader, and those by which it no longer does.
+    good_ways: tuple[int, ...] = ()
+    lost_ways: tuple[int, ...] = ()
+    #: The plan that it has followed, by its count of restarts and its job. All below is of that job.
     restarts: int = 0
     job: str = ""
     #: Why the job cannot go on, and whether a restart would meet the same.
     failure: str = ""
     is_refusal: bool = False
     is_done: bool = False
-    is_leaving: bool = False
-    #: Whether any rank has entered ``train``, and whether any has left it.
+    #: Whether any rank has entered ``train``, has returned from it, or has exited with 0 inside it.
     is_training: bool = False
     has_returned: bool = False
-    #: Which call of ``train`` has last committed a snapshot, and of which step.
-    progress: Sequence[int] = ()
+    has_quit: bool = False
+    #: Whether any rank waits for the others after a fault, or waits to be ended for a drain.
+    is_recovering: bool = False
+    is_parked: bool = False
     #: Whether a rank has been forked again, and has yet to load its state.
     is_replacing: bool = False
     #: Whether a rank that has made no collective call yet waits for the others to join a group.
     is_joining: bool = False
+    #: Which call of ``train`` has last committed a snapshot, and of which step.
+    progress: tuple[int, ...] = ()
+    #: Whether the job has loaded the last snapshot, if there was one.
+    has_loaded: bool = False
+    #: The launchers whose hosts keep the other copies of this one's pieces, or none if any may. It
+    #: is among them itself while some piece has no second copy.
+    partners: tuple[str, ...] | None = None
 
 
 class Plan(NamedTuple):
+    #: The term and the leader that proposed it, and its serial number. Later plans are greater.
+    number: tuple[int, str, int] = (0, "", 0)
+    #: The run's name, from its first plan.
+    run: str = ""
+    roster: Mapping[str, Contact] = {}
     #: The job's name, which is its launch. It is empty between jobs.
     job: str = ""
-    #: Each place's launcher.
+    #: Each place's launcher, and those whose ranks have all ended well.
     places: tuple[str, ...] = ()
+    done: tuple[str, ...] = ()
+    #: PyTorch's store, and the way to it.
     master: tuple[str, int] = ("", 0)
-    #: The jobs that have ended so far, and how many of those since the last new snapshot.
+    way: int = 0
+    #: The jobs that have ended so far, and how many have failed since the last new snapshot.
     restarts: int = 0
     failures: int = 0
-    progress: Sequence[int] = ()
     is_training: bool = False
-    #: Whether some launcher could take a place.
-    has_spare: bool = False
+    #: Of the jobs that have ended: the furthest snapshot, and whether ``train`` has ever returned.
+    progress: tuple[int, ...] = ()
+    has_returned: bool = False
+    #: Whether the last job's ranks are killed, and not asked to end.
+    is_urgent: bool = False
+    #: Why the run is over, unless a host of the last job turns out to be lost.
+    verdict: str = ""
+    #: For each launcher whose host has copies of the last snapshot: its place, and its partners.
+    keepers: Mapping[str, list[Any]] = {}
+    #: The silent ones that the next job waits for, as their copies are the last.
+    awaited: tuple[str, ...] = ()
+    #: Whose failure has ended a job since the last new snapshot, and who gives way to a spare.
+    blamed: tuple[str, ...] = ()
+    benched: tuple[str, ...] = ()
+    #: The one launcher whose drain is under way, and those that may now exit.
+    draining: str = ""
+    released: tuple[str, ...] = ()
     #: Once the run is over: the launchers' exit status, and why.
     end: tuple[int, str] | None = None
 
 
-def decide(
-    plan: Plan, reports: dict[str, Report], silent: Collection[str], hosts: int, limit: int | None
-) -> Plan:
-    """``reports`` are of the launchers that follow this leader, who are a quorum."""
-    if plan.end:
-        return plan
-    if not plan.job:
-        return _fill(plan, reports, silent, hosts)
-    members = [reports[it] for it in plan.places if it in reports and reports[it].job == plan.job]
-    progress = max([list(plan.progress), *(list(it.progress) for it in members)])
-    plan = plan._replace(
-        progress=progress,
-        is_training=plan.is_training or any(it.is_training for it in members),
-        failures=0 if progress > list(plan.progress) else plan.failures,
-        has_spare=any(it not in plan.places and it not in silent for it in reports),
-    )
-    if sum(it.is_done for it in members) == hosts:
-        return plan._replace(end=(0, "every rank has ended well"))
-    if refusal := next((it.failure for it in members if it.is_refusal), ""):
-        return plan._replace(end=(1, f"{refusal}, and a restart would be refused too"))
-    # Nothing shows yet whether the script uses `train`, but a new job would lose no work.
-    is_stuck = any(it.is_joining for it in members) and any(it in silent for it in plan.places)
-    is_cheap = plan.is_training or (is_stuck and plan.has_spare and limit != 0)
-    if not (cause := _cause(plan, reports, members, silent, is_cheap)):
-        return plan
-    limit = (_MOST_RESTARTS if is_cheap else 0) if limit is None else limit
-    if plan.failures >= limit:
-        return plan._replace(end=(1, f"{cause}, and --max-restarts is {limit}"))
-    _log.warning("%s: starting a new job", cause)
-    return plan._replace(job="", restarts=plan.restarts + 1, failures=plan.failures + 1)
+class Rules(NamedTuple):
+    """From the command line."""
+
+    hosts: int
+    spares: int
+    max_restarts: int | None
+    join_timeout: float
+    #: The seconds that ranks have to exit when they are asked to.
+    grace: float
+
+    @property
+    def size(self) -> int:
+        return self.hosts + self.spares
+
+    @property
+    def quorum(self) -> int:
+        return max(self.hosts, self.size // 2 + 1)
 
 
-def _cause(
-    plan: Plan,
-    reports: dict[str, Report],
-    members: list[Report],
-    silent: Collection[str],
-    is_cheap: bool,
-) -> str:
-    for place, launcher in enumerate(plan.places):
-        report = reports.get(launcher)
-        has_begun = report is not None and report.job == plan.job
-        if report and has_begun and (report.failure or report.is_done):
-            if report.failure:
-                return report.failure
-        elif report and report.is_leaving:
-            return f"{report.name} has left place {place}"
-        # Outside `train` a restart costs a reload, so the ranks' own deadline decides.
-        elif launcher in silent and (is_cheap or (report and not has_begun)):
-            return f"{report.name if report else 'the host'} in place {place} is silent"
-    replacements = sum(it.is_replacing for it in members)
-    if replacements > 1 or (replacements and any(it.has_returned for it in members)):
-        return "a lost rank cannot be replaced by itself"
-    return ""
+class View(NamedTuple):
+    """What the leader knows of the launchers."""
+
+    leader: str
+    #: Each one's last report, if it has followed this leader.
+    reports: Mapping[str, Report]
+    contacts: Mapping[str, Contact]
+    silent: frozenset[str] = frozenset()
+    #: Those of the silent that are not expected back: their ports are closed, or the time is up.
+    dead: frozenset[str] = frozenset()
 
 
-def _fill(plan: Plan, reports: dict[str, Report], silent: Collection[str], hosts: int) -> Plan:
-    gone = {*silent, *(launcher for launcher, it in reports.items() if it.is_leaving)}
-    free = [
-        launcher
-        for launcher, it in reports.items()
-        if launcher not in gone and (it.restarts, it.job) == (plan.restarts, "")
-    ]
-    # The last job's hosts have the snapshots, so each is waited for until it is known to be gone.
-    if len(free) < hosts or any(it not in free and it not in gone for it in plan.places):
-        return plan
-    places = {place: it for place, it in enumerate(plan.places) if it in free}
-    for launcher in free:
-        if (wish := reports[launcher].wish) in range(hosts) and launcher not in places.values():
-            places.setdefault(wish or 0, launcher)
-    rest = iter([it for it in free if it not in places.values()])
-    filled = tuple(places.get(place) or next(rest) for place in range(hosts))
-    return plan._replace(job=secrets.token_hex(8), places=filled, master=reports[filled[0]].master)
+def from_json(fields: Sequence[Any]) -> list[Any]:
+    """The fields of a report or a plan, with the tuples that JSON has made lists of."""
+    return [tuple(it) if isinstance(it, list) else it for it in fields]

@@ -20,7 +20,6 @@ from torch.distributed import device_mesh, distributed_c10d
 from torch.distributed.elastic.utils import macros
 
 from graywire import _lease
-from graywire._plugin import NAME
 
 
 def run(options: argparse.Namespace) -> NoReturn:
@@ -34,7 +33,7 @@ def run(options: argparse.Namespace) -> NoReturn:
     torch.default_generator.seed()
     np.random.seed()
     _unbuffer()
-    _report_groups()
+    _report_joins()
     # `runpy`'s public functions put the launcher's module back before threads and exit handlers
     # have run, and leave the script's open files to the collector, which does not flush them.
     main = sys.modules["__main__"] = types.ModuleType("__main__")
@@ -76,10 +75,9 @@ def _unbuffer() -> None:
         vars(sys).update({name: new, f"__{name}__": new})
 
 
-def _report_groups() -> None:
-    """Has the launcher told of other backends' groups, as Graywire's tells it of its own."""
-    init, make = dist.init_process_group, distributed_c10d._new_process_group_helper
-    is_first = True
+def _report_joins() -> None:
+    """Has the launcher told while the rank joins its first group, whatever the backend."""
+    init, is_first = dist.init_process_group, True
 
     @functools.wraps(init)
     def init_and_tell(*arguments: Any, **named: Any) -> Any:
@@ -90,14 +88,5 @@ def _report_groups() -> None:
         _lease.tell("joining", False)
         return result
 
-    @functools.wraps(make)
-    def make_and_tell(*arguments: Any, **named: Any) -> Any:
-        made = make(*arguments, **named)
-        configs = distributed_c10d._world.pg_backend_config.values()
-        if any(it.rpartition(":")[2] != NAME for each in configs for it in each.split(",")):
-            _lease.tell("foreign")
-        return made
-
     for module in dist, distributed_c10d, device_mesh:
         vars(module)["init_process_group"] = init_and_tell
-    distributed_c10d._new_process_group_helper = make_and_tell

@@ -1,0 +1,143 @@
+"""What the leading launcher decides. It does no I/O but logging, and has no clock.
+
+The one remedy is a new job: every host stops its ranks, and the places are filled again. A host
+replaces a rank by itself only in the simplest case, and any doubt about that is a new job too.
+"""
+
+import hashlib
+import logging
+
+from graywire.run.places import Hosts
+from graywire.run.plan import Plan, Report, Rules, View
+
+_log = logging.getLogger("graywire.run")
+
+#: How often a job under ``train`` is started again in a row with no new snapshot, by default.
+_MOST_RESTARTS = 10
+
+
+def decide(plan: Plan, view: View, rules: Rules) -> Plan:
+    """The plan that follows this committed one, or the same if nothing is to change."""
+    if plan.end:
+        return plan
+    hosts = Hosts(plan, view, rules)
+    if not plan.job:
+        # A plan's number has its leader's random name in it, so no other job has this one.
+        name = hashlib.sha256(repr(plan.number).encode()).hexdigest()[:16]
+        return hosts.fill(plan._replace(run=plan.run or name), name)
+    reports = ((it, view.reports.get(it)) for it in plan.places)
+    members = {it: report for it, report in reports if report and report.job == plan.job}
+    plan = _take_note(plan, members)
+    if len({*plan.done, *(it for it, report in members.items() if report.is_done)}) == rules.hosts:
+        return plan._replace(end=(0, "every rank has ended well"))
+    if refusal := next((it.failure for it in members.values() if it.is_refusal), ""):
+        return plan._replace(end=(1, f"{refusal}, and a restart would be refused too"))
+    if any(it.is_parked for it in members.values()):
+        _log.info("a host is being drained: starting a new job")
+        return _stop(plan, members, is_urgent=True)
+    return _judge(plan, members, hosts) or hosts.drain(plan)
+
+
+def _take_note(plan: Plan, members: dict[str, Report]) -> Plan:
+    """Keeps what a later leader must know, though the hosts that have said it are lost."""
+    reports, done = members.values(), set(plan.done)
+    done.update(it for it, report in members.items() if report.is_done and not report.has_quit)
+    plan = plan._replace(
+        done=tuple(sorted(done)),
+        is_training=plan.is_training or any(it.is_training for it in reports),
+    )
+    if loaded := {it: report.partners for it, report in members.items() if report.has_loaded}:
+        keepers = {}
+        for place, it in enumerate(plan.places):
+            known = plan.keepers[it][1] if it in plan.keepers and it not in members else None
+            partners = loaded.get(it, known)
+            keepers[it] = [place, None if partners is None else list(partners)]
+        if any(it in (partners or ()) for it, partners in loaded.items()):
+            keepers = {**plan.keepers, **keepers}
+        plan = plan._replace(keepers=keepers)
+    # A script that always fails after `train` may take the same snapshots in each job.
+    progress = max((it.progress for it in reports), default=())
+    if progress > (plan.progress if plan.has_returned else ()):
+        # A drain would try a bad spare again at every snapshot.
+        keeps_bench = any(it.wants_drain for it in reports)
+        benched = tuple(it for it in plan.benched if keeps_bench and it not in plan.places)
+        plan = plan._replace(failures=0, blamed=(), benched=benched)
+    return plan
+
+
+def _judge(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:
+    """Ends the job, or the run, if the job cannot go on."""
+    given = hosts.rules.max_restarts
+    may_swap = bool(hosts.spares) and given != 0
+    is_joining = may_swap and any(it.is_joining for it in members.values())
+    is_leaving = any(it.is_leaving and name not in plan.done for name, it in members.items())
+    # Whether or not the script uses `train`, a new job would lose no work while ranks join.
+    is_cheap = plan.is_training or (is_joining and not hosts.view.silent.isdisjoint(plan.places))
+    if not (cause := _lost_host(plan, members, hosts, is_cheap) or _stall(plan, members, hosts)):
+        return None
+    usual = _MOST_RESTARTS if is_cheap or (is_leaving and may_swap) else 0
+    limit, verdict = usual if given is None else given, ""
+    if plan.failures >= limit:
+        verdict = f"{cause}, and --max-restarts is {limit}"
+        # Ranks that join may fail of a lost host before its silence shows.
+        if given is not None or is_cheap or not is_joining or plan.failures >= _MOST_RESTARTS:
+            return plan._replace(end=(1, verdict))
+    else:
+        _log.warning("%s: starting a new job", cause)
+    plan = _blame(plan, members)._replace(failures=plan.failures + 1, verdict=verdict)
+    # When one launcher is told to end, the others may be next, and their ranks may want to save.
+    return _stop(plan, members, is_urgent=is_cheap and not is_leaving)
+
+
+def _lost_host(plan: Plan, members: dict[str, Report], hosts: Hosts, is_cheap: bool) -> str:
+    silent, busy = hosts.view.silent, set(plan.places) - set(plan.done)
+    # Outside `train` a restart costs a reload, so the ranks' own deadline decides, if any is left.
+    is_decisive = is_cheap or busy <= hosts.view.dead
+    for place, launcher in enumerate(plan.places):
+        report = members.get(launcher)
+        if report and report.failure:
+            return report.failure
+        has_no_ranks = report.is_leaving if report else launcher in hosts.view.reports
+        if launcher in silent and launcher in busy and (is_decisive or has_no_ranks):
+            return f"{hosts.name(launcher)} in place {place} is silent"
+    return ""
+
+
+def _stall(plan: Plan, members: dict[str, Report], hosts: Hosts) -> str:
+    """Why ranks that wait for each other will wait in vain, if they will."""
+    reports = members.values()
+    replacements = sum(it.is_replacing for it in reports)
+    if replacements > 1 or (replacements and any(it.has_returned for it in reports)):
+        return "a lost rank cannot be replaced by itself"
+    if not (replacements or any(it.is_recovering or it.is_joining for it in reports)):
+        return ""
+    if name := next((it.name for it in reports if it.has_quit), ""):
+        return f"a rank on {name} has exited in the middle of train()"
+    if not plan.is_training:
+        return ""
+    is_blocked = any(plan.way in hosts.lost.get(it, ()) for it in plan.places)
+    if is_blocked and hosts.way_among(plan.places) is not None:
+        return "a host has lost its way to PyTorch's store"
+    if launcher := hosts.stranded(plan):
+        return f"{hosts.name(launcher)} has lost every rail"
+    return ""
+
+
+def _blame(plan: Plan, members: dict[str, Report]) -> Plan:
+    """A host that is the first to fail twice, with no snapshot between, gives way to a spare."""
+    first = next((it for it, report in members.items() if report.failure), "")
+    if first not in plan.blamed:
+        return plan._replace(blamed=(*plan.blamed, first) if first else plan.blamed)
+    # If that has been tried, it may only be the first to notice another host's fault.
+    suspect = next((it for it in (first, *plan.places) if it not in plan.benched), first)
+    return plan._replace(benched=(*(it for it in plan.benched if it != suspect), suspect))
+
+
+def _stop(plan: Plan, members: dict[str, Report], is_urgent: bool) -> Plan:
+    return plan._replace(
+        job="",
+        restarts=plan.restarts + 1,
+        is_urgent=is_urgent,
+        progress=max([plan.progress, *(it.progress for it in members.values())]),
+        has_returned=plan.has_returned or any(it.has_returned for it in members.values()),
+    )

@@ -1,0 +1,92 @@
+"""One launcher's life: it joins its host to the agreement, and says when to exit. It does no I/O."""
+
+import math
+import os
+import signal
+from typing import NamedTuple
+
+from graywire.run.agreement import Agreement
+from graywire.run.host import Host
+from graywire.run.peers import LEASE, SILENCE
+
+#: The exit status of a launcher that cannot go on, while the run may. A run that has failed gives 1.
+HOST_FAILED = os.EX_TEMPFAIL
+#: How long a launcher that has nothing left to do waits for word of the others.
+_LAST_WAIT = 5 * SILENCE
+
+
+class Exit(NamedTuple):
+    status: int
+    why: str
+    #: Whether no later job of the run can need this host's copies.
+    is_over: bool = True
+    #: Whether the whole run has ended well.
+    is_well: bool = False
+
+
+class Launcher:
+    def __init__(self, agreement: Agreement, host: Host) -> None:
+        self.agreement, self.host, self.rules = agreement, host, agreement.rules
+        #: The signal that has told this launcher to end, and whether one has told it to drain.
+        self.ending: int | None = None
+        self.wants_drain = False
+        #: Until when the ranks may go on.
+        self._until = -math.inf
+        #: By the clock that stands in a pause: when the run was last well, and this host last busy.
+        self._well = self._busy = 0.0
+
+    def turn(self, now: float) -> Exit | None:
+        agreement, host = self.agreement, self.host
+        agreement.peers.advance(now)
+        ran = agreement.peers.ran
+        kill_at = ran + self.rules.grace
+        if self.ending and not host.report.is_leaving:
+            host.note(is_leaving=True)
+            host.stop(self.ending, kill_at)
+        if self.wants_drain and not host.report.wants_drain:
+            host.note(wants_drain=True)
+        host.listen(ran)
+        agreement.turn(host.report, now)
+        plan, (job, until) = agreement.plan, agreement.lease
+        if not plan.end:
+            host.follow(plan, kill_at)
+        elif plan.end[0]:
+            host.stop(signal.SIGTERM, kill_at)
+        if host.kill_at is not None and now < self._until:
+            # Ranks may need one more step to save, and the quorum may be leaving too.
+            self._until = now + LEASE
+        else:
+            self._until = until if job == host.report.job else -math.inf
+        host.forker.lease.grant(host.start, self._until, plan.draining == agreement.id)
+        # A job that is not under `train` needs no lease for as long as its ranks run.
+        if until > now or (host.has_ranks and not (plan.is_training or host.report.is_training)):
+            self._well = ran
+        if host.kill_at is not None or not (host.report.is_leaving or plan.end):
+            self._busy = ran
+        return self._exit(ran) if host.kill_at is None else None
+
+    def _exit(self, ran: float) -> Exit | None:
+        agreement, report, rules = self.agreement, self.host.report, self.rules
+        plan, has_lingered = agreement.plan, ran > self._busy + SILENCE
+        if plan.end and not (has_lingered or agreement.has_told_all()):
+            return None
+        if self.ending and report.is_leaving:
+            # The others may need this launcher's vote to stop the job.
+            is_placed = plan.job and agreement.id in plan.places and agreement.id not in plan.done
+            if is_placed and not (plan.end or has_lingered):
+                return None
+            is_over = bool(plan.end) or rules.size == 1
+            return Exit(128 + self.ending, f"ended by signal {self.ending}", is_over)
+        is_alone = ran > self._well + _LAST_WAIT
+        if end := plan.end or (agreement.accepted.end if is_alone else None):
+            return Exit(*end, is_well=not end[0])
+        if agreement.id in plan.released:
+            return Exit(0, "this host has been drained")
+        if is_alone and report.is_done and not report.has_quit:
+            why = "this host's ranks have ended well, and the other hosts are silent"
+            return Exit(0, why, is_well=True)
+        if ran > self._well + rules.join_timeout:
+            why = f"fewer than {rules.quorum} hosts were there for {rules.join_timeout:g} s"
+            # With a spare, the others may well be going on without this host.
+            return Exit(HOST_FAILED if rules.spares else 1, why)
+        return None

@@ -1,0 +1,149 @@
+"""Which hosts the next job runs on, and which may be drained. No host leaves with a last copy."""
+
+import logging
+from collections.abc import Collection
+
+from graywire.run.plan import Plan, Rules, View
+
+_log = logging.getLogger("graywire.run")
+
+
+class Hosts:
+    """The leader's judgement of the hosts, at one moment."""
+
+    def __init__(self, plan: Plan, view: View, rules: Rules) -> None:
+        self.view, self.rules = view, rules
+        self.staying = {
+            launcher: it
+            for launcher, it in view.reports.items()
+            if not (launcher in view.silent or it.is_leaving or launcher in plan.released)
+        }
+        followers = {it: report for it, report in self.staying.items() if it != view.leader}
+        good = {way for it in followers.values() for way in it.good_ways}
+        #: The ways that each host has lost. One that works for no follower is the leader's loss.
+        self.lost = {it: good.intersection(report.lost_ways) for it, report in followers.items()}
+        self.lost[view.leader] = {way for it in followers.values() for way in it.lost_ways} - good
+        self.spares = self.staying.keys() - set(plan.places)
+
+    def name(self, launcher: str) -> str:
+        report = self.view.reports.get(launcher)
+        return report.name if report else f"the host at {self.view.contacts[launcher][1]}"
+
+    def has_no_rail(self, launcher: str) -> bool:
+        lost = self.lost.get(launcher, set()) - {0}
+        return bool(lost) and len(lost) >= len(self.view.contacts[launcher]) - 2
+
+    def way_among(self, places: tuple[str, ...]) -> int | None:
+        """The first that none of these hosts has lost, if there is one."""
+        lost = {way for it in places for way in self.lost.get(it, ())}
+        return min(set(range(len(self.view.contacts[places[0]]) - 1)) - lost, default=None)
+
+    def stranded(self, plan: Plan) -> str:
+        """A host of the job that has lost every rail, if a spare could do without its copies."""
+        if all(map(self.has_no_rail, self.spares)):
+            return ""
+        out = plan.keepers.keys() - self.staying.keys()
+        hosts = [it for it in plan.places if self.has_no_rail(it)]
+        is_needed = any(it in plan.keepers and _needs(plan, it, {*out, *hosts}) for it in hosts)
+        return hosts[0] if hosts and not is_needed else ""
+
+    def drain(self, plan: Plan) -> Plan:
+        """Grants one drain at a time, and releases hosts that the job and the quorum can spare."""
+        wishes = [it for it, report in self.staying.items() if report.wants_drain]
+        slack = max(len(self.staying) - self.rules.quorum, 0)
+        idle = [it for it in wishes if it not in plan.places and it not in plan.keepers][:slack]
+        spares = self.spares - {*wishes, *plan.benched}
+        may_drain = (
+            slack > len(idle)
+            and plan.keepers.keys() == set(plan.places)
+            and not all(map(self.has_no_rail, spares))
+        )
+        due = [it for it in wishes if may_drain and it in plan.keepers and not _needs(plan, it, ())]
+        # It is under way until a job has loaded the snapshot without that host.
+        is_moving = plan.draining in plan.keepers and plan.draining not in plan.places
+        return plan._replace(
+            draining=plan.draining if is_moving or plan.draining in due else next(iter(due), ""),
+            released=(*(it for it in plan.released if it in plan.roster), *idle),
+        )
+
+    def fill(self, plan: Plan, job: str) -> Plan:
+        view, rules = self.view, self.rules
+        stopped = {
+            launcher
+            for launcher, it in view.reports.items()
+            if (it.restarts, it.job) == (plan.restarts, "")
+        }
+        if {*plan.places, *plan.keepers} - stopped - view.silent:
+            return plan
+        if plan.verdict and view.silent.isdisjoint(plan.places):
+            return plan._replace(end=(1, plan.verdict))
+        free = [it for it in self.staying if it in stopped]
+        missing = plan.keepers.keys() - set(free)
+        if awaited := _awaited(plan, missing, missing & (view.silent - view.dead)):
+            if awaited != plan.awaited:
+                _log.warning(
+                    "the last copies of the snapshot are on %s: waiting up to %g s",
+                    " and ".join(map(self.name, awaited)),
+                    rules.join_timeout,
+                )
+            return plan._replace(awaited=awaited)
+        if len(free) < rules.hosts:
+            return plan
+        places = self._seat(plan, self._choose(plan, free, missing))
+        if len(free) < len(self.staying) and any(any(self._dislike(plan, it)) for it in places):
+            # A spare has yet to answer.
+            return plan
+        way = self.way_among(places) or 0
+        master = view.contacts[places[0]][1 + way], view.reports[places[0]].port
+        return plan._replace(
+            job=job, places=places, master=master, way=way, done=(), awaited=(), verdict=""
+        )
+
+    def _dislike(self, plan: Plan, it: str) -> tuple[int, ...]:
+        """The reasons to do without a host, the weightiest first."""
+        wants_drain = self.staying[it].wants_drain and it not in plan.keepers
+        bench = plan.benched.index(it) + 1 if it in plan.benched else 0
+        return self.has_no_rail(it), bench, it == plan.draining or wants_drain
+
+    def _choose(self, plan: Plan, free: list[str], missing: set[str]) -> list[str]:
+        dislikes = {it: self._dislike(plan, it) for it in free}
+        out, placed = set(missing), set(plan.places)
+        for it in sorted(free, key=dislikes.__getitem__, reverse=True):
+            if it in plan.keepers and any(dislikes[it]):
+                if _needs(plan, it, out):
+                    dislikes[it] = ()
+                else:
+                    out.add(it)
+        order = sorted(free, key=lambda it: self.staying[it].wish not in range(self.rules.hosts))
+        order.sort(key=lambda it: (dislikes[it], it not in plan.keepers, it not in placed))
+        return order[: self.rules.hosts]
+
+    def _seat(self, plan: Plan, chosen: list[str]) -> tuple[str, ...]:
+        claims = [
+            *((it, place) for place, it in enumerate(plan.places)),
+            *((it, place) for it, (place, _) in plan.keepers.items()),
+            *((it, self.staying[it].wish) for it in chosen),
+        ]
+        places, rest = [""] * self.rules.hosts, dict.fromkeys(chosen)
+        for it, place in claims:
+            if it in rest and place is not None and 0 <= place < len(places) and not places[place]:
+                places[place] = it
+                del rest[it]
+        others = iter(rest)
+        return tuple(it or next(others) for it in places)
+
+
+def _needs(plan: Plan, keeper: str, out: Collection[str]) -> bool:
+    """Whether a piece may have its last copy on this host, once those that are ``out`` have gone."""
+    partners = plan.keepers[keeper][1]
+    if partners is None:
+        return any(it != keeper for it in out)
+    return any(it == keeper or it in out for it in partners)
+
+
+def _awaited(plan: Plan, missing: set[str], may_return: set[str]) -> tuple[str, ...]:
+    gone = missing - may_return
+    if any(other != it and other in gone for it in gone for other in plan.keepers[it][1] or ()):
+        # The snapshot is lost, whoever else comes back.
+        return ()
+    return tuple(sorted(it for it in may_return if _needs(plan, it, missing)))
