@@ -153,7 +153,7 @@ impl Bootstrap {
         let store = settings.store.clone().unwrap_or_else(|| address(port));
         let spare_port = site.spare_port.filter(|_| lease.is_none());
         let (spare_store, ports) =
-            (spare_port.map(address), (site.port, spare_port.unwrap_or(port)));
+            (spare_port.map(|it| site.address(it)), (site.port, spare_port.unwrap_or(port)));
         Ok(Self { key, store, spare_store, ports, is_spread, lease, launch })
     }
 
