@@ -35,6 +35,7 @@ def train(backend: str, loss: float, *, hosts: int, nics: int, steps: int, width
         env = {
             **os.environ,
             "GRAYWIRE_INTERFACES": names,
+            "GRAYWIRE_KEY": os.urandom(16).hex(),
             "GLOO_SOCKET_IFNAME": names,
             "OMP_NUM_THREADS": "1",
         }
