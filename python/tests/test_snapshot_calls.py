@@ -133,9 +133,15 @@ def test_nor_does_one_that_differs_only_in_its_seed_or_its_loops_turn(attempt, t
     attempt(lambda: seeded(1, fails=KeyboardInterrupt))
     assert attempt(lambda: seeded(2)) == (0, STEPS)
     attempt(lambda: turn(0, fails=KeyboardInterrupt))
-    attempt(lambda: turn(1, fails=KeyboardInterrupt))
-    assert attempt(lambda: turn(1, fails=KeyboardInterrupt)) is None
-    assert attempt(lambda: turn(2)) == (0, 2 * STEPS)
+    assert attempt(lambda: turn(1)) == (0, 2 * STEPS)
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells such a value from a time or a process's id")
+def test_known_issue_a_restart_drops_a_killed_trial_for_one_that_no_replay_tells_apart(
+    attempt, tmp_path
+):
+    attempt(lambda: trial(tmp_path, fails=KeyboardInterrupt))
+    assert attempt(lambda: trial(tmp_path, early=5)) == (0, STEPS + 5)
 
 
 def test_a_script_that_exits_on_its_own_error_resumes(attempt, tmp_path):
@@ -237,3 +243,27 @@ def test_under_torchrun_each_program_and_each_job_resumes_only_its_own(tmp_path)
     assert done.returncode == 0, done.stderr
     assert sorted((tmp_path / "results").read_text().split()) == ["20:6", "21:6"]
     await_empty(tmp_path / "memory")
+
+
+def test_memory_that_build_leaves_unwritten_does_not_make_a_restart_another_call(attempt, tmp_path):
+    def script():
+        def build():
+            sizes = [2**it for it in range(14)] * 8
+            tensors = torch.nn.ParameterList(torch.empty(it) for it in sizes).requires_grad_(False)
+
+            def start():
+                for it in tensors:
+                    it.zero_()
+                return 0
+
+            return Run(lambda n: seen.append(n), {"tensors": tensors}, start, ignore=[seen])
+
+        seen = []
+        train(build, STEPS, every=2, memory=tmp_path)
+        return seen[0]
+
+    def on_a_used_heap():
+        [torch.rand(2 ** (it % 14)) for it in range(3000)]
+        return script()
+
+    assert [attempt(on_a_used_heap) for _ in range(2)] == [0, 8]

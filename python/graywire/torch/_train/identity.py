@@ -37,6 +37,10 @@ class Label(NamedTuple):
         made = {it for it in self.made.keys() & other.made if self.made[it] != other.made[it]}
         return made | _unequal(self.given, other.given) if is_strict else made
 
+    def __and__(self, other: "Label") -> "Label":
+        """The entries that both have alike."""
+        return Label(*(dict(a.items() & b.items()) for a, b in zip(self, other, strict=True)))
+
     def encode(self) -> Stream:
         return [np.frombuffer(json.dumps(self, sort_keys=True).encode(), np.uint8)]
 
@@ -62,6 +66,17 @@ def surroundings(caller: FrameType) -> Label:
     wrappers = runs.variables(runs.launch().worker or os.getpid())
     given = {f"${it}": _digest(own.get(it)) for it in _unequal(own, wrappers)}
     return Label(made, given | {"the line that calls train": str(lines)})
+
+
+@contextlib.contextmanager
+def filling_new_tensors() -> Iterator[None]:
+    """Two builds may get the same memory, and what they leave unwritten would then look chosen."""
+    mode = torch.get_deterministic_debug_mode()
+    torch.set_deterministic_debug_mode(mode or "warn")
+    try:
+        yield
+    finally:
+        torch.set_deterministic_debug_mode(mode)
 
 
 def member(world: Communicator) -> int:

@@ -1,6 +1,7 @@
 """The snapshots of one call of ``train``: which one it goes on from, and what is left when it ends."""
 
 import atexit
+import contextlib
 import logging
 import math
 import os
@@ -53,6 +54,8 @@ class Snapshots:
         #: The fetched snapshot's label, and the lineage that the last ``build`` was compared with.
         self.offered: Stream = []
         self.compared = ""
+        #: What holds only during a second ``build`` for that lineage.
+        self.second_build = contextlib.ExitStack()
         #: For each lineage that was found to be another call's, what differed.
         self.differences: dict[str, str] = {}
         #: The furthest step that a living rank knows to have committed.
@@ -80,6 +83,7 @@ class Snapshots:
 
         Their memory is used again by the next snapshot. :meth:`claim` must come before any load.
         """
+        self.second_build.close()
         fresh, self.live = self._open(), {}
         for _ in range(_MOST_SEARCHES):
             found = self.lineages.search()
@@ -89,6 +93,8 @@ class Snapshots:
                 return []
             if streams := self.keeper.bring(found.record, found.holders):
                 self.offered, *streams = streams
+                if self.compared == found.lineage not in self.lineages.own():
+                    self.second_build.enter_context(identity.filling_new_tensors())
                 return streams
         raise GraywireError(f"something keeps damaging the snapshots in {self.memory}")
 
@@ -97,6 +103,7 @@ class Snapshots:
 
         If not, the caller must fetch and build again.
         """
+        self.second_build.close()
         earlier, self.label = self.label, Label(made | self.around.made, given | self.around.given)
         lineage, record = self.keeper.lineage, self.record
         standing = self.lineages.standings[lineage]
@@ -104,11 +111,11 @@ class Snapshots:
             is_second, self.compared = self.compared == lineage, lineage
             # A record of version 1 has no labels, and is known by its run's name and its command.
             theirs = identity.decode(self.offered) if self.offered else self.label
-            odd = self.label.differences(theirs, is_strict=standing == Standing.DOUBTED)
             # What two builds of one process make otherwise says nothing of whose a snapshot is.
-            noise = self.label.differences(earlier, is_strict=True) if is_second else set()
+            steady = self.label & earlier if is_second else self.label
+            odd = steady.differences(theirs, is_strict=standing == Standing.DOUBTED)
             catch_up()
-            rows = gather((min(odd - noise, default=None), is_second))
+            rows = gather((min(odd, default=None), is_second))
             if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(rows) if it[0]]:
                 if all(it[1] for it in rows):
                     self.differences[lineage] = words[0]
@@ -173,6 +180,7 @@ class Snapshots:
 
     def end(self, error: BaseException | None) -> None:
         """Erases what nothing can need any more, and leaves the rest for other processes to take."""
+        self.second_build.close()
         self.live, self.offered = {}, []
         # The keeper's transfers hold memory.
         vars(self).pop("keeper", None)
