@@ -43,6 +43,11 @@ class Model(nn.Module):
         return self.last(self.block(self.first(rows)))
 
 
+class Augmented(data.TensorDataset):
+    def __getitem__(self, at):
+        return self.tensors[0][at] * torch.rand(8) + random.random() * np.random.rand()
+
+
 class Buckets(data.Sampler):
     """Shuffles whole batches, as a sampler that groups rows by length does."""
 
@@ -122,7 +127,7 @@ CHOICES = {
     "optimizer": list(OPTIMIZERS),
     "scheduler": [None, *SCHEDULERS],
     "sampler": list(SAMPLERS),
-    "workers": [0, 0, 0, 1],
+    "workers": [0, 0, 1, 2],
     "loads_every": [1, 2],
     "epoch": [None, 4, 6],
     "scales": [False, False, True],
@@ -133,6 +138,8 @@ CHOICES = {
     "zeroes_in_place": [False, True],
     "compiles": [False, False, False, False, True],
     "checkpoint": [None, "saves", "resumes"],
+    "augments": [False, True],
+    "keeps_workers": [False, True],
 }
 
 
@@ -147,8 +154,9 @@ def script_of(case):
 
 def feed(case, state):
     """Returns a function that gives a step's batch, and one that begins an epoch."""
-    rows = torch.randn(50, 8)
+    rows = Augmented(torch.randn(50, 8)) if case.augments else torch.randn(50, 8)
     options = {"batch_size": 4, "num_workers": case.workers} | SAMPLERS[case.sampler](rows)
+    options["persistent_workers"] = case.keeps_workers and case.workers > 0
     state["loader"] = loader = StatefulDataLoader(rows, **options)
     batches, notes = iter(loader), state["notes"]
 

@@ -71,6 +71,26 @@ def j7_a_sampler_has_drawn_its_order(_):
     return fitting(layers(), lambda n: next(batches) if n % 2 else None, loader=loader)
 
 
+class Feeder:
+    def __init__(self, loader):
+        self.loader, self.batches = loader, iter(loader)
+
+    def state_dict(self):
+        return self.loader.state_dict()
+
+    def load_state_dict(self, state):
+        self.loader.load_state_dict(state)
+        self.batches = iter(self.loader)
+
+
+def kn2_workers_augment_rows_for_a_loader_in_another_object(_):
+    from drawn_scripts import Augmented, StatefulDataLoader, StatefulDistributedSampler
+
+    sampler = StatefulDistributedSampler(rows := Augmented(torch.randn(100, 8)))
+    feeder = Feeder(StatefulDataLoader(rows, 4, sampler=sampler, num_workers=2))
+    return fitting(layers(), lambda n: next(feeder.batches) if n % 2 else None, feeder=feeder)
+
+
 def j8_a_step_changes_a_setting_of_fsdp2s(mesh):
     model = sharded(mesh)
     return fitting(model, lambda n: model.set_reshard_after_backward(False) if n == 5 else None)
@@ -180,12 +200,13 @@ def a_hook_clips_each_bucket(_):
         ld4_a_dictionary_holds_shards_that_learn,
         ld21_compiled_code_has_met_several_sizes,
         ld21_only_its_validation_has_met_another,
+        kn2_workers_augment_rows_for_a_loader_in_another_object,
         kn28_powersgd_is_declared,
         a_hook_clips_each_bucket,
     ],
 )
 def test_every_step_has_a_plain_loops_bits(tmp_path, script):
-    if script.__name__.startswith(("j7", "j14")):
+    if script.__name__.startswith(("j7", "j14", "kn2_")):
         pytest.importorskip("torchdata")
     # Only a size that is no power of two tells a division from a product with the reciprocal.
     Trial(tmp_path, script, size=2 + script.__name__.startswith("j6")).check([8])

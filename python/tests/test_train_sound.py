@@ -177,6 +177,13 @@ def test_j8_pytorchs_flags_are_sealed(tmp_path, change, words):
     assert words in refusal(tmp_path, lambda _: Run(lambda n: n == 5 and change(), {}))
 
 
+def test_bu1_a_count_that_a_step_keeps_in_a_librarys_module_is_sealed(tmp_path):
+    def step(n):
+        torch.best = n
+
+    assert "`torch.best` has changed" in refusal(tmp_path, lambda _: Run(step, {}))
+
+
 def test_bu6_a_state_dict_that_first_forgets_late_is_refused_with_no_fault(tmp_path):
     class Stopper:
         def __init__(self):

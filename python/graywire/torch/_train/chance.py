@@ -1,6 +1,7 @@
 """The states of random generators."""
 
 import contextlib
+import pickle
 import random
 from collections.abc import Iterator
 from typing import Any
@@ -58,3 +59,19 @@ def put(generator: Any, state: Any) -> None:
         generator.setstate(state)
     else:
         generator.set_state(state)
+
+
+def note(holders: list[Any]) -> bytes:
+    """The states of the host's global generators and of these objects' own, quick to compare."""
+    states = map(state_of, _held(holders))
+    return pickle.dumps([it.numpy() if isinstance(it, torch.Tensor) else it for it in states])
+
+
+def impose(holders: list[Any], noted: bytes) -> None:
+    for generator, state in zip(_held(holders), pickle.loads(noted), strict=False):
+        put(generator, torch.from_numpy(state) if isinstance(generator, torch.Generator) else state)
+
+
+def _held(holders: list[Any]) -> list[Any]:
+    held = (it for holder in holders for it in getattr(holder, "__dict__", {}).values())
+    return [*GLOBAL, *(it for it in held if type(it) in GENERATORS)]

@@ -8,16 +8,16 @@ import contextlib
 import functools
 import gc
 import itertools
-import pickle
 import sys
 import types
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 import torch
 
-from graywire.torch._train import chance
+from graywire.torch._train import chance, workers
 from graywire.torch._train.packing import pack
 from graywire.torch._train.pieces import name_of
 
@@ -67,34 +67,42 @@ def save(loader: Any) -> Any:
 
 
 def save_order(loader: Any) -> Any:
-    draw = getattr(loader._iterator, _DRAW, None)
-    return _conditions(loader), draw and vars(draw), loader._initial_iter_for_state_dict
+    draw, states = (getattr(loader._iterator, it, None) for it in (_DRAW, workers.GENERATORS))
+    return _conditions(loader), draw and vars(draw), states, loader._initial_iter_for_state_dict
 
 
-def load(loader: Any, saved: Any, order: Any) -> None:
+@contextlib.contextmanager
+def ordered(loader: Any, order: Any) -> Iterator[None]:
+    """The iterator that a load makes in here, be it the script's load, gets the saved one's order."""
+    conditions, draw, states, is_unused = order
+    vars(loader).update({_REDRAW: draw and _Draw(**draw), workers.GENERATORS: states})
+    yield
+    vars(loader).pop(_REDRAW, None), vars(loader).pop(workers.GENERATORS, None)
+    if loader._iterator is not None:
+        _redraw(loader._iterator)
+        loader._initial_iter_for_state_dict = is_unused
+    _impose(loader, conditions)
+
+
+def load(loader: Any, has_iterator: bool, position: Any, generator: Any, epoch: Any) -> None:
     """torchdata loads into the next iterator, but the script may hold the one that `build` made."""
-    has_iterator, position, generator, epoch = saved
-    conditions, draw, is_unused = order or (None, None, False)
-    held = loader._iterator
+    held, is_redrawn = loader._iterator, vars(loader).get(_REDRAW)
     if epoch is not None:
         loader.sampler.epoch = epoch
-    loader.load_state_dict(position or {})
+    loader._iterator, loader.next_iter_state = None, position
     if has_iterator:
-        vars(loader)[_REDRAW] = draw and _Draw(**draw)
+        loader.next_iter_state = None
+        loader.load_state_dict(position)
         loader._iterator = loaded = loader._get_iterator()
-        _redraw(loaded)
         # A distributed sampler would skip ahead only at its next use, which may be in a new epoch.
-        if not draw and (drawn := getattr(loader.sampler, "next_yielded", None)) is not None:
-            loader.sampler.next_yielded, loader.sampler.yielded = drawn - 1 if drawn else None, 0
+        if not is_redrawn and (drawn := getattr(loader.sampler, "next_yielded", None)) is not None:
             if drawn and loaded._sampler_iter_yielded:
+                loader.sampler.next_yielded = drawn - 1
                 next(getattr(loaded._sampler_iter, "sampler_iter", loaded._sampler_iter))
             else:
                 loader.sampler.next_yielded, loader.sampler.yielded = None, drawn
         if held is not None:
             held.__dict__, loaded.__dict__, loader._iterator = vars(loaded), vars(held), held
-    loader._initial_iter_for_state_dict = is_unused
-    if conditions:
-        _impose(loader, conditions)
     if generator is not None:
         loader.generator.set_state(generator)
 
@@ -132,11 +140,6 @@ def _saves_itself(it: Any) -> bool:
     return hasattr(it, "state_dict") and hasattr(it, "load_state_dict")
 
 
-def _generators(it: Any) -> list[Any]:
-    held = (x for sampler in samplers(it) for x in getattr(sampler, "__dict__", {}).values())
-    return [*chance.GLOBAL, *(x for x in held if isinstance(x, chance.GENERATORS))]
-
-
 def counts(sampler: Any) -> list[str]:
     """The attributes of a sampler's that are saved with its loader."""
     names = ("epoch", "yielded", "next_yielded") if hasattr(sampler, "set_epoch") else ()
@@ -144,16 +147,11 @@ def counts(sampler: Any) -> list[str]:
 
 
 def _conditions(it: Any) -> Any:
-    """As bytes, which are quick to compare."""
-    states = [chance.state_of(x) for x in _generators(it)]
-    states = [x.numpy() if isinstance(x, torch.Tensor) else x for x in states]
-    return pickle.dumps(states), [{k: vars(x)[k] for k in counts(x)} for x in samplers(it)]
+    return chance.note(samplers(it)), [{k: vars(x)[k] for k in counts(x)} for x in samplers(it)]
 
 
 def _impose(it: Any, conditions: Any) -> None:
-    for generator, state in zip(_generators(it), pickle.loads(conditions[0]), strict=True):
-        is_torchs = isinstance(generator, torch.Generator)
-        chance.put(generator, torch.from_numpy(state) if is_torchs else state)
+    chance.impose(samplers(it), conditions[0])
     for sampler, its in zip(samplers(it), conditions[1], strict=True):
         if its:
             vars(sampler).update(its)
@@ -188,15 +186,12 @@ def _redraw(iterator: Any) -> None:
 @functools.cache
 def _watch(module: Any) -> None:
     base = module._StatefulBaseDataLoaderIter
-
-    def around(kind: type, name: str, wrapper: Any) -> None:
-        setattr(kind, name, functools.partialmethod(wrapper, getattr(kind, name)))
-
-    around(base, "__init__", _begin)
-    around(base, "_reset", _begin)
-    around(base, "_next_index", _next_index)
-    around(module._StatefulSingleProcessDataLoaderIter, "load_state_dict", _resume)
-    around(module._StatefulMultiProcessingDataLoaderIter, "_restore_main_state", _resume)
+    workers.watch(module)
+    workers.around(base, "__init__", _begin)
+    workers.around(base, "_reset", _begin)
+    workers.around(base, "_next_index", _next_index)
+    workers.around(module._StatefulSingleProcessDataLoaderIter, "load_state_dict", _resume)
+    workers.around(module._StatefulMultiProcessingDataLoaderIter, "_restore_main_state", _resume)
 
 
 def watch() -> None:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+import torch
 import torch.distributed as dist
 
 from graywire import Fenced, GraywireError, TimedOut, _lease
@@ -161,6 +162,16 @@ class _Training:
         elif not isinstance(at := run.start(), int) or at < 0:
             raise TypeError(f"`start` must return the first step's number, and not {at!r}")
         _agree(complaint, at)
+        is_on_a_gpu = any(it.is_cuda for it in session.state.tensors)
+        if (
+            is_on_a_gpu
+            and self.compare
+            and not (saved or torch.are_deterministic_algorithms_enabled())
+        ):
+            _log.warning(
+                "a recovery will be refused if a GPU's kernel is not deterministic: call "
+                "`torch.use_deterministic_algorithms(True)`, or pass `compare=False`"
+            )
         return run, session, twin, at
 
     def claim(self) -> tuple[Run, Session, Twin, Saved | None] | None:

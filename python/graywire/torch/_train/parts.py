@@ -203,6 +203,9 @@ class Inspector:
             if is_trusted(module.__name__):
                 named = _globals(vars(module), words_in(function.__code__))
                 parts |= {k: v for k, v in named.items() if is_foreign(v, self.ignored)}
+                # A script may keep a count or a list in a library's module. Python changes its own.
+                kinds = _VALUES | ({list, dict, set} if module is not sys else set())
+                parts |= {k: v for k, v in named.items() if type(v) in kinds}
         for name in sorted({*imports, *(_own_modules() if _ANY in imports else ())} - {_ANY}):
             package = (name or function.__globals__["__package__"]).partition(".")[0]
             parts |= {} if self._is_trusted(package) else {f"${package}": sys.modules.get(package)}

@@ -101,6 +101,12 @@ class Seal:
             if f"${name}" in parts and is_foreign(function)
         ]
 
+    def unwatched(self) -> set[int]:
+        """The ids of the objects that `ignore` gives or names."""
+        named = self._ignored_variables() + (self.outer._ignored_variables() if self.outer else [])
+        ignored = *self.ignored.values(), *(it for _, _, it in named)
+        return {id(it) for it in ignored if not is_value(it)} - set(map(id, chance.GLOBAL))
+
     def _shadowed(self) -> set[str]:
         """The names in `ignore` that mean a variable, although a package has them too."""
         return {

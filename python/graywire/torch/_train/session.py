@@ -5,13 +5,14 @@ the rank's own; the global generators; and one for each object that saves itself
 form, four more follow. They say how to load the others, and a replay need not give them alike.
 """
 
+import contextlib
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from graywire.torch._train import callbacks, chance, compiling, libraries, wrappers
 from graywire.torch._train.contents import Contents, lost
 from graywire.torch._train.packing import local, pack, unpack
-from graywire.torch._train.paths import REMEDY, by_path, digest
+from graywire.torch._train.paths import REMEDY, Views, by_path, digest
 from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.state import State, Unsaved, naming
@@ -65,8 +66,14 @@ class Session:
         roots = {"step": run.step, "": callbacks.Operators(survey.unseen)}
         # The seal comes first, since neither `start` nor a load may change what is not declared.
         self.seal = Seal(roots, run.ignore, self.state, outer, patches)
-        self.state.complete([it[:2] for it in outer.made + self.seal.made])
         self.contents = Contents(self.seal)
+        #: What is in the objects that save themselves. If that cannot be listed, `fingerprint` says so.
+        self.inside: Views = []
+        with contextlib.suppress(Unsaved), naming("the state cannot be saved"), chance.undone():
+            self.inside = self.contents.views([], [], {})
+        self.state.complete(
+            [it[:2] for it in outer.made + self.seal.made], [it[:2] for it in self.inside]
+        )
         self.built = Built(
             self.seal.constants(), self.seal.orders(), self.state.names(), outer.shuffles()
         )
@@ -113,7 +120,7 @@ class Session:
                 self.state.arrange(built.names)
             except Unsaved as error:
                 return str(error)
-        self._built = pack(tuple(built or self.built))
+        self._built, self.inside = pack(tuple(built or self.built)), []
         # A failed step may have left a global changed, which its replay would change back.
         return self.seal.broken()
 

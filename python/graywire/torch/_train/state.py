@@ -87,8 +87,9 @@ class State:
         self.known = [*self.tensors, *meshes, *self.named["objects"].values()]
         self.known += self.named.get("settings", {}).values()
 
-    def complete(self, sealed: list[tuple[str, Any]]) -> None:
-        """Takes what the seal has reached, with the paths."""
+    def complete(self, sealed: list[tuple[str, Any]], inside: list[tuple[str, Any]]) -> None:
+        """Takes what the seal has reached, and what is in the objects that save themselves."""
+        self.named["loaders"] = _numbered(it for it in inside if loaders.is_loader(it[1]))
         paths = {id(it): path for path, it in sealed}
         self.named["shared"] = _numbered(
             (paths.get(id(it), name) if name.startswith(_NAMELESS) else name, it)
@@ -145,7 +146,7 @@ class State:
         internals = {
             "wrappers": [wrappers.save(it) for it in self.layers],
             "defaults": [it.defaults for it in self.optimizers],
-            "orders": {k: loaders.save_order(it) for k, it in selves if loaders.is_loader(it)},
+            "orders": [loaders.save_order(it) for it in self.named["loaders"].values()],
             "scalers": {
                 k: libraries.save_scaler(it, self.known)
                 for k, it in selves
@@ -200,17 +201,18 @@ class State:
                 self.named["notebooks"].values(), internals.get("notes", ()), strict=False
             ):
                 libraries.put_notes(*pair)
-        for (name, it), stream in zip(self.selves.items(), selves, strict=True):
-            if id(it) in spared:
-                continue
-            with naming(f"`{name}` cannot be loaded"):
-                saved = unpack(stream, self.known)
-                if loaders.is_loader(it):
-                    loaders.load(it, saved, internals.get("orders", {}).get(name))
-                else:
-                    _put(it, saved)
-                if name in internals.get("scalers", ()):
-                    libraries.load_scaler(it, *internals["scalers"][name])
+        with naming("a loader's order cannot be drawn again"), contextlib.ExitStack() as orders:
+            for pair in zip(
+                self.named["loaders"].values(), internals.get("orders", ()), strict=False
+            ):
+                if id(pair[0]) not in spared:
+                    orders.enter_context(loaders.ordered(*pair))
+            for (name, it), stream in zip(self.selves.items(), selves, strict=True):
+                if id(it) not in spared:
+                    with naming(f"`{name}` cannot be loaded"):
+                        _put(it, unpack(stream, self.known))
+                        if name in internals.get("scalers", ()):
+                            libraries.load_scaler(it, *internals["scalers"][name])
         chance.set_generators(unpack(drawn))
         return had  # type: ignore[no-any-return]
 
@@ -284,6 +286,8 @@ def _state_of(it: Any) -> Any:
 def _put(it: Any, saved: Any) -> None:
     if isinstance(it, Module):
         it.set_extra_state(saved)
+    elif loaders.is_loader(it):
+        loaders.load(it, *saved)
     elif libraries.is_compressor(it):
         for name, value in saved.items():
             setattr(it, name, value)
@@ -305,6 +309,6 @@ def naming(what: str) -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        if _job.has_failed():
+        if _job.has_failed() or isinstance(error, Unsaved):
             raise
         raise Unsaved(f"{what}: {type(error).__name__}: {error}") from error

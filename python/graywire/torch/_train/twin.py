@@ -1,6 +1,5 @@
 """Rehearses loads on a second build, which never trains, so that the living one is never touched."""
 
-import contextlib
 import logging
 import os
 import re
@@ -46,7 +45,12 @@ class Twin:
         had, fresh = living.had, living.fresh
         changed = {re.sub(r"\d+", "", it) for it in had | fresh if had.get(it) != fresh.get(it)}
         catch_up()
-        rows = gather((complaint, self.proven is None or not changed <= self.proven))
+        is_new = self.proven is None or not changed <= self.proven
+        rows = gather((complaint, is_new, self.proven is None and self._is_entangled(living)))
+        if any(it[2] for it in rows):
+            _log.info("the state holds an ignored object, so no `load_state_dict` is rehearsed")
+            self.session = None
+            return complaint
         if any(it[0] for it in rows) or not any(it[1] for it in rows):
             return complaint
         self.proven = changed | (self.proven or set())
@@ -57,6 +61,18 @@ class Twin:
         if any(gather(is_spent)):
             self.session = None
         return complaint
+
+    def _is_entangled(self, living: Session) -> bool:
+        """Whether a load could reach an object that the living build has too, and no seal watches."""
+        twin = self.session
+        assert twin and twin.seal.outer
+        unwatched = living.seal.unwatched()
+        views = twin.seal.outer.views + twin.seal.views + twin.inside
+        parts = {id(it): [*map(id, its.values())] for _, it, its in views}
+        reached = [*map(id, twin.state.selves.values())]
+        for it in reached:
+            reached += parts.pop(it, ())
+        return not unwatched.isdisjoint(reached)
 
     def _load(self, living: Session, saved: Saved) -> str:
         twin = self.session
@@ -78,11 +94,7 @@ class Twin:
 
 def _fits(session: Session) -> bool:
     sizes = Counter[torch.device]()
-    views = session.seal.made
-    # The living build will be refused for this, with the reason.
-    with contextlib.suppress(Unsaved), naming("the state cannot be saved"):
-        views = views + session.contents.views(session.state.settings(), [], {})
-    for _, it, _ in views:
+    for _, it, _ in session.seal.made + session.inside:
         if isinstance(it, torch.Tensor) and not it.is_meta:
             sizes[it.device] += local(it).numel() * it.element_size()
         elif isinstance(it, np.ndarray) and not isinstance(it, np.memmap):
