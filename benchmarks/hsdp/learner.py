@@ -1,11 +1,16 @@
 """The job of recovery.py: the Llama under `train` or in a plain loop. Each step is written down."""
 
 import argparse
+import contextlib
+import itertools
 import json
 import logging
 import os
+import pickle
 import time
 import zlib
+from collections.abc import Iterable
+from pathlib import Path
 
 import torch
 import torch.distributed as dist
@@ -40,6 +45,27 @@ def local(tensor: torch.Tensor) -> torch.Tensor:
     return (tensor.to_local() if isinstance(tensor, DTensor) else tensor).detach()
 
 
+def whole_steps(homes: Iterable[str | Path]) -> list[int]:
+    """Of the snapshots that have a record and all their pieces on these hosts."""
+    files = {it.name: it for home in homes for it in Path(home, args.memory).glob("*/*/*-*")}
+    steps = []
+    for name in (it for it in files if it.startswith("record-")):
+        # A host may be killed at any time.
+        with contextlib.suppress(FileNotFoundError, pickle.UnpicklingError):
+            record = pickle.loads(files[name].read_bytes())
+            pieces = itertools.chain(*record["labels"], *itertools.chain(*record["table"]))
+            steps += [record["step"]] * (files.keys() >= set(pieces))
+    return steps
+
+
+def start() -> int:
+    homes = [""] * dist.get_world_size()
+    dist.all_gather_object(homes, os.getcwd())
+    if dist.get_rank() == 0:
+        note("start", in_job=whole_steps(homes), anywhere=whole_steps(Path.cwd().parent.iterdir()))
+    return 0
+
+
 def build() -> graywire.torch.Run:
     torch.manual_seed(0)
     llama = Llama(args.width)
@@ -67,7 +93,7 @@ def build() -> graywire.torch.Run:
         note("step", step=n, began=began, digest=digest)
 
     note("built", megabytes=sum(12e-6 * local(it).numel() for it in model.parameters()))
-    return graywire.torch.Run(step, {"model": model, "optimizer": optimizer})
+    return graywire.torch.Run(step, {"model": model, "optimizer": optimizer}, start)
 
 
 logging.getLogger("graywire").addHandler(Notes())

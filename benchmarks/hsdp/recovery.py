@@ -4,8 +4,9 @@
   faults   The seconds until the replay begins, and all the seconds lost, for each kind of fault
   kills    Ranks, hosts and launchers are killed at random times, in recoveries too
 
-A host is a launcher with its ranks, and loses its snapshots when it is killed. There is one spare.
-Every step of every rank must leave the weights of a plain loop, or this exits with 1.
+A host is a launcher with its ranks and a memory of its own, which it loses when it is killed. There is
+one spare. Every step of every rank must leave the weights of a plain loop, and no job may go back to
+`start` while its hosts have a whole snapshot, or this exits with 1.
 """
 
 import argparse
@@ -17,6 +18,7 @@ import json
 import multiprocessing
 import os
 import random
+import shutil
 import signal
 import socket
 import statistics
@@ -30,6 +32,8 @@ from typing import Any
 from graywire.run import __main__ as launcher
 
 HANG_S = 120
+#: Within each host's working directory.
+MEMORY = "memory"
 Event = dict[str, Any]
 
 
@@ -38,39 +42,44 @@ class Job(contextlib.ExitStack):
         """An ``every`` of 0 is the default, and -1 is a plain loop."""
         super().__init__()
         self.size = options.hosts * options.ranks
-        folder = self.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        self.folder = folder = self.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         self.file = self.enter_context(open(f"{folder}/events", "a+"))  # noqa: SIM115
         with socket.socket(type=socket.SOCK_DGRAM) as probe:
             probe.bind(("127.0.0.1", 0))
             flags = f"--rdzv-endpoint=127.0.0.1:{probe.getsockname()[1]} --rdzv-id={folder}"
         flags += f" --nnodes={options.hosts} --spares=1 --nproc-per-node={options.ranks}"
-        words = self.file.name, folder, layout, options.width, options.tokens, steps, every
-        script = Path(__file__).with_name("learner.py")
+        words = self.file.name, MEMORY, layout, options.width, options.tokens, steps, every
+        script = Path(__file__).resolve().with_name("learner.py")
         self.command = ["", *flags.split(), "--max-restarts=100", str(script), *map(str, words)]
         self.log, self.partial = options.log, ""
         self.events: list[Event] = []
         self.latest: dict[int, Event] = {}
         self.launchers: dict[int, Any] = {}
+        self.homes: dict[int, str] = {}
         self.callback(lambda: [self.kill("launcher", it) for it in list(self.launchers)])
         for _ in range(options.hosts + 1):
             self.add_host()
 
-    def add_host(self) -> None:
+    def add_host(self, home: str = "") -> None:
         """Forked from this process, which stands for a host that has long been up."""
+        home = home or tempfile.mkdtemp(dir=self.folder)
 
         def launch() -> None:
             os.dup2(os.open(self.log, os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
+            os.chdir(home)
             sys.argv = self.command
             sys.exit(launcher.main())
 
         (process := multiprocessing.get_context("fork").Process(target=launch)).start()
-        self.launchers[process.pid or 0] = process
+        self.launchers[process.pid or 0], self.homes[process.pid or 0] = process, home
 
     def kill(self, what: str, host: int) -> None:
-        """A launcher's ranks, and its snapshots, end by themselves. A host's are killed at once."""
+        """A launcher's ranks end by themselves, and its memory stays. A host loses both at once."""
         for pid in family(host) if what == "host" else [host]:
             send(pid, signal.SIGKILL)
         self.launchers.pop(host).join()
+        if what == "host":
+            shutil.rmtree(f"{self.homes[host]}/{MEMORY}", ignore_errors=True)
 
     def until(self, condition: Callable[[], object]) -> None:
         give_up = time.monotonic() + HANG_S
@@ -193,7 +202,7 @@ def kills(options: argparse.Namespace, layout: str) -> None:
             ranks, what = family(host)[2:], chance.choice(["rank", "rank", "host", "launcher"])
             if what != "rank":
                 job.kill(what, host)
-                job.add_host()
+                job.add_host(job.homes[host])
             elif ranks:
                 send(chance.choice(ranks), signal.SIGKILL)
             counts[what] += bool(ranks)
@@ -201,8 +210,14 @@ def kills(options: argparse.Namespace, layout: str) -> None:
             if chance.random() > 1 / 3:
                 job.until_step(0, since=time.monotonic())
         job.until_step(0, since=time.monotonic())
-    starts = sum(it["step"] == 0 for it in job.steps(0)) - 1
-    print(f"{layout}: {dict(counts)}, no hang; step 0 ran again {starts} times", flush=True)
+    starts = [it for it in job.events if it["what"] == "start"][1:]
+    if passed := [it for it in starts if it["in_job"]]:
+        sys.exit(f"the job went back to `start` beside a whole snapshot: {passed[0]}")
+    print(
+        f"{layout}: {dict(counts)}, no hang; back to `start` {len(starts)} times, at "
+        f"{sum(bool(it['anywhere']) for it in starts)} of which the spare had the missing pieces",
+        flush=True,
+    )
     compare(options, layout, job.steps())
 
 
