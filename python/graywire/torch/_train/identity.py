@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import json
 import os
+import time
 from collections.abc import Iterator
 from types import FrameType
 from typing import NamedTuple
@@ -21,6 +22,8 @@ from graywire.torch._train.pieces import Stream
 _SEED = "torch.initial_seed()"
 #: PyTorch draws 64 bits for a process that has chosen no seed.
 _CHOSEN_SEEDS = 2**32
+#: Each clock's reading at this import, and how much earlier a script may have read it.
+_IMPORTED, _IMPORTS_S = {it: it() for it in (time.time, time.monotonic)}, 600
 
 
 class Label(NamedTuple):
@@ -66,6 +69,17 @@ def surroundings(caller: FrameType) -> Label:
     wrappers = runs.variables(runs.launch().worker or os.getpid())
     given = {f"${it}": _digest(own.get(it)) for it in _unequal(own, wrappers)}
     return Label(made, given | {"the line that calls train": str(lines)})
+
+
+def is_incidental(text: str) -> bool:
+    """Whether a value, given by its ``repr``, is a reading of a clock that this process has made.
+
+    A script that is started again reads another, and is the same script.
+    """
+    with contextlib.suppress(ValueError):
+        spans = ((max(then - _IMPORTS_S, then / 2), clock()) for clock, then in _IMPORTED.items())
+        return not (number := float(text)).is_integer() and any(a < number < b for a, b in spans)
+    return False
 
 
 @contextlib.contextmanager
