@@ -136,6 +136,8 @@ class _Lane:
         self._worker = _Worker(depth, self._jobs)
         self._watcher = _Thread(self._watch) if is_watched else None
         self._is_stopping = False
+        #: The latest job that none may overtake. The lane holds a job only until it has run.
+        self.last_in_turn: Callable[[], object] = lambda: None
 
     def add(self, job: Callable[[], None]) -> None:
         self._jobs.put(job)
@@ -173,13 +175,21 @@ class Completer:
         # A signal handler may make a call while its thread holds this.
         self._lock = threading.RLock()
         self._lanes: dict[int, _Lane] = {}
+        _completers.add(weakref.ref(self, _completers.discard))
 
-    def add(self, complete: Callable[[], None]) -> None:
-        depth = _current.worker.depth + 1 if _current.worker else 1
+    def add(self, complete: Callable[[], None], *, holds_turn: bool = False) -> None:
+        depth = _depth()
         with self._lock:
             if depth not in self._lanes:
                 self._lanes[depth] = _Lane(depth, self._runs_callbacks)
+            if holds_turn:
+                self._lanes[depth].last_in_turn = weakref.ref(complete)
             self._lanes[depth].add(complete)
+
+    def is_turn_held(self) -> bool:
+        """Whether a job that was done at once, and not added, would overtake one that holds its turn."""
+        lane = self._lanes.get(_depth())
+        return lane is not None and lane.last_in_turn() is not None
 
     def stop(self) -> None:
         """Ends the threads. One that is inside PyTorch when the interpreter exits aborts the process."""
@@ -187,6 +197,22 @@ class Completer:
             lanes, self._lanes = self._lanes, {}
         for lane in lanes.values():
             lane.stop()
+
+
+_completers: set[weakref.ref[Completer]] = set()
+
+
+def _forget_lanes() -> None:
+    """A forked child has none of their threads."""
+    for completer in filter(None, [it() for it in _completers.copy()]):
+        completer._lock, completer._lanes = threading.RLock(), {}
+
+
+os.register_at_fork(after_in_child=_forget_lanes)
+
+
+def _depth() -> int:
+    return _current.worker.depth + 1 if _current.worker else 1
 
 
 def await_calls(wait: Callable[P, T], *args: P.args, **named: P.kwargs) -> T:

@@ -1,0 +1,67 @@
+"""A group's futures run their callbacks in the order in which they were asked for."""
+
+import os
+import threading
+
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENCE_S, fork
+
+import graywire.torch
+
+
+@pytest.mark.parametrize("is_awaited", [False, True])
+def test_the_callback_of_a_finished_call_waits_for_earlier_ones(job, is_awaited):
+    """Rank 0's first callback is held in a call until rank 1 comes to it."""
+    job.size, may_come = 2, fork.Event()
+
+    def main():
+        graywire.torch.init_process_group()
+        other, order, has_begun = dist.new_group([0, 1]), [], threading.Event()
+        if dist.get_rank() == 1:
+            dist.barrier(other)
+            for _ in range(3):
+                dist.all_reduce(torch.ones(1))
+            assert may_come.wait(PATIENCE_S)
+            return dist.barrier(other)
+
+        def slow(_):
+            has_begun.set()
+            dist.barrier(other)
+            order.append("first")
+
+        first, second, third = (dist.all_reduce(torch.ones(1), async_op=True) for _ in range(3))
+        futures = [first.get_future().then(slow)]
+        dist.barrier(other)
+        (second if is_awaited else third).wait()
+        assert has_begun.wait(PATIENCE_S)
+        threading.Timer(0.3, may_come.set).start()
+        future = second.get_future()
+        assert future.done() or not is_awaited
+        torch.futures.wait_all([*futures, future.then(lambda _: order.append("second"))])
+        return order
+
+    assert job.run(main)[0] == ["first", "second"]
+
+
+def test_a_forked_childs_future_fails(job):
+    job.size, has_called = 2, fork.Event()
+
+    def child():
+        with pytest.raises(RuntimeError):
+            dist.all_reduce(torch.ones(1), async_op=True).get_future().wait()
+        os._exit(7)
+
+    def main():
+        graywire.torch.init_process_group()
+        assert dist.get_rank() == 0 or has_called.wait(PATIENCE_S)
+        future = dist.all_reduce(torch.ones(1), async_op=True).get_future()
+        has_called.set()
+        future.wait()
+        (process := fork.Process(target=child)).start()
+        process.join(PATIENCE_S / 2)
+        process.kill()
+        return process.exitcode
+
+    assert job.run(main) == [7, 7]
