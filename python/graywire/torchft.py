@@ -24,7 +24,7 @@ __all__ = ["ProcessGroupGraywire"]
 class ProcessGroupGraywire(ProcessGroupWrapper):  # type: ignore[misc]
     """In place of ``torchft.ProcessGroupGloo``. The ``timeout`` is the deadline of each call."""
 
-    _pg: GraywireProcessGroup | None
+    _pg: "_Quorum | None"
 
     def __init__(self, timeout: timedelta = timedelta(seconds=60)) -> None:
         super().__init__(timeout=timeout)
@@ -46,7 +46,7 @@ class ProcessGroupGraywire(ProcessGroupWrapper):  # type: ignore[misc]
         """Ends unfinished calls, and leaves the job."""
         group, self._pg = self._pg, None
         if group and os.getpid() == self._owner:
-            group.group.stream.abort()
+            group.end_calls()
             group.shutdown()
 
     def _create_pg(self, store: dist.Store, rank: int, world_size: int) -> dist.ProcessGroup:
@@ -58,7 +58,12 @@ class ProcessGroupGraywire(ProcessGroupWrapper):  # type: ignore[misc]
 
 
 class _Quorum(GraywireProcessGroup):
-    def abort(self) -> None:
-        """No call touches a tensor once this returns. The next quorum need not wait for the close."""
+    def end_calls(self) -> None:
+        """No call touches a tensor once this returns."""
         self.group.stream.abort()
+        self.group.end_messages()
+
+    def abort(self) -> None:
+        """The next quorum need not wait for the close."""
+        self.end_calls()
         threading.Thread(target=self.group.shutdown, name="graywire-close").start()

@@ -7,8 +7,10 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENCE_S, fork
+from torch.distributed._functional_collectives import allow_inflight_collective_as_graph_input_ctx
 
 import graywire.torch
+from graywire.torch._process_group import GraywireProcessGroup
 
 
 @pytest.mark.parametrize("is_awaited", [False, True])
@@ -65,3 +67,20 @@ def test_a_forked_childs_future_fails(job):
         return process.exitcode
 
     assert job.run(main) == [7, 7]
+
+
+def test_wait_tensor_waits_for_an_eager_call_of_a_whole_process_group(job):
+    """Every group is one before PyTorch 2.16."""
+    job.size, has_called = 2, fork.Event()
+
+    def main():
+        graywire.torch.init_process_group()
+        backend = dist.group.WORLD._get_backend(torch.device("cpu"))
+        whole, tensor = GraywireProcessGroup(getattr(backend, "group", backend)), torch.ones(1)
+        assert dist.get_rank() == 0 or has_called.wait(PATIENCE_S)
+        with allow_inflight_collective_as_graph_input_ctx():
+            whole.allreduce(tensor)
+            threading.Timer(0.2, has_called.set).start()
+            return torch.ops._c10d_functional.wait_tensor(tensor).item()
+
+    assert job.run(main) == [2, 2]

@@ -95,7 +95,7 @@ def test_a_tensor_in_calls_of_two_groups_is_refused_and_keeps_its_place(job, ahe
         graywire.torch.init_process_group()
         rank, group, tied = dist.get_rank(), dist.new_group([0, 1]), torch.ones(1000)
         ahead(rank, 1)
-        works = [dist.all_reduce(tied, async_op=True) for _ in range(2)]
+        works = [dist.all_reduce(tied, async_op=True)]
         if rank == 0:
             call = {
                 "collective": lambda it: dist.all_reduce(it, group=group, async_op=True),
@@ -108,6 +108,7 @@ def test_a_tensor_in_calls_of_two_groups_is_refused_and_keeps_its_place(job, ahe
                 graywire.Fenced if second == "collective" else graywire.StreamBroken
             ):
                 later.wait()
+        works.append(dist.all_reduce(tied, async_op=True))
         ahead(rank, 0)
         works[-1].wait()
         return set(tied.tolist())
@@ -190,3 +191,20 @@ def test_a_sparse_tensor_is_in_open_calls_of_one_group_only(job, ahead):
         return tensor.to_dense().item()
 
     assert job.run(main) == [8] * 2
+
+
+def test_the_tensor_of_a_call_that_is_held_back_is_in_no_other(job, ahead):
+    def main():
+        graywire.torch.init_process_group()
+        rank, group = dist.get_rank(), dist.new_group([0, 1])
+        other, tensor = torch.ones(1), torch.ones(1)
+        ahead(rank, 1)
+        works = [dist.all_reduce(it, async_op=True) for it in (other, other, tensor)]
+        if rank == 0:
+            with pytest.raises(ValueError, match=IN_USE):
+                dist.all_reduce(tensor, group=group, async_op=True)
+        ahead(rank, 0)
+        works[-1].wait()
+        return tensor.item()
+
+    assert job.run(main) == [2] * 2

@@ -1,6 +1,6 @@
-"""Refuses memory that is in open calls of two streams, if either call takes it through a copy.
+"""Refuses memory that is in open calls of two streams, if the extension module cannot see it in both.
 
-The extension module refuses all other such pairs, but it sees only the copy. Views that interleave,
+That module sees only the copy of a tensor, and nothing of a call that is held back. Views that interleave,
 such as a matrix's columns, share no memory though their spans overlap, and are not refused.
 """
 
@@ -26,6 +26,7 @@ class _Use:
     ) -> None:
         self.operation, self.stream_id = weakref.ref(operation), id(stream)
         self.view, self.is_copy, self.writes = view, is_copy, writes
+        self.is_hidden = is_copy or operation.is_held()
 
     def is_open(self) -> bool:
         if (operation := self.operation()) is None or operation.has_finished:
@@ -39,20 +40,20 @@ class _Use:
 
     def rivals(self) -> Iterator["_Use"]:
         """The uses whose spans would make them disturb this one, if they were open."""
-        for (is_copy, writes), uses in _uses.items():
-            if (is_copy or self.is_copy) and (writes or self.writes):
+        for (is_hidden, writes), uses in _uses.items():
+            if (is_hidden or self.is_hidden) and (writes or self.writes):
                 yield from uses.overlapping(self.view.span)
 
 
 _uses: dict[tuple[bool, bool], "Spans[_Use]"] = {
-    (is_copy, writes): Spans() for is_copy in (False, True) for writes in (False, True)
+    (is_hidden, writes): Spans() for is_hidden in (False, True) for writes in (False, True)
 }
-#: The uses that go through a copy, for as long as their calls hold them.
+#: The hidden uses, for as long as their calls hold them.
 _copies: set[weakref.ref[_Use]] = set()
 
 
 def has_copies() -> bool:
-    """Whether any unfinished call goes through a copy."""
+    """Whether any unfinished call goes through a copy, or was held back."""
     return bool(_copies)
 
 
@@ -73,8 +74,8 @@ def claim(operation: Operation, stream: object) -> None:
     for use in uses:
         # A stream's calls finish in order, so its latest use of a view stands for its earlier ones.
         key = [use.stream_id, *use.view.shape, *use.view.strides]
-        _uses[use.is_copy, use.writes].add(use.view.span, key, use)
-        if use.is_copy:
+        _uses[use.is_hidden, use.writes].add(use.view.span, key, use)
+        if use.is_hidden:
             _copies.add(weakref.ref(use, _copies.discard))
 
 

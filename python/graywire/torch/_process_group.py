@@ -29,6 +29,7 @@ def _collective(
     """A method whose operands are nested in so many lists, and whose short form then takes ``short``."""
 
     def method(self: "GraywireProcessGroup", *args: Any, opts: Any = None, **named: Any) -> Work:
+        _refuse_trace()
         operands, rest = args[: len(depths)], args[len(depths) :]
         if rest and hasattr(rest[0], "timeout"):
             opts = rest[0]
@@ -38,9 +39,23 @@ def _collective(
                 if value is not None:
                     setattr(opts, _FIELDS[key], value)
         work: Work = getattr(self.group, name)(*map(_nest, operands, depths), opts)
+        if opts.asyncOp and c10d._allow_inflight_collective_as_graph_input():
+            _let_wait_tensor_find(work)
         return work
 
     return method
+
+
+def _refuse_trace() -> None:
+    if torch._C._is_tracing():
+        raise RuntimeError("torch.jit.trace would leave this call out: make it outside the trace")
+
+
+def _let_wait_tensor_find(work: Work) -> None:
+    """The bindings would do this. Only ``wait_tensor`` removes an entry, so none holds a tensor."""
+    for tensor in work._tensors:
+        if tensor.layout is torch.strided:
+            c10d._register_work(tensor, Work(work._stream, work._operations, [], None))
 
 
 def _nest(operand: Any, depth: int | None) -> Any:
@@ -92,12 +107,15 @@ class GraywireProcessGroup(dist.ProcessGroup):
     )
 
     def send(self, tensors: list[Tensor], dstRank: int, tag: int) -> Work:
+        _refuse_trace()
         return self.group.send(tensors, dstRank, tag)
 
     def recv(self, tensors: list[Tensor], srcRank: int, tag: int) -> Work:
+        _refuse_trace()
         return self.group.recv(tensors, srcRank, tag)
 
     def recv_anysource(self, tensors: list[Tensor], tag: int) -> Work:
+        _refuse_trace()
         return self.group.recv(tensors, None, tag)
 
     def monitored_barrier(

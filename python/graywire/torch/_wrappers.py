@@ -27,6 +27,10 @@ _spared: weakref.WeakSet[Module] = weakref.WeakSet()
 
 def reset_wrappers() -> None:
     """No call may be under way."""
+    # An error inside `_coalescing_manager` leaves the group queueing its calls, and making none.
+    queues = dist.distributed_c10d._world.pg_coalesce_state
+    for group in [it for it in queues if _is_ours([it])]:
+        del queues[group]
     for wrapper in list(_wrappers):
         if _is_ours([getattr(wrapper, "process_group", None)]):
             _retire(wrapper)
