@@ -160,3 +160,33 @@ fn with_no_rdma_lent_buffers_are_copied_and_a_gpus_are_refused() {
     let refusal = a.register(memory[0].as_mut_ptr(), 1, MemoryKind::Gpu).err().unwrap();
     assert!(refusal.to_string().contains("GRAYWIRE_GPU_DIRECT"));
 }
+
+/// A thread stands for a GPU under LL128. Whatever word it sees of a message, all before it are there.
+#[test]
+#[allow(unsafe_code)]
+fn a_polled_buffer_is_filled_in_ascending_order() {
+    use std::sync::atomic::AtomicU64;
+    use std::sync::atomic::Ordering::Acquire;
+
+    const WORDS: usize = 256;
+    const MESSAGES: u64 = 2000;
+    let [a, b] = [(); 2].map(|()| node(60_000, None));
+    let (mut sender, mut receiver) = connect(&a, &b);
+    let words: &[AtomicU64] = Vec::from_iter((0..WORDS).map(|_| AtomicU64::new(0))).leak();
+    let poller = std::thread::spawn(move || {
+        let mut stale = 0;
+        while words[WORDS - 1].load(Acquire) < MESSAGES {
+            stale += u32::from(words[15].load(Acquire) > words[0].load(Acquire));
+        }
+        stale
+    });
+    let mut buffer = Buffer::new(words.as_ptr().cast_mut().cast(), 8 * WORDS, None);
+    buffer.is_polled = true;
+    for number in 1..=MESSAGES {
+        let (message, mut offset, mut filled) = (number.to_ne_bytes().repeat(WORDS), 0, 0);
+        until(|| Ok(sender.write(&message, &mut offset)?.is_some())).unwrap();
+        // SAFETY: the words are never freed, and nothing else writes them.
+        until(|| Ok(unsafe { receiver.lend(&buffer, &mut filled) }?.is_some())).unwrap();
+    }
+    assert_eq!(poller.join().unwrap(), 0);
+}

@@ -178,7 +178,7 @@ impl Receiver {
     /// Copies what has come of the next message into `buffer`, from `filled` on, and advances that. It must be called
     /// again until it says that the message is whole.
     pub fn read(&mut self, buffer: &mut [u8], filled: &mut usize) -> Result<bool> {
-        match self.copy(buffer, filled)? {
+        match self.copy(buffer, filled, false)? {
             Some(Part::Announcement) => {
                 Err(invalid("a message that was lent needs a buffer that is lent"))
             }
@@ -194,7 +194,8 @@ impl Receiver {
     /// this is dropped.
     pub unsafe fn lend(&mut self, buffer: &Buffer, filled: &mut usize) -> Result<Option<u64>> {
         // SAFETY: the caller vouches for it.
-        let end = self.copy(unsafe { &mut *buffer.reachable() }, filled).map_err(|error| {
+        let reachable = unsafe { &mut *buffer.reachable() };
+        let end = self.copy(reachable, filled, buffer.is_polled).map_err(|error| {
             match error.kind() == ErrorKind::InvalidData && !buffer.memory.is_host {
                 true => invalid("a GPU's buffer needs GRAYWIRE_GPU_DIRECT at the sender too"),
                 false => error,
@@ -243,7 +244,12 @@ impl Receiver {
 
     /// Copies pieces until a message's last, or until an announcement, which is left unread. Returns
     /// which of those it was.
-    fn copy(&mut self, buffer: &mut [u8], filled: &mut usize) -> Result<Option<Part>> {
+    fn copy(
+        &mut self,
+        buffer: &mut [u8],
+        filled: &mut usize,
+        is_polled: bool,
+    ) -> Result<Option<Part>> {
         let trouble = self.connection.trouble(&self.commands);
         if self.commands.is_inherited() {
             return trouble.map(|()| None);
@@ -258,7 +264,10 @@ impl Receiver {
                 let is_announcement = part == Part::Announcement;
                 return if is_announcement { Ok(Some(part)) } else { Err(too_long(buffer.len())) };
             };
-            place.copy_from_slice(&body);
+            match is_polled {
+                true => graywire_rdma::rendezvous::copy_ascending(place, &body),
+                false => place.copy_from_slice(&body),
+            }
             *filled += body.len();
             self.connection.read.store(number + 1, Relaxed);
             if part == Part::Last {

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use super::copy_ascending;
 use crate::Span;
 
 /// How much one grant is for. It is whole packets, so no line that a GPU polls comes in two parts.
@@ -89,7 +90,7 @@ impl Loan {
     pub(super) unsafe fn write(&self, index: u32, bytes: &[u8]) -> Option<()> {
         let reached = self.reach(index).filter(|(segment, _)| segment.len() == bytes.len());
         // SAFETY: as above.
-        reached.map(|(segment, _held)| unsafe { &mut *segment }.copy_from_slice(bytes))
+        reached.map(|(segment, _held)| copy_ascending(unsafe { &mut *segment }, bytes))
     }
 
     pub(super) fn range(&self, index: u32) -> Option<Range<usize>> {

@@ -22,6 +22,7 @@
 //! | `context` | What peers share |
 //! | `loan`, `notes` | A caller's buffer, and the messages |
 
+mod ascending;
 mod context;
 mod incoming;
 mod lane;
@@ -37,6 +38,7 @@ use graywire_transport::Counters;
 use graywire_wire::{Key, Time};
 
 use crate::{LendingNic, NicEvent};
+pub use ascending::copy_ascending;
 use context::Shared;
 pub use context::{Output, PeerConfig};
 pub use loan::{Loan, Memory, SEGMENT_BYTES};
