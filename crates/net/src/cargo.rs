@@ -90,7 +90,7 @@ impl LatestTrains {
             let Some((head, train)) = latest else { return };
             let rest = run.chunks(segment_bytes).skip(1).take_while(|it| !has_frames(it, &head));
             let end = first.len() + rest.map(<[u8]>::len).sum::<usize>();
-            take(Part::Cargo(head.boot, train, &run[start..end]));
+            take(Part::Cargo(head.boot, train.sent_from(from), &run[start..end]));
             run = &run[end..];
         }
     }
@@ -170,7 +170,9 @@ mod tests {
                                 heads.extend(Envelope::open(it).unwrap().1.map(TrainId::of))
                             }
                             Part::Cargo(_, train, it) => {
-                                assert_eq!(heads, [None, Some(train)]);
+                                let from = sender.address().ok();
+                                let sent = heads.iter().map(|&it| Some(it?.sent_from(from)));
+                                assert!(sent.eq([None, Some(train)]));
                                 found.extend_from_slice(it);
                             }
                         });
