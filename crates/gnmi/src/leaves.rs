@@ -5,7 +5,7 @@
 
 use serde_json::Value;
 
-use crate::messages::{Notification, TypedValue};
+use crate::messages::{Notification, SubscribeResponse, TypedValue};
 use crate::table::is_name;
 use crate::{Counter, LldpField};
 
@@ -36,6 +36,13 @@ type Step<'a> = (&'a str, Option<&'a str>);
 const KEYS: [&str; 2] = ["name", "id"];
 
 impl Batch {
+    /// For the fuzzer: what a switch's encoded response says, if it is a notification.
+    #[doc(hidden)]
+    pub fn decode(response: &[u8]) -> Option<Self> {
+        let SubscribeResponse { update, .. } = prost::Message::decode(response).ok()?;
+        update.as_ref().map(Self::of)
+    }
+
     pub(crate) fn of(notification: &Notification) -> Self {
         let mut leaves = Vec::new();
         for update in &notification.update {

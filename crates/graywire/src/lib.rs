@@ -70,7 +70,9 @@ pub use half::{bf16, f16};
 /// The ways in, for `lab/fuzz`, to parsers that are private.
 #[doc(hidden)]
 pub mod fuzz {
+    pub use crate::machine::election;
     pub use graywire_doctor::exercise as doctor;
+    pub use graywire_net::cargo;
     pub use graywire_watch::handshake::exercise as liveness;
     pub use graywire_watch::neighbours::exercise as offer;
 }

@@ -304,6 +304,9 @@ impl<C: Carrier> Router<C> {
         at: Rank,
         health: &Health,
     ) {
+        if to.max(at) >= self.map.ranks().size() {
+            return;
+        }
         let id = MessageId { from: self.rank, to, sequence };
         self.note_answer(now, id, health);
         if !health.exited().contains(&at) {

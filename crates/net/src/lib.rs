@@ -8,7 +8,8 @@
 
 mod allowance;
 mod batch;
-mod cargo;
+#[doc(hidden)]
+pub mod cargo;
 pub mod interface;
 mod ofi;
 pub mod rdma;

@@ -6,6 +6,8 @@ use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES, seal_on_path};
 use graywire_wire::{Frame, FrameKind, Rank};
 use highway::{HighwayHash, HighwayHasher};
 
+use crate::meddler::Hop;
+
 /// The key of every job here.
 pub(crate) const KEY: graywire_wire::Key = graywire_wire::Key([7; 16]);
 
@@ -29,6 +31,8 @@ fn ends(frame: &[u8]) -> (Rank, Rank) {
     (rank(2), rank(4))
 }
 
+/// That of a process that has replaced none.
+const NO_SALT: [u8; 8] = [0; 8];
 const URGENT: u8 = 1;
 const NAMED: u8 = 2;
 const FIRST: u8 = 4;
@@ -37,21 +41,47 @@ const FIRST: u8 = 4;
 #[derive(Default)]
 pub struct Forger {
     streams: BTreeMap<(Rank, Rank, u8), [u8; 8]>,
+    /// Whether a flow has changed its stream. An acknowledgement may then be of either.
+    is_unsure: bool,
 }
 
 impl Forger {
-    pub fn observe(&mut self, frame: &[u8]) -> Option<()> {
-        let frame = Frame::parse(frame).filter(|frame| frame.kind == FrameKind::Data)?;
+    /// Takes a real message, and makes sure that it would sign that alike. A forger that has gone
+    /// stale would have all its forgeries refused, and find nothing.
+    pub fn observe(&mut self, real: &[u8], hop: Hop) {
+        let mut copy = real.to_vec();
+        self.sign(&mut copy, hop);
+        assert!(
+            self.is_unsure || copy == real,
+            "the forger signs {:?} otherwise than Graywire",
+            FrameKind::of(real)
+        );
+    }
+
+    /// Makes a message pass the checks of its `hop`.
+    pub fn sign(&mut self, bytes: &mut [u8], hop: Hop) -> Option<()> {
+        match hop {
+            Hop::Up(port) => self.sign_frame(bytes, port, false),
+            Hop::Down(port) => self.sign_frame(bytes, port, true),
+            Hop::Log => sign_entry(bytes),
+            Hop::Local(..) => None,
+        }
+    }
+
+    fn note_stream(&mut self, frame: &[u8]) -> Option<()> {
+        let frame = Frame::parse(frame)
+            .filter(|it| matches!(it.kind, FrameKind::Data | FrameKind::PathCheck))?;
         let flags = frame.body.first().filter(|&flags| flags & NAMED != 0)?;
         let flow = (frame.source, frame.destination, flags & URGENT);
-        (self.streams).insert(flow, *frame.body.get(11..)?.first_chunk()?);
+        let stream = *frame.body.get(11..)?.first_chunk()?;
+        self.is_unsure |= self.streams.insert(flow, stream).is_some_and(|it| it != stream);
         Some(())
     }
 
     /// Signs a frame on the link of `port`, in a job that does not authenticate payload.
-    pub fn sign(&mut self, frame: &mut [u8], port: Rank, from_leaf: bool) -> Option<()> {
+    fn sign_frame(&mut self, frame: &mut [u8], port: Rank, from_leaf: bool) -> Option<()> {
         checksum(frame)?;
-        self.observe(frame);
+        self.note_stream(frame);
         let (kind, (source, destination)) = (FrameKind::of(frame)?, ends(frame));
         let end = frame.len() - TRAILER_BYTES;
         let body = &mut frame[HEADER_BYTES..end];
@@ -81,14 +111,15 @@ impl Forger {
                 let addresses = [source, destination].map(u32::to_le_bytes);
                 *tag = KEY.tag("bulletin", &[addresses.as_flattened(), fields]).to_le_bytes();
             }
-            FrameKind::Probe | FrameKind::MiniProbe | FrameKind::Background | FrameKind::Train => {}
+            FrameKind::Probe | FrameKind::MiniProbe | FrameKind::Background => {}
+            FrameKind::Train => sign_train(source, destination, body)?,
         }
         checksum(frame)
     }
 
     fn stream(&self, source: Rank, destination: Rank, flags: u8) -> Option<Vec<u8>> {
         let id = self.streams.get(&(source, destination, flags & URGENT))?;
-        Some([&source.to_le_bytes()[..], &destination.to_le_bytes(), id].concat())
+        Some(stream_name(source, destination, id))
     }
 }
 
@@ -105,4 +136,15 @@ fn sign_segment(stream: Vec<u8>, body: &mut [u8]) -> Option<()> {
     };
     *tag = (KEY.tag("segment", &[&stream, header, &digest.to_le_bytes()])).to_le_bytes();
     Some(())
+}
+
+fn sign_train(source: Rank, destination: Rank, body: &mut [u8]) -> Option<()> {
+    let (fields, tag) = body.split_last_chunk_mut()?;
+    let stream = stream_name(source, destination, fields.get(11..19)?);
+    *tag = KEY.tag("train head", &[&stream, &NO_SALT, fields]).to_le_bytes();
+    Some(())
+}
+
+fn stream_name(source: Rank, destination: Rank, id: &[u8]) -> Vec<u8> {
+    [&source.to_le_bytes()[..], &destination.to_le_bytes(), id, &NO_SALT].concat()
 }

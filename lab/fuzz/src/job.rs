@@ -16,10 +16,10 @@ use crate::meddler::{Hop, Intercepted, Interceptor};
 use crate::same_process::SameProcess;
 use crate::tape::Tape;
 
-const TOPOLOGY: Topology =
+pub(crate) const TOPOLOGY: Topology =
     Topology { servers: 2, nics: 2, wiring: Wiring::Packed, servers_per_leaf: 2, spines: 0 };
 const RANKS: Rank = 4;
-const RATE: Rate = Rate(100_000_000);
+pub(crate) const RATE: Rate = Rate(100_000_000);
 const FRAME_BYTES: usize = 1024;
 const QUEUE_FRAMES: u32 = 128;
 /// Every message takes one tick.
@@ -43,9 +43,9 @@ pub fn insider(input: &[u8]) {
     Job::run(input, true);
 }
 
-struct Job {
+pub(crate) struct Job {
     now: Time,
-    engines: Vec<Engine>,
+    pub engines: Vec<Engine>,
     leaf: Box<Switch>,
     in_flight: Vec<Intercepted>,
     elements: usize,
@@ -55,7 +55,7 @@ struct Job {
 }
 
 impl Job {
-    fn run(input: &[u8], has_insider: bool) -> Self {
+    pub fn run(input: &[u8], has_insider: bool) -> Self {
         let mut tape = Tape(input);
         let mut job = Self::new(&mut tape, has_insider);
         // These make the job send what it sends only in trouble.
@@ -180,7 +180,7 @@ fn floats(value: f32, elements: usize) -> Box<dyn Buffers> {
 }
 
 /// An all-reduce whose partial sums need residuals, and a message to the next rank.
-fn requests(rank: Rank, elements: usize) -> [Request; 3] {
+pub(crate) fn requests(rank: Rank, elements: usize) -> [Request; 3] {
     let call = Call {
         collective: Collective::AllReduce,
         elements,
@@ -197,8 +197,8 @@ fn requests(rank: Rank, elements: usize) -> [Request; 3] {
     ]
 }
 
-fn engine(rank: Rank, policy: Policy) -> Engine {
-    let config = Config {
+pub(crate) fn config(rank: Rank, policy: Policy) -> Config {
+    Config {
         rank,
         incarnation: 0,
         ended_from: 0,
@@ -223,10 +223,14 @@ fn engine(rank: Rank, policy: Policy) -> Engine {
             has_wires: true,
             scale: Default::default(),
         },
-    };
+    }
+}
+
+pub(crate) fn engine(rank: Rank, policy: Policy) -> Engine {
     let memory = File::open("/proc/self/mem").ok().filter(|_| rank < 2);
     let neighbours = Arc::new(SameProcess(memory));
-    let mut engine = Engine::new(config, Arc::new(PrivateHeap), neighbours, Time::ZERO);
+    let mut engine =
+        Engine::new(config(rank, policy), Arc::new(PrivateHeap), neighbours, Time::ZERO);
     engine.submit(Time::ZERO, GroupId::WORLD, Request::Join, DEADLINE);
     engine
 }

@@ -10,11 +10,17 @@
 mod agent;
 mod forge;
 mod job;
+mod machine;
 mod meddler;
 mod parsers;
+mod rdma;
 mod same_process;
+mod status;
 mod store;
+mod switches;
 mod tape;
+mod trains;
+mod views;
 
 pub use agent::agent;
 use forge::KEY;
@@ -22,8 +28,14 @@ pub use graywire::connections::exercise as session;
 pub use graywire_agent::exercise_netlink as netlink;
 pub use graywire_store::exercise_etcd as etcd;
 pub use job::{insider, stranger};
+pub use machine::machine;
 pub use parsers::{
     control, datagram, doctor, flight, history, liveness, offer, partial, report, scenario, scrape,
     settings,
 };
-pub use store::store;
+pub use rdma::{queue_pairs, rendezvous};
+pub use status::status;
+pub use store::{relay, store};
+pub use switches::{gnmi, port_map};
+pub use trains::trains;
+pub use views::views;

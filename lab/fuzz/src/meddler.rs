@@ -60,7 +60,7 @@ impl<'a> Interceptor<'a> {
         let is_frame = matches!(real.hop, Hop::Up(_) | Hop::Down(_));
         match &mut self.forger {
             _ if self.tape.0.is_empty() => return forgeries,
-            Some(forger) if is_frame => drop(forger.observe(&real.bytes)),
+            Some(forger) => forger.observe(&real.bytes, real.hop),
             None if !is_frame => return forgeries,
             _ => {}
         }
@@ -81,12 +81,9 @@ impl<'a> Interceptor<'a> {
         if how & 8 != 0 && matches!(parcel.hop, Hop::Up(_) | Hop::Down(_)) {
             parcel.hop = [Hop::Up, Hop::Down][usize::from(how >> 4 & 1)]((how >> 5).into());
         }
-        match (&mut self.forger, parcel.hop) {
-            (None, _) => forge::checksum(&mut parcel.bytes),
-            (Some(forger), Hop::Up(port)) => forger.sign(&mut parcel.bytes, port, false),
-            (Some(forger), Hop::Down(port)) => forger.sign(&mut parcel.bytes, port, true),
-            (Some(_), Hop::Log) => forge::sign_entry(&mut parcel.bytes),
-            (Some(_), Hop::Local(..)) => None,
+        match &mut self.forger {
+            None => forge::checksum(&mut parcel.bytes),
+            Some(forger) => forger.sign(&mut parcel.bytes, parcel.hop),
         };
         parcel
     }

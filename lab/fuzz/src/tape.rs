@@ -20,6 +20,15 @@ impl<'a> Tape<'a> {
         (self.0.split_off(..most.min(self.0.len()))).unwrap_or_default()
     }
 
+    /// A copy of `bytes`, which is altered one time in four.
+    pub fn perhaps_altered(&mut self, bytes: &[u8]) -> Vec<u8> {
+        let mut bytes = bytes.to_vec();
+        while self.byte() >= 192 {
+            self.alter(&mut bytes);
+        }
+        bytes
+    }
+
     /// Overwrites part of `bytes`, flips one of their bits, or changes their length.
     pub fn alter(&mut self, bytes: &mut Vec<u8>) {
         let (how, at) = (self.byte(), self.word() % (bytes.len() + 1));

@@ -17,3 +17,5 @@ mod words;
 pub use jobs::Jobs;
 pub use status::{Health, Status, Text};
 pub use survey::Survey;
+#[doc(hidden)]
+pub use survey::exercise;

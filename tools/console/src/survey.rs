@@ -12,7 +12,7 @@ use graywire::GroupId;
 use graywire::control::{Job, NicPlace, Overview, Question, Reply, Vitals};
 use graywire_lab::monitor::Readings;
 use graywire_link::{PortTelemetry, SwitchId};
-use graywire_wire::{Rank, Time};
+use graywire_wire::{MAX_RANKS, Rank, Time};
 
 /// A rank that takes longer is called silent. With the rest, a survey stays under 2 s.
 const ROLL_CALL: Duration = Duration::from_millis(800);
@@ -43,11 +43,9 @@ impl Survey {
         let replies = job.ask::<Vitals>(&everyone, Question::Vitals, ROLL_CALL)?;
         let mut survey = Self {
             name: job.name.clone(),
-            size: replies.values().map(|it| it.answer.size).max().unwrap_or(0),
             located: job.ranks.keys().copied().collect(),
             store_trouble: job.store_trouble.clone(),
-            ranks: replies.into_values().map(|it| (it.answer.rank, it)).collect(),
-            ..Self::default()
+            ..Self::of(replies.into_values())
         };
         let named = survey.ranks.values().filter_map(|it| it.answer.monitor);
         let monitors = Vec::from_iter(named.chain(job.monitors.iter().copied()));
@@ -67,6 +65,14 @@ impl Survey {
             survey.read(reply.answer);
         }
         Ok(survey)
+    }
+
+    fn of(replies: impl Iterator<Item = Reply<Vitals>>) -> Self {
+        let possible =
+            replies.filter(|it| it.answer.rank < it.answer.size && it.answer.size <= MAX_RANKS);
+        let ranks = BTreeMap::from_iter(possible.map(|it| (it.answer.rank, it)));
+        let size = ranks.values().map(|it| it.answer.size).max().unwrap_or(0);
+        Self { size, ranks, ..Self::default() }
     }
 
     /// The answers of the ranks that the job has not shrunk away.
@@ -95,7 +101,8 @@ impl Survey {
     }
 
     /// Takes the word of the observer that differs least from the others.
-    pub(crate) fn believe(&mut self, overviews: Vec<Overview>) {
+    pub(crate) fn believe(&mut self, mut overviews: Vec<Overview>) {
+        overviews.retain(|it| it.topology.is_none_or(|it| it.is_possible()));
         let claims = |it: &Overview| -> BTreeSet<_> {
             let faulty = it.faulty.iter().map(|(verdict, _)| (verdict.link, Some(verdict.judge)));
             faulty.chain(it.exited.iter().map(|&rank| (rank, None))).collect()
@@ -153,5 +160,56 @@ impl Survey {
     pub(crate) fn unattended(&self) -> impl Iterator<Item = Rank> {
         let nics = (0..).zip(&self.overview.nics);
         nics.filter(|(_, place)| self.overview.exited.contains(&place.owner)).map(|(nic, _)| nic)
+    }
+}
+
+/// For the fuzzer: puts any answers into words, JSON and metrics.
+pub fn exercise(vitals: Vec<Vitals>, overview: Option<Overview>) {
+    let now = std::time::Instant::now();
+    let replies = vitals.into_iter().map(|answer| Reply { answer, asked: now, heard: now });
+    let mut survey = Survey { located: (0..4).collect(), ..Survey::of(replies) };
+    survey.believe(Vec::from_iter(overview));
+    let jobs = crate::Jobs { jobs: Vec::new(), surveys: vec![survey], troubles: Vec::new() };
+    drop((jobs.text(), jobs.to_json(), crate::metrics::expose(Some(&jobs), true)));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn claim(rank: Rank, size: u32) -> Reply<Vitals> {
+        let (host, pid, interfaces, far_ends, monitor, snapshot, tally) = Default::default();
+        let (now, asked) = (Time::ZERO, std::time::Instant::now());
+        let answer =
+            Vitals { rank, size, host, pid, interfaces, far_ends, monitor, now, snapshot, tally };
+        Reply { answer, asked, heard: asked }
+    }
+
+    #[test]
+    fn an_answer_that_no_rank_could_give_is_left_out() {
+        let survey = Survey::of([claim(0, 4), claim(1, u32::MAX), claim(9, 4)].into_iter());
+        assert_eq!((survey.size, survey.ranks.len()), (4, 1));
+    }
+
+    #[test]
+    fn so_is_a_fabric_that_cannot_be() {
+        let wiring = graywire_wire::Wiring::Rail;
+        let topology = graywire_wire::Topology {
+            servers: 2,
+            nics: 2,
+            wiring,
+            servers_per_leaf: 1,
+            spines: u32::MAX,
+        };
+        let mut survey = Survey::default();
+        survey.believe(vec![Overview { topology: Some(topology), ..Overview::default() }]);
+        assert_eq!(survey.overview.topology, None);
+    }
+
+    #[test]
+    fn the_largest_job_is_described_though_one_rank_answers() {
+        let status = crate::Status::of(&Survey::of([claim(0, MAX_RANKS)].into_iter()));
+        assert_eq!(status.missing.len(), MAX_RANKS as usize - 1);
+        exercise(vec![claim(0, MAX_RANKS).answer], None);
     }
 }
