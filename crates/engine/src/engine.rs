@@ -183,10 +183,17 @@ impl Engine {
         }
     }
 
-    /// The least version, from `wanted` up, that overrides the last order for `link` of which this rank knows.
-    pub fn next_drain_version(&self, link: NicId, wanted: u64) -> u64 {
+    /// The version of the last order for `link` of which this rank knows.
+    pub fn last_order(&self, link: NicId) -> graywire_wire::OrderVersion {
         let last = self.links.multipath.health().verdict_of(link, VerdictSource::Operator);
-        last.map_or(0, |it| it.version.saturating_add(1)).max(wanted)
+        graywire_wire::OrderVersion(last.map_or(0, |it| it.version))
+    }
+
+    /// The version of an order that is given at the time of day `micros`. It overrides the last, and
+    /// is for the same device.
+    pub fn next_drain_version(&self, link: NicId, micros: u64) -> u64 {
+        let last = self.last_order(link);
+        last.overridden(micros, last.mark()).0
     }
 
     /// Takes what this machine's agent says of a link. `version` is the time of day, in any unit.

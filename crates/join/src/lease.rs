@@ -197,7 +197,7 @@ impl Heir {
 /// Says whether there are any.
 pub fn ask_to_yield(port: u16) -> bool {
     let doors = listeners(&doors(port)).unwrap_or_default();
-    doors.keys().filter(|door| knock(door, Word::Yield).is_ok()).count() > 0
+    doors.iter().filter(|door| knock(door, Word::Yield).is_ok()).count() > 0
 }
 
 /// What the names of the doors of those stores begin with.

@@ -9,10 +9,12 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use graywire_os::fork::Unshared;
+use graywire_os::holder;
 use graywire_os::host::{digest, machine, network_namespace, stat};
 use graywire_wire::Time;
 use nix::errno::Errno;
 use nix::sys::signal::kill;
+use nix::sys::socket::SockType;
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
@@ -36,15 +38,19 @@ pub struct Task {
     network: u64,
     /// Names its [`Presence`] in that network namespace.
     mark: u64,
+    /// The inode of that socket. Anyone may take its name once the process has ended.
+    socket: u64,
     start_ticks: Option<u64>,
     /// When it began to join, by its machine's monotonic clock.
     pub arrived_at: Time,
 }
 
 impl Presence {
-    pub fn show(own: Task) -> io::Result<Self> {
+    /// Notes its socket in `own`.
+    pub fn show(own: &mut Task) -> io::Result<Self> {
         let socket = Unshared::new(UnixDatagram::bind_addr(&own.address()?)?);
         socket.shutdown(std::net::Shutdown::Read)?;
+        own.socket = nix::sys::stat::fstat(&*socket)?.st_ino;
         Ok(Self { _socket: socket })
     }
 }
@@ -58,6 +64,7 @@ impl Task {
             pid,
             network: network_namespace(),
             mark: digest(nonce),
+            socket: 0,
             start_ticks: field(pid, START_TICKS),
             arrived_at: graywire_os::now(),
         }
@@ -67,12 +74,19 @@ impl Task {
     pub fn succeeds(self, other: Self) -> bool {
         let knock = || UnixDatagram::unbound()?.connect_addr(&other.address()?);
         let is_refused = || knock().is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused);
+        let is_usurped = || {
+            holder::inode(&other.name(), SockType::Datagram).is_some_and(|it| it != other.socket)
+        };
         other.namespace == self.namespace && (other.pid == self.pid || other.has_exited())
-            || other.network == self.network && is_refused()
+            || other.network == self.network && (is_refused() || is_usurped())
     }
 
     fn address(self) -> io::Result<SocketAddr> {
-        SocketAddr::from_abstract_name(format!("graywire-presence-{:x}", self.mark))
+        SocketAddr::from_abstract_name(self.name())
+    }
+
+    fn name(self) -> String {
+        format!("graywire-presence-{:x}", self.mark)
     }
 
     fn has_exited(self) -> bool {
@@ -86,4 +100,23 @@ impl Task {
 
 fn field(pid: u32, place: usize) -> Option<u64> {
     stat(pid)?.get(place)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whoever_takes_an_ended_process_name_does_not_pass_for_it() {
+        let own = Task::own(b"successor");
+        let nonce = format!("{} in another container", std::process::id());
+        let mut other = Task { namespace: !own.namespace, ..Task::own(nonce.as_bytes()) };
+        let presence = Presence::show(&mut other).unwrap();
+        assert!(!own.succeeds(other));
+        drop(presence);
+        // Another test's child may hold the socket until its `exec`.
+        let bind = || UnixDatagram::bind_addr(&other.address().unwrap()).ok();
+        let _usurper = std::iter::repeat_with(bind).flatten().next();
+        assert!(own.succeeds(other));
+    }
 }

@@ -7,6 +7,7 @@ pub mod background;
 mod clock;
 pub mod error;
 pub mod fork;
+pub mod holder;
 pub mod host;
 pub mod inbox;
 pub mod local;

@@ -4,23 +4,53 @@
 //! a socket has no permissions, so each end must check the other's user.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
-use nix::sys::socket::sockopt::PeerCredentials;
+use nix::sys::socket::sockopt::{PeerCredentials, PeerPidfd};
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr, getsockopt};
 use nix::unistd::geteuid;
+
+use crate::holder;
 
 /// The flags of a listener in `/proc/net/unix`.
 const LISTENING: &str = "00010000";
 
 /// Whether the kernel vouches that the other end belongs to this user.
 pub fn is_same_user(stream: &impl AsFd) -> bool {
-    getsockopt(stream, PeerCredentials).is_ok_and(|peer| peer.uid() == geteuid().as_raw())
+    let own = geteuid().as_raw();
+    // A right to send signals goes by the true ids.
+    let may_signal = || {
+        let peer = getsockopt(stream, PeerPidfd).ok()?;
+        pidfd_send_nothing(&peer).then_some(())
+    };
+    getsockopt(stream, PeerCredentials).is_ok_and(|peer| peer.uid() == own)
+        && (!stands_for_many(own) || may_signal().is_some())
+}
+
+/// Whether this is the id under which a user namespace shows every user whom it does not map.
+fn stands_for_many(user: u32) -> bool {
+    static SHARED: LazyLock<Option<u32>> = LazyLock::new(|| {
+        let read = |path| std::fs::read_to_string(path).ok();
+        let maps_all = read("/proc/self/uid_map")?.contains(&u32::MAX.to_string());
+        let overflow = read("/proc/sys/kernel/overflowuid").and_then(|it| it.trim().parse().ok());
+        (!maps_all).then_some(overflow.unwrap_or(65_534))
+    });
+    *SHARED == Some(user)
+}
+
+#[allow(unsafe_code)]
+fn pidfd_send_nothing(process: &OwnedFd) -> bool {
+    let no_details = std::ptr::null::<libc::siginfo_t>();
+    // SAFETY: the call takes a null pointer, and signal 0 only checks the right to send one.
+    unsafe {
+        libc::syscall(libc::SYS_pidfd_send_signal, process.as_raw_fd(), 0, no_details, 0) == 0
+    }
 }
 
 /// Connects to an abstract socket. Neither that nor the connection blocks: a full queue is `WouldBlock`.
@@ -38,14 +68,14 @@ pub fn connect_to_own(name: &str) -> io::Result<UnixStream> {
     is_same_user(&stream).then_some(stream).ok_or(io::ErrorKind::PermissionDenied.into())
 }
 
-/// Anyone's listeners whose names begin with `prefix`, and the inodes that are listed under each name.
-pub fn listeners(prefix: &str) -> io::Result<BTreeMap<String, Vec<String>>> {
-    let mut found = BTreeMap::<_, Vec<_>>::new();
+/// The names of anyone's listeners that begin with `prefix`.
+pub fn listeners(prefix: &str) -> io::Result<BTreeSet<String>> {
+    let mut found = BTreeSet::new();
     for line in String::from_utf8_lossy(&std::fs::read("/proc/thread-self/net/unix")?).lines() {
-        if let [_, _, _, LISTENING, _, _, inode, path] = Vec::from_iter(line.split_whitespace())[..]
+        if let [_, _, _, LISTENING, _, _, _, path] = Vec::from_iter(line.split_whitespace())[..]
             && let Some(name) = path.strip_prefix('@').filter(|name| name.starts_with(prefix))
         {
-            found.entry(name.into()).or_default().push(inode.into());
+            found.insert(name.into());
         }
     }
     Ok(found)
@@ -54,14 +84,16 @@ pub fn listeners(prefix: &str) -> io::Result<BTreeMap<String, Vec<String>>> {
 /// What follows `prefix` in the names of this user's listeners that begin with it.
 pub fn names_after(prefix: &str) -> io::Result<Vec<String>> {
     let held = LazyCell::new(own_sockets);
-    let is_held = |inode: &String| held.contains(Path::new(&format!("socket:[{inode}]")));
-    let is_own = |(name, inodes): &(String, Vec<String>)| match connect_to_own(name) {
+    let is_held = |inode| held.contains(Path::new(&format!("socket:[{inode}]")));
+    let is_own = |name: &String| match connect_to_own(name) {
         // Its process has been stopped for long, or someone has filled its queue.
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => inodes.iter().all(is_held),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            holder::inode(name, SockType::Stream).is_some_and(is_held)
+        }
         connection => connection.is_ok(),
     };
     let own = listeners(prefix)?.into_iter().filter(is_own);
-    Ok(own.map(|(name, _)| name[prefix.len()..].into()).collect())
+    Ok(own.map(|name| name[prefix.len()..].into()).collect())
 }
 
 /// The sockets that this user has made and still has, as `/proc` names them.

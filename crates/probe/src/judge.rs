@@ -81,6 +81,11 @@ impl Judge {
         }
     }
 
+    /// Gives up the version with which it began, so that any verdict can be adopted.
+    pub fn forget_version(&mut self) {
+        self.latest.version = 0;
+    }
+
     pub fn is_in_service(&self) -> bool {
         self.damping.is_healthy()
     }

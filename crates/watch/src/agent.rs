@@ -17,7 +17,6 @@ use graywire_wire::{AGENT_SOCKET, LinkFault};
 use nix::errno::Errno;
 use nix::sys::socket::sockopt::PeerCredentials;
 use nix::sys::socket::{self, MsgFlags, SockType};
-use nix::unistd::geteuid;
 
 use crate::Sighting;
 
@@ -103,7 +102,7 @@ impl Agent {
         }
         let names = local::listeners(&format!("{AGENT_SOCKET}/")).ok()?;
         self.search_at = Some(began + (began.elapsed() * SEARCH_SHARE).min(10 * RETRY));
-        names.keys().find_map(|name| connect(name))
+        names.iter().find_map(|name| connect(name))
     }
 
     /// The last packet of all that have come since the last call, if any has.
@@ -125,7 +124,7 @@ impl Agent {
 pub(super) fn connect(name: &str) -> Option<Unshared<OwnedFd>> {
     let to = Unshared::new(local::connect(name, SockType::SeqPacket).ok()?);
     let user = socket::getsockopt(&*to, PeerCredentials).ok()?.uid();
-    (user == 0 || user == geteuid().as_raw()).then_some(to)
+    (user == 0 || local::is_same_user(&*to)).then_some(to)
 }
 
 #[cfg(test)]

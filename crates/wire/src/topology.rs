@@ -36,6 +36,14 @@ pub struct Topology {
 }
 
 impl Topology {
+    /// Whether frames could address it, and switches have the ports. Check one that comes from outside.
+    pub fn is_possible(&self) -> bool {
+        let ranks = self.servers.checked_mul(self.nics);
+        ranks.is_some_and(|it| (1..=crate::MAX_RANKS).contains(&it))
+            && (1..=crate::MAX_RANKS).contains(&self.servers_per_leaf)
+            && self.spines <= MOST_SPINE_PORTS
+    }
+
     /// Ranks in the fabric.
     pub fn ranks(&self) -> u32 {
         self.servers * self.nics

@@ -65,6 +65,7 @@ fn check(survey: &Survey, links: &[Rank], drained: bool) -> Result<()> {
 fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec<String>> {
     let version = drain_version();
     let (observers, until) = (survey.observers(job), Instant::now() + PATIENCE);
+    let mut problem = "the job has not confirmed the order; see `graywire status`".to_owned();
     // One rank is told, and the news must spread to the others as any verdict does. If it does not,
     // that rank may be cut off, and the next is told.
     for observer in observers.iter().cycle().take_while(|_| Instant::now() < until) {
@@ -72,16 +73,27 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
             job.ask::<()>(&[*observer], Question::Drain { link, drained, version }, FOLLOW_UP)?;
         }
         std::thread::sleep(Duration::from_millis(200));
-        let status = Status::of(&Survey::take(job)?);
+        let later = Survey::take(job)?;
+        let status = Status::of(&later);
         let outcome = |&link: &Rank| outcome(&status, &survey.link_name(link), drained);
         if let Some(lines) = links.iter().map(outcome).collect::<Option<Vec<_>>>() {
-            return Ok(lines);
+            let Some(&unkept) = links.iter().find(|&&it| !has_keeper(&later, it)) else {
+                return Ok(lines);
+            };
+            problem = format!(
+                "this job obeys the order for {}, but no rank of its machine answered, so the next \
+                 job may not; give the order again once one runs there",
+                survey.link_name(unkept)
+            );
         }
     }
-    Err(Error::new(
-        ErrorKind::TimedOut,
-        "the job has not confirmed the order; see `graywire status`",
-    ))
+    Err(Error::new(ErrorKind::TimedOut, problem))
+}
+
+/// Only a rank of the link's own machine can write an order down. An emulated fabric keeps none.
+fn has_keeper(survey: &Survey, link: Rank) -> bool {
+    let server = survey.overview.nics.get(link as usize).map(|it| it.server);
+    survey.overview.topology.is_some() || server.is_some_and(|it| survey.hosts.contains_key(&it))
 }
 
 fn resolve(survey: &Survey, name: &str) -> Result<Option<Rank>> {

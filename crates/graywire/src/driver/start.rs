@@ -83,6 +83,8 @@ struct Map {
     spin: Duration,
     /// Whether this host poses as several servers.
     is_posing: bool,
+    /// The sockets of this rank's first process.
+    first_nics: Vec<SocketAddr>,
 }
 
 /// A process that holds its rank, and has no engine yet.
@@ -270,7 +272,7 @@ impl Ports {
             .during("listening for an operator")?;
         let prefix_bits = interfaces.iter().map(|interface| interface.prefix_bits).max();
         let nonce = fresh_key()?.0;
-        let rank_info = RankInfo {
+        let mut rank_info = RankInfo {
             nonce,
             contact: Contact {
                 nics,
@@ -302,7 +304,7 @@ impl Ports {
             interfaces,
             here,
             rails,
-            presence: Presence::show(rank_info.task).during("listening for successors")?,
+            presence: Presence::show(&mut rank_info.task).during("listening for successors")?,
             rank_info,
         };
         Ok((ports, control_socket))
@@ -350,6 +352,7 @@ impl Map {
             // The emulator needs the cores more, and its links take milliseconds.
             spin: Duration::ZERO,
             is_posing: true,
+            first_nics: Vec::new(),
         })
     }
 
@@ -373,6 +376,11 @@ impl Map {
             nics,
             network: membership.network(),
             is_posing,
+            first_nics: membership
+                .contacts()
+                .nth(rank as usize)
+                .map(|it| it.nics.clone())
+                .unwrap_or_default(),
             datagram_bytes: membership.datagram_bytes,
             spin: if membership.ranks_beside(rank) <= cores { SPIN } else { Duration::ZERO },
         }
@@ -390,7 +398,16 @@ impl Registration {
     ) -> Result<Driver, Error> {
         let Self { settings, own, ended, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
-        let Map { nics, network, route, worker_routes, datagram_bytes, spin, is_posing } = map;
+        let Map {
+            nics,
+            network,
+            route,
+            worker_routes,
+            datagram_bytes,
+            spin,
+            is_posing,
+            first_nics,
+        } = map;
         let layout = nics.ranks().clone();
         let (key, Process { rank, incarnation }) = (bootstrap.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -506,12 +523,18 @@ impl Registration {
         let writers = ProcessLocal::new([log.writer().clone(), recorder.writer().clone()]);
         let completions = Completions::start().during("starting the callbacks' thread")?;
         let uses_udp = settings.fabric.is_none() && layout.servers() > 1;
-        // With no other server or no second NIC, a link is never left.
+        // With no second NIC a link is never left. A job of one server still keeps the drains.
         let rails = nics.nics().members_of(layout.server_of(rank)).len();
-        let machine = if uses_udp && rails > 1 && !is_posing {
+        let machine = if rails > 1 && !is_posing {
             let identity = (run_key.tag("machine", &[]), own);
-            Machine::join(&mut engine, &ports.interfaces, identity, inbox.clone())
-                .during("joining this machine's other ranks")?
+            Machine::join(
+                &mut engine,
+                (&ports.interfaces, &first_nics),
+                &nics,
+                identity,
+                inbox.clone(),
+            )
+            .during("joining this machine's other ranks")?
         } else {
             None
         };

@@ -72,7 +72,7 @@ impl Mesh {
         let mut names = local::listeners(&prefix()).unwrap_or_default();
         names.remove(&self.name);
         // These speak first, so that no descriptor waits in the queue of one that is paused.
-        for socket in names.keys().flat_map(|it| local::connect(it, SockType::SeqPacket)) {
+        for socket in names.iter().flat_map(|it| local::connect(it, SockType::SeqPacket)) {
             self.add(socket);
         }
         let mut may_accept = true;

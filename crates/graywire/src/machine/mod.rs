@@ -6,23 +6,25 @@
 //! but the ranks can fail, and any of them can take over.
 
 mod device;
-mod election;
+#[doc(hidden)]
+pub mod election;
 mod mesh;
 mod word;
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use graywire_control::drain_version;
-use graywire_engine::{Claim, Engine, NicId};
+use graywire_engine::{Claim, Engine, NicId, NicMap};
 use graywire_net::interface::Interface;
 use graywire_os::Process;
 use graywire_os::inbox::new_eventfd;
 use graywire_os::inbox::ring;
-use graywire_wire::{Time, Verdict, VerdictSource};
+use graywire_wire::{DeviceMark, OrderVersion, Time, Verdict, VerdictSource};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 
 use crate::driver::DriverInbox;
@@ -33,17 +35,20 @@ use mesh::Mesh;
 use word::{SOURCES, Word, Words};
 
 /// One of the rank's links, as the election has last heard of it.
+#[derive(Clone, Copy)]
 struct Link {
     nic: NicId,
     claim: Option<Claim>,
     words: Words,
+    /// What the job's orders call this device.
+    mark: DeviceMark,
+    /// Whether this rank speaks for the link in its job.
+    is_own: bool,
 }
 
 /// The driver's end. Dropping it ends the thread, and so hands this rank's duties on.
 pub struct Machine {
     links: Vec<Link>,
-    /// A replacement's start, by the time of day. Earlier drains may have been of another machine.
-    replaced_at: u64,
     lease: Arc<TimerFd>,
     lease_until: Time,
     orders: Option<mpsc::Sender<(usize, News)>>,
@@ -52,10 +57,11 @@ pub struct Machine {
 
 impl Machine {
     /// Joins the machine's other ranks, if this one's `interfaces` are so many different devices.
-    /// `job` stands for its job.
+    /// `job` stands for its job, in which this rank's first process had the sockets `first_nics`.
     pub fn join(
         engine: &mut Engine,
-        interfaces: &[Interface],
+        (interfaces, first_nics): (&[Interface], &[SocketAddr]),
+        map: &NicMap,
         (job, own): (u64, Process),
         inbox: Arc<DriverInbox>,
     ) -> io::Result<Option<Self>> {
@@ -64,11 +70,12 @@ impl Machine {
             return Ok(None);
         }
         let ((orders, received), eventfd) = (mpsc::channel(), Arc::new(new_eventfd()?));
-        let replaced_at = if own.incarnation > 0 { drain_version() } else { 0 };
+        let has_moved = own.incarnation > 0
+            && (interfaces.iter().zip(first_nics))
+                .all(|(it, first)| it.address.is_unspecified() || it.address != first.ip());
         let lease = Arc::new(TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?);
         let mut machine = Self {
             links: Vec::new(),
-            replaced_at,
             lease: lease.clone(),
             lease_until: Time::NEVER,
             orders: Some(orders),
@@ -76,10 +83,22 @@ impl Machine {
         };
         let post = |(index, device)| {
             let (nic, mut words) = (engine.link_of(index), Words::load(device));
-            // What this machine says must replace what the job has from a predecessor's.
-            words.0[0].version = words.0[0].version.max(replaced_at);
-            let claim = engine.carrier(index).prober().and_then(|it| it.claim(now()));
-            machine.links.push(Link { nic, claim, words });
+            if has_moved {
+                // What this machine says must replace what the job has from a predecessor's.
+                words.0[0].version = words.0[0].version.max(drain_version());
+            }
+            let claim = engine.carrier(index).prober().and_then(|it| {
+                it.begin_from(words.0[0].version, words.0[0].fault);
+                it.claim(now())
+            });
+            let mark = if has_moved { DeviceMark::of(device) } else { DeviceMark::FIRST };
+            machine.links.push(Link {
+                nic,
+                claim,
+                words,
+                mark,
+                is_own: map.rank_of(nic) == own.rank,
+            });
             machine.tell_job(now(), engine, index);
             Post { device, claim, is_on_duty: claim.is_some_and(|it| it.is_owner), words }
         };
@@ -111,11 +130,13 @@ impl Machine {
         let Some((index, source)) = index.zip(SOURCES.iter().position(|&it| it == judge)) else {
             return;
         };
-        let is_inherited =
-            judge == VerdictSource::Operator && fault.is_some() && version < self.replaced_at;
-        let mut words = self.links[index].words;
-        words.0[source] = Word { version, fault };
-        if !is_inherited && self.links[index].words.merge(words) {
+        let (Link { mut words, mark, .. }, order) = (self.links[index], OrderVersion(version));
+        if judge != VerdictSource::Operator {
+            words.0[source] = Word { version, fault };
+        } else if order.mark() == mark {
+            words.0[source] = Word { version: order.micros(), fault };
+        }
+        if self.links[index].words.merge(words) {
             self.order(index, News::Words(self.links[index].words));
         }
         self.tell_job(now, engine, index);
@@ -153,14 +174,24 @@ impl Machine {
 
     /// A job that probes nothing could never end a hold-down, so it takes only drains.
     fn tell_job(&self, now: Time, engine: &mut Engine, index: usize) {
-        let Link { nic: link, claim, words: Words(words) } = self.links[index];
+        let Link { nic: link, claim, words: Words([verdict, order]), mark, is_own } =
+            self.links[index];
+        let Word { version, fault } = verdict;
         if let Some(prober) = engine.carrier(index).prober() {
-            prober.adopt(words[0].version, words[0].fault);
+            prober.adopt(version, fault);
         }
-        for (judge, Word { version, fault }) in SOURCES.into_iter().zip(words) {
-            if claim.is_some() || judge == VerdictSource::Operator {
-                engine.handle_machine_verdict(now, Verdict { link, judge, version, fault });
-            }
+        if claim.is_some() {
+            let judge = VerdictSource::Host;
+            engine.handle_machine_verdict(now, Verdict { link, judge, version, fault });
+        }
+        let (Word { version: micros, fault }, last) = (order, engine.last_order(link));
+        if last.mark() == mark {
+            let (judge, OrderVersion(version)) =
+                (VerdictSource::Operator, OrderVersion::new(micros, mark));
+            engine.handle_machine_verdict(now, Verdict { link, judge, version, fault });
+        } else if is_own {
+            // The job's orders are for another device until it hears of this one.
+            engine.drain(now, link, fault.is_some(), last.overridden(micros, mark).0);
         }
     }
 

@@ -99,6 +99,12 @@ impl Prober {
         std::mem::take(&mut self.has_stirred).then(|| self.claim(now))?
     }
 
+    /// Begins from the machine's verdict, where it would have lifted whatever a predecessor had said.
+    pub fn begin_from(&mut self, version: u64, fault: Option<LinkFault>) {
+        self.judge.forget_version();
+        self.adopt(version, fault);
+    }
+
     /// Takes the machine's verdict on the link for its own, unless that is the older one.
     pub fn adopt(&mut self, version: u64, fault: Option<LinkFault>) {
         self.judge.adopt(version, fault);

@@ -2,6 +2,7 @@
 //! These need root, and skip themselves without it.
 
 mod doctor;
+mod drains;
 mod jobs;
 #[allow(dead_code)]
 #[path = "../agent/machine.rs"]
@@ -11,6 +12,7 @@ mod nics;
 mod site;
 mod store;
 mod strangers;
+mod users;
 
 use machine::can_run;
 use site::{STEP_FOR_EVER, Site, ends};

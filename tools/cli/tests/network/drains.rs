@@ -1,0 +1,149 @@
+//! An order belongs to a device, wherever the rank that had the device is started again.
+
+use std::time::Duration;
+
+use graywire::{Communicator, Key, Settings};
+use graywire_wire::VerdictSource;
+use nix::sys::signal::Signal;
+
+use crate::assert_says;
+use crate::machine::{can_run, eventually};
+use crate::site::Site;
+
+/// Two ranks in this process. Every order is for the link that rank 1 prefers.
+struct Job<'a> {
+    site: &'a Site,
+    key: Key,
+    port: u16,
+    ranks: Vec<Communicator>,
+}
+
+impl<'a> Job<'a> {
+    fn with_rank_1_on(site: &'a Site, host: usize, port: u16) -> Self {
+        let job = Self { site, key: graywire::fresh_key().unwrap(), port, ranks: Vec::new() };
+        let ranks = both(|rank| job.join(rank, rank * host)).into();
+        Self { ranks, ..job }
+    }
+
+    fn join(&self, rank: usize, host: usize) -> Communicator {
+        let settings = Settings {
+            key: Some(self.key),
+            deadline: Duration::from_secs(60),
+            join_timeout: Duration::from_secs(60),
+            master: "10.0.0.1".into(),
+            master_port: self.port,
+            interfaces: vec!["nic0".into(), "nic1".into()],
+            local_rank: Some(0),
+            launch: Some(format!("test {}", self.port)),
+            ..Settings::new(rank as u32, 2)
+        };
+        self.site.hosts[host].within(|| Communicator::init(settings).unwrap())
+    }
+
+    fn replace_on(&mut self, host: usize, meanwhile: impl FnOnce(&Communicator)) {
+        self.ranks.pop();
+        self.ranks[0].barrier().unwrap_err();
+        meanwhile(&self.ranks[0]);
+        let [_, new] = both(|rank| match rank {
+            0 => self.ranks[0].recover().map(|_| None).unwrap(),
+            _ => Some(self.join(1, host)),
+        });
+        self.ranks.extend(new);
+        both(|rank| self.ranks[rank].resync_at(0).unwrap());
+    }
+
+    fn order(&self, drained: bool) {
+        self.ranks[0].drain(1, drained).unwrap();
+        self.comes_to(drained);
+    }
+
+    #[track_caller]
+    fn comes_to(&self, drained: bool) {
+        let is_drained = |rank: &Communicator| {
+            rank.snapshot().unwrap().faulty.iter().any(|it| it.0.judge == VerdictSource::Operator)
+        };
+        let mut looks = 0;
+        eventually("both ranks settle on the order", || {
+            looks =
+                if self.ranks.iter().all(|it| is_drained(it) == drained) { looks + 1 } else { 0 };
+            looks > 25
+        });
+    }
+}
+
+fn both<T: Send>(work: impl Fn(usize) -> T + Sync) -> [T; 2] {
+    std::thread::scope(|scope| {
+        let second = scope.spawn(|| work(1));
+        [work(0), second.join().unwrap()]
+    })
+}
+
+#[test]
+fn another_machines_undrain_does_not_end_a_spares_drain() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    Job::with_rank_1_on(&site, 2, 20_000).order(true);
+    let mut job = Job::with_rank_1_on(&site, 1, 20_010);
+    job.order(true);
+    job.order(false);
+    job.replace_on(2, |_| ());
+    job.comes_to(true);
+    drop(job);
+    Job::with_rank_1_on(&site, 2, 20_020).comes_to(true);
+}
+
+#[test]
+fn a_drain_stays_with_its_machine_as_the_rank_leaves_and_returns() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(4, 2);
+    let mut job = Job::with_rank_1_on(&site, 1, 20_000);
+    job.order(true);
+    job.replace_on(2, |_| ());
+    job.comes_to(false);
+    job.order(true);
+    for (host, drained) in [(3, false), (1, true), (3, false), (2, true)] {
+        job.replace_on(host, |_| ());
+        job.comes_to(drained);
+    }
+}
+
+#[test]
+fn a_rank_that_restarts_in_place_keeps_the_drain_that_it_missed() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let mut job = Job::with_rank_1_on(&site, 1, 20_000);
+    job.replace_on(1, |first| first.drain(1, true).unwrap());
+    job.comes_to(true);
+    drop(job);
+    Job::with_rank_1_on(&site, 1, 20_010).comes_to(true);
+}
+
+#[test]
+fn a_job_of_one_server_keeps_a_drain() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(1, 2);
+    let _job = site.step(2, "TMPDIR=.");
+    eventually("it is confirmed", || site.hosts[0].attempt("$GRAYWIRE drain s0.n1").0 == 0);
+    eventually("it is kept", || site.hosts[0].attempt("grep drained */link-*.json").0 == 0);
+}
+
+#[test]
+fn a_drain_is_not_confirmed_while_no_rank_of_its_machine_can_keep_it() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let job = site.step(1, "TMPDIR=.");
+    job[2].signal(Signal::SIGSTOP);
+    let (status, text) = site.hosts[0].attempt("$GRAYWIRE drain s2.n1");
+    assert_ne!(status, 0, "{text}");
+    assert_says(&text, "no rank of its machine answered");
+}
