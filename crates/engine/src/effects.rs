@@ -38,6 +38,8 @@ pub(crate) struct Effects {
     pub store_instance: Option<Instance>,
     /// The ranks with which no communicator may be joined for now.
     pub barred: BTreeSet<Rank>,
+    /// The communicators whose joins wait for the messages of those that they would end.
+    pub delivering: BTreeSet<GroupId>,
     /// The ranks that have no link in service, and depend on others of their servers.
     pub unlinked: BTreeSet<Rank>,
     pub messages: VecDeque<Message>,

@@ -58,6 +58,9 @@ impl Engine {
         if let Some(group) = self.groups.get_mut(id).filter(|_| has_joined) {
             group.set_adrift(must_resync);
         }
+        if has_joined && !must_resync {
+            self.note_opening(id);
+        }
         Ok(id)
     }
 
@@ -115,6 +118,9 @@ impl Engine {
             Request::ResyncAt(step) => Some(Intent::Resync(Some(step))),
             _ => None,
         };
+        if let Request::ResyncAt(step) = request {
+            self.note_handover_step(group, step);
+        }
         if intent.is_some()
             && let Err(error) = self.check_join(group)
         {
@@ -148,7 +154,10 @@ impl Engine {
         intent: Intent,
         request: (Time, Duration),
     ) {
-        let standing = self.standing(self.shrinks.origin_of(id));
+        let standing = self.usage.explain(id, ticket, self.standing(self.shrinks.origin_of(id)));
+        if self.has_to_deliver_before(id) {
+            self.effects.delivering.insert(id);
+        }
         if let Some(group) = self.groups.fetch(id, &mut self.effects) {
             group.join(ticket, (intent, standing), request, &mut self.effects);
         }

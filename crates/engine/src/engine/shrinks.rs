@@ -5,6 +5,7 @@
 //! their ranks and by how many changes have come before, its *generation*. They then ask for a view
 //! that has that join. A process that has been left out takes no part, but a new process may.
 
+mod deliveries;
 mod detours;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -8,7 +8,8 @@
 use rustc_hash::FxHashMap;
 
 use super::Engine;
-use crate::{Completion, Done, GroupId, Request, Ticket};
+use crate::views::Standing;
+use crate::{Completion, Done, Error, GroupId, Request, Ticket};
 
 /// An error or an interruption that a caller has been handed.
 #[derive(Clone, Copy, Debug)]
@@ -17,7 +18,7 @@ pub struct Heard {
     pub group: GroupId,
     /// The request that ended in it, if one did.
     pub ticket: Option<Ticket>,
-    /// Whether it is [`Outlived`](crate::Error::Outlived), with which every join ends until a caller has heard it.
+    /// Whether it is [`Error::Outlived`], with which every join ends until a caller has heard it.
     pub is_outlived: bool,
 }
 
@@ -33,6 +34,20 @@ pub(super) struct Usage {
     /// The last request before the latest resync was asked for, and before the latest took effect.
     resync_asked_after: u64,
     resynced_after: u64,
+    /// The highest step of each communicator's last resync, if that was a mismatch and no echo.
+    mismatches: FxHashMap<GroupId, u64>,
+    /// The open resyncs that [echo](Standing::has_echo) one.
+    echoes: Vec<Ticket>,
+    /// The subgroups that have been [opened again](Standing::is_reopened), and not joined yet.
+    reopened: Vec<GroupId>,
+}
+
+impl Usage {
+    /// Adds why the caller makes this join.
+    pub fn explain(&self, id: GroupId, ticket: Option<Ticket>, standing: Standing) -> Standing {
+        let has_echo = ticket.is_some_and(|it| self.echoes.contains(&it));
+        Standing { has_echo, is_reopened: self.reopened.contains(&id), ..standing }
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -56,10 +71,22 @@ impl Engine {
         if let Request::Resync | Request::ResyncAt(_) = request {
             // The caller ends these itself.
             self.usage.open.retain(|_, it| *it != id);
+            let highest = self.usage.mismatches.remove(&id);
+            if matches!(*request, Request::ResyncAt(step) if highest == Some(step)) {
+                self.usage.echoes.push(ticket);
+            }
+            self.usage.reopened.clear();
             self.usage.resync_asked_after = ticket.0 - 1;
             // The caller may have seen a failure between its calls, and had no error.
             if self.shrinks.origin_of(id) == GroupId::WORLD && !self.config.retry_in_place {
                 self.groups.require_step(|it| self.shrinks.origin_of(it) != GroupId::WORLD);
+                // A peer that waits in a subgroup could not come before its deadline.
+                self.groups.activate_held();
+                for (&id, group) in &mut self.groups.active {
+                    if self.shrinks.origin_of(id) != GroupId::WORLD {
+                        group.leave_if_adrift(&mut self.effects);
+                    }
+                }
             }
         }
         self.usage.open.insert(ticket, id);
@@ -90,7 +117,7 @@ impl Engine {
     pub fn handle_heard(&mut self, Heard { group, ticket, is_outlived }: Heard) {
         self.follow_joins();
         if is_outlived {
-            self.renew_outlook(self.shrinks.origin_of(group));
+            self.note_warning(self.shrinks.origin_of(group));
         }
         // A resync has put the members at one place whichever calls each had made, so an error
         // from before it need not stop them all.
@@ -103,7 +130,32 @@ impl Engine {
         if *result == Ok(Done::Finished) {
             self.usage.spared.take_if(|it| it.1 < ticket.0);
         }
-        self.usage.open.remove(ticket)
+        let is_echo = self.usage.echoes.extract_if(.., |it| it == ticket).count() > 0;
+        let id = self.usage.open.remove(ticket)?;
+        match *result {
+            Err(Error::StepMismatch { highest, .. }) if !is_echo => {
+                self.usage.mismatches.insert(id, highest);
+            }
+            Ok(Done::Finished | Done::Received(_)) => self.note_handover_call(id, *ticket),
+            _ => {}
+        }
+        Some(id)
+    }
+
+    /// Follows the opening of a subgroup, in a parent whose members are known to be at one place.
+    pub(super) fn note_opening(&mut self, id: GroupId) {
+        let is_new = self.config.incarnation > 0 && !self.has_joined(id);
+        let has_shrunk =
+            self.views.view().group(self.shrinks.origin_of(id)) != self.shrinks.origin_of(id);
+        if (is_new || self.must_resync(id))
+            && !(has_shrunk || self.config.retry_in_place || self.usage.reopened.contains(&id))
+        {
+            self.usage.reopened.push(id);
+            self.groups
+                .get_mut(id)
+                .into_iter()
+                .for_each(|it| it.leave_if_adrift(&mut self.effects));
+        }
     }
 
     /// Whether the communicator has requests that have not ended.
@@ -115,11 +167,15 @@ impl Engine {
     pub(super) fn note_join(&mut self, id: GroupId, is_resync: bool) {
         let origin = self.shrinks.origin_of(id);
         self.usage.spared.take_if(|it| self.shrinks.origin_of(it.0) == origin);
+        self.usage.reopened.retain(|&it| it != id);
         if is_resync {
             self.usage.resynced_after = self.usage.resync_asked_after;
         }
-        if origin == GroupId::WORLD && is_resync && !self.must_resync(id) {
-            self.usage.used = Used::Nothing;
+        if is_resync && !self.must_resync(id) {
+            self.forget_outsiders(id);
+            if origin == GroupId::WORLD {
+                self.usage.used = Used::Nothing;
+            }
         }
     }
 
@@ -127,6 +183,7 @@ impl Engine {
         if self.config.retry_in_place {
             return;
         }
+        self.usage.reopened.clear();
         let origin = self.shrinks.origin_of(id);
         let spared = Some(origin).filter(|&it| may_spare && self.usage.used.is_within(it));
         // A peer that the same call has stopped may have begun something in another communicator.

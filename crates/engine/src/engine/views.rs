@@ -23,10 +23,11 @@ use graywire_wire::{Rank, Time};
 
 use self::answers::Held;
 use self::ballots::Term;
+use self::outlived::Handover;
 use self::petition::Replies;
 pub(super) use self::petition::{Petition, Progress};
 use super::Engine;
-use crate::entry::LogEntry;
+use crate::entry::{LogEntry, encode};
 use crate::outcome::Instance;
 use crate::views::{Process, Standing, View, ViewId};
 use crate::{GroupId, Votes};
@@ -51,6 +52,8 @@ pub(super) struct Views {
     outlooks: BTreeMap<GroupId, Outlook>,
     /// That of the caller's first join, which stands for any origin that has none.
     first_outlook: Option<Outlook>,
+    /// By the origins whose state the caller may have yet to be given.
+    handovers: BTreeMap<GroupId, Handover>,
     /// Whether the requests that wait must be looked at again.
     has_news: bool,
     has_bar_moved: bool,
@@ -86,6 +89,7 @@ impl Views {
             replies,
             outlooks,
             first_outlook: None,
+            handovers: BTreeMap::new(),
             has_news: false,
             has_bar_moved: false,
         }
@@ -101,6 +105,16 @@ impl Engine {
     /// whoever sees this process exit will be [given](Self::handle_exit_with) these, or else none.
     pub fn votes(&self) -> Votes {
         self.views.votes
+    }
+
+    /// The number of the latest view that this process knows to have been chosen.
+    pub fn view_id(&self) -> ViewId {
+        self.views.view.id
+    }
+
+    /// A digest of that view, which is the same in every process that has its number.
+    pub fn view_digest(&self) -> u64 {
+        self.config.key.tag("view", &[&encode(&self.views.view)])
     }
 
     /// The ranks that the job has shrunk away and not taken back, if this rank is one of the rest.
@@ -152,6 +166,7 @@ impl Engine {
         if std::mem::take(&mut self.views.has_news) {
             self.review_joins();
         }
+        self.await_deliveries();
         self.advance_doubles();
         self.advance_ballot();
         self.follow_joins();
@@ -167,7 +182,7 @@ impl Engine {
             false => view.roster(origin).map_or(ViewId::FIRST, |it| it.changed_in),
         };
         let told_in = self.told_in(origin).unwrap_or_default();
-        Standing { view, is_asking, told_in, has_resync: false }
+        Standing { view, is_asking, told_in, ..Standing::default() }
     }
 
     /// The last view in which the caller has had its part in one of the `origin`'s communicators.

@@ -135,6 +135,10 @@ impl Group {
         self.membership.size()
     }
 
+    pub fn has_rank(&self, rank: Rank) -> bool {
+        self.membership.member_of(rank).is_some()
+    }
+
     /// Whether its caller needs no recovery.
     pub fn takes_calls(&self) -> bool {
         self.participant.member_state() == MemberState::Joined
@@ -268,7 +272,7 @@ impl Group {
             && (participant.ledger().is_troubled() || participant.has_quit())
             && self.epoch.executor.pressing().is_none();
         let standings = self.joiners.iter().map(|it| it.standing);
-        let standing = standings.fold(Standing::default(), Standing::merge);
+        let standing = standings.reduce(Standing::merge).unwrap_or_default();
         match intent_of(&self.joiners) {
             Some(Intent::Resync(_)) if self.joiners.iter().any(|it| it.resumes_at.is_some()) => {
                 if participant.present_start().is_some() {
@@ -297,7 +301,8 @@ impl Group {
         let is_member = |&rank: &Rank| self.membership.member_of(rank).is_some();
         // A vote to resync with no step says whether a fenced call committed, so it waits to know.
         let has_no_step = intent_of(&self.joiners) == Some(Intent::Resync(None));
-        let must_wait = has_no_step && self.fence.awaits_record();
+        let must_wait =
+            has_no_step && self.fence.awaits_record() || effects.delivering.contains(&self.id());
         self.participant.set_barred(must_wait || effects.barred.iter().any(is_member));
         if has_no_step && self.fence.may_hide_a_commit() {
             self.require_step();
@@ -328,8 +333,8 @@ impl Group {
         if start.is_resync() {
             self.fence = Fence::default();
         }
-        let is_awaited =
-            self.joiners.iter().any(|it| it.intent != Intent::Recover && is_answered(it));
+        let may_resync = |it: &&Joiner| it.intent != Intent::Recover || it.standing.is_reopened;
+        let is_awaited = self.joiners.iter().filter(may_resync).any(is_answered);
         // Its caller has been told that the resync did not happen.
         let has_missed_resync = start.is_resync() && !is_awaited;
         if start.is_resync() {
@@ -343,7 +348,15 @@ impl Group {
         if has_missed_resync || is_first && self.participant.calls() < start.calls {
             self.fence.require_resync();
         }
-        self.welcome_joiners(is_answered, start.epoch, start.is_resync(), effects);
+        // A loop that catches up gives its own step, echoes the highest, and begins again if that
+        // fails. Two that are behind and out of phase would fail each other's echoes for good. So
+        // only those that have echoed are told, and the rest wait for them to begin again.
+        let is_mixed =
+            start.standing.has_echo && matches!(start.agreement, Agreement::Differs { .. });
+        let is_told = |it: &Joiner| {
+            is_answered(it) && (!is_mixed || it.standing.has_echo || it.intent == Intent::Recover)
+        };
+        self.welcome_joiners(is_told, start.epoch, start.is_resync(), effects);
         self.joiners.iter_mut().for_each(|it| it.back_off(effects.now));
         // No join commits while a voter has missed an earlier one, but a later one may have already.
         let is_unanswered = !self.joiners.is_empty() || start.epoch < self.epoch.number;

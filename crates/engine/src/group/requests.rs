@@ -210,6 +210,17 @@ impl Group {
         first.unwrap_or(Cause::Adrift)
     }
 
+    /// Ends the epoch now if the caller's next call would.
+    pub fn leave_if_adrift(&mut self, effects: &mut Effects) {
+        if self.is_adrift()
+            && self.takes_calls()
+            && !self.must_resync()
+            && !self.participant.has_quit()
+        {
+            self.quit_adrift(effects);
+        }
+    }
+
     fn may_have_missed_join(&self) -> bool {
         let is_member = |rank| self.membership.member_of(rank).is_some();
         self.participant.present_start().is_none()

@@ -150,8 +150,11 @@ impl Ballot {
     /// A resync takes effect for all or for none, so it is only a recovery if any member wants that.
     pub(super) fn outcome(self, epoch: u32, roster: u64) -> Start {
         let missed = self.latest.filter(|it| it.epoch >= self.unheard_from);
-        let resynced_in =
-            if self.resyncs { Some(epoch) } else { self.latest.and_then(|it| it.resynced_in) };
+        let resynced_in = if self.resyncs || self.begins_anew() {
+            Some(epoch)
+        } else {
+            self.latest.and_then(|it| it.resynced_in)
+        };
         let (calls, collectives) = (self.calls.unwrap_or(0), self.collectives);
         let (agreement, standing) = (self.agreement(), self.standing);
         missed.unwrap_or(Start {
@@ -165,6 +168,11 @@ impl Ballot {
         })
     }
 
+    /// Members that have all just opened a subgroup are at one place, as they would be in a new one.
+    fn begins_anew(self) -> bool {
+        self.is_adrift && self.standing.is_reopened
+    }
+
     fn agreement(self) -> Agreement {
         let is_adrift = self.is_adrift || self.has_newcomer && self.calls.is_some();
         match (self.lowest, self.highest.filter(|_| self.resyncs)) {
@@ -172,7 +180,7 @@ impl Ballot {
             (Some(lowest), Some((highest, Reverse(leader)))) => {
                 Agreement::Differs { lowest, highest, leader }
             }
-            (_, None) if !is_adrift => Agreement::Agreed,
+            (_, None) if !is_adrift || self.begins_anew() => Agreement::Agreed,
             _ => Agreement::Unknown,
         }
     }

@@ -1,4 +1,4 @@
-//! What the members of a join tell each other of views.
+//! What the members of a join tell each other of views, and of why they join.
 
 use serde::{Deserialize, Serialize};
 
@@ -20,41 +20,50 @@ pub struct Standing {
     pub(crate) told_in: ViewId,
     /// Whether a member wants a resync.
     pub(crate) has_resync: bool,
+    /// Whether a member *echoes*: it gives the highest step of the mismatch that it has just had.
+    pub(crate) has_echo: bool,
+    /// Whether every member has just opened the communicator, in a parent that needs no step.
+    pub(crate) is_reopened: bool,
 }
 
-/// It takes one byte in a job whose members have never changed.
+/// It takes one byte in a job whose members have never changed, or had an error.
 #[derive(Serialize, Deserialize)]
 enum Wire {
     First,
     FirstWithResync,
-    Later(ViewId, bool, ViewId, bool),
+    Later(ViewId, ViewId, [bool; 4]),
 }
 
 impl From<Standing> for Wire {
-    fn from(Standing { view, is_asking, told_in, has_resync }: Standing) -> Self {
-        match (view, is_asking, told_in, has_resync) {
-            (ViewId::FIRST, false, ViewId::FIRST, false) => Self::First,
-            (ViewId::FIRST, false, ViewId::FIRST, true) => Self::FirstWithResync,
-            _ => Self::Later(view, is_asking, told_in, has_resync),
+    fn from(it: Standing) -> Self {
+        match (it.view, it.told_in, [it.has_resync, it.is_asking, it.has_echo, it.is_reopened]) {
+            (ViewId::FIRST, ViewId::FIRST, [false, false, false, false]) => Self::First,
+            (ViewId::FIRST, ViewId::FIRST, [true, false, false, false]) => Self::FirstWithResync,
+            (view, told_in, flags) => Self::Later(view, told_in, flags),
         }
     }
 }
 
 impl From<Wire> for Standing {
     fn from(wire: Wire) -> Self {
-        let (view, is_asking, told_in, has_resync) = match wire {
-            Wire::First => (ViewId::FIRST, false, ViewId::FIRST, false),
-            Wire::FirstWithResync => (ViewId::FIRST, false, ViewId::FIRST, true),
-            Wire::Later(view, is_asking, told_in, resync) => (view, is_asking, told_in, resync),
+        let (view, told_in, [has_resync, is_asking, has_echo, is_reopened]) = match wire {
+            Wire::First => (ViewId::FIRST, ViewId::FIRST, [false; 4]),
+            Wire::FirstWithResync => (ViewId::FIRST, ViewId::FIRST, [true, false, false, false]),
+            Wire::Later(view, told_in, flags) => (view, told_in, flags),
         };
-        Self { view, is_asking, told_in, has_resync }
+        Self { view, is_asking, told_in, has_resync, has_echo, is_reopened }
     }
 }
 
 impl Standing {
     pub(crate) fn merge(self, other: Self) -> Self {
-        let has_resync = self.has_resync || other.has_resync;
-        Self { told_in: Ord::max(self.told_in, other.told_in), has_resync, ..self.max(other) }
+        Self {
+            told_in: Ord::max(self.told_in, other.told_in),
+            has_resync: self.has_resync || other.has_resync,
+            has_echo: self.has_echo || other.has_echo,
+            is_reopened: self.is_reopened && other.is_reopened,
+            ..self.max(other)
+        }
     }
 
     /// Whether `view` is late enough to say what becomes of the join.

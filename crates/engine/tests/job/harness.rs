@@ -51,6 +51,7 @@ struct Process {
     entries_read: usize,
     wake: Time,
     paused: bool,
+    view: ViewId,
 }
 
 pub struct Job {
@@ -65,6 +66,10 @@ pub struct Job {
     pub hides_votes: bool,
     /// Whether replacements are on other machines, with no word that their predecessors have ended.
     pub replaces_blindly: bool,
+    /// Whether the test says for itself when a caller hears of an error.
+    pub hears_late: bool,
+    /// Every view that any process has had, by its number.
+    views: BTreeMap<ViewId, u64>,
     log: Vec<(Time, Append)>,
     /// Writes asked of the store, repeats included.
     pub appends: usize,
@@ -195,6 +200,8 @@ impl Job {
             last_votes: BTreeMap::new(),
             hides_votes: false,
             replaces_blindly: false,
+            hears_late: false,
+            views: BTreeMap::new(),
             log: Vec::new(),
             appends: 0,
             store_instance: (!IS_LIKE_ETCD.get()).then_some(Instance::MIN),
@@ -243,6 +250,7 @@ impl Job {
         };
         let (crew, inbox) = ((0..self.workers).map(hire).collect(), VecDeque::new());
         self.processes[rank as usize] = Some(Process {
+            view: engine.view_id(),
             engine,
             crew,
             inbox,
@@ -385,6 +393,11 @@ impl Job {
         }
     }
 
+    /// Drops the results that a rank has not taken, since its next process has the same tickets.
+    pub fn forget_results(&mut self, rank: Rank) {
+        self.completions.retain(|it, _| it.0 != rank);
+    }
+
     pub fn has_ended(&self, ticket: (Rank, Ticket)) -> bool {
         self.completions.contains_key(&ticket)
     }
@@ -452,6 +465,12 @@ impl Job {
             process.entries_read += 1;
         }
         engine.advance(now);
+        if std::mem::replace(&mut process.view, engine.view_id()) != process.view {
+            let digest = engine.view_digest();
+            let first = *self.views.entry(process.view).or_insert(digest);
+            // Exits that lie about their votes can hide a view that was chosen.
+            assert!(first == digest || self.hides_votes, "two views have one number");
+        }
 
         while let Some((to, message)) = engine.poll_local() {
             if !self.muted.contains(&(rank, to)) {
@@ -472,7 +491,8 @@ impl Job {
                 false => self.write([append]),
             }
         }
-        while let Some(Completion { ticket, result, buffers }) = engine.poll_completion() {
+        let poll = if self.hears_late { Engine::poll_unheard } else { Engine::poll_completion };
+        while let Some(Completion { ticket, result, buffers }) = poll(engine) {
             let pair = buffers.map(|buffers| (buffers as Box<dyn Any>).downcast::<Pair>().unwrap());
             let words = pair.iter().flat_map(|pair| pair.output.as_chunks().0);
             let output = words.copied().map(i32::from_le_bytes).collect();

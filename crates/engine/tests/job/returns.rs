@@ -196,7 +196,6 @@ fn a_message_that_is_on_its_way_outlasts_a_regrowth() {
 }
 
 #[test]
-#[should_panic = "the receive is refused"]
-fn known_issue_a_receive_does_not_wait_for_a_message_from_before_a_regrowth() {
+fn a_regrowth_waits_for_a_message_that_is_on_its_way() {
     receive_after_a_regrowth(Duration::ZERO);
 }

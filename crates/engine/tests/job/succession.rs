@@ -25,6 +25,8 @@ fn replace(job: &mut Job, rank: Rank, group: GroupId, ranks: &[Rank]) -> bool {
     let (now, name) = (job.now, graywire_engine::shrunk_name(WORLD, generation));
     assert_eq!(job.engine(rank).open(now, &name, ranks), Ok(group));
     job.give_step(group, ranks);
+    // It stands for the broadcast of the state.
+    assert_sums(job, group, ranks);
     true
 }
 

@@ -3,10 +3,34 @@
 //! Other ranks may shrink a process away unknown to it, work, and end. Nothing can bring their steps
 //! back. But the process that has *outlived* them must not hand its state to their replacements as
 //! if it were the job's, so its next join is refused. A caller that joins again has chosen to go back.
+//!
+//! To have joined those ranks is not yet to have their state, so a [`Handover`] remembers them.
+
+use graywire_wire::Rank;
 
 use super::Outlook;
+use crate::outcome::{Agreement, Start};
 use crate::views::election::Support;
-use crate::{Engine, Error, GroupId};
+use crate::{Engine, Error, GroupId, Ticket};
+
+/// The state that a process lacks as it joins the members of a shrunk communicator.
+pub(super) struct Handover {
+    /// The ranks and incarnations of the processes that may have the state.
+    holders: Vec<(Rank, u32)>,
+    /// The last request before the join. Only a later one can have brought the state.
+    begun_after: u64,
+    has_called: bool,
+    /// The highest step that a resync has shown until then, and the caller's latest.
+    highest: Option<u64>,
+    given: Option<u64>,
+}
+
+impl Handover {
+    /// A call may have been made only to choose who sends the state. The caller's step tells.
+    fn is_pending(&self) -> bool {
+        !self.has_called || self.given < self.highest
+    }
+}
 
 impl Engine {
     /// Says why the caller may not join this communicator, if it may not.
@@ -32,7 +56,65 @@ impl Engine {
         }
     }
 
-    pub(in crate::engine) fn renew_outlook(&mut self, origin: GroupId) {
+    /// Follows the caller's hearing of the error.
+    pub(in crate::engine) fn note_warning(&mut self, origin: GroupId) {
+        self.views.handovers.remove(&origin);
+        self.renew_outlook(origin);
+    }
+
+    /// Comes before the caller is told of this join.
+    pub(super) fn follow_handover(&mut self, origin: GroupId, start: Start) {
+        let (view, told_in) = (&self.views.view, self.told_in(origin));
+        let roster = view.roster(origin).filter(|it| {
+            it.group != origin || told_in.is_some_and(|told_in| told_in < it.shrunk_in)
+        });
+        if let Some(roster) = roster.filter(|_| !self.has_state(origin)) {
+            let own = view.since(origin, self.config.rank, self.config.incarnation);
+            let holders = Vec::from_iter(roster.members().filter(|&(rank, incarnation)| {
+                view.since(origin, rank, incarnation) < own
+                    && !self.has_successor((rank, incarnation))
+            }));
+            self.views.handovers.remove(&origin);
+            if !holders.is_empty() {
+                let (begun_after, (has_called, highest, given)) =
+                    (self.next_ticket, Default::default());
+                self.views
+                    .handovers
+                    .insert(origin, Handover { holders, begun_after, has_called, highest, given });
+            }
+        }
+        if let Some(handover) = self.views.handovers.get_mut(&origin).filter(|it| !it.has_called)
+            && let Agreement::Differs { highest, .. } = start.agreement
+        {
+            handover.highest = Some(highest);
+        }
+    }
+
+    /// Comes before a resync at this `step` is checked.
+    pub(in crate::engine) fn note_handover_step(&mut self, id: GroupId, step: u64) {
+        let origin = self.shrinks.origin_of(id);
+        let Some(handover) = self.views.handovers.get_mut(&origin) else { return };
+        handover.given = Some(step);
+        if handover.highest.is_some_and(|it| it < step) {
+            self.views.handovers.remove(&origin);
+        }
+    }
+
+    /// Follows a call that has succeeded. The members may have gone back to a lower step together.
+    pub(in crate::engine) fn note_handover_call(&mut self, id: GroupId, ticket: Ticket) {
+        for origin in [GroupId::WORLD, self.shrinks.origin_of(id)] {
+            let handover = self.views.handovers.get_mut(&origin);
+            if let Some(it) = handover.filter(|it| !it.has_called && it.begun_after < ticket.0) {
+                (it.has_called, it.highest) = (true, it.highest.min(it.given));
+            }
+        }
+    }
+
+    fn has_successor(&self, (rank, incarnation): (Rank, u32)) -> bool {
+        incarnation < self.processes.stage_of(rank).incarnation
+    }
+
+    pub(super) fn renew_outlook(&mut self, origin: GroupId) {
         let (replacements, store) = (self.processes.replacements(), self.effects.store_instance);
         let outlook = Outlook { replacements, store };
         self.views.first_outlook.get_or_insert(outlook);
@@ -57,11 +139,11 @@ impl Engine {
         let is_log_whole = since.store.is_some() && since.store == self.effects.store_instance;
         let quorum = if is_log_whole { Support::Majority } else { Support::Half };
         let is_replaced = |rank| self.processes.is_replaced_since(rank, since.replacements);
-        let has_made_way = |(rank, incarnation)| {
-            is_replaced(rank) && incarnation < self.processes.stage_of(rank).incarnation
-        };
+        let has_made_way = |it: (Rank, u32)| is_replaced(it.0) && self.has_successor(it);
+        let handover = self.views.handovers.get(&origin).filter(|it| it.is_pending());
         let mut rosters = self.views.possible().filter_map(|it| it.roster(origin));
         rosters.any(|it| it.members().all(has_made_way))
+            || handover.is_some_and(|it| it.holders.iter().all(|&it| self.has_successor(it)))
             || self.may_have_chosen(quorum, is_replaced)
     }
 }

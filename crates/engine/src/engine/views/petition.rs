@@ -194,6 +194,7 @@ impl Engine {
 
     fn grant(&mut self, petition: &Petition, start: Start) {
         let &Petition { origin, group, .. } = petition;
+        self.follow_handover(origin, start);
         self.renew_outlook(origin);
         self.views.has_been_whole |= group == GroupId::WORLD;
         if self.views.view.roster(origin).is_some() {

@@ -165,6 +165,10 @@ impl Engine {
             return None;
         }
         self.learn(&view);
+        // Two new starts may have come to one number. Neither's votes or welcomes hold for the other.
+        if view.id == self.views.view.id && view != self.views.view {
+            return None;
+        }
         match step {
             Step::Enquire(origin) => Some(self.reply(origin)),
             Step::Reply { origin, told, joining } => {

@@ -103,6 +103,17 @@ impl Group {
         members.map(|(member, deadline)| (self.membership.rank_of(member), deadline))
     }
 
+    /// Waits no more for the messages that were sent OK to these ranks.
+    pub fn forget_messages(&mut self, to: impl Fn(Rank) -> bool) {
+        self.point_to_point.streams.forget(|member| to(self.membership.rank_of(member)));
+    }
+
+    /// Those of the [undelivered](Self::undelivered) whose sends have ended OK.
+    pub fn on_their_way(&self) -> impl Iterator<Item = (Rank, Time)> {
+        let members = self.point_to_point.streams.undelivered();
+        members.map(|(member, deadline)| (self.membership.rank_of(member), deadline))
+    }
+
     /// The peer of the oldest transfer that has a deadline, and when that transfer was made.
     pub fn awaited_peer(&self) -> Option<(Rank, Time)> {
         let PointToPoint { outbox, mailbox, .. } = &self.point_to_point;

@@ -156,8 +156,13 @@ impl Streams {
     /// The messages from before a resync are still sent, which keeps both ends' counts alike. Nobody waits for them.
     pub fn resync(&mut self, epoch: u32) {
         self.epoch = self.epoch.max(epoch);
-        self.lost.clear();
-        self.streams.values_mut().for_each(|it| it.owed.clear());
+        self.forget(|_| true);
+    }
+
+    /// Waits no more for the messages to these members.
+    pub fn forget(&mut self, to: impl Fn(Member) -> bool) {
+        self.lost.retain(|&it| !to(it));
+        self.streams.iter_mut().filter(|it| to(*it.0)).for_each(|it| it.1.owed.clear());
     }
 
     pub fn limit(&mut self, until: Time) {
