@@ -1,0 +1,139 @@
+//! Each error that a caller is handed counts, wherever and whenever that is.
+
+mod job;
+
+use std::sync::mpsc;
+use std::time::Duration;
+
+use graywire::{Communicator, Error, Op, Request, Settings};
+use job::Job;
+
+const SHORT: Duration = Duration::from_millis(100);
+
+/// A call that fails on every member.
+fn failing(group: &Communicator) -> graywire::Pending<u8> {
+    let call = group.start_all_reduce(vec![0; 1 + group.rank() as usize], Op::Sum);
+    assert!(call.is_done_within(Duration::MAX));
+    call
+}
+
+fn time_out(world: &Communicator) {
+    world.with_deadline(SHORT).receive(&mut [0], None, 0).unwrap_err();
+}
+
+/// Whether the job that follows this one needs a step.
+fn is_remembered(world: Communicator, settings: Settings) -> bool {
+    world.close().unwrap();
+    Communicator::init(settings).unwrap().must_resync().unwrap()
+}
+
+#[test]
+fn an_error_from_before_a_resync_calls_for_another_once_it_is_handed_over() {
+    Job::of(&[1, 1]).run(|world| {
+        for has_callback in [false, true] {
+            let old = failing(&world);
+            world.resync_at(5).unwrap();
+            assert_eq!(world.must_resync(), Ok(false));
+            if has_callback {
+                let (sender, receiver) = mpsc::channel();
+                old.on_done(move |it| sender.send(it).unwrap());
+                receiver.recv().unwrap().unwrap_err();
+            } else {
+                old.finish().1.unwrap_err();
+            }
+            assert_eq!(world.must_resync(), Ok(true));
+            world.resync_at(5).unwrap();
+        }
+    });
+}
+
+#[test]
+fn an_error_that_nobody_hears_stops_nothing() {
+    Job::of(&[1, 1]).run(|world| {
+        let receive = Request::Receive { from: None, tag: 0, buffers: Box::new(vec![0_u8]) };
+        assert!(world.submit_within(receive, SHORT).is_done_within(Duration::MAX));
+        world.barrier().unwrap();
+    });
+}
+
+#[test]
+fn a_second_init_remembers_a_receive_that_timed_out() {
+    Job::of(&[1]).run(|world| {
+        time_out(&world);
+        assert!(is_remembered(world, Settings::from_env().unwrap()));
+    });
+}
+
+#[test]
+fn so_does_one_from_the_settings_in_force() {
+    Job::of(&[1]).run(|world| {
+        world.abandon();
+        world.barrier().unwrap_err();
+        let settings = world.settings().clone();
+        assert!(is_remembered(world, Settings { store: None, ..settings }));
+    });
+}
+
+#[test]
+fn a_success_elsewhere_does_not_answer_an_error() {
+    Job::of(&[1]).run(|world| {
+        let [row, column] = ["row", "column"].map(|it| world.subgroup(it, &[0]).unwrap());
+        row.abandon();
+        row.barrier().unwrap_err();
+        column.barrier().unwrap();
+        assert!(is_remembered(world, Settings::from_env().unwrap()));
+    });
+}
+
+#[test]
+fn a_resync_of_the_job_does() {
+    Job::of(&[1]).run(|world| {
+        time_out(&world.subgroup("ring", &[0]).unwrap());
+        world.resync_at(5).unwrap();
+        assert!(!is_remembered(world, Settings::from_env().unwrap()));
+    });
+}
+
+#[test]
+fn an_error_stops_the_other_jobs_of_its_thread_and_no_others() {
+    Job::of(&[1, 1]).run(|world| {
+        let join = |name: &str| {
+            let settings = Settings::from_env().unwrap();
+            let name = settings.job.as_ref().map(|it| format!("{it}-{name}"));
+            Communicator::init(Settings { job: name.clone(), launch: name, ..settings }).unwrap()
+        };
+        let beside = join("beside");
+        let apart = std::thread::scope(|it| it.spawn(|| join("apart")).join().unwrap());
+        beside.barrier().unwrap();
+        failing(&world).finish().1.unwrap_err();
+        assert_eq!(
+            [&world, &beside, &apart].map(|it| it.must_resync().unwrap()),
+            [true, true, false]
+        );
+    });
+}
+
+#[test]
+fn a_stopped_engine_confirms_no_message_that_had_not_arrived() {
+    Job { replaces: false, ..Job::of(&[1, 1]) }.run(|world| {
+        let mut receiver = [std::process::id() as i32];
+        world.broadcast(&mut receiver, 1).unwrap();
+        if world.rank() == 1 {
+            // Its engine stands still from its next event on.
+            world.observe(|_, _| {
+                std::fs::write("/proc/self/comm", "stuck").unwrap();
+                std::thread::sleep(Duration::MAX)
+            });
+            return world.barrier().unwrap();
+        }
+        while std::fs::read_to_string(format!("/proc/{}/comm", receiver[0])).unwrap() != "stuck\n" {
+            std::thread::sleep(SHORT);
+        }
+        world.send(&[7_u8; 1000], 1, 0).unwrap();
+        world.abort();
+        let ends = [world.flush(), world.close()];
+        let receiver = nix::unistd::Pid::from_raw(receiver[0]);
+        nix::sys::signal::kill(receiver, nix::sys::signal::SIGKILL).unwrap();
+        assert_eq!(ends, [const { Err(Error::Undelivered(1)) }; 2]);
+    });
+}

@@ -1,0 +1,222 @@
+"""An error counts from when its caller is handed it, in all that the process takes part in."""
+
+import os
+import signal
+import time
+from datetime import timedelta
+
+import numpy as np
+import pytest
+import torch
+import torch.distributed as dist
+from conftest import PATIENCE_S, fork
+
+import graywire
+import graywire.torch
+from graywire._plugin import torch_version
+from graywire.torch import _job
+
+needs_backends = pytest.mark.skipif(torch_version() < (2, 16), reason="needs PyTorch 2.16")
+
+
+def total(value, group=None):
+    dist.all_reduce(tensor := torch.tensor([value]), group=group)
+    return int(tensor)
+
+
+def failing(group=None):
+    """A call that fails on every member."""
+    return dist.all_reduce(torch.zeros(1 + dist.get_rank()), group=group, async_op=True)
+
+
+def until(condition):
+    while not condition():
+        time.sleep(0.01)
+
+
+def test_an_old_handles_error_lets_no_send_be_repeated(job):
+    job.size = 2
+
+    def main():
+        comm = graywire.init()
+        old = comm.start.all_reduce(np.zeros(1 + comm.rank))
+        old.done(PATIENCE_S)
+        comm.resync(5)
+        with pytest.raises(graywire.StepFailed):
+            old.wait()
+        assert comm.must_resync
+        with pytest.raises(graywire.StepFailed):
+            comm.send(np.array([5]), 1 - comm.rank)
+
+    job.run(main)
+
+
+def test_nor_does_a_flush_that_fails(job):
+    job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "1"
+    joined, paused = fork.Barrier(3, timeout=PATIENCE_S), fork.Event()
+
+    def main():
+        comm = graywire.init()
+        joined.wait()
+        if comm.rank == 0:
+            paused.wait()
+            comm.send(np.array([5]), 1)
+            with pytest.raises(graywire.GraywireError, match="may be lost"):
+                comm.flush()
+            assert comm.must_resync
+
+    job.start(main)
+    joined.wait()
+    job.signal(1, signal.SIGSTOP)
+    os.waitid(os.P_PID, job._ranks[1][0].pid, os.WSTOPPED)
+    paused.set()
+    job.results(0)
+
+
+def test_an_old_work_calls_for_a_recovery_only_once_it_raises(job):
+    job.size = 2
+
+    def main():
+        graywire.torch.init_process_group()
+        old = failing()
+        graywire.torch.recover(1)
+        assert total(1) == 2 and not graywire.torch.has_failed()
+        with pytest.raises(graywire.StepFailed):
+            old.wait()
+        assert graywire.torch.has_failed()
+
+    job.run(main)
+
+
+def test_a_recovery_that_is_interrupted_once_the_ranks_have_met_must_be_made_again(job):
+    job.size = 2
+
+    def main():
+        graywire.torch.init_process_group()
+        reset, _job.reset_wrappers = _job.reset_wrappers, lambda: signal.raise_signal(signal.SIGINT)
+        meet = _job._rejoin
+        _job._rejoin = lambda step: (meet(step), met.wait())
+        with pytest.raises(KeyboardInterrupt):
+            graywire.torch.recover(1)
+        assert graywire.torch.has_failed()
+        _job.reset_wrappers = reset
+        graywire.torch.recover(1)
+        assert total(1) == 2
+
+    met = fork.Barrier(2, timeout=PATIENCE_S)
+    job.run(main)
+
+
+@pytest.mark.parametrize("answer", ["retry", "no step", "remake"])
+def test_an_error_in_a_row_beside_gloo_stops_the_columns(job, tmp_path, answer):
+    job.variables = {"GRAYWIRE_DEADLINE": "60", "GLOO_SOCKET_IFNAME": "lo"}
+
+    def own(*sets):
+        groups = [dist.new_group(it, backend="graywire") for it in sets]
+        return groups[dist.get_rank() in sets[1]]
+
+    def main():
+        rank = int(os.environ["RANK"])
+        dist.init_process_group("gloo", f"file://{tmp_path}/store", world_size=4, rank=rank)
+        row, column = own([0, 1], [2, 3]), own([0, 2], [1, 3])
+        total(1, column)
+        if rank < 2:
+            with pytest.raises(graywire.StepFailed):
+                failing(row).wait()
+        dist.barrier()
+        if answer == "no step":
+            with pytest.raises(graywire.ResyncNeeded):
+                graywire.torch.recover()
+        elif answer == "remake":
+            dist.destroy_process_group(row)
+            dist.destroy_process_group(column)
+            row, column = own([0, 1], [2, 3]), own([0, 2], [1, 3])
+        with pytest.raises((graywire.StepFailed, graywire.ResyncNeeded)):
+            total(1 + rank // 2, column)
+        with pytest.raises(graywire.StepMismatch) as raised:
+            graywire.torch.recover(1 + rank // 2)
+        graywire.torch.recover(raised.value.highest)
+        return total(2, column), total(2, row)
+
+    assert job.run(main) == [(4, 4)] * 4
+
+
+def test_the_joins_that_new_group_leaves_behind_end_nothing(job):
+    job.size, job.variables["GRAYWIRE_JOIN_TIMEOUT"] = 3, "10"
+    closed = fork.Event()
+
+    def main():
+        graywire.torch.init_process_group()
+        if (rank := dist.get_rank()) == 2:
+            dist.destroy_process_group()
+            return closed.set()
+        closed.wait()
+        until(lambda: not graywire.torch.communicator()._native.is_whole)
+        pair = dist.new_group([0, 1])
+        time.sleep(11)
+        assert total(1, pair) == 2
+        dist.send(torch.ones(1), 1) if rank == 0 else dist.recv(torch.ones(1), 0)
+
+    job.run(main)
+
+
+def test_a_receive_that_nobody_waits_for_ends_nothing(job):
+    job.size = 3
+
+    def main():
+        graywire.torch.init_process_group()
+        rank = dist.get_rank()
+        _listener = dist.irecv(torch.zeros(1), 1, tag=7) if rank == 0 else None
+        dist.barrier()
+        if rank == 1:
+            return dist.destroy_process_group()
+        until(lambda: not graywire.torch.communicator()._native.is_whole)
+        dist.send(torch.ones(1), 2) if rank == 0 else dist.recv(torch.ones(1), 0)
+
+    job.run(main)
+
+
+@needs_backends
+@pytest.mark.parametrize("has_error", [False, True])
+def test_a_subgroups_shrink_needs_a_step_only_after_an_error(job, has_error):
+    def main():
+        graywire.torch.init_process_group(timeout=timedelta(seconds=PATIENCE_S))
+        group, rank = dist.new_group([0, 1, 2]), dist.get_rank()
+        dist.barrier()
+        if rank < 3 and has_error:
+            with pytest.raises(graywire.StepFailed):
+                failing(group).wait()
+        elif rank < 3:
+            dist.barrier(group)
+        small = dist.shrink_group([2], group) if rank < 2 else None
+        if has_error:
+            return small and graywire.torch.communicator(small).must_resync
+        return total(1), small and total(1, small)
+
+    assert job.run(main)[:2] == [True if has_error else (4, 2)] * 2
+
+
+@needs_backends
+def test_a_recovery_raises_a_subgroups_warning_of_lost_steps(job):
+    job.size, job.variables["GRAYWIRE_JOIN_TIMEOUT"] = 5, "60"
+    shrunk, replaced = fork.Barrier(2, timeout=PATIENCE_S), fork.Event()
+
+    def main():
+        graywire.torch.init_process_group()
+        group = dist.new_group([2, 3, 4])
+        if not graywire.torch.communicator().is_replacement:
+            dist.barrier()
+            if dist.get_rank() > 2:
+                total(1, dist.shrink_group([0], group))
+                shrunk.wait()
+                os.kill(os.getpid(), signal.SIGKILL)
+            replaced.wait()
+        with pytest.raises(graywire.LeftOut, match="from its last checkpoint"):
+            graywire.torch.recover(0)
+
+    job.start(main)
+    job.await_death(3)
+    job.await_death(4)
+    job.start(main, 3, 4)
+    replaced.set()
+    job.results(2)
