@@ -93,7 +93,7 @@ class _Training:
         _job.label(0)
         snapshots = self.snapshots
         run, session, twin, at = self.restore()
-        _lease.tell("loaded")
+        _lease.has_loaded()
         known = snapshots.record
         due = known.due if known else at
         check, first = at + 1 if known else None, known.first if known else at

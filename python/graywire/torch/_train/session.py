@@ -11,8 +11,9 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from graywire.torch._train import callbacks, chance, compiling, libraries, wrappers
 from graywire.torch._train.contents import Contents, lost
+from graywire.torch._train.identity import is_incidental
 from graywire.torch._train.packing import local, pack, unpack
-from graywire.torch._train.paths import REMEDY, Views, by_path, digest
+from graywire.torch._train.paths import REMEDY, Views, by_path, digest, values
 from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.state import State, Unsaved, naming
@@ -176,7 +177,9 @@ def given(outer: Seal) -> dict[str, str]:
     codes = [
         (f"{k} (code)", _code(it.__code__)) for k, it, _ in functions if callbacks.is_foreign(it)
     ]
-    return {k: digest(it) for k, it in (outer.constants() | by_path(codes, ())).items()}
+    clocks = {path for path, text in values(outer.made) if is_incidental(text)}
+    found = outer.constants() | by_path(codes, ())
+    return {path: digest(it) for path, it in found.items() if path not in clocks}
 
 
 def _code(it: Any) -> str:

@@ -10,6 +10,8 @@ from typing import Any
 
 import torch
 
+#: PyTorch sets these itself, as it compiles or first uses a GPU.
+_PYTORCHS = "TORCHINDUCTOR_", "TRITON_", "CUDA_MODULE_LOADING"
 _FLAG = (
     r"_get_(cudnn|cublas|mkldnn|onednn|nnpack|\w+_sdp)_(enabled|benchmark|deterministic|allow_.*)"
 )
@@ -49,12 +51,10 @@ class Settings:
     """Stands for the process's environment, and PyTorch's settings and global hooks."""
 
     def parts(self, ignored: set[str]) -> dict[Any, Any]:
-        # `torch.compile` notes where its caches and its helpers are.
         parts: dict[Any, Any] = {
             f"$os.environ[{name!r}]": value
             for name, value in sorted(os.environ.items())
-            if name not in ignored
-            and not name.lstrip("_").startswith(("TORCHINDUCTOR_", "TRITON_"))
+            if name not in ignored and not name.lstrip("_").startswith(_PYTORCHS)
         }
         for name, get in _GETTERS.items():
             # PyTorch's newer settings of precision make the getters of the older ones raise, and

@@ -1,5 +1,6 @@
 """Rehearses loads on a second build, which never trains, so that the living one is never touched."""
 
+import gc
 import logging
 import os
 import re
@@ -49,7 +50,7 @@ class Twin:
         rows = gather((complaint, is_new, self.proven is None and self._is_entangled(living)))
         if any(it[2] for it in rows):
             _log.info("the state holds an ignored object, so no `load_state_dict` is rehearsed")
-            self.session = None
+            self._drop()
             return complaint
         if any(it[0] for it in rows) or not any(it[1] for it in rows):
             return complaint
@@ -59,8 +60,12 @@ class Twin:
         is_spent = bool(self._load(living, saved))
         catch_up()
         if any(gather(is_spent)):
-            self.session = None
+            self._drop()
         return complaint
+
+    def _drop(self) -> None:
+        self.session = None
+        gc.collect()
 
     def _is_entangled(self, living: Session) -> bool:
         """Whether a load could reach an object that the living build has too, and no seal watches."""
