@@ -10,6 +10,7 @@ from plain_loop import Trial
 from torch import nn
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks, powerSGD_hook
 from torch.distributed.fsdp import fully_shard
+from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.distributed.tensor import Shard, distribute_tensor
 from torch.nn.parallel import DistributedDataParallel
 
@@ -177,6 +178,26 @@ def kn28_powersgd_is_declared(_):
     return fitting(model, compressor=compressor)
 
 
+def stepping(model, optimizer, rows=lambda: torch.randn(4, 8)):
+    def step(n):
+        model(rows()).square().mean().backward()
+        optimizer.step()
+        optimizer.zero_grad(set_to_none=False)
+
+    return Run(step, dict(model=model, optimizer=optimizer))
+
+
+def j6_a_sparse_gradient_is_emptied_in_place_beside_them(_):
+    model = nn.Sequential(nn.Embedding(9, 8, sparse=True), nn.Linear(8, 8))
+    model = DistributedDataParallel(model, gradient_as_bucket_view=True)
+    return stepping(model, torch.optim.SGD(model.parameters(), 0.1), lambda: torch.randint(9, (4,)))
+
+
+def kn28_ranks_share_out_the_optimizers_state(_):
+    model = DistributedDataParallel(layers())
+    return stepping(model, ZeroRedundancyOptimizer(model.parameters(), torch.optim.Adam))
+
+
 def a_hook_clips_each_bucket(_):
     def clip(_, bucket):
         bucket.buffer().div_(bucket.buffer().norm())
@@ -202,6 +223,8 @@ def a_hook_clips_each_bucket(_):
         ld21_only_its_validation_has_met_another,
         kn2_workers_augment_rows_for_a_loader_in_another_object,
         kn28_powersgd_is_declared,
+        kn28_ranks_share_out_the_optimizers_state,
+        j6_a_sparse_gradient_is_emptied_in_place_beside_them,
         a_hook_clips_each_bucket,
     ],
 )

@@ -25,6 +25,8 @@ def raw(tensor: torch.Tensor) -> Bytes:
     """A view of a dense tensor in the host's memory, and a copy of any other."""
     plain = local(tensor).detach().cpu().resolve_conj().resolve_neg().contiguous()
     data = plain.as_strided((plain.numel(),), (1,)).view(torch.uint8)
+    if not len(data):
+        return np.empty(0, np.uint8)
     if type(data) is not torch.Tensor or not data.data_ptr():
         return data.numpy()
     # After `numpy()` the tensor's memory could never be resized, which is how FSDP2 frees it.

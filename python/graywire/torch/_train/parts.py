@@ -64,7 +64,7 @@ _LISTED |= {typing.ParamSpecArgs, typing.ParamSpecKwargs}
 _NOISE = {"_abc_impl", "__slotnames__", "__annotations__", "_opt_called", "_has_rebuilt_buckets"}
 _NOISE |= {"_lazy_init_ran", "_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}
 _NOISE |= {"modules_buffers", "named_module_buffers", "_static_graph_delay_allreduce_enqueued"}
-_NOISE |= {"_module_parameters", "_dynamo_static_input_type"}
+_NOISE |= {"_module_parameters", "_dynamo_static_input_type", "_numel_cache"}
 _DYNAMOS = "_torchdynamo", "get_compiler_config", "aot_compile"
 _LOGGING = {*vars(logging.Logger("")), "manager"}
 

@@ -44,10 +44,11 @@ class State:
             if isinstance(it, Module):
                 self._add_module(name, it)
             elif isinstance(it, Optimizer) and type(it).state_dict is Optimizer.state_dict:
-                held = (p for group in it.param_groups for p in group["params"])
-                self.named["shared"] |= {f"{_NAMELESS}{name}.{at}": p for at, p in enumerate(held)}
-                self.named["optimizers"][name] = it
-                self.saved[id(it)] = {"state", "param_groups", "defaults"}
+                self._add_optimizer(name, it)
+            elif type(it).__name__ == "ZeroRedundancyOptimizer":
+                # Its `state_dict` is of all ranks' shards, which are first gathered on one.
+                self._add_optimizer(name, it)
+                self._add_optimizer(f"{name}.optim", it.optim)
             elif isinstance(it, torch.Tensor):
                 self.named["own"][name] = it
             else:
@@ -62,6 +63,20 @@ class State:
             )
         self._list()
         self.saved |= dict.fromkeys(map(id, self.tensors), ("_local_tensor",))
+
+    def _add_optimizer(self, name: str, optimizer: Optimizer) -> None:
+        held = (it for group in optimizer.param_groups for it in group["params"])
+        self.named["shared"] |= {f"{_NAMELESS}{name}.{at}": it for at, it in enumerate(held)}
+        self.named["optimizers"][name] = optimizer
+        self.saved[id(optimizer)] = {"state", "param_groups", "defaults"}
+
+    def _defaults(self) -> list[dict[str, Any]]:
+        """An optimizer's `load_state_dict` adds to these."""
+        return [
+            x.defaults
+            for x in (*self.optimizers, *self.selves.values())
+            if isinstance(x, Optimizer) and "defaults" in vars(x)
+        ]
 
     def _add_module(self, name: str, module: Module) -> None:
         for path, layer in module.named_modules(prefix=name):
@@ -145,7 +160,7 @@ class State:
         selves = self.selves.items()
         internals = {
             "wrappers": [wrappers.save(it) for it in self.layers],
-            "defaults": [it.defaults for it in self.optimizers],
+            "defaults": self._defaults(),
             "orders": [loaders.save_order(it) for it in self.named["loaders"].values()],
             "scalers": {
                 k: libraries.save_scaler(it, self.known)
@@ -190,11 +205,6 @@ class State:
                 _put(optimizer.state, items)
                 for group, saved in zip(optimizer.param_groups, groups, strict=True):
                     _put(group, saved)
-            for optimizer, saved in zip(
-                self.optimizers, internals.get("defaults", ()), strict=False
-            ):
-                if id(optimizer.defaults) not in spared:
-                    _put(optimizer.defaults, saved)
             for layer, saved in zip(self.layers, flags, strict=True):
                 vars(layer).update(saved)
             for pair in zip(
@@ -213,6 +223,9 @@ class State:
                         _put(it, unpack(stream, self.known))
                         if name in internals.get("scalers", ()):
                             libraries.load_scaler(it, *internals["scalers"][name])
+        for defaults, saved in zip(self._defaults(), internals.get("defaults", ()), strict=False):
+            if id(defaults) not in spared and repr(defaults) != repr(saved):
+                _put(defaults, saved)
         chance.set_generators(unpack(drawn))
         return had  # type: ignore[no-any-return]
 
