@@ -19,12 +19,12 @@
 mod daemon;
 mod far_ends;
 mod hook;
+mod kept;
 mod linux;
 mod message;
 mod meter;
 mod metrics;
 mod port;
-mod silences;
 mod standing;
 mod submission;
 mod subscribers;

@@ -19,6 +19,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use self::reports::Route;
 use crate::far_ends::FarEnds;
 use crate::hook::Hook;
+use crate::kept::Kept;
 use crate::linux::colours::Colours;
 use crate::linux::colours::MAX_PORTS;
 use crate::linux::netlink::Netlink;
@@ -28,7 +29,6 @@ use crate::linux::survey::{self, Survey};
 use crate::linux::sys::namespace_cookie;
 use crate::message::MAX_BYTES;
 use crate::metrics::{self, Scrapes};
-use crate::silences::Silences;
 use crate::standing::Standing;
 use crate::subscribers::Subscribers;
 use crate::watched::STATE_BYTES;
@@ -84,7 +84,7 @@ struct Daemon {
     nic_errors: NicErrors,
     subscribers: Subscribers,
     far_ends: FarEnds,
-    silences: Silences,
+    kept: Kept,
     hook: Option<Hook>,
     scrapes: Option<Scrapes>,
     /// What the next submission must carry.
@@ -183,7 +183,7 @@ impl Daemon {
             port_config,
             id: fresh()? as u32,
             card: Card::default(),
-            silences: Silences::open(config.state.join("silent"), namespace_cookie(&udp))?,
+            kept: Kept::open(&config.state, namespace_cookie(&udp))?,
             machine: Machine {
                 key: config.key,
                 netlink: Netlink::open()?,
@@ -235,7 +235,7 @@ impl Daemon {
             port.tick(&mut device, liveness, submitted, &self.port_config);
             watched.trial.tick(&watched.port);
             let is_unplugged = watched.trial.follow_carrier(watched.interface.has_carrier);
-            self.silences.set(&watched.interface, watched.port.is_silent() || is_unplugged);
+            self.kept.set_silent(&watched.interface, watched.port.is_silent() || is_unplugged);
         }
         if self.ticks.is_multiple_of(REPORT_TICKS) {
             self.send_reports();

@@ -12,15 +12,17 @@ impl Daemon {
     pub(super) fn accept(&mut self, Submission { interface, fault }: Submission) -> Option<String> {
         let at = self.place_of(&interface)?;
         let watched = &mut self.ports[at];
-        // Its neighbour may have gone for good.
-        if fault.is_none() && watched.port.silence().is_some() {
+        // Its neighbour may have gone for good. But to withdraw a submission says nothing of that.
+        let is_gone = fault.is_none() && watched.submitted.is_none();
+        if is_gone && watched.port.silence().is_some() {
             watched.port.forget_silence();
         }
-        watched.trial.is_unplugged_for_good |= fault.is_none();
+        watched.trial.is_unplugged_for_good |= is_gone;
         watched.submitted = fault.map(|mut it| {
             it.loss_ppm = it.loss_ppm.min(1_000_000);
             (it, Instant::now() + Duration::from_millis(it.hold_ms.into()))
         });
+        self.kept.set_submitted(&watched.interface, watched.submitted);
         Some(watched.interface.name.clone())
     }
 

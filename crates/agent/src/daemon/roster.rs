@@ -62,7 +62,7 @@ impl Daemon {
                     known.interface = interface;
                 }
                 // A port that has never had a carrier is unused, not faulty.
-                None if interface.has_carrier || self.silences.contains(&interface) => {
+                None if interface.has_carrier || self.kept.is_silent(&interface) => {
                     self.add(interface)
                 }
                 None => {}
@@ -108,15 +108,15 @@ impl Daemon {
         }
         let (mut port, mut trial) =
             (Port::new(Address { agent: self.id, port: port as u32 }), Trial::default());
-        if self.silences.contains(&interface) {
+        if self.kept.is_silent(&interface) {
             port.recall_silence(Direction::Both, &self.port_config);
             trial.has_far_agent = true;
         }
         self.ports.push(Watched {
             port,
+            submitted: self.kept.submitted(&interface),
             interface,
             handles,
-            submitted: None,
             switch_word: SwitchWord::new(report_ticket),
             report_ticket,
             told: None,

@@ -1,6 +1,7 @@
 //! `graywire agent` as real processes, in network namespaces. These need root, and skip themselves without it.
 
 mod job;
+mod kept;
 mod machine;
 mod slurm;
 mod strangers;

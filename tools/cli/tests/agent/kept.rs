@@ -1,0 +1,50 @@
+//! What an agent has confirmed or found outlasts its process.
+
+use crate::machine::{Machine, can_run, eventually};
+use crate::pair;
+
+fn files(machine: &Machine, folder: &str) -> usize {
+    std::fs::read_dir(machine.folder.path().join(folder)).map_or(0, Iterator::count)
+}
+
+fn submit(machine: &Machine, words: &str) {
+    machine.shell(&format!("$GRAYWIRE agent submit e0 {words} --key-file key"));
+}
+
+#[test]
+fn a_submission_outlasts_a_restart_and_so_does_its_withdrawal() {
+    if !can_run(&[]) {
+        return;
+    }
+    let [a, _b] = pair();
+    let mut agent = a.agent("", "");
+    for (words, count) in [("--loss 0.01 --seconds 3600", 1), ("--clear", 0)] {
+        submit(&a, words);
+        eventually("it is written", || files(&a, "submitted") == count);
+        drop(agent);
+        agent = a.agent("", "");
+        eventually("it is recalled", || a.metric("link_sick", "") == count as f64);
+    }
+}
+
+#[test]
+fn a_dead_links_record_is_written_once_the_disk_allows_and_outlasts_a_withdrawal() {
+    if !can_run(&[]) {
+        return;
+    }
+    let [a, b] = pair();
+    a.shell("touch silent");
+    let (agent, _far) = (a.agent("", ""), b.agent("", ""));
+    agent.says("e0: linked to");
+    submit(&a, "--loss 0.01 --seconds 3600");
+    b.shell("ip link set dev e0 down");
+    agent.says("cannot keep a verdict");
+    a.shell("rm silent");
+    eventually("both are written", || files(&a, "silent") + files(&a, "submitted") == 2);
+    submit(&a, "--clear");
+    eventually("it is withdrawn", || files(&a, "submitted") == 0);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    assert_eq!(files(&a, "silent"), 1);
+    submit(&a, "--clear");
+    eventually("the record ends", || files(&a, "silent") == 0);
+}
