@@ -12,6 +12,7 @@
 
 #![allow(unsafe_code)]
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -55,6 +56,8 @@ struct State {
     overwriters: usize,
     /// What the input held where it has been overwritten.
     originals: Pieces,
+    /// Where each overwrite began and ended, whether or not it has been restored.
+    overwritten: BTreeMap<usize, usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -115,6 +118,7 @@ impl Loan {
             may_overwrite: false,
             overwriters: 0,
             originals: Pieces::new(),
+            overwritten: BTreeMap::new(),
         };
         Self { claim: Claim(Arc::new(Mutex::new(state))), lengths, meaning }
     }
@@ -166,6 +170,8 @@ impl Loan {
     /// have restored the input.
     pub fn commit(&self, result: Pieces) -> Pieces {
         let mut state = self.claim.state();
+        let written_early = std::mem::take(&mut state.overwritten).len();
+        assert_eq!(written_early, state.originals.len(), "a result that was rolled back is gone");
         (state.phase, state.unwritten) = (Phase::Committed, result);
         std::mem::take(&mut state.originals)
     }
@@ -209,6 +215,10 @@ impl State {
         self.readers + self.writers == 0
     }
 
+    fn has_overwritten(&self, bytes: &Range<usize>) -> bool {
+        self.overwritten.range(..bytes.end).next_back().is_some_and(|(_, &end)| end > bytes.start)
+    }
+
     fn end(&mut self, phase: Phase) -> Option<Box<dyn Buffers>> {
         self.phase = phase;
         self.is_free().then_some(())?;
@@ -241,15 +251,17 @@ impl Claim {
     /// Writes a `piece` of the result over the input before the commit, and says whether that was
     /// allowed. `original` must be a copy of what is there, which no job may read again.
     pub(crate) fn overwrite(&self, offset: usize, piece: &[u8], original: Bytes) -> bool {
-        let mut state = self.state();
-        let is_allowed =
-            state.may_overwrite && state.phase == Phase::Open && original.len() == piece.len();
-        let Some(input) = state
-            .in_place
-            .filter(|it| is_allowed && it.part(offset..offset + piece.len()).is_some())
+        let (mut state, place) = (self.state(), offset..offset + piece.len());
+        let is_allowed = state.may_overwrite
+            && state.phase == Phase::Open
+            && original.len() == piece.len()
+            && !(place.is_empty() || state.has_overwritten(&place));
+        let Some(input) =
+            state.in_place.filter(|it| is_allowed && it.part(place.clone()).is_some())
         else {
             return false;
         };
+        state.overwritten.insert(place.start, place.end);
         state.originals.push((offset, original));
         state.readers += 1;
         state.overwriters += 1;
@@ -303,10 +315,12 @@ impl Claim {
 }
 
 impl Reading {
-    /// These bytes of the input, if the processor can address it. See [`Buffers::input_at`].
+    /// These bytes of the input, if the processor can address it and none has been overwritten.
+    /// See [`Buffers::input_at`].
     pub fn input_at<'a>(&'a self, bytes: Range<usize>, room: &'a mut [u8]) -> Option<&'a [u8]> {
         let state = self.0.state();
         let found = match state.in_place {
+            Some(_) if state.has_overwritten(&bytes) => return None,
             Some(input) => input.part(bytes)?,
             None => state.buffers.as_ref()?.input_at(bytes, room)?.into(),
         };

@@ -120,3 +120,27 @@ fn memory_that_outlasts_the_process_is_never_overwritten() {
     loan.allow_overwriting();
     assert!(!loan.work_in_place() && !loan.claim().overwrite(0, &[2], vec![1].into()));
 }
+
+fn overwritten_from_2_to_4() -> Loan {
+    let loan = Loan::new(Box::new(Ones(vec![1; 6])));
+    loan.allow_overwriting();
+    assert!(loan.work_in_place() && loan.claim().overwrite(2, &[2; 2], vec![1; 2].into()));
+    loan
+}
+
+#[test]
+fn an_overwritten_place_is_neither_read_nor_overwritten_again() {
+    let loan = overwritten_from_2_to_4();
+    let reading = loan.claim().read().unwrap();
+    let is_read = |bytes| reading.input_at(bytes, &mut []).is_some();
+    assert_eq!([0..2, 1..3, 3..5, 4..6, 0..6].map(is_read), [true, false, false, true, false]);
+    assert!(!loan.claim().overwrite(3, &[3; 2], vec![2, 1].into()));
+}
+
+#[test]
+#[should_panic = "rolled back"]
+fn a_result_that_was_rolled_back_does_not_commit() {
+    let loan = overwritten_from_2_to_4();
+    loan.roll_back();
+    loan.commit(Pieces::new());
+}
