@@ -1,6 +1,6 @@
 # Z3500: A datagram of cargo that comes twice spoils its train
 
-**State:** open.
+**State:** partly mended. Repeated cargo that is mostly zeros, or is forged to match, still costs its train.
 
 **Found by.** A second reading of the changed tests, which saw that the test of replays no longer covered the sender's own address.
 
@@ -15,4 +15,4 @@
 **What is left.** A sample is made from eight bytes, so it cannot tell apart datagrams that are alike there, as in mostly zero data. Those still cost their train, as does cargo that is forged to match.
 A checksum of each datagram would end the first of those, for one more pass over every byte.
 
-**An old head that is replayed from the sender's own address still costs the open train.** The transport handles that if it is told the address, as the test tells it, but the socket's code does not yet. [`address.patch`](../../benchmarks/data-path/address.patch) is that one line.
+**Old heads.** One that was replayed from the sender's own address also cost the open train, since the socket's code did not tell the transport the address. It does now, and the test in `net/src/cargo.rs` checks that.

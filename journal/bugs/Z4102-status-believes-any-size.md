@@ -1,11 +1,13 @@
-# Z4102: `status` believes any size that a rank claims
+# Z4102, BU16: `status` believes any size that a rank claims
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The fuzz target `status` in [the patch of new fuzz targets](../../benchmarks/patches/fuzz-new-parsers.patch), after 11,823 inputs. It held 1.7 GB when it was stopped after 12 s. It takes the job's key.
+**Found by.** The fuzz target `status`, after 11,823 inputs. It held 1.7 GB when it was stopped after 12 s. It takes the job's key.
 
 **Cause.** The roll call makes an entry for every rank below the largest size that any answer gives.
 
-**Fix.** None yet. With the size capped at 65,536, the input and five altered copies of it took 394 s, so something else is slow at that size. That is not traced, and may affect a real job of that size in which nearly all ranks are silent.
+**Fix.** An answer with a size or a rank that no job can have is left out. With that alone the corpus took 249 s. The time went into the spines of a fabric that the same input claimed, and not into the size, so no real job was affected (BU16). An impossible fabric is left out too.
 
-**Test.** That target, on this input in Base64: `AAAA///HAAArAB8fHx8fHx8fAAArAB8fHx9+////////1vgfYB8J////9QAAAAAAAAAAHx8rHwAf/////z8hZQA=`.
+**Test.** `fuzz/corpus/status/impossible-size`, and the tests in `tools/console/src/survey.rs`.
+
+**Cost.** None.

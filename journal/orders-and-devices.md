@@ -1,0 +1,30 @@
+# An order belongs to a device
+
+## The problem
+
+A job numbers links by its ranks, and a machine keeps drains by device. When a rank moves, the job's last order for its link is about another cable.
+A replacement took every drain from before its own start for another machine's, and every undrain for its own. [G1, G2 and G19](bugs/G1-an-order-belongs-to-a-device.md) each showed in 3 runs of 3.
+
+## The options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Treat undrains like drains | It still goes by clocks, and a restart in place still loses the order that it missed |
+| A field for the device in `Verdict` | Switches hold and send verdicts within 32 KB. And the rank that takes an order does not know the device |
+| Each link announces its device at the start | That is one verdict to all ranks for each of 4,096 links, in every start |
+| The NIC's address, as the ordering rank sees it | Addresses change under a running job, and are translated |
+| The owner's incarnation | A replacement would need the claims of earlier processes, which the store may have lost |
+| **A mark in the version's low 21 bits** | |
+
+The mark is 0 for the device with which the job began, so a start announces nothing. A rank that has moved has a digest of its device as its mark. Whenever the job's last order has
+another mark, the link's owner overrides it with what its machine holds. Whoever gives an order copies the last mark, and a machine takes only orders with its own.
+Only the owner overrides, so two machines cannot contend. A machine's files keep plain microseconds, as before.
+
+## Limits
+
+A rank counts as unmoved if one of its NICs has the address that the roster gives for it. So a new container that is handed the same NIC keeps its drain, though its network namespace is new.
+But a spare that takes over the addresses passes for the first machine. To tell those apart, the roster would need each NIC's hardware address.
+
+Two devices have one mark once in two million times. Orders that have not heard of each other are ranked to the millisecond.
