@@ -132,7 +132,7 @@ Those with no file named are in `tools/cli/tests/network/strangers.rs`.
 
 ## Targets for the newer parsers
 
-Nine more targets were first kept as a patch, and are now in the tree. It needs a few lines in the product, and came after the code that was audited.
+Nine more targets were first kept as a patch, and are now in the tree. They need a few lines in the product, and came after the code that was audited.
 Each ran for up to 90 s on `961441d0`, on a busy machine.
 
 | Target | Covers | Inputs | Found |

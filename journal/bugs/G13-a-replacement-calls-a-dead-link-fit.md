@@ -10,6 +10,6 @@
 
 **Fix.** Only one that has moved from the job's first machine does so. The others begin from the machine's verdict.
 
-**Test.** `a_rank_that_restarts_in_place_without_its_files_does_not_call_a_dead_link_fit`, and `known_issue_on_a_spare_it_does`.
+**Test.** `audit/repros/operator/G13-*.py` has the case that is left, and with `--in-place` the one that is mended.
 
 **Cost.** A mended link serves its whole hold-down after a restart in place.

@@ -6,9 +6,9 @@ use graywire::{Communicator, Key, Settings};
 use graywire_wire::VerdictSource;
 use nix::sys::signal::Signal;
 
+use crate::assert_says;
 use crate::machine::{can_run, eventually};
-use crate::site::{STEP_FOR_EVER, Site};
-use crate::{assert_says, kill_link};
+use crate::site::Site;
 
 /// Two ranks in this process. Every order is for the link that rank 1 prefers.
 struct Job<'a> {
@@ -167,49 +167,4 @@ fn known_issue_a_spare_with_the_same_addresses_takes_over_the_drain() {
     std::thread::sleep(Duration::from_secs(1));
     let faulty = job.ranks[0].snapshot().unwrap().faulty;
     assert!(faulty.iter().all(|it| it.0.judge != VerdictSource::Operator), "known issue");
-}
-
-/// Rank 2 comes to run on `host`, where one link dies. It then restarts there with no files.
-fn is_a_dead_link_called_fit_after_a_restart_on(host: usize) -> bool {
-    let site = Site::new(4, 2);
-    let variables = "WORLD_SIZE=3 RANK=2 GRAYWIRE_KEY=000102030405060708090a0b0c0d0e0f";
-    let start =
-        |host, files| site.launch(1, [host], &format!("{variables} TMPDIR={files}"), STEP_FOR_EVER);
-    let mut last = start(2, "first");
-    let others = both(|rank| {
-        let settings = Settings {
-            key: Some(Key(std::array::from_fn(|it| it as u8))),
-            master: "10.0.0.1".into(),
-            interfaces: vec!["nic0".into(), "nic1".into()],
-            local_rank: Some(0),
-            launch: Some("test".into()),
-            join_timeout: Duration::from_secs(60),
-            ..Settings::new(rank as u32, 3)
-        };
-        site.hosts[rank].within(|| Communicator::init(settings).unwrap())
-    });
-    let mut restart = |files| {
-        last.clear();
-        others.iter().for_each(|it| drop(it.barrier().unwrap_err()));
-        last = start(host, files);
-        both(|rank| others[rank].recover().unwrap());
-    };
-    restart("second");
-    site.filter(&kill_link(&format!("h{host}-nic1")));
-    let faulty_since = || others[0].snapshot().unwrap().faulty.iter().map(|it| it.1).min();
-    eventually("the link is left", || faulty_since().is_some());
-    let since = faulty_since();
-    restart("third");
-    faulty_since() != since
-}
-
-#[test]
-fn a_rank_that_restarts_in_place_without_its_files_does_not_call_a_dead_link_fit() {
-    assert!(!can_run(&["nft"]) || !is_a_dead_link_called_fit_after_a_restart_on(2));
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn known_issue_on_a_spare_it_does() {
-    assert!(can_run(&["nft"]) && !is_a_dead_link_called_fit_after_a_restart_on(3), "known issue");
 }
