@@ -19,9 +19,12 @@ spec:
   completions: 5
   parallelism: 5
   backoffLimit: 100
-  # A launcher exits with 1 when the run has failed for good. Any other lost pod comes back as a spare.
+  # A launcher exits with 1 when the run has failed for good, and with 75 when only it cannot go on.
+  # Any pod that is lost but for the first reason comes back as a spare.
   podFailurePolicy:
     rules:
+      - action: Ignore
+        onPodConditions: [{ type: DisruptionTarget, status: "True" }]
       - action: FailJob
         onExitCodes: { containerName: launcher, operator: In, values: [1] }
   template:
@@ -42,7 +45,8 @@ spec:
             - --nnodes=4
             - --spares=1
             - --nproc-per-node=8
-            - --rdzv-endpoint=training-0.training:29400
+            # The Service's name leads to every pod, so a new one can join whichever are down.
+            - --rdzv-endpoint=training:29400
             - --rdzv-id=$(JOB)
             - examples/resilient.py
           env:

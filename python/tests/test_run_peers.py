@@ -73,7 +73,7 @@ def mend(network):
     network.start(*network.indexes)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("LAUNCHER_SEEDS", 64))))
+@pytest.mark.parametrize("seed", sorted({*range(int(os.getenv("LAUNCHER_SEEDS", 64))), 343}))
 def test_one_job_at_most_goes_on_and_one_does_once_the_faults_are_over(seed):
     network = started(seed, *SHAPES[seed % len(SHAPES)], ways=[1, 1, 3][seed % 3])
     go_through_faults(network, network.chance.choices(KINDS, k=12))

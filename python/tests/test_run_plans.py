@@ -167,6 +167,54 @@ def test_a_failed_join_ends_the_run_only_if_no_host_was_lost(is_lost):
     assert network.places() if is_lost else list(network.statuses.values()) == [1] * 3
 
 
+def test_a_host_that_is_done_outwaits_an_outage_and_the_others_save_in_peace():
+    network = started(0, 2, 0, join_timeout=20)
+    saver, done = (network.machines[it] for it in network.places())
+    saver.tell("returned"), done.tell("returned"), done.end_rank(0)
+    network.run(1)
+    network.isolate(done.index)
+    network.run(15)
+    assert not network.ended
+    network.run(30)
+    assert saver.rank and done.exit.status == 0 and not done.exit.is_well
+    saver.end_rank(0)
+    network.run(10)
+    assert saver.exit.status == 0 and saver.exit.is_well
+
+
+def test_a_spare_that_missed_the_end_does_not_end_the_next_run():
+    network = plain(2, 1)
+    places = network.places()
+    network.isolate(spare_of(network))
+    for it in places:
+        network.machines[it].end_rank(0)
+    network.run(5)
+    network.cut = set()
+    network.start(*places)
+    network.run(6)
+    assert network.places() and network.plan.restarts == 0
+    assert [it.exit.status for it in network.ended] == [0, 0]
+
+
+def test_a_named_run_is_resumed_on_the_hosts_that_have_its_newest_copies():
+    network = Network(0, 3, 2)
+    network.kept_at = {1: 500, 2: 1000, 3: 1001, 4: 999}
+    network.start(0, 1, 2)
+    network.run(20)
+    network.start(3, 4)
+    network.run(4)
+    assert len({2, 3, 4} & set(network.places())) >= 2
+
+
+def test_a_later_calls_snapshot_keeps_its_hosts_until_that_call_has_fetched_it():
+    keepers = {"a": [0, ["c"]], "c": [1, ["a"]]}
+    afresh, resumed = {"call": 1}, {"call": 1, "has_resumed": True}
+    assert (behind := planned(afresh, {}, keepers=keepers, call=2)).keepers == keepers
+    assert "c" in planned(resumed, {}, keepers=keepers, call=2, is_behind=behind.is_behind).keepers
+    assert "c" not in planned({"call": 2}, {}, keepers=keepers, call=2, is_behind=True).keepers
+    assert "c" not in planned(resumed, {}, keepers=keepers, call=2).keepers
+
+
 def planned(*news, silent=(), limit=None, **fields):
     reports = {it: Report(it, 0, job="job", **each) for it, each in zip("ab", news, strict=True)}
     view = View("a", reports, dict.fromkeys("ab", (1, "")), frozenset(silent))

@@ -30,7 +30,7 @@ class Machine:
         self.rank, self.copies = None, (0, set())
         #: How long the rank takes to end when it is asked to, and when it will have.
         self.network, self.saving_s, self.saved_at = network, 0, None
-        report = Report(f"h{index}", 2)
+        report = Report(f"h{index}", 2, kept_at=network.kept_at.get(index, 0))
         contact = [1, *(f"10.{way}.{index}" for way in range(network.ways))]
         self.agreement = Agreement(self.id, contact, network.rules, report, network.now)
         self.agreement.endpoints = [[1, f"10.0.{it}"] for it in network.endpoints]
@@ -78,7 +78,7 @@ class Network:
         self.now, self.chance, self.ways = 100.0, random.Random(seed), ways
         self.rules = Rules(hosts, spares, max_restarts, join_timeout, 30)
         self.indexes, self.endpoints = list(range(hosts + spares)), [0]
-        self.machines, self.ended = {}, []
+        self.machines, self.ended, self.kept_at = {}, [], {}
         #: Pairs of a source and a target; hosts; and pairs of a host and a way.
         self.cut, self.paused, self.dead_nics = set(), set(), set()
         self.loss, self.replays_a_tick, self.sent = 0.02, 0, 0

@@ -13,7 +13,7 @@ import zlib
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from graywire.run.decisions import decide
+from graywire.run.decisions import adopt, decide
 from graywire.run.peers import LEASE, SILENCE, Message, Peers, Ways
 from graywire.run.plan import Contact, Plan, Report, Rules, View, from_json
 
@@ -261,7 +261,9 @@ class Agreement:
     def _govern(self, tenure: _Tenure, present: dict[str, _Follower]) -> None:
         number, others = self.accepted.number, self.rules.quorum - 1
         if number[:2] != self._promised:
-            tenure.has_adopted = tenure.has_adopted or self._has_latest(tenure, present)
+            if not tenure.has_adopted and self._has_latest(tenure, present):
+                tenure.has_adopted = True
+                self.accepted = adopt(self.accepted, {self.id, *present}, self.rules)
             if tenure.has_adopted:
                 self._accept(self.accepted._replace(number=(*self._promised, 0)))
             return
@@ -309,4 +311,5 @@ class Agreement:
             self._followers.pop(it, None)
         roster = {it: contact[: 1 + _ADDRESSES_LISTED] for it, contact in contacts.items()}
         reports = {self.id: self.report} | self._reports
-        return plan._replace(roster=roster), View(self.id, reports, contacts, silent, dead)
+        view = View(self.id, reports, contacts, silent, dead, peers.ran > tenure.began + patience)
+        return plan._replace(roster=roster), view

@@ -16,6 +16,15 @@ _log = logging.getLogger("graywire.run")
 _MOST_RESTARTS = 10
 
 
+def adopt(plan: Plan, present: set[str], rules: Rules) -> Plan:
+    """What a new leader makes of the latest plan among the launchers that are there."""
+    if present.intersection(plan.places) or len(present & plan.roster.keys()) >= rules.quorum:
+        return plan
+    # These may be the next run of the same command, and a spare that has missed the last one's end.
+    # Only what leads to the snapshots is kept.
+    return Plan(plan.number, plan.run, plan.roster, places=plan.places, keepers=plan.keepers)
+
+
 def decide(plan: Plan, view: View, rules: Rules) -> Plan:
     """The plan that follows this committed one, or the same if nothing is to change."""
     if plan.end:
@@ -46,15 +55,7 @@ def _take_note(plan: Plan, members: dict[str, Report]) -> Plan:
         done=tuple(sorted(done)),
         is_training=plan.is_training or any(it.is_training for it in reports),
     )
-    if loaded := {it: report.partners for it, report in members.items() if report.has_loaded}:
-        keepers = {}
-        for place, it in enumerate(plan.places):
-            known = plan.keepers[it][1] if it in plan.keepers and it not in members else None
-            partners = loaded.get(it, known)
-            keepers[it] = [place, None if partners is None else list(partners)]
-        if any(it in (partners or ()) for it, partners in loaded.items()):
-            keepers = {**plan.keepers, **keepers}
-        plan = plan._replace(keepers=keepers)
+    plan = _note_keepers(plan, members)
     # A script that always fails after `train` may take the same snapshots in each job.
     progress = max((it.progress for it in reports), default=())
     if progress > (plan.progress if plan.has_returned else ()):
@@ -63,6 +64,28 @@ def _take_note(plan: Plan, members: dict[str, Report]) -> Plan:
         benched = tuple(it for it in plan.benched if keeps_bench and it not in plan.places)
         plan = plan._replace(failures=0, blamed=(), benched=benched)
     return plan
+
+
+def _note_keepers(plan: Plan, members: dict[str, Report]) -> Plan:
+    if not (call := max((it.call for it in members.values()), default=0)):
+        return plan
+    if plan.kept_by == plan.job:
+        call, known = max(call, plan.call), {it: each[1] for it, each in plan.keepers.items()}
+    # A script that is started again may skip the calls that it has finished.
+    elif call >= plan.call or (
+        not plan.is_behind and any(it.has_resumed for it in members.values())
+    ):
+        known = {}
+    else:
+        return plan._replace(is_behind=True)
+    for it, report in members.items():
+        if report.call:
+            known[it] = None if report.partners is None else list(report.partners)
+    keepers = {it: [place, known.get(it)] for place, it in enumerate(plan.places)}
+    if any(it in (known.get(it) or ()) for it in plan.places):
+        # Hosts that have left may have the second copies that this job has no room for.
+        keepers = {**plan.keepers, **keepers}
+    return plan._replace(keepers=keepers, kept_by=plan.job, call=call, is_behind=False)
 
 
 def _judge(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:

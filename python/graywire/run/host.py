@@ -3,6 +3,7 @@
 import logging
 import math
 import signal
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -26,6 +27,7 @@ class _Job:
     ranks: dict[int, dict[str, str]] = field(default_factory=dict)
     #: How far each rank has said that it is in ``train``, and which process said so.
     said: dict[int, tuple[str, int]] = field(default_factory=dict)
+    calls: Counter[int] = field(default_factory=Counter)
     joining: set[int] = field(default_factory=set)
     recovering: set[int] = field(default_factory=set)
     replacing: set[int] = field(default_factory=set)
@@ -58,6 +60,10 @@ class Host:
     @property
     def has_ranks(self) -> bool:
         return bool(self._job.ranks)
+
+    @property
+    def is_past_train(self) -> bool:
+        return all(self._job.said.get(it, ("", 0))[0] == "returned" for it in self._job.ranks)
 
     def note(self, **news: Any) -> None:
         self.report = self.report._replace(**news)
@@ -133,6 +139,7 @@ class Host:
             case "joining":
                 job.joining.add(rank) if detail else job.joining.discard(rank)
             case "entered":
+                job.calls[rank] += rank not in job.replacing
                 self.note(is_training=True)
             case "recovering":
                 job.recovering.add(rank)
@@ -141,7 +148,8 @@ class Host:
             case "loaded":
                 job.replacing.discard(rank)
                 job.irreplaceable |= {rank} if detail else set()
-                self.note(has_loaded=True)
+                # With no snapshot to fetch, a rank has said that it shares nothing.
+                self.note(call=job.calls[rank], has_resumed=self.report.partners != ())
             case "committed":
                 # A replacement can join only the first call of `train`.
                 job.may_replace = detail[0] == 1

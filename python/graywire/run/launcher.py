@@ -34,6 +34,7 @@ class Launcher:
         self._until = -math.inf
         #: By the clock that stands in a pause: when the run was last well, and this host last busy.
         self._well = self._busy = 0.0
+        self._has_given_up = False
 
     def turn(self, now: float) -> Exit | None:
         agreement, host = self.agreement, self.host
@@ -58,9 +59,16 @@ class Launcher:
         else:
             self._until = until if job == host.report.job else -math.inf
         host.forker.lease.grant(host.start, self._until, plan.draining == agreement.id)
-        # A job that is not under `train` needs no lease for as long as its ranks run.
-        if until > now or (host.has_ranks and not (plan.is_training or host.report.is_training)):
+        # Outside `train`, ranks need no lease for as long as they run.
+        needs_lease = (plan.is_training or host.report.is_training) and not host.is_past_train
+        if until > now or (host.has_ranks and not needs_lease):
             self._well = ran
+        elif ran > self._well + self.rules.join_timeout:
+            self._has_given_up = True
+            host.note(is_leaving=True)
+            # With a spare, what these ranks saved could overwrite a later job's checkpoint.
+            if not self.rules.spares:
+                host.stop(signal.SIGTERM, kill_at)
         if host.kill_at is not None or not (host.report.is_leaving or plan.end):
             self._busy = ran
         return self._exit(ran) if host.kill_at is None else None
@@ -82,11 +90,13 @@ class Launcher:
             return Exit(*end, is_well=not end[0])
         if agreement.id in plan.released:
             return Exit(0, "this host has been drained")
-        if is_alone and report.is_done and not report.has_quit:
-            why = "this host's ranks have ended well, and the other hosts are silent"
-            return Exit(0, why, is_well=True)
-        if ran > self._well + rules.join_timeout:
-            why = f"fewer than {rules.quorum} hosts were there for {rules.join_timeout:g} s"
-            # With a spare, the others may well be going on without this host.
-            return Exit(HOST_FAILED if rules.spares else 1, why)
-        return None
+        is_done = report.is_done and not report.has_quit
+        if is_alone and is_done and {*plan.done, agreement.id} == set(plan.places):
+            return Exit(0, "every rank has ended well", is_well=True)
+        if not self._has_given_up:
+            return None
+        if is_done:
+            return Exit(0, "this host's ranks have ended well, and the other hosts are silent")
+        why = f"fewer than {rules.quorum} hosts were there for {rules.join_timeout:g} s"
+        # With a spare, the others may well be going on without this host.
+        return Exit(HOST_FAILED if rules.spares else 1, why)

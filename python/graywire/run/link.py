@@ -39,7 +39,7 @@ class Link:
         #: With no key, the launchers are one user's on one machine.
         self._is_confined = not secret and options.hosts > 1
         if self._is_confined:
-            if not all(_is_loopback(it) or _address_towards(it) == it for it in addresses):
+            if not all(map(_is_own, addresses)):
                 raise ValueError(
                     "these launchers span machines, so anyone who reaches them could join the "
                     f"run; {_MAKE_A_KEY}"
@@ -147,6 +147,13 @@ class Link:
 
 def _is_loopback(host: str) -> bool:
     return host == "localhost" or host.startswith("127.")
+
+
+def _is_own(address: str) -> bool:
+    with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.bind((address, 0))
+        return True
+    return False
 
 
 def _resolve(host: str, patience: float) -> list[str]:

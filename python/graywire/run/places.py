@@ -7,6 +7,9 @@ from graywire.run.plan import Plan, Rules, View
 
 _log = logging.getLogger("graywire.run")
 
+#: Copies that hosts have made within this time of each other are taken for those of one job.
+_CLOCKS_DIFFER_S = 60
+
 
 class Hosts:
     """The leader's judgement of the hosts, at one moment."""
@@ -89,6 +92,15 @@ class Hosts:
             return plan._replace(awaited=awaited)
         if len(free) < rules.hosts:
             return plan
+        if not plan.places and self._lacks_old_hosts(free):
+            if not plan.awaited:
+                _log.warning(
+                    "hosts that have this run's snapshots are missing: waiting up to %g s",
+                    rules.join_timeout,
+                )
+            return plan._replace(awaited=("",))
+        if any(_needs(plan, it, missing) for it in missing):
+            plan = plan._replace(call=0)
         places = self._seat(plan, self._choose(plan, free, missing))
         if len(free) < len(self.staying) and any(any(self._dislike(plan, it)) for it in places):
             # A spare has yet to answer.
@@ -98,6 +110,13 @@ class Hosts:
         return plan._replace(
             job=job, places=places, master=master, way=way, done=(), awaited=(), verdict=""
         )
+
+    def _lacks_old_hosts(self, free: list[str]) -> bool:
+        """Whether a named run is being resumed, and two hosts that have its copies may yet come."""
+        times = [self.staying[it].kept_at for it in free]
+        if not (newest := max(times)) or len(free) >= self.rules.size or self.view.is_late:
+            return False
+        return sum(it > newest - _CLOCKS_DIFFER_S for it in times) < self.rules.hosts - 1
 
     def _dislike(self, plan: Plan, it: str) -> tuple[int, ...]:
         """The reasons to do without a host, the weightiest first."""
@@ -115,6 +134,7 @@ class Hosts:
                 else:
                     out.add(it)
         order = sorted(free, key=lambda it: self.staying[it].wish not in range(self.rules.hosts))
+        order.sort(key=lambda it: -self.staying[it].kept_at)
         order.sort(key=lambda it: (dislikes[it], it not in plan.keepers, it not in placed))
         return order[: self.rules.hosts]
 

@@ -15,6 +15,8 @@ class Report(NamedTuple):
     #: Where the host would serve PyTorch's store, and the place that it would like.
     port: int
     wish: int | None = None
+    #: When an earlier start of this named run last kept a snapshot here, by the wall clock, or 0.
+    kept_at: float = 0.0
     #: Whether it has been told to drain, or to end.
     wants_drain: bool = False
     is_leaving: bool = False
@@ -41,8 +43,9 @@ class Report(NamedTuple):
     is_joining: bool = False
     #: Which call of ``train`` has last committed a snapshot, and of which step.
     progress: tuple[int, ...] = ()
-    #: Whether the job has loaded the last snapshot, if there was one.
-    has_loaded: bool = False
+    #: In which of their calls of ``train`` ranks have last loaded, and whether ever from a snapshot.
+    call: int = 0
+    has_resumed: bool = False
     #: The launchers whose hosts keep the other copies of this one's pieces, or none if any may. It
     #: is among them itself while some piece has no second copy.
     partners: tuple[str, ...] | None = None
@@ -75,7 +78,13 @@ class Plan(NamedTuple):
     verdict: str = ""
     #: For each launcher whose host has copies of the last snapshot: its place, and its partners.
     keepers: Mapping[str, list[Any]] = {}
-    #: The silent ones that the next job waits for, as their copies are the last.
+    #: The job and the call of ``train`` that those are known from, and whether a job has since begun
+    #: an earlier call afresh, so that the snapshot has yet to be fetched.
+    kept_by: str = ""
+    call: int = 0
+    is_behind: bool = False
+    #: The silent ones that the next job waits for, as their copies are the last. A host of an
+    #: earlier start has an empty name.
     awaited: tuple[str, ...] = ()
     #: Whose failure has ended a job since the last new snapshot, and who gives way to a spare.
     blamed: tuple[str, ...] = ()
@@ -116,6 +125,8 @@ class View(NamedTuple):
     silent: frozenset[str] = frozenset()
     #: Those of the silent that are not expected back: their ports are closed, or the time is up.
     dead: frozenset[str] = frozenset()
+    #: Whether it has led for the whole join timeout.
+    is_late: bool = False
 
 
 def from_json(fields: Sequence[Any]) -> list[Any]:
