@@ -1,5 +1,6 @@
 """An error counts from when its caller is handed it, in all that the process takes part in."""
 
+import contextlib
 import os
 import signal
 import time
@@ -42,6 +43,8 @@ def test_an_old_handles_error_lets_no_send_be_repeated(job):
         old = comm.start.all_reduce(np.zeros(1 + comm.rank))
         old.done(PATIENCE_S)
         comm.resync(5)
+        comm.send(np.array([5]), 1 - comm.rank)
+        comm.barrier()
         with pytest.raises(graywire.StepFailed):
             old.wait()
         assert comm.must_resync
@@ -51,7 +54,41 @@ def test_an_old_handles_error_lets_no_send_be_repeated(job):
     job.run(main)
 
 
-def test_nor_does_a_flush_that_fails(job):
+@pytest.mark.parametrize("hearers", [[0], [0, 1]])
+def test_one_communicator_goes_on_from_an_old_error_only_if_all_have_heard_it(job, hearers):
+    job.size = 2
+
+    def main():
+        comm = graywire.init()
+        old = comm.start.all_reduce(np.zeros(1 + comm.rank))
+        old.done(PATIENCE_S)
+        comm.resync(5)
+        if comm.rank in hearers:
+            with pytest.raises(graywire.StepFailed):
+                old.wait()
+        with contextlib.suppress(graywire.StepFailed):
+            comm.all_reduce(np.zeros(1))
+        return comm.failure is not None
+
+    assert job.run(main) == [hearers == [0]] * 2
+
+
+def test_a_loop_that_undoes_each_resync_by_an_old_error_is_stopped(job):
+    job.size = 1
+
+    def main():
+        comm = graywire.init()
+        with pytest.raises(ValueError, match="drop the handles"):
+            for _ in range(100):
+                old = comm.start.receive(np.zeros(1))
+                comm.resync(5)
+                with pytest.raises(graywire.GraywireError):
+                    old.wait()
+
+    job.run(main)
+
+
+def test_a_flush_that_fails_calls_for_a_step(job):
     job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "1"
     joined, paused = fork.Barrier(3, timeout=PATIENCE_S), fork.Event()
 
@@ -73,15 +110,18 @@ def test_nor_does_a_flush_that_fails(job):
     job.results(0)
 
 
-def test_an_old_work_calls_for_a_recovery_only_once_it_raises(job):
+@pytest.mark.parametrize("is_future", [False, True])
+def test_an_old_work_calls_for_a_recovery_only_once_it_raises(job, is_future):
     job.size = 2
 
     def main():
         graywire.torch.init_process_group()
-        old = failing()
+        work = failing()
+        old = work.get_future() if is_future else work
         graywire.torch.recover(1)
-        assert total(1) == 2 and not graywire.torch.has_failed()
-        with pytest.raises(graywire.StepFailed):
+        dist.send(torch.ones(1), 1 - dist.get_rank())
+        assert work.is_completed() and total(1) == 2 and not graywire.torch.has_failed()
+        with pytest.raises(RuntimeError, match="step 0 failed"):
             old.wait()
         assert graywire.torch.has_failed()
 
@@ -156,6 +196,21 @@ def test_the_joins_that_new_group_leaves_behind_end_nothing(job):
         time.sleep(11)
         assert total(1, pair) == 2
         dist.send(torch.ones(1), 1) if rank == 0 else dist.recv(torch.ones(1), 0)
+
+    job.run(main)
+
+
+def test_a_group_that_has_an_earlier_ones_name_has_none_of_its_messages(job):
+    job.size = 2
+
+    def main():
+        graywire.torch.init_process_group()
+        for value in (1, 2):
+            comm = _job._derive(_job._live()[0], "same", [0, 1], timedelta(minutes=1)).communicator
+            for _ in range(2):
+                comm.send(np.array([value]), 1 - comm.rank)
+            comm.receive(got := np.array([0]))
+            assert got == value
 
     job.run(main)
 

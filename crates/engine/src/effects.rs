@@ -38,6 +38,9 @@ pub(crate) struct Effects {
     pub store_instance: Option<Instance>,
     /// The ranks with which no communicator may be joined for now.
     pub barred: BTreeSet<Rank>,
+    /// For the collective that is being submitted: a digest of the errors from before the last resync
+    /// that its caller has heard since. It matches only the calls of those who have heard the same.
+    pub preface: Option<u64>,
     /// The communicators whose joins wait for the messages of those that they would end.
     pub delivering: BTreeSet<GroupId>,
     /// The ranks that have no link in service, and depend on others of their servers.

@@ -37,9 +37,7 @@ use crate::processes::{ProcessStage, Processes};
 use crate::recent::Recent;
 use crate::unconfirmed::Unconfirmed;
 use crate::worker::Demand;
-use crate::{
-    Completion, Config, Detour, Error, Event, FailedRank, GroupId, Neighbours, Snapshot, Votes,
-};
+use crate::{Completion, Config, Detour, Event, FailedRank, GroupId, Neighbours, Snapshot, Votes};
 
 /// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
 ///
@@ -389,11 +387,8 @@ impl Engine {
     /// The next request that has ended, for a driver that tells its caller at once.
     pub fn poll_completion(&mut self) -> Option<Completion> {
         let (completion, group) = self.next_completion()?;
-        if let (Some(group), Err(error)) = (group, &completion.result)
-            && !matches!(error, Error::Invalid(_))
-        {
-            let (ticket, is_outlived) = (Some(completion.ticket), *error == Error::Outlived);
-            self.handle_heard(Heard { group, ticket, is_outlived });
+        if let (Some(group), Err(error)) = (group, &completion.result) {
+            self.handle_heard(Heard::of(group, Some(completion.ticket), error));
         }
         Some(completion)
     }

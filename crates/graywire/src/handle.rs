@@ -6,7 +6,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Buffers, Done};
+use graywire_engine::{Buffers, Done, Heard};
 use graywire_wire::Time;
 
 use crate::buffers::Owned;
@@ -36,8 +36,15 @@ impl Handle {
     #[doc(hidden)]
     pub fn wait_since(&self, since: Time) -> Result<Done, Error> {
         let since = since.max(self.made.at);
-        self.peek()
-            .inspect_err(|it| self.record.note_error(self.made, self.slot.ticket(), it, since))
+        self.peek().map_err(|error| {
+            let heard = Heard::of(self.made.group, self.slot.ticket(), &error);
+            self.record.note_error(
+                self.made,
+                heard.at(self.slot.place().map(|it| it.0)),
+                error,
+                since,
+            )
+        })
     }
 
     /// For bindings: a [`wait`](Self::wait) whose error will not reach the caller.
@@ -89,11 +96,10 @@ impl Handle {
         let (record, made, ticket, since) =
             (self.record.clone(), self.made, self.slot.ticket(), now());
         let callback = move |result: Result<Done, Error>| {
-            match &result {
-                Ok(done) => record.note_success(made, done),
-                Err(error) => record.note_error(made, ticket, error, since),
-            }
-            callback(result)
+            let result = result.inspect(|done| record.note_success(made, done));
+            callback(result.map_err(|it| {
+                record.note_error(made, Heard::of(made.group, ticket, &it), it, since)
+            }))
         };
         self.driver.on_done(&self.slot, Box::new(callback));
     }

@@ -34,6 +34,8 @@ fn an_error_from_before_a_resync_calls_for_another_once_it_is_handed_over() {
             let old = failing(&world);
             world.resync_at(5).unwrap();
             assert_eq!(world.must_resync(), Ok(false));
+            world.send(&[5], 1 - world.rank(), 0).unwrap();
+            world.barrier().unwrap();
             if has_callback {
                 let (sender, receiver) = mpsc::channel();
                 old.on_done(move |it| sender.send(it).unwrap());

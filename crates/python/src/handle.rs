@@ -172,7 +172,9 @@ impl Handle {
     /// For a caller that has only asked whether the request has ended, and may never wait. An error
     /// becomes the communicator's failure, unless there has been a recovery since.
     fn notice(&self, py: Python<'_>) -> PyResult<()> {
-        if self.is_current() {
+        self.wait(py, None)?;
+        let is_invalid = matches!(self.started(py, true, false).peek(), Err(Error::Invalid(_)));
+        if self.is_current() && !is_invalid {
             self.report(py)?;
         }
         Ok(())

@@ -23,6 +23,7 @@ from graywire._stores import layers
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import join_apart
+from graywire.torch._futures import watch_failed_futures
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
 from graywire.torch._timeouts import given, mark_default_timeout
@@ -102,6 +103,7 @@ def recover(step: int | None = None) -> None:
     _live()[0].communicator._native.resync(step, lazy=True)
     try:
         _rejoin(step)
+        watch_failed_futures()
         reset_wrappers()
     except graywire.GraywireError:
         raise
@@ -249,7 +251,11 @@ def _derive(parent: Group, name: str | None, members: list[int], timeout: timede
         if name is None:
             group = Group(shrink_to(parent.communicator, members, patience), timeout)
         else:
+            # PyTorch may give one name twice, and the two groups must share nothing.
+            kind = hash((name, *members))
+            name = f"{name} {parent.made[kind]}"
             opened = open_subgroup(parent.communicator, name, members, unused, patience)
+            parent.made[kind] += 1
             group = Group(opened, timeout)
     group.share_engine_of(parent)
     _groups.append(group)

@@ -204,8 +204,8 @@ impl Engine {
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
         self.end_petition(shrink.origin);
         if let (Some((_, petition)), Ok(_)) = (&shrink.child, &result) {
-            self.note_join(petition.group, false);
             self.arrive(petition.group, false);
+            self.note_join(petition.group, false);
         }
         for id in [shrink.origin, shrink.parent, self.views.view().group(shrink.origin)] {
             self.release_messages(id);

@@ -8,18 +8,42 @@
 use rustc_hash::FxHashMap;
 
 use super::Engine;
+use crate::entry::encode;
+use crate::group::Group;
 use crate::views::Standing;
 use crate::{Completion, Done, Error, GroupId, Request, Ticket};
 
 /// An error or an interruption that a caller has been handed.
 #[derive(Clone, Copy, Debug)]
 pub struct Heard {
-    /// The communicator that it was in.
-    pub group: GroupId,
+    group: GroupId,
     /// The request that ended in it, if one did.
-    pub ticket: Option<Ticket>,
-    /// Whether it is [`Error::Outlived`], with which every join ends until a caller has heard it.
-    pub is_outlived: bool,
+    ticket: Option<Ticket>,
+    /// That request's place in the count of calls, if it is a collective.
+    place: Option<u64>,
+    /// Every join ends with this error until a caller has heard it.
+    is_outlived: bool,
+    /// A request that made no sense harms nothing, once its caller knows.
+    is_invalid: bool,
+}
+
+impl Heard {
+    /// One that is no request's outcome.
+    pub fn in_group(group: GroupId) -> Self {
+        Self { group, ticket: None, place: None, is_outlived: false, is_invalid: false }
+    }
+
+    /// The `error` of a request.
+    pub fn of(group: GroupId, ticket: Option<Ticket>, error: &Error) -> Self {
+        let (is_outlived, is_invalid) =
+            (*error == Error::Outlived, matches!(error, Error::Invalid(_)));
+        Self { group, ticket, place: None, is_outlived, is_invalid }
+    }
+
+    /// The same, of the collective at this `place` in the count of calls.
+    pub fn at(self, place: Option<u64>) -> Self {
+        Self { place, ..self }
+    }
 }
 
 #[derive(Default)]
@@ -34,6 +58,13 @@ pub(super) struct Usage {
     /// The last request before the latest resync was asked for, and before the latest took effect.
     resync_asked_after: u64,
     resynced_after: u64,
+    /// The place of the last call from before that resync whose error was heard, and how many
+    /// calls had been made by then, until a collective has shown that all have heard the same.
+    unproven: Option<(u64, u64)>,
+    /// The [preface](crate::effects::Effects::preface) of that call's origin.
+    preface: Option<(GroupId, u64)>,
+    /// The communicators in which a join has left the caller fenced until a resync.
+    lost: Vec<GroupId>,
     /// The highest step of each communicator's last resync, if that was a mismatch and no echo.
     mismatches: FxHashMap<GroupId, u64>,
     /// The open resyncs that [echo](Standing::has_echo) one.
@@ -95,9 +126,13 @@ impl Engine {
         }
         self.follow_joins();
         let origin = self.shrinks.origin_of(id);
+        self.effects.preface = self.usage.preface.filter(|it| it.0 == origin).map(|it| it.1);
+        if !matches!(request, Request::Resync) {
+            self.follow_lost_places(request.stream().is_none().then_some(origin));
+        }
         match (request, self.usage.used.is_within(origin)) {
-            (Request::Resync, true) => {}
-            (Request::Resync, false) => {
+            (Request::Resync, true) if self.usage.unproven.is_none() => {}
+            (Request::Resync, _) => {
                 self.groups.get_mut(id).into_iter().for_each(|it| it.require_step())
             }
             (Request::Collective(..), true) => self.usage.used = Used::Only(origin),
@@ -114,21 +149,51 @@ impl Engine {
     }
 
     /// Learns that the caller has been handed an error, after which it may go on from anywhere.
-    pub fn handle_heard(&mut self, Heard { group, ticket, is_outlived }: Heard) {
+    pub fn handle_heard(&mut self, Heard { group, ticket, place, is_outlived, is_invalid }: Heard) {
+        if is_invalid {
+            let receiver = self.groups.fetch(group, &mut self.effects).zip(ticket);
+            return receiver.into_iter().for_each(|(it, ticket)| it.note_refusal_heard(ticket));
+        }
         self.follow_joins();
         if is_outlived {
             self.note_warning(self.shrinks.origin_of(group));
         }
+        if self.config.retry_in_place {
+            return;
+        }
         // A resync has put the members at one place whichever calls each had made, so an error
-        // from before it need not stop them all.
-        self.require_steps(group, ticket.is_none_or(|it| it.0 > self.usage.resynced_after));
+        // from before it need not stop them all. Their next collectives show whether it has.
+        let is_old = ticket.is_some_and(|it| it.0 <= self.usage.resynced_after);
+        self.require_steps(
+            group,
+            if is_old { place.is_some() } else { self.usage.unproven.is_none() },
+        );
+        let hearing = place.filter(|_| is_old).map(|it| (it, self.calls(group)));
+        if hearing.is_some() && self.usage.spared.is_some() && hearing != self.usage.unproven {
+            let so_far = encode(&(self.usage.preface.map(|it| it.1), hearing));
+            let preface = (self.shrinks.origin_of(group), self.config.key.tag("heard", &[&so_far]));
+            (self.usage.unproven, self.usage.preface) = (hearing, Some(preface));
+        }
+    }
+
+    /// A fence stops only collectives. So a caller that makes any call but those of the fenced
+    /// communicator's `origin` needs a step everywhere.
+    fn follow_lost_places(&mut self, origin: Option<GroupId>) {
+        let is_left = |it: &mut GroupId| Some(self.shrinks.origin_of(*it)) != origin;
+        for id in Vec::from_iter(self.usage.lost.extract_if(.., is_left)) {
+            if self.groups.get(id).is_some_and(Group::has_lost_place) {
+                self.require_steps(id, false);
+            }
+        }
     }
 
     /// Returns the request's communicator, unless the caller has ended the request by a resync.
     pub(super) fn note_completion(&mut self, completion: &Completion) -> Option<GroupId> {
         let Completion { ticket, result, .. } = completion;
-        if *result == Ok(Done::Finished) {
-            self.usage.spared.take_if(|it| it.1 < ticket.0);
+        if *result == Ok(Done::Finished)
+            && self.usage.spared.take_if(|it| it.1 < ticket.0).is_some()
+        {
+            self.usage.unproven = None;
         }
         let is_echo = self.usage.echoes.extract_if(.., |it| it == ticket).count() > 0;
         let id = self.usage.open.remove(ticket)?;
@@ -166,11 +231,16 @@ impl Engine {
     /// Follows a join of which the caller has been told.
     pub(super) fn note_join(&mut self, id: GroupId, is_resync: bool) {
         let origin = self.shrinks.origin_of(id);
-        self.usage.spared.take_if(|it| self.shrinks.origin_of(it.0) == origin);
-        self.usage.reopened.retain(|&it| it != id);
         if is_resync {
+            self.usage.unproven = None;
+            self.usage.preface.take_if(|it| [it.0, GroupId::WORLD].contains(&origin));
             self.usage.resynced_after = self.usage.resync_asked_after;
         }
+        let is_proven = self.usage.unproven.is_none();
+        self.usage.spared.take_if(|it| is_proven && self.shrinks.origin_of(it.0) == origin);
+        self.usage.lost.retain(|&it| it != id && !(is_resync && origin == GroupId::WORLD));
+        self.usage.lost.extend(self.groups.get(id).filter(|it| it.has_lost_place()).map(Group::id));
+        self.usage.reopened.retain(|&it| it != id);
         if is_resync && !self.must_resync(id) {
             self.forget_outsiders(id);
             if origin == GroupId::WORLD {
@@ -180,9 +250,6 @@ impl Engine {
     }
 
     fn require_steps(&mut self, id: GroupId, may_spare: bool) {
-        if self.config.retry_in_place {
-            return;
-        }
         self.usage.reopened.clear();
         let origin = self.shrinks.origin_of(id);
         let spared = Some(origin).filter(|&it| may_spare && self.usage.used.is_within(it));

@@ -24,6 +24,10 @@ impl Fence {
         self.is_up
     }
 
+    pub fn needs_resync(&self) -> bool {
+        self.needs_resync
+    }
+
     pub fn calls(&self) -> Vec<FencedCall> {
         self.calls.iter().map(|&(call, _)| call).collect()
     }

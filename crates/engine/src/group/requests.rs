@@ -69,6 +69,11 @@ impl Group {
         self.fence.require_resync();
     }
 
+    /// Whether its caller cannot know its place among the others until a resync.
+    pub fn has_lost_place(&self) -> bool {
+        self.fence.needs_resync()
+    }
+
     pub fn fenced_calls(&self) -> Option<Vec<FencedCall>> {
         self.fence.is_up().then(|| self.fence.calls())
     }
@@ -137,7 +142,9 @@ impl Group {
         if !call.needs_every_input() {
             self.participant.announce(self.epoch.executor.next_number());
         }
-        let digest = call.digest(buffers.meaning(), self.membership.me, &self.resources.key);
+        let preface = effects.preface.as_ref().map(|it| format!("{it} {}", buffers.meaning()));
+        let meaning = preface.as_deref().unwrap_or(buffers.meaning());
+        let digest = call.digest(meaning, self.membership.me, &self.resources.key);
         self.epoch.executor.push(PendingCall {
             ticket,
             call,

@@ -77,6 +77,35 @@ fn steps_of_messages_or_of_a_subgroup_fence_those_that_go_back() {
 }
 
 #[test]
+fn that_fence_stops_messages_and_subgroups_too() {
+    for has_messages in [false, true] {
+        let mut job = Job::new(3, 1);
+        let two = shrink(&mut job, WORLD, &[0, 1]).unwrap();
+        assert_sums(&mut job, two, &[0, 1]);
+        job.join(WORLD, &ALL);
+        let ticket = if has_messages {
+            job.submit(0, WORLD, send(2, 50))
+        } else {
+            let column = open(&mut job, WORLD, &[0, 2]);
+            [0, 2].map(|rank| add(&mut job, rank, column, 1))[1]
+        };
+        assert!(job.wait(ticket).result.is_err());
+    }
+}
+
+#[test]
+fn no_receive_takes_the_message_of_one_that_was_refused_until_the_caller_knows() {
+    let mut job = Job::adjusted(3, 1, |job| job.hears_late = true);
+    run(&mut job, 0, WORLD, send(1, 7)).unwrap();
+    job.run_for(MOMENT);
+    let long = Request::Receive { from: Some(0), tag: 0, buffers: buffers(&[], 2) };
+    let (_, ticket) = job.submit(1, WORLD, long);
+    let error = run(&mut job, 1, WORLD, receive()).unwrap_err();
+    job.engine(1).handle_heard(Heard::of(WORLD, Some(ticket), &error));
+    assert_eq!(run(&mut job, 1, WORLD, receive()), Ok(vec![7]));
+}
+
+#[test]
 fn a_lone_member_needs_a_step_only_if_it_has_messages() {
     let mut job = Job::new(3, 1);
     let [ring, quiet] = [0, 1].map(|rank| open(&mut job, WORLD, &[rank]));
@@ -152,7 +181,7 @@ fn every_join_warns_of_lost_steps_until_a_caller_has_heard() {
     for _ in 0..2 {
         assert_eq!(run(&mut job, 2, WORLD, Request::Join), Err(Error::Outlived));
     }
-    job.engine(2).handle_heard(Heard { group: WORLD, ticket: None, is_outlived: true });
+    job.engine(2).handle_heard(Heard::of(WORLD, None, &Error::Outlived));
     resync(&mut job, WORLD, &ALL);
 }
 

@@ -39,6 +39,7 @@ struct Open {
     act: Act,
     group: usize,
     ticket: Ticket,
+    place: Option<u64>,
     step: u64,
 }
 
@@ -128,8 +129,9 @@ impl Run {
                 return None;
             }
             Act::Sum(group) | Act::Start(group) => {
+                let place = Some(job.engine(rank).calls(caller.groups[group]?));
                 let (_, ticket) = add(job, rank, caller.groups[group]?, step as i32);
-                caller.started.push_back(Open { act, group, ticket, step });
+                caller.started.push_back(Open { act, group, ticket, place, step });
                 return caller.started.pop_back_if(|_| act == Act::Sum(group));
             }
             Act::Send(it) => {
@@ -152,10 +154,10 @@ impl Run {
             Act::Echo(highest) => (0, Request::ResyncAt(highest)),
         };
         let (_, ticket) = job.submit(rank, caller.groups[group]?, request);
-        Some(Open { act, group, ticket, step })
+        Some(Open { act, group, ticket, place: None, step })
     }
 
-    fn hear(&mut self, rank: Rank, Open { act, group, ticket, step }: Open) {
+    fn hear(&mut self, rank: Rank, Open { act, group, ticket, place, step }: Open) {
         let (ended, caller) = (self.job.wait((rank, ticket)), &mut self.callers[rank as usize]);
         let terms = match act {
             Act::Sum(_) | Act::Start(_) => members(rank, group).len() as u64,
@@ -175,8 +177,7 @@ impl Run {
             }
             return;
         };
-        let (ticket, is_outlived) = (Some(ticket), error == Error::Outlived);
-        let heard = Heard { group: caller.groups[group].unwrap(), ticket, is_outlived };
+        let heard = Heard::of(caller.groups[group].unwrap(), Some(ticket), &error).at(place);
         self.job.engine(rank).handle_heard(heard);
         if let (Act::Resync(0), Error::StepMismatch { highest, .. }) = (act, &error) {
             return caller.todo.push_front(Act::Echo(*highest));
@@ -230,7 +231,7 @@ fn run(seed: u64) -> u64 {
     let mut rng = Rng::with_seed(seed);
     let (program, skips, callers) = (draw(&mut rng), rng.bool(), Default::default());
     println!("seed {seed}: {program:?}");
-    let job = Job::new(4, 1);
+    let job = Job::adjusted(4, 1, |job| job.hears_late = true);
     let mut run = Run { job, rng, program, skips, is_careful: false, callers, checked: 0 };
     for _ in 0..8 {
         (0..run.rng.u32(..150)).for_each(|_| run.turn(None));

@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use graywire_engine::{Done, GroupId, Heard, Request, Ticket};
+use graywire_engine::{Done, GroupId, Heard, Request};
 use graywire_os::fork::ProcessLocal;
 use graywire_wire::{Rank, Time};
 use parking_lot::Mutex;
@@ -24,6 +24,10 @@ use crate::{Error, Settings, now};
 
 /// A program may start a thread for each call. Its first threads and its latest are kept.
 const MOST_THREADS: usize = 1024;
+
+const MOST_UNDONE: u32 = 16;
+const ENDLESS: &str = "this call failed before the last resync, and each such error calls for another resync, so the \
+    loop would never go on; drop the handles or works of earlier calls when you resync or recover";
 
 /// The jobs that are in use, and those that were left with an error and have no successor yet.
 static JOBS: Mutex<Vec<Arc<Record>>> = Mutex::new(Vec::new());
@@ -52,10 +56,23 @@ struct State {
     is_closed: bool,
     /// When each origin's latest error was heard, until the caller has gone on from that.
     errors: BTreeMap<GroupId, Time>,
-    /// When each communicator's latest resync was asked for.
-    resyncs: BTreeMap<GroupId, Time>,
+    /// Each communicator's latest.
+    resyncs: BTreeMap<GroupId, Resync>,
     /// When the job's ranks were last shown to be at one place.
     agreed_at: Time,
+}
+
+/// A resync ends the calls that are open, and an old call's error calls for a resync. So a loop that
+/// keeps its handles through each could go on for ever.
+#[derive(Clone, Copy, Default)]
+struct Resync {
+    /// When it was asked for, and when the one before it was.
+    at: Time,
+    follows: Time,
+    /// Whether an error from between the two has been heard, and the caller has not gone on from it.
+    is_undone: bool,
+    /// For how many in a row before it that was so.
+    undone_before: u32,
 }
 
 /// Tells apart the ranks of jobs that share a launch, but not a key or a meeting place.
@@ -156,7 +173,13 @@ impl Record {
         match made.kind {
             Kind::Collective | Kind::Message => self.last_call.store(made.at.0, Relaxed),
             Kind::Resync => {
-                self.change(|it| it.resyncs.insert(made.group, made.at));
+                self.change(|state| {
+                    let last = state.resyncs.entry(made.group).or_default();
+                    let undone_before =
+                        if last.is_undone { last.undone_before.saturating_add(1) } else { 0 };
+                    *last =
+                        Resync { at: made.at, follows: last.at, is_undone: false, undone_before };
+                });
                 self.tell_of_calls_in(&self.siblings());
             }
             Kind::Join => {}
@@ -177,23 +200,38 @@ impl Record {
             if made.kind != Kind::Join {
                 state.errors.retain(|&it, at| *at > made.at || !is_of_all && it != made.origin);
             }
+            if made.kind == Kind::Collective && state.errors.is_empty() {
+                state.resyncs.values_mut().for_each(|it| it.is_undone = false);
+            }
         });
     }
 
     /// Comes as a request's error is handed to a caller that has been listening for it `since`.
     /// A caller that has asked for a resync meanwhile has ended the request itself.
-    pub fn note_error(&self, made: Made, ticket: Option<Ticket>, error: &Error, since: Time) {
-        let is_answered =
-            |it: &mut State| it.resyncs.get(&made.group).is_some_and(|&it| it > since);
-        if !matches!(error, Error::Invalid(_)) && self.change(is_answered) == Some(false) {
-            let is_outlived = *error == Error::Outlived;
-            self.write(made.origin, Heard { group: made.group, ticket, is_outlived });
+    pub fn note_error(&self, made: Made, heard: Heard, error: Error, since: Time) -> Error {
+        if let Error::Invalid(_) = error {
+            self.post(DriverInput::Heard(heard));
+            return error;
+        }
+        let resync = self.change(|state| {
+            let resync = state.resyncs.get_mut(&made.group)?;
+            resync.is_undone |=
+                (resync.follows..resync.at).contains(&made.at) && resync.at <= since;
+            Some(*resync)
+        });
+        let resync = resync.flatten().unwrap_or_default();
+        if resync.at <= since {
+            self.write(made.origin, heard);
+        }
+        match made.at < resync.at && resync.undone_before >= MOST_UNDONE {
+            true => Error::Invalid(ENDLESS.into()),
+            false => error,
         }
     }
 
     /// The same for an error or an interruption that is no request's outcome.
     pub fn note_interruption(&self, group: GroupId, origin: GroupId) {
-        self.write(origin, Heard { group, ticket: None, is_outlived: false });
+        self.write(origin, Heard::in_group(group));
     }
 
     fn write(&self, origin: GroupId, heard: Heard) {
@@ -202,10 +240,7 @@ impl Record {
         self.keep(origin, heard);
         for it in siblings {
             it.post(DriverInput::CalledElsewhere);
-            it.keep(
-                GroupId::WORLD,
-                Heard { group: GroupId::WORLD, ticket: None, is_outlived: false },
-            );
+            it.keep(GroupId::WORLD, Heard::in_group(GroupId::WORLD));
         }
     }
 

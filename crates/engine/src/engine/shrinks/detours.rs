@@ -43,11 +43,11 @@ impl Engine {
 
     /// Takes a recovery or a resync that the caller is told of.
     pub(in crate::engine) fn follow_join(&mut self, id: GroupId, is_resync: bool) {
-        self.note_join(id, is_resync);
         match is_resync {
             true => self.arrive_by_resync(id),
             false => self.arrive(id, true),
         }
+        self.note_join(id, is_resync);
     }
 
     /// Notes that the caller asks for the `child`, which goes on from the count of its `parent`, if it has any.

@@ -89,6 +89,11 @@ impl Group {
             .unwrap_or_else(|| self.failure()(self.quit_adrift(effects)))
     }
 
+    /// Notes that the caller has heard that this request was invalid.
+    pub fn note_refusal_heard(&mut self, ticket: Ticket) {
+        self.point_to_point.mailbox.note_heard(ticket);
+    }
+
     /// Whether a send or a receive would fail for want of a recovery.
     pub fn needs_recovery(&self, request: &Request) -> bool {
         let mailbox = &self.point_to_point.mailbox;

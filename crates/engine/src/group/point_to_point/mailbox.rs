@@ -22,6 +22,15 @@ pub(super) type Receiver = Transfer<Option<Member>>;
 #[derive(Default)]
 struct StreamSet(BTreeSet<(u32, Option<Member>)>);
 
+/// A stream whose next message has met a receive of the wrong size. Until the caller has heard that,
+/// its later receives are meant for later messages, and so are refused too.
+struct Misfit {
+    from: Member,
+    tag: u32,
+    error: Error,
+    refused: Vec<Ticket>,
+}
+
 #[derive(Default)]
 pub(super) struct Mailbox {
     /// Each sender's messages in the order sent, and the gaps where some should have been.
@@ -33,6 +42,7 @@ pub(super) struct Mailbox {
     broken: StreamSet,
     /// Those in which one has been refused since the communicator was whole. The next must not take its message.
     refused: StreamSet,
+    misfits: Vec<Misfit>,
     /// Messages of earlier epochs are discarded.
     pub resynced_in: u32,
     pub copy_out: CopyOut,
@@ -53,6 +63,10 @@ impl Mailbox {
         if self.is_broken(peer, tag) {
             return receiver.fail(Error::StreamBroken { tag }, context.effects);
         }
+        if let Some(misfit) = self.misfits.iter_mut().find(|it| receiver.wants(it.from, it.tag)) {
+            misfit.refused.push(receiver.ticket);
+            return receiver.fail(misfit.error.clone(), context.effects);
+        }
         let Some((index, unread)) =
             self.find(peer, tag).and_then(|index| Some((index, self.unread.remove(index)?)))
         else {
@@ -62,6 +76,11 @@ impl Mailbox {
         if let Some(left) = self.deliver(unread, receiver, streams, context) {
             self.unread.insert(index, left);
         }
+    }
+
+    /// Notes that the caller has heard why this receive was refused.
+    pub fn note_heard(&mut self, ticket: Ticket) {
+        self.misfits.retain(|it| !it.refused.contains(&ticket));
     }
 
     /// Whether such a receive would find a message.
@@ -152,6 +171,7 @@ impl Mailbox {
     pub fn resync(&mut self, epoch: u32, streams: &mut Streams, context: &mut SendContext<'_>) {
         self.resynced_in = epoch;
         self.broken.0.clear();
+        self.misfits.clear();
         for reassembly in extract(&mut self.unread, |it| it.epoch < epoch) {
             discard(reassembly, streams, context);
         }
@@ -220,6 +240,10 @@ impl Mailbox {
             }
         };
         let behind = extract(&mut self.waiting, |it| it.wants(*from, *tag));
+        if let Error::Invalid(_) = error {
+            let refused = [&receiver].into_iter().chain(&behind).map(|it| it.ticket).collect();
+            self.misfits.push(Misfit { from: *from, tag: *tag, error: error.clone(), refused });
+        }
         for receiver in [receiver].into_iter().chain(behind) {
             receiver.fail(error.clone(), context.effects);
         }

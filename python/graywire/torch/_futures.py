@@ -1,0 +1,57 @@
+"""Counts the error of a failed future when a caller is handed it.
+
+PyTorch keeps only the words of the error, and raises them with no code of Graywire's on the way. That
+matters once there has been a recovery: a loop that an old future stops may repeat its step's calls.
+"""
+
+import functools
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+import torch
+
+from graywire import Communicator, Handle, _native
+from graywire.torch._untraced import untraced
+
+_MOST_ERRORS = 1024
+
+#: Each communicator's latest calls whose futures have failed, by the words of their errors.
+_failed: weakref.WeakKeyDictionary[Communicator, dict[str, _native.Handle]] = (
+    weakref.WeakKeyDictionary()
+)
+
+
+def note_failed_future(handle: Handle, error: Exception) -> None:
+    calls = _failed.setdefault(handle._communicator, {})
+    calls[f"{type(error).__name__}: {error}"] = handle._native
+    for words in list(calls)[:-_MOST_ERRORS]:
+        calls.pop(words, None)
+
+
+def watch_failed_futures() -> None:
+    """Comes with each recovery. A job in which no future has failed keeps PyTorch's own methods."""
+    if _failed:
+        _wrap("wait")
+        _wrap("value")
+
+
+@functools.cache
+def _wrap(name: str) -> None:
+    original: Callable[[Any], Any] = getattr(torch._C.Future, name)
+
+    def method(future: Any) -> Any:
+        try:
+            return original(future)
+        except RuntimeError as error:
+            _report(str(error))
+            raise
+
+    setattr(torch._C.Future, name, untraced(method))
+
+
+def _report(text: str) -> None:
+    for calls in list(_failed.values()):
+        for words, call in list(calls.items()):
+            if words in text and isinstance(error := call.report(), ValueError):
+                raise error
