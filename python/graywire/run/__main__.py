@@ -105,8 +105,9 @@ def _variables(
     options: argparse.Namespace, size: int, server: str, plan: Plan, place: int
 ) -> dict[str, str]:
     is_named = options.hosts == 1 and options.local_addr
+    given = os.environ.get("GRAYWIRE_LAUNCH")
     values = {
-        "GRAYWIRE_LAUNCH": plan.job,
+        "GRAYWIRE_LAUNCH": f"{given}+start={plan.job}" if given else plan.job,
         "GRAYWIRE_LAUNCHER": "env",
         "GRAYWIRE_SUPERVISOR": f"{os.getpid()} {plan.run}",
         "GRAYWIRE_SERVER": os.environ.get("GRAYWIRE_SERVER") or server,
