@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 import time
+from functools import partial
 
 import numpy as np
 import pytest
@@ -16,7 +17,7 @@ from test_train_runs import await_empty
 from training import init
 
 from graywire.torch import Refused, Run, train
-from graywire.torch._train.copies import Copies
+from graywire.torch._train.copies import Copies, last_kept
 
 STEPS = 9
 
@@ -43,6 +44,20 @@ def build():
 run = graywire.torch.train(build, 9, every=2, memory="memory")
 with open("results", "a") as file:
     file.write(f"{run.state['total'].item():.0f}:{seen[0]} ")
+"""
+
+#: Rank 0 fails once after `train`, when rank 1 has exited.
+SAVER = """
+import atexit, os, time
+atexit.register(lambda: open("exited", "w").close())
+import graywire.torch
+graywire.torch.init_process_group()
+run = lambda: graywire.torch.Run(lambda n: None, {}, start=lambda: print("started", flush=True) or 0)
+graywire.torch.train(run, 9, every=2, memory="memory")
+if os.environ["RANK"] == os.environ["TORCHELASTIC_RESTART_COUNT"] == "0":
+    while not os.path.exists("exited"):
+        time.sleep(0.01)
+    raise OSError("the weights could not be saved")
 """
 
 
@@ -121,17 +136,16 @@ def test_nor_does_one_with_any_other_value_once_the_script_has_left_the_last(
 
 
 def test_nor_does_one_that_differs_only_in_its_seed_or_its_loops_turn(attempt, tmp_path):
-    def seeded(seed, **options):
+    def seeded(seed):
         torch.manual_seed(seed)
-        return trial(tmp_path, **options)
+        return trial(tmp_path)
 
     def turn(skipped, **options):
         for number in range(3):
             if number >= skipped:
                 return trial(tmp_path, rate=2, **options)
 
-    attempt(lambda: seeded(1, fails=KeyboardInterrupt))
-    assert attempt(lambda: seeded(2)) == (0, STEPS)
+    assert [attempt(partial(seeded, it)) for it in (1, 2)] == [(0, STEPS)] * 2
     attempt(lambda: turn(0, fails=KeyboardInterrupt))
     assert attempt(lambda: turn(1)) == (0, 2 * STEPS)
 
@@ -212,6 +226,43 @@ def test_no_sweep_erases_a_run_whose_watchers_have_been_killed(attempt, tmp_path
     attempt.launcher.kill(), attempt.launcher.wait()
     attempt(lambda: trial(tmp_path), GRAYWIRE_SUPERVISOR="")
     assert not list(tmp_path.iterdir())
+
+
+def test_launchers_that_come_back_find_their_hosts_copies(attempt, tmp_path):
+    attempt(lambda: trial(tmp_path / os.environ["RANK"], fails=KeyboardInterrupt))
+    attempt.launcher.kill(), attempt.launcher.wait()
+    # A watcher that did not wait would have erased them by now.
+    time.sleep(1)
+    again = {"GRAYWIRE_SUPERVISOR": f"{os.getpid()} run"}
+    assert attempt(lambda: trial(tmp_path / os.environ["RANK"]), **again) == (6, STEPS)
+    for memory in tmp_path.iterdir():
+        end(memory, is_over=True, is_well=False)
+        assert not list(memory.iterdir())
+
+
+def test_a_script_that_draws_its_seed_resumes(attempt, tmp_path):
+    def script(fails):
+        torch.manual_seed(os.getpid())
+        return trial(tmp_path, fails=fails)
+
+    attempt(partial(script, KeyboardInterrupt))
+    assert attempt(partial(script, None)) == (6, STEPS)
+
+
+def test_a_launcher_can_tell_that_its_host_has_a_named_runs_copies(attempt, tmp_path, monkeypatch):
+    attempt(lambda: trial(tmp_path, fails=KeyboardInterrupt), GRAYWIRE_RUN="a")
+    for name in "a", "b", "":
+        monkeypatch.setenv("GRAYWIRE_RUN", name)
+        assert bool(last_kept(tmp_path)) == (name == "a")
+
+
+def test_under_torchrun_one_ranks_good_exit_does_not_erase_a_named_run(tmp_path):
+    (tmp_path / "program.py").write_text(SAVER)
+    command = "-m torch.distributed.run --standalone --nproc-per-node=2 --max-restarts=1 program.py"
+    options = dict(cwd=tmp_path, env=os.environ | {"GRAYWIRE_RUN": "a"}, timeout=PATIENCE_S)
+    done = subprocess.run([sys.executable, *command.split()], capture_output=True, **options)
+    assert (done.returncode, done.stdout.count(b"started")) == (0, 2), done.stderr
+    await_empty(tmp_path / "memory")
 
 
 def test_a_ranks_orphans_keep_nothing_in_memory(attempt, tmp_path):

@@ -5,10 +5,11 @@ import os
 import shutil
 from pathlib import Path
 
-from graywire.torch._train import watcher
-from graywire.torch._train.directory import NAMED, folders_in, how_to_resume
-from graywire.torch._train.folder import marks
+from graywire.torch._train import runs, watcher
+from graywire.torch._train.directory import NAMED, folders_in, how_to_resume, stem_of
+from graywire.torch._train.folder import entries, marks
 from graywire.torch._train.lineages import RETURNED
+from graywire.torch._train.records import PREFIX
 
 
 class Copies:
@@ -39,6 +40,16 @@ class Copies:
                     (root / watcher.user(os.getpid())).unlink()
                 watcher.erase_if_unused(str(root), is_over=True)
         return "; ".join(words)
+
+
+def last_kept(memory: Path = Path("/dev/shm")) -> float:
+    """When this host last wrote a record of the run that ``GRAYWIRE_RUN`` names, or else 0."""
+    times = [0.0]
+    for name in entries(memory) if runs.name() else ():
+        with contextlib.suppress(OSError):
+            if name.startswith(stem_of("")) and (memory / name).lstat().st_uid == os.getuid():
+                times += [it.stat().st_mtime for it in (memory / name).glob(f"*/{PREFIX}*")]
+    return max(times)
 
 
 def _erase_finished(root: Path) -> None:

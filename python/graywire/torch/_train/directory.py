@@ -31,8 +31,7 @@ class Directory:
     def __init__(self, memory: str | os.PathLike[str], job: str, world: Communicator) -> None:
         self.base, self.name, self.launch = Path(memory).absolute(), runs.name(), runs.launch()
         self.rank, self.size = world.rank, world.size
-        run = repr((os.getuid(), self.name or self.launch.run or job)).encode()
-        self.stem = (NAMED if self.name else UNNAMED) + hashlib.sha256(run).hexdigest()[:32]
+        self.stem = stem_of(self.launch.run or job)
         self.root = self.base / self.stem
         #: Why the last folder could not be made, if it could not.
         self.trouble = ""
@@ -80,6 +79,11 @@ class Directory:
                 with contextlib.suppress(OSError), locking(path) as is_free:
                     if is_free or even_if_held:
                         shutil.rmtree(path, ignore_errors=True)
+
+    def erase_after_launcher(self, lineage: str) -> None:
+        """Unless some rank of this host has by then not exited in good order."""
+        with contextlib.suppress(OSError):
+            self._start_watcher("exits", self.launch.launcher, lineage)
 
     def close(self) -> None:
         """Other processes may then take the folders. A directory that has none left goes."""
@@ -145,15 +149,24 @@ class Directory:
         if (root / (own := watcher.user(os.getpid()))).exists():
             return
         launcher = self.launch.launcher
-        size = self.size if self.launch.outlives_launcher or not launcher else 0
-        command = [sys.executable, "-IS", watcher.__file__, str(self.root), str(size)]
-        mute: Any = dict.fromkeys(("stdout", "stderr"), subprocess.DEVNULL)
+        size = self.size if self.launch.is_graywires or not launcher else 0
         with open(root / own, "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             for name in (launcher, f"watched.{launcher}") if launcher else ():
                 (root / name).touch()
-            options = {"stdin": lock, "start_new_session": True, "cwd": "/", **mute}
-            self._watchers.append(subprocess.Popen([*command, own, launcher], **options))
+            self._start_watcher("users", str(size), own, launcher, stdin=lock)
+
+    def _start_watcher(self, *arguments: str, stdin: Any = subprocess.DEVNULL) -> None:
+        command = [sys.executable, "-IS", watcher.__file__, str(self.root), *arguments]
+        mute: Any = dict.fromkeys(("stdout", "stderr"), subprocess.DEVNULL)
+        options = {"stdin": stdin, "start_new_session": True, "cwd": "/", **mute}
+        self._watchers.append(subprocess.Popen(command, **options))
+
+
+def stem_of(unnamed: str) -> str:
+    """How the names of this run's directories begin. ``unnamed`` stands in if it has no name."""
+    run = repr((os.getuid(), runs.name() or unnamed)).encode()
+    return (NAMED if runs.name() else UNNAMED) + hashlib.sha256(run).hexdigest()[:32]
 
 
 def folders_in(root: Path) -> list[tuple[str, int, Path]]:

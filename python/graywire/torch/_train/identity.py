@@ -29,16 +29,18 @@ _IMPORTED, _IMPORTS_S = {it: it() for it in (time.time, time.monotonic)}, 600
 class Label(NamedTuple):
     """One rank's view of a call, as digests by path. Each snapshot has every rank's."""
 
-    #: What ``build`` made, the chosen seed, and the variables of the loops that the call is in.
+    #: What ``build`` made, and the variables of the loops that the call is in.
     made: dict[str, str]
-    #: What was there before ``build``. A time or a process's id may be among it.
+    #: What was there before ``build``. A process's id or a seed that was drawn may be among it.
     given: dict[str, str]
 
     def differences(self, other: "Label", is_strict: bool) -> set[str]:
         """The paths that differ. Those that are ``given`` count only if it ``is_strict``."""
-        # Memory that was never written has no entry, and nor has a seed that was never chosen.
+        # Memory that was never written has no entry.
         made = {it for it in self.made.keys() & other.made if self.made[it] != other.made[it]}
-        return made | _unequal(self.given, other.given) if is_strict else made
+        # A seed that only one has was left by an earlier call, which the other's script has skipped.
+        unset = {_SEED} - (self.given.keys() & other.given)
+        return made | (_unequal(self.given, other.given) - unset) if is_strict else made
 
     def __and__(self, other: "Label") -> "Label":
         """The entries that both have alike."""
@@ -63,11 +65,11 @@ def surroundings(caller: FrameType) -> Label:
                 frame.f_locals.get(name)
             )
         frame = frame.f_back
-    if torch.initial_seed() < _CHOSEN_SEEDS:
-        made[_SEED] = str(torch.initial_seed())
     own = runs.variables(os.getpid())
     wrappers = runs.variables(runs.launch().worker or os.getpid())
     given = {f"${it}": _digest(own.get(it)) for it in _unequal(own, wrappers)}
+    if torch.initial_seed() < _CHOSEN_SEEDS:
+        given[_SEED] = str(torch.initial_seed())
     return Label(made, given | {"the line that calls train": str(lines)})
 
 

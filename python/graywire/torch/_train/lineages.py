@@ -66,6 +66,8 @@ class Lineages:
         #: The lineages that no other call can want, and those that a first call left unfinished.
         self.spent: set[str] = set()
         self.unfinished: set[str] = set()
+        #: Those of this attempt's earlier calls, which nobody expects this one to resume.
+        self.past: set[str] = set()
 
     def search(self) -> Found | None:
         """The furthest snapshot that may be this call's, and all of whose pieces exist."""
@@ -110,9 +112,10 @@ class Lineages:
         return {it: head for it, head in heads if self._concerns(head) and head.step > head.first}
 
     def mark_held(self, word: str) -> None:
-        """Marks only this process's folders."""
-        for lineage in self.own() & self.directory.folders.keys():
-            mark(self.directory.folders[lineage].path, [word])
+        """Marks only this rank's folders."""
+        for lineage, maker, path in self.directory.all_folders():
+            if lineage in self.own() and maker == self.directory.rank:
+                mark(path, [word])
 
     def mark_own(self, word: str) -> None:
         for path in self._folders_of(self.own()):
@@ -177,8 +180,9 @@ class Lineages:
             elif head.is_first and self.is_first:
                 self.unfinished.add(lineage)
             # One attempt makes no call again that has returned.
-            is_past = lineage in earlier and RETURNED in words
-            if (head.script, head.members) == (self.script, self.members) and not is_past:
+            if lineage in earlier and RETURNED in words:
+                self.past.add(lineage)
+            elif (head.script, head.members) == (self.script, self.members):
                 is_presumed = lineage in self.unfinished and not _have_all_raised(seen)
                 self.standings[lineage] = Standing.PRESUMED if is_presumed else Standing.DOUBTED
 

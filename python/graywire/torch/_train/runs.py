@@ -17,8 +17,8 @@ class Launch(NamedTuple):
     launcher: str = ""
     #: The process that the launcher started: this one, or a wrapper that may run several programs.
     worker: int = 0
-    #: Whether a launcher that is started again joins the same run.
-    outlives_launcher: bool = False
+    #: Whether it is ``graywire.run``, which says how a run ends, and joins it again if restarted.
+    is_graywires: bool = False
 
 
 def name() -> str | None:

@@ -21,6 +21,7 @@ from graywire.torch._train.keeper import Keeper
 from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, Standing
 from graywire.torch._train.pieces import Stream, cut, name_of
 from graywire.torch._train.records import Record, Table
+from graywire.torch._train.watcher import EXITED
 
 _log = logging.getLogger("graywire")
 
@@ -193,6 +194,9 @@ class Snapshots:
             # A launcher would start the script again if a rank were lost now.
             if not is_launched:
                 self._erase()
+            elif runs.name() and not self.directory.launch.is_graywires:
+                for lineage in self.lineages.own():
+                    self.directory.erase_after_launcher(lineage)
         elif isinstance(error, Refused) and not (is_launched or runs.name()):
             # Every rank has left, and nothing but their job knew of the snapshots.
             self._erase()
@@ -210,9 +214,8 @@ class Snapshots:
         if not has_returned:
             # The script has gone on to nothing else, so a restart will make the same call.
             self.lineages.unmark_own(RAISED)
-        elif runs.name() and not _lease.current and not hasattr(sys, "last_value"):
-            # Only `graywire.run` says how the whole run has ended.
-            self._erase()
+        elif not hasattr(sys, "last_value"):
+            self.lineages.mark_held(EXITED)
         self.directory.close()
 
     def _erase(self) -> None:
@@ -244,6 +247,7 @@ class Snapshots:
             self.lineages = Lineages(self.directory, scripts[0], members, is_first=self.call == 1)
             for lineage in self.previous.lineages.own() if self.previous else ():
                 self.lineages.standings[lineage] = Standing.FOREIGN
+                self.lineages.past.add(lineage)
             self.is_open = True
         return str(names[0])
 
@@ -263,9 +267,14 @@ class Snapshots:
                         f"{self.directory.stem} from each host's `memory`. If this is the same run, "
                         "and no weight depends on a value that differs, name that in `ignore`"
                     )
-            _log.warning("back to `start`, and not to the snapshot of step %d: %s", head.step, why)
+            if lineage not in self.lineages.past:
+                self._warn_once(
+                    f"back to `start`, and not to the snapshot of step {head.step}: {why}"
+                )
         if self.reached >= 0 and not self.lineages.own() & self.lineages.furthest.keys():
-            _log.warning("back to `start`: every copy of step %d's snapshot is lost", self.reached)
+            self._warn_once(
+                f"back to `start`: every copy of step {self.reached}'s snapshot is lost"
+            )
         elif not passed and self.call == 1 and (runs.name() or runs.is_restart()):
             self._warn_once(f"no host has a snapshot of this run in {self.memory}: on from `start`")
         troubles = gather(self.directory.trouble)

@@ -1,8 +1,9 @@
-"""Erases the directory of a run that has no name, once nothing can come back for it.
+"""Erases a run's snapshots after its ranks have ended, once nothing can come back for them.
 
-Each rank that uses the directory, and each launcher that may start one again, has a file there that
-is named after its process. A watcher is a small process that outlives one rank. It locks such a file
-for as long as that user may come back, which speaks for the user in other containers too.
+If the run has no name, each rank that uses its directory, and each launcher that may start one
+again, has a file there that is named after its process. A watcher is a small process that outlives
+one rank. It locks such a file for as long as that user may come back, which speaks for the user in
+other containers too.
 """
 
 import contextlib
@@ -17,6 +18,8 @@ _GRACE_S = 60
 #: How long another container's directory must have been idle, if its watchers have been killed.
 _IDLE_S = 600
 _USER = "user."
+#: A folder's mark: its process has exited with no uncaught error, after its call had returned.
+EXITED = "exited"
 
 
 def user(pid: int) -> str:
@@ -105,6 +108,23 @@ def _count_ranks(root: str) -> int:
     return len({it.split(".")[2] for it in os.listdir(root) if it.startswith("call.")})
 
 
+def _await_exits(root: str, launcher: str, lineage: str) -> None:
+    """For a named run under torchrun, which tells nobody how the run has ended."""
+
+    def folders() -> list[str]:
+        return [f"{root}/{it}" for it in os.listdir(root) if it.startswith(f"call.{lineage}.")]
+
+    while folders() and _is_running(launcher):
+        time.sleep(0.1)
+    if all(os.path.exists(f"{it}/mark.{EXITED}") for it in folders()):
+        for folder in folders():
+            shutil.rmtree(folder, ignore_errors=True)
+        os.rmdir(root)
+
+
 if __name__ == "__main__":
-    with contextlib.suppress(FileNotFoundError):
-        _watch(sys.argv[1], int(sys.argv[2]), *sys.argv[3:])
+    with contextlib.suppress(OSError):
+        if sys.argv[2] == "users":
+            _watch(sys.argv[1], int(sys.argv[3]), *sys.argv[4:])
+        else:
+            _await_exits(sys.argv[1], *sys.argv[3:])
