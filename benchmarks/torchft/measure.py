@@ -80,6 +80,7 @@ def measure(backend: str, fault: str, args: argparse.Namespace) -> Run:
             "TORCHFT_LIGHTHOUSE": f"http://{network.master}:29510",
             "GLOO_SOCKET_IFNAME": nics,
             "GRAYWIRE_INTERFACES": nics,
+            "GRAYWIRE_KEY": os.urandom(16).hex(),
             "OMP_NUM_THREADS": "1",
         }
 

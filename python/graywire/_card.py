@@ -24,6 +24,8 @@ class Card(NamedTuple):
     script: str = ""
     role: str = ""
     is_wrapped: bool = False
+    #: Its torchrun's attempt, which need not be the others' at a store of the caller's own.
+    attempt: str = ""
 
     @classmethod
     def read(cls, text: str) -> "Card":
@@ -50,6 +52,8 @@ class Card(NamedTuple):
 
     def problem_after(self, rank: int, first: "Card") -> str | None:
         """Why this process cannot take the ``rank`` with which the ``first`` began a job."""
+        if self.attempt != first.attempt:
+            return f"its rank {rank} was of another attempt of torchrun's"
         if self.agent != first.agent:
             return f"another torchrun's agent started its rank {rank}; {_ONE_JOB}"
         if self.origin and first.origin and not _native.may_replace(self.origin, first.origin):
@@ -59,8 +63,8 @@ class Card(NamedTuple):
     def _is_another_script(self, other: "Card") -> bool:
         return self.role == other.role and self.script != other.script
 
-    def _turn(self) -> tuple[int, int]:
-        return self.finished, self.joined
+    def _turn(self) -> tuple[int, int, str]:
+        return self.finished, self.joined, self.origin
 
 
 def problem_among(cards: Sequence[Card]) -> str | None:

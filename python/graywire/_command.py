@@ -24,9 +24,9 @@ def describe_command() -> None:
     if "--multiprocessing-fork" in whole:
         words = [*sys.argv, "in a child"]
     file = getattr(sys.modules.get("__main__"), "__file__", None) or ""
-    if script and file.endswith(os.sep + script):
-        with contextlib.suppress(OSError):
-            directory = os.path.realpath(file.removesuffix(script))
+    with contextlib.suppress(OSError):
+        is_relative = script and file.endswith(os.sep + script)
+        directory = os.path.realpath(file.removesuffix(script) if is_relative else ".")
     _native.set_command([os.fsencode(it).decode(errors="replace") for it in words], directory)
 
 

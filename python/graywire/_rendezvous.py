@@ -221,6 +221,10 @@ class Rendezvous:
 
         self._round = found = find_round(agent, is_named, connect, ask)
         found.check()
+        self._card = self._card._replace(attempt=found.name)
+        if found.is_steady and not (given and given.port == lent[1]) and agent.is_there():
+            # Other launchers' ranks may come to this store, so it is the agent that vouches.
+            self._round = found = found._replace(name="", agent=agent)
         if found.is_open and not is_named:
             self._card = self._card._replace(agent=agent.name)
         if found.store and is_lent and not has_callers_prefix(store, ask):

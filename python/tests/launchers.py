@@ -73,6 +73,7 @@ class Site(contextlib.ExitStack):
             INTERFACE=interface,
             SAID=folder / "said",
             TMPDIR=folder,
+            PWD=folder,
             GRAYWIRE_KEY=secrets.token_hex(16),
             GRAYWIRE_JOIN_TIMEOUT=60,
             GRAYWIRE_FLIGHTS="off",

@@ -47,6 +47,19 @@ def test_each_task_may_spawn_a_job_of_its_launchers_size(site, job, has_store):
     assert site.hear("0-of-0", "1-of-0", "0-of-1", "1-of-1") == ["2", "2", "2000", "2000"]
 
 
+def test_the_workers_of_two_torchruns_may_make_jobs_at_stores_of_their_own(site):
+    site.program(
+        "script.py",
+        """
+        store, run = f"file://{os.getcwd()}/{RANK}", int(sys.argv[1])
+        job(run, 1000**RANK, init_method=store, rank=run, world_size=2)
+        """,
+    )
+    for run in range(2):
+        site.launch("standalone", f"exec $PYTHON script.py {run}")
+    assert site.hear("0-0", "1-0", "0-1", "1-1") == ["2", "2", "2000", "2000"]
+
+
 @pytest.mark.parametrize("default", ["gloo", "graywire"])
 def test_a_side_group_does_not_pass_for_the_default(job, tmp_path, default):
     job.size, job.variables["GLOO_SOCKET_IFNAME"] = 3, "lo"

@@ -161,3 +161,59 @@ it.Rendezvous._accept = connect
 
 def test_the_stores_port_is_bound_before_any_rank_is_told_it(start):
     assert_right(*(start(EAGER + BACKEND, rank) for rank in range(2)))
+
+
+#: The job stays until a rank is killed, and then until it has summed with the replacement.
+STAYING = """
+import graywire, numpy, time
+comm = graywire.init()
+if not comm.is_replacement:
+    comm.barrier()
+    print("joined", comm.launch, flush=True)
+    try:
+        while True:
+            comm.barrier(), time.sleep(0.05)
+    except graywire.GraywireError:
+        pass
+comm.resync(0)
+comm.all_reduce(array := numpy.array([comm.rank + 1]))
+print(array[0])
+"""
+
+
+def launch_of(*ranks):
+    return [it.stdout.readline() for it in ranks].pop().split()[1]
+
+
+@pytest.mark.parametrize(
+    ("master", "port"), [(1, "29500"), (0, "29501")], ids=["another master", "the next port"]
+)
+def test_a_second_job_with_the_same_key_and_folder_has_a_store_of_its_own(
+    start, tmp_path, master, port
+):
+    shared = {"TMPDIR": str(tmp_path)}
+    launch_of(*[start(STAYING, it, GRAYWIRE_LAUNCH="first", **shared) for it in range(2)])
+    shared |= {"MASTER_ADDR": f"node{master}", "MASTER_PORT": port}
+    early = start(PLAIN, 1, 1 - master, **shared)
+    assert_right(start(PLAIN, 0, master, before="sleep 2", **shared), early)
+
+
+def test_a_replacement_finds_a_job_that_its_launcher_has_kept_on_the_loopback(start):
+    def task(rank):
+        place = dict(RANK=rank, SIZE=2, LOCAL_SIZE=2)
+        variables = {f"OMPI_COMM_WORLD_{name}": str(it) for name, it in place.items()}
+        return start(STAYING, rank, 0, PMIX_NAMESPACE="1", **variables)
+
+    launch = launch_of(kept := task(0), lost := task(1))
+    lost.kill()
+    assert_right(kept, start(STAYING, 1, 0, GRAYWIRE_LAUNCH=launch))
+
+
+def test_a_master_may_come_back_at_another_address(start, network, tmp_path):
+    shared = {"GRAYWIRE_LAUNCH": "one", "GRAYWIRE_DEADLINE": "10"}
+    lost, kept = (start(STAYING, it, **shared) for it in range(2))
+    launch_of(lost, kept)
+    lost.kill(), lost.communicate()
+    network.hosts[0].ip("address flush dev manage", "address add 10.0.0.11/24 dev manage")
+    (tmp_path / "hosts1").write_text(names := NAMES.replace("10.0.0.1 ", "10.0.0.11 "))
+    assert_right(start(STAYING, 0, names=names, **shared), kept)

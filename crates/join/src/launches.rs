@@ -7,12 +7,43 @@
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
+use graywire_os::host::digest;
+use graywire_settings::{MEETING, Origin, PROGRAM, has_word, without_word};
 use graywire_store::{Access, Client, Error};
 
 use crate::Countdown;
 
 /// The names go on with a number that only rises, and then with the launch.
 const LIST: &str = "launch/";
+
+/// The names go on with a launch, a script, and a number from 0.
+const PROGRAMS: &str = "program/";
+
+/// The `launch` of the first rank to have come with the same program. A wrapped process has its
+/// program in its launch, and the launcher's own task has not, but they may be of one job.
+pub fn agree(
+    client: &Client,
+    launch: &str,
+    origin: Option<&Origin>,
+    countdown: Countdown,
+) -> Result<String, Error> {
+    let Some(origin) = origin.filter(|_| !has_word(launch, MEETING)) else {
+        return Ok(launch.into());
+    };
+    let prefix = format!(
+        "{PROGRAMS}{}/{:x}",
+        without_word(launch, PROGRAM),
+        digest(origin.script.as_bytes())
+    );
+    let (own, mut number) = (postcard::to_allocvec(&(origin, launch)).unwrap_or_default(), 0);
+    loop {
+        let first = client.claim_common(&format!("{prefix}/{number}"), &own, countdown.rest())?;
+        match postcard::from_bytes::<(Origin, String)>(&first) {
+            Ok((theirs, name)) if origin.agrees_with(&theirs) => return Ok(name),
+            _ => number += 1,
+        }
+    }
+}
 
 /// Lists the `launch`, and returns the latest other one. A straggler does not move its launch up.
 pub fn list(client: &Client, launch: &str, countdown: Countdown) -> Result<Option<String>, Error> {

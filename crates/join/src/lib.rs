@@ -40,7 +40,7 @@ pub use build::{OWN as BUILD, decode, decode_answer, encode};
 pub use countdown::Countdown;
 pub use membership::Contact;
 use membership::RankInfo;
-pub use turn::Turn;
+pub use turn::{Firsts, Turn};
 
 /// What the names of the log's announcements of replacements begin with.
 pub const ARRIVALS: &str = "arrival/";

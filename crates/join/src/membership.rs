@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::absence::{self, Absence};
 use crate::cores::Cores;
 use crate::presence::Task;
-use crate::{Countdown, Turn, decode, encode};
+use crate::{Countdown, Firsts, Turn, decode, encode};
 
 /// A first guess, until the transport has measured.
 pub const LINK_DELAY: Duration = Duration::from_micros(25);
@@ -71,8 +71,7 @@ pub struct JobMembership {
     /// A digest of every first process's nonce. Some may be an earlier run's, if the store has gone back to a backup.
     salt: [u8; 16],
     slots: Vec<RankSlot>,
-    /// Whether any first process had been in another job of the launch.
-    pub follows_a_job: bool,
+    pub firsts: Firsts,
     pub datagram_bytes: usize,
     queue_bytes: usize,
     cross_rail: bool,
@@ -216,7 +215,7 @@ impl JobMembership {
         Ok(Self {
             salt: bytemuck::cast(["salt", "salt 2"].map(|it| Key(first.nonce).tag(it, &nonces))),
             slots,
-            follows_a_job: rank_infos.iter().any(|it| it.turn.joined > 0),
+            firsts: Firsts::of(rank_infos.iter().map(|it| it.turn)),
             datagram_bytes: least(|rank_info| rank_info.datagram_bytes)
                 .min(queue_bytes / MIN_QUEUE_FRAMES),
             queue_bytes,

@@ -2,7 +2,7 @@
 //!
 //! They all have one launch and one store. A process that is started again begins at the first,
 //! and would meet the others in a later one. So each process counts, and ranks that have not had
-//! as many jobs are not let in together.
+//! as many jobs are not let in together. Nor are those of two `srun`s that were given one launch.
 //!
 //! Each process but a launch's very first ones gives its count in the directory. It then waits
 //! until the latest process of every rank fits, and only then tells the job that it has come. Of
@@ -32,6 +32,24 @@ pub struct Turn {
     /// Those that it left with no error.
     pub finished: u32,
     pub joined: u32,
+    /// Its launcher's [start](graywire_settings::Origin::start), if it has one.
+    pub start: Option<u64>,
+}
+
+/// What a launch's first processes had in common.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Firsts {
+    /// They were new, and of this start, and so they give no counts.
+    New(Option<u64>),
+    Unlike,
+}
+
+impl Firsts {
+    pub fn of(turns: impl Iterator<Item = Turn> + Clone) -> Self {
+        let start = turns.clone().find_map(|it| it.start);
+        let is_new = |it: Turn| it.joined == 0 && it.start.or(start) == start;
+        if turns.into_iter().all(is_new) { Self::New(start) } else { Self::Unlike }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,8 +63,16 @@ enum Word {
 impl Turn {
     /// Why `rank`, which has this turn, cannot join an `other` rank or a running job, if it cannot.
     pub fn problem(self, rank: Rank, other: Option<Rank>, theirs: Self) -> Option<String> {
+        let other = || other.map_or("the others are".into(), |it| format!("rank {it} is"));
+        if self.start.zip(theirs.start).is_some_and(|(own, theirs)| own != theirs) {
+            return Some(format!(
+                "rank {rank} is of one srun or mpirun, but {} of another; give each start a new \
+                 GRAYWIRE_LAUNCH",
+                other()
+            ));
+        }
         (self.finished > theirs.joined || theirs.finished > self.joined).then(|| {
-            let other = other.map_or("the others are".into(), |it| format!("rank {it} is"));
+            let other = other();
             format!(
                 "rank {rank} is at its program's job number {self}, but {other} at number {theirs}; \
                  start all ranks again, or give each job a GRAYWIRE_ATTEMPT of its own"
@@ -56,13 +82,13 @@ impl Turn {
 
     /// Returns once the latest process of each rank may be in one job with this one.
     ///
-    /// Unless `all_give_counts`, the first processes give none. They were in this one's first job,
-    /// so it may go back to them, as a replacement would.
+    /// One that `may_go_back` may also join first processes that have not left, as a replacement.
     pub fn wait_for_all(
         self,
         store: &Client,
         own: Process,
-        (size, all_give_counts): (u32, bool),
+        (size, firsts): (u32, Firsts),
+        may_go_back: bool,
         countdown: Countdown,
     ) -> Result<(), Error> {
         let say = |word: Word| {
@@ -71,7 +97,8 @@ impl Turn {
             store.claim(&name, &[], countdown.rest()).during(DOING)
         };
         // A store may have lost a dead rank's count, which must not keep a mere replacement out.
-        let is_wary = all_give_counts && (own.incarnation == 0 || self.finished > 0);
+        let is_wary = own.incarnation == 0 || self.finished > 0;
+        let first = if may_go_back { self } else { Self::default() };
         say(Word::Had(own, self))?;
         let (mut count, mut why) = (0, None);
         loop {
@@ -79,35 +106,35 @@ impl Turn {
                 (Err(_), Some(why)) => return Err(Error::Start(why)),
                 (entries, _) => entries.during(DOING)?,
             };
-            let (mut latest, mut accuser) = (BTreeMap::new(), None);
+            let mut latest = BTreeMap::new();
             for word in entries.iter().filter_map(|(name, _)| Word::read(name)) {
                 match word {
                     Word::Had(it, turn) => {
                         let known = latest.entry(it.rank).or_insert((it, turn));
                         *known = if it > known.0 { (it, turn) } else { *known };
                     }
-                    Word::Clash(from, turn, to) if to == own => accuser = Some((from, turn)),
+                    // Both are starting, so neither has yet to come or to be replaced.
+                    Word::Clash(from, turn, to) if to == own => {
+                        let _ = say(Word::Clash(own, self, from));
+                        let why = self.problem(own.rank, Some(from.rank), turn);
+                        return Err(Error::Start(why.unwrap_or_default()));
+                    }
                     Word::Clash(..) => {}
                 }
             }
-            // Both are starting, so neither is a process that has yet to come or to be replaced.
-            if let Some((from, turn)) = accuser
-                && let Some(why) = self.problem(own.rank, Some(from.rank), turn)
-            {
-                let _ = say(Word::Clash(own, self, from));
-                return Err(Error::Start(why));
-            }
-            let problem = |rank| {
-                let (process, turn) = latest.get(&rank).copied().unzip();
-                let absence = || is_wary.then(|| format!("rank {rank} did not arrive"));
-                let why = turn.map_or_else(absence, |it| self.problem(own.rank, Some(rank), it))?;
-                Some((process, turn.unwrap_or_default(), why))
+            let problem = |rank| match (latest.get(&rank), firsts) {
+                (Some(&(_, turn)), _) => self.problem(own.rank, Some(rank), turn),
+                (_, Firsts::New(start)) => {
+                    self.problem(own.rank, Some(rank), Self { start, ..first })
+                }
+                (_, Firsts::Unlike) => is_wary.then(|| format!("rank {rank} did not arrive")),
             };
-            let mut others = (0..size).filter(|&it| it != own.rank);
-            let Some((other, turn, problem)) = others.find_map(problem) else { return Ok(()) };
+            let Some((rank, problem)) = (0..size).find_map(|it| Some((it, problem(it)?))) else {
+                return Ok(());
+            };
             // One that is behind may still be in the last job. One that is ahead is in none with this rank.
-            if let Some(other) = other.filter(|_| turn.finished > self.joined) {
-                say(Word::Clash(own, self, other))?;
+            if let Some(&(ahead, _)) = latest.get(&rank).filter(|it| it.1.finished > self.joined) {
+                say(Word::Clash(own, self, ahead))?;
                 if count == 0 {
                     // Not through `tracing`, which a program without a subscriber would never show.
                     let _ = writeln!(std::io::stderr(), "graywire: {problem}");

@@ -65,19 +65,23 @@ pub fn may_replace(own: &str, other: &str) -> PyResult<bool> {
 /// How many jobs this process has had at the `venue`: with no error, and in all.
 #[pyfunction]
 pub fn turn(venue: &str) -> (u32, u32) {
-    let Turn { finished, joined } = Venue::named(venue).turn();
+    let Turn { finished, joined, .. } = Venue::named(venue).turn();
     (finished, joined)
 }
 
-/// Why processes that have had so many jobs cannot be in one, if they cannot.
+/// Why processes that have had so many jobs, and are of these origins, cannot be in one job.
 #[pyfunction]
 pub fn compare_turns(
     rank: Rank,
-    own: (u32, u32),
+    own: (u32, u32, String),
     other: Option<Rank>,
-    theirs: (u32, u32),
+    theirs: (u32, u32, String),
 ) -> Option<String> {
-    let [own, theirs] = [own, theirs].map(|(finished, joined)| Turn { finished, joined });
+    let [own, theirs] = [own, theirs].map(|(finished, joined, origin)| Turn {
+        finished,
+        joined,
+        start: read_origin(&origin).ok().and_then(|it| it.start),
+    });
     own.problem(rank, other, theirs)
 }
 

@@ -18,7 +18,7 @@ const SPECIAL_STEPS: u32 = 0xffff_fff0;
 
 /// The kind of word in a launch's name that stands for a command.
 pub const PROGRAM: &str = "program";
-/// One that stands for a start of torchrun's, in a launch that the user has named too.
+/// One that stands for a start of torchrun's or `graywire.run`'s, in a launch that the user has named too.
 const START: &str = "start";
 /// One that the ranks have agreed on at PyTorch's store.
 pub const MEETING: &str = "meeting";
@@ -202,9 +202,13 @@ impl Variables<'_> {
         };
         let &Seat { launcher, rank, .. } = sources.iter().find(names_starts)?;
         let node = self.first(&["GROUP_RANK", "SLURM_NODEID"]).ok().flatten();
-        let is_named = self.text("GRAYWIRE_LAUNCH").is_some() && !is_supervised;
+        let is_named =
+            self.text("GRAYWIRE_LAUNCH").is_some_and(|it| !is_supervised || has_word(&it, START));
         let seat = [Some(rank), local_rank, node];
-        Some(Origin::find(|it| launcher.has_started(self, it), seat, is_named))
+        let mut origin = Origin::find(|it| launcher.has_started(self, it), seat, is_named);
+        let start = self.start_of(launcher, false).filter(|_| launcher != Launcher::Env);
+        origin.start = start.map(|it| digest(it.as_bytes()));
+        Some(origin)
     }
 
     /// The name of this start. Given to a replacement in `GRAYWIRE_LAUNCH`, it stands for itself.
@@ -307,6 +311,11 @@ pub fn qualify(launch: String, kind: &str, value: Option<&str>) -> String {
 /// Whether a launch's name has a word of this `kind`.
 pub fn has_word(launch: &str, kind: &str) -> bool {
     launch.contains(&format!("+{kind}="))
+}
+
+/// A launch's name, less any word of this `kind`.
+pub fn without_word(launch: &str, kind: &str) -> String {
+    Vec::from_iter(launch.split('+').filter(|it| !it.starts_with(&format!("{kind}=")))).join("+")
 }
 
 #[cfg(test)]

@@ -26,7 +26,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 #[doc(hidden)]
-pub use launcher::{MEETING, PROGRAM, has_word};
+pub use launcher::{MEETING, PROGRAM, has_word, without_word};
 use launcher::{Placement, qualify};
 #[doc(hidden)]
 pub use origin::{Command, Origin, set_command};

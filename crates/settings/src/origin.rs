@@ -27,7 +27,7 @@ static COMMAND: Mutex<Option<Command>> = Mutex::new(None);
 pub struct Command {
     /// The program or the script, and its arguments.
     pub words: Vec<String>,
-    /// Where it began, if that is known better than by `PWD`.
+    /// Where it began, as far as that is known.
     pub directory: Option<PathBuf>,
 }
 
@@ -43,14 +43,18 @@ pub struct Origin {
     pub task: u32,
     /// Whether the user has named the start, and so has said which processes are one job.
     pub is_named: bool,
+    /// Stands for Slurm's step or the `mpirun`, which a launch that the user has named does not show.
+    pub start: Option<u64>,
     /// Whether the task may run other programs.
     pub is_wrapped: bool,
     /// The script's name, without its directory.
     pub script: String,
     /// Stands for the command, and for its directory if the wrapper chose that.
     pub program: u64,
-    /// The same, without the host's name and the `numbers`.
-    pub shape: u64,
+    /// The same, with the directory in any case. A wrapper that has used `exec` leaves no trace.
+    placed: u64,
+    /// The `program`, without the host's name and the `numbers`.
+    shape: u64,
     numbers: Vec<u16>,
     /// The launcher's rank, local rank and number of the node.
     seat: [Option<u32>; 3],
@@ -73,20 +77,31 @@ impl Origin {
         let launcher = field(task.pid, PARENT).unwrap_or(1);
         let own_words = command_line(own.pid);
         let given = COMMAND.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        let Command { mut words, directory } =
-            given.unwrap_or_else(|| Command { words: own_words.clone(), directory: None });
+        let Command { mut words, directory } = given.unwrap_or_else(|| Command {
+            words: own_words.clone(),
+            directory: std::env::current_dir().ok(),
+        });
         let script = words.first().and_then(|it| Path::new(it).file_name()).unwrap_or_default();
         let script = script.to_string_lossy().into_owned();
 
-        let parents = wrappers.first().and_then(|it| working_directory(it.pid.into()));
+        // A shell says in `PWD` where it runs a command, whatever the program has done since.
+        let is_shell =
+            |it: &Ancestor| command_line(it.pid).first().is_some_and(|it| it.ends_with("sh"));
+        let is_given = command_line(task.pid).ends_with(&words);
+        let parent = wrappers.first().filter(|it| !is_given && !is_shell(it));
+        let parents = parent.and_then(|it| working_directory(it.pid.into()));
         let shells = own.environment.get("PWD").filter(|&it| {
             let is_launchers = fs::canonicalize(it).ok() == working_directory(launcher);
             launcher == 0 || Some(it) != task.environment.get("PWD") && !is_launchers
         });
         let directory = directory.filter(|it| parents.as_ref().is_some_and(|other| it != other));
         let directory = directory.or_else(|| fs::canonicalize(shells?).ok());
+        let place =
+            directory.clone().or_else(|| fs::canonicalize(own.environment.get("PWD")?).ok());
+        let is_fork = wrappers.iter().any(|it| command_line(it.pid) == own_words);
+        let placed = digest(format!("{words:?} {place:?} {is_fork}").as_bytes());
         words.extend(directory.map(|it| format!("in {}", it.display())));
-        if wrappers.iter().any(|it| command_line(it.pid) == own_words) {
+        if is_fork {
             words.push("in a fork".into());
         }
         // A profiler, `numactl` or `time` is given the command, and runs nothing else.
@@ -97,6 +112,7 @@ impl Origin {
             is_named,
             is_wrapped: launcher == 0 || !is_only,
             script,
+            placed,
             seat,
             earlier_faults: faults.sum(),
             ..Self::of(&words.join("\0"))
@@ -116,9 +132,11 @@ impl Origin {
         Self {
             task: 0,
             is_named: false,
+            start: None,
             is_wrapped: true,
             script: String::new(),
             program: digest(command.as_bytes()),
+            placed: digest(command.as_bytes()),
             shape: digest(format!("{shape:?} {marks} {}", numbers.len()).as_bytes()),
             numbers,
             seat: [None; 3],
@@ -133,8 +151,9 @@ impl Origin {
 
     /// Whether it may hold the same rank as the `other`.
     pub fn may_replace(&self, other: &Self) -> bool {
+        let is_same = self.program == other.program || self.placed == other.placed;
         let is_in_doubt = self.is_wrapped || other.is_wrapped;
-        self.is_named || other.is_named || !is_in_doubt || self.program == other.program
+        self.is_named || other.is_named || !is_in_doubt || is_same
     }
 
     /// Whether both come from one task, and so have been made ranks of a job by that task itself.
@@ -152,8 +171,7 @@ impl Origin {
 
     /// A sweep's `--seed 1` on rank 1 looks like a rank, but its wrapper has run one program more.
     fn is_in_step_with(&self, other: &Self) -> bool {
-        let (a, b) = (self.earlier_faults, other.earlier_faults);
-        a.abs_diff(b) < A_PROGRAMS_FAULTS + a.min(b) / 8
+        self.earlier_faults.abs_diff(other.earlier_faults) < A_PROGRAMS_FAULTS
     }
 }
 

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use graywire_join::bootstrap::Bootstrap;
 use graywire_join::membership::{JobMembership, ROSTER, RankInfo};
-use graywire_join::{ARRIVALS, Countdown, check_build, decode, encode, launches};
+use graywire_join::{ARRIVALS, Countdown, Firsts, check_build, decode, encode, launches};
 use graywire_net::interface::Interface;
 use graywire_os::Process;
 use graywire_os::error::During;
@@ -52,13 +52,15 @@ pub struct Ended {
 
 impl Place {
     /// If the store loses anything meanwhile, it may have been the last job's, so this begins again.
+    ///
+    /// It gives `None` if the program's other ranks have another launch, which is then the `bootstrap`'s.
     pub fn take(
         settings: &Settings,
         bootstrap: &mut Bootstrap,
         rank_info: &RankInfo,
         rails: Vec<Interface>,
         countdown: Countdown,
-    ) -> Result<Self, Error> {
+    ) -> Result<Option<Self>, Error> {
         let sources = Arc::new(move |store| {
             rails.iter().filter(|rail| rail.is_near(store)).map(|rail| rail.address).collect()
         });
@@ -77,7 +79,14 @@ impl Place {
             if matches!(is_own, Ok(false)) {
                 continue;
             }
-            let other = is_own
+            let origin = settings.origin.as_ref().filter(|it| !it.is_named);
+            let name =
+                is_own.and_then(|_| launches::agree(&store, &bootstrap.launch, origin, countdown));
+            if let Some(name) = name.as_ref().ok().filter(|it| **it != bootstrap.launch) {
+                bootstrap.launch.clone_from(name);
+                return Ok(None);
+            }
+            let other = name
                 .and_then(|_| launches::list(&store, &bootstrap.launch, countdown))
                 .during("claiming a rank")
                 .map_err(|error| bootstrap.explain(error));
@@ -86,7 +95,7 @@ impl Place {
                 place.map_err(|error| mention(error, &bootstrap.launch, other))
             });
             if place.is_ok() || !store.has_lapsed() {
-                return place;
+                return place.map(Some);
             }
         }
     }
@@ -143,9 +152,11 @@ impl Place {
             ended.first = first_ended(&known, own.incarnation, rank_info);
             ended.unannounced.retain(|&it| it >= ended.first);
         }
-        let follows_a_job = membership.as_ref().is_some_and(|it| it.follows_a_job);
-        if own.incarnation > 0 || follows_a_job {
-            rank_info.turn.wait_for_all(store, own, (size, follows_a_job), countdown)?;
+        let firsts = membership.as_ref().map_or(Firsts::New(None), |it| it.firsts);
+        if own.incarnation > 0 || firsts == Firsts::Unlike {
+            // With no launcher it has been given the launch, which is how a rank is asked for.
+            let may_go_back = settings.origin.is_none();
+            rank_info.turn.wait_for_all(store, own, (size, firsts), may_go_back, countdown)?;
         }
         let charter = Vec::from_iter(roster.as_deref().map(|it| (ROSTER, it)));
         let notices = inbox.clone();

@@ -113,8 +113,9 @@ impl Driver {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
+        let turn = Turn { start: settings.origin.as_ref().and_then(|it| it.start), ..turn };
         follow_to_loopback(&mut settings, turn);
-        let wanted = settings.clone();
+        let (wanted, mut given) = (settings.clone(), settings.clone());
         let (mut ports, control_socket) =
             countdown
                 .within(move || Ports::open(&wanted, turn))
@@ -128,13 +129,20 @@ impl Driver {
         let interfaces = Vec::from_iter(ports.interfaces.iter().map(|own| own.name.clone()));
         let control =
             answers::open(control_socket, &settings, &bootstrap, interfaces, driver_cell.clone())?;
-        let Place { own, ended, membership, store, inbox } = Place::take(
+        let place = Place::take(
             &settings,
             &mut bootstrap,
             &ports.rank_info,
             ports.rails.clone(),
             countdown,
         )?;
+        let Some(Place { own, ended, membership, store, inbox }) = place else {
+            // An operator finds a rank by its launch. The `bootstrap` keeps the store meanwhile.
+            drop((ports, control));
+            given.launch = Some(bootstrap.launch.clone());
+            given.origin.iter_mut().for_each(|it| it.is_named = true);
+            return Self::join_job(given, turn, countdown);
+        };
         let Settings { rank, fabric, .. } = settings;
         let map = match (&membership, fabric) {
             (Some(membership), _) => {

@@ -39,9 +39,11 @@ impl Venue {
     pub fn turn(self) -> Turn {
         let last = PLACES.lock().iter().find(|it| it.0 == self).cloned();
         match last {
-            Some((_, Turn { finished, joined }, job)) if job.has_joined() => {
-                Turn { finished: finished + u32::from(!job.has_errors()), joined: joined + 1 }
-            }
+            Some((_, Turn { finished, joined, start }, job)) if job.has_joined() => Turn {
+                finished: finished + u32::from(!job.has_errors()),
+                joined: joined + 1,
+                start,
+            },
             last => last.map(|it| it.1).unwrap_or_default(),
         }
     }

@@ -99,3 +99,14 @@ fn a_virtual_local_rank_is_seen_through() {
     let node = "LOCAL_RANK=0 LOCAL_WORLD_SIZE=2 GROUP_WORLD_SIZE=2 ROLE_RANK=3 MASTER_ADDR=a";
     assert_eq!(read(&[TORCHRUN, node, "ROLE_WORLD_SIZE=4"]).unwrap().local_rank, Some(1));
 }
+
+#[test]
+fn a_given_launch_and_torchruns_start_both_count() {
+    for restarts in ["TORCHELASTIC_MAX_RESTARTS=0", "TORCHELASTIC_MAX_RESTARTS=1"] {
+        let names = ["a MASTER_PORT=1", "b MASTER_PORT=1", "a MASTER_PORT=2"].map(|it| {
+            let given = format!("TORCHELASTIC_USE_AGENT_STORE=False GRAYWIRE_LAUNCH={it}");
+            launch(&[TORCHRUN, restarts, &given]).unwrap()
+        });
+        assert_eq!(std::collections::BTreeSet::from(names).len(), 3);
+    }
+}
