@@ -4,6 +4,8 @@
 //! Paxos ends in its proposer's name, so an order's version ends in a mark of the device.
 
 const MARK_BITS: u32 = 21;
+/// A clock that says more than this, the year 2109, would leave no version for a later order.
+const LATEST_MICROS: u64 = (u64::MAX >> MARK_BITS) / 2 * 1000;
 
 /// The `version` of a verdict whose judge is the operator.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,6 +43,6 @@ impl OrderVersion {
 
     /// The least version for this device that overrides this one, from the time of day `micros` on.
     pub fn overridden(self, micros: u64, mark: DeviceMark) -> Self {
-        Self::new(micros.max(self.micros() + 1), mark)
+        Self::new(micros.min(LATEST_MICROS).max(self.micros() + 1), mark)
     }
 }
