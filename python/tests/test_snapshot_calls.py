@@ -318,3 +318,12 @@ def test_memory_that_build_leaves_unwritten_does_not_make_a_restart_another_call
         return script()
 
     assert [attempt(on_a_used_heap) for _ in range(2)] == [0, 8]
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a drawn seed from the next trial's")
+def test_known_issue_a_script_that_draws_its_seed_trains_twice(attempt, tmp_path):
+    def script():
+        torch.manual_seed(os.getpid())
+        return counting(tmp_path, [])
+
+    assert [attempt(script) for _ in range(2)] == [(STEPS, 0), (STEPS, 8)]

@@ -1,0 +1,16 @@
+# KN14, BU5: A second host is lost before the first one's copies are made again
+
+**State:** partly mended.
+
+**Found by.** `benchmarks/hsdp/recovery.py kills`.
+
+**How it showed.** In 504 random kills, jobs went back to `start` 65 times. If no record was left, they did so with no warning.
+
+**Cause.** Not every such loss had destroyed both copies. A killed launcher's watcher erased its host's copies at once, and a launcher that came back would have looked under another name.
+
+**Fix.** The directory is named after the run, and outlives a launcher by a minute. Every return to `start` is logged. The benchmark gives each host its own memory, and checks each return against the files.
+It now shows [2 returns in 504 kills](../life-of-snapshots.md#returns-to-start). In one, both copies were destroyed. In the other a copy was on the spare, which no recovery searches. A piece still has one copy until the next job has entered `train`.
+
+**Test.** `python/tests/test_snapshot_calls.py`, `test_launchers_that_come_back_find_their_hosts_copies`, and `python/tests/test_snapshot_oracle.py`.
+
+**Cost.** A host whose launcher is killed keeps its copies for a minute more.
