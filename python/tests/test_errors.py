@@ -90,11 +90,11 @@ def test_a_loop_that_undoes_each_resync_by_an_old_error_is_stopped(job):
 
 def test_a_flush_that_fails_calls_for_a_step(job):
     job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "1"
-    joined, paused = fork.Barrier(3, timeout=PATIENCE_S), fork.Event()
+    joined, paused = fork.Semaphore(0), fork.Event()
 
     def main():
         comm = graywire.init()
-        joined.wait()
+        joined.release()
         if comm.rank == 0:
             paused.wait()
             comm.send(np.array([5]), 1)
@@ -103,7 +103,7 @@ def test_a_flush_that_fails_calls_for_a_step(job):
             assert comm.must_resync
 
     job.start(main)
-    joined.wait()
+    assert all(joined.acquire(timeout=PATIENCE_S) for _ in range(job.size))
     job.signal(1, signal.SIGSTOP)
     os.waitid(os.P_PID, job._ranks[1][0].pid, os.WSTOPPED)
     paused.set()
