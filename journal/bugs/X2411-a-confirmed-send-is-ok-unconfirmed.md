@@ -22,3 +22,5 @@ X3002 is not the cause, since the replacement's own resync follows the first, an
 
 It was then sought by reading `recover_all`, the join and the message's work, and was not found. That log's silence proves less than it seemed to: a recovery's barriers wait for the join timeout, and a message's timeout is not logged,
 so ranks may have been in either. A test that only ran the ring would pass nearly always, and would show nothing, so none was added.
+
+[V1](V1-the-documented-loop-spins-for-ever.md) has since been found and mended. It stalls such a ring on the same trigger, and as rarely, so it is the likely cause. That is not proved, since its log was not silent.
