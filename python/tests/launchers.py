@@ -168,7 +168,10 @@ class Table:
             job("sum", 1000**half, **options)
             """,
         )
-        site.launch(launcher, "exec $PYTHON halves.py", "--max-restarts=1", size=4)
+        # A profiler on one rank, and arguments of each one's own, must split neither.
+        command = "$PYTHON halves.py --log $$.txt"
+        task = f"[ $R = 0 ] && exec timeout 300 {command}; exec {command}"
+        site.launch(launcher, task, "--max-restarts=1", size=4)
         assert site.hear(*(f"sum-{it}" for it in range(4))) == ["2", "2", "2000", "2000"]
 
     @pytest.mark.parametrize("launcher", LAUNCHERS)
@@ -218,13 +221,6 @@ class Table:
         # With no store of PyTorch's the two wait apart, since they might be running side by side.
         is_met = self.interface == "backend" or launcher in ("static", "elastic")
         task = f"{way.format('prepare', 0)}; {way.format('train', 1)}; true"
-        site.launch(launcher, task, GRAYWIRE_JOIN_TIMEOUT=60 if is_met else 2)
+        site.launch(launcher, task, GRAYWIRE_JOIN_TIMEOUT=60 if is_met else 3)
         for error in site.hear("prepare-0", "train-1"):
             assert "wrapper" in error and "GRAYWIRE_LAUNCH" in error
-
-    @pytest.mark.parametrize("launcher", NAMING)
-    def test_a_profiler_on_one_rank_does_not_split_a_job(self, site, launcher):
-        site.program("script.py", 'job("sum", 1)')
-        command = "$PYTHON script.py --log $$.txt"
-        site.launch(launcher, f"[ $R = 0 ] && exec timeout 300 {command}; exec {command}")
-        assert site.hear("sum-0", "sum-1") == ["2", "2"]

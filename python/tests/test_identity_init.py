@@ -20,6 +20,13 @@ class TestInit(launchers.Table):
         site.launch("mpirun", "exec $PYTHON script.py", **batch)
         assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
+    @needs_mpirun
+    def test_a_profiler_on_one_rank_does_not_split_a_job(self, site):
+        site.program("script.py", 'job("sum", 1)')
+        command = "$PYTHON script.py --log $$.txt"
+        site.launch("mpirun", f"[ $R = 0 ] && exec timeout 300 {command}; exec {command}")
+        assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
     def test_two_mpiruns_with_one_host_name_and_process_id_are_two_jobs(self, site):
         """These are Open MPI 5's variables, in two containers on the host's network."""
         site.program("script.py", "job(sys.argv[1], int(sys.argv[1]))")

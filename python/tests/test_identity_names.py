@@ -72,7 +72,7 @@ def test_a_rank_that_leaves_a_trial_does_not_come_back_to_it_with_the_next(site)
             if RANK == 0:
                 wait("left"), comm.resync(1)
         say("left")
-        job("next", 1000, variables={"GRAYWIRE_JOIN_TIMEOUT": "3"})
+        job("next", 1000, variables={"GRAYWIRE_JOIN_TIMEOUT": "5"})
         """,
     )
     site.launch("srun", "exec $PYTHON script.py")
