@@ -1,5 +1,6 @@
 """What can be told of one of PyTorch's stores, which does not show its prefixes."""
 
+import os
 import secrets
 from collections.abc import Callable
 from typing import Any
@@ -21,6 +22,14 @@ def layers(store: dist.Store) -> list[dist.Store]:
     while isinstance(store, dist.PrefixStore):
         found.append(store := store.underlying_store)
     return found
+
+
+def must_meet(store: dist.Store, rank: int, size: int) -> bool:
+    """Whether the ``store`` says more about who is in the job than its launch does."""
+    get, launch = os.environ.get, os.environ.get("GRAYWIRE_LAUNCH", "")
+    is_seated = (get("RANK"), get("WORLD_SIZE")) == (str(rank), str(size))
+    is_named = "+meeting=" in launch or (launch and is_seated and not get("GRAYWIRE_SUPERVISOR"))
+    return not (is_named or get("GRAYWIRE_FABRIC") or isinstance(layers(store)[-1], dist.HashStore))
 
 
 def has_callers_prefix(store: dist.Store, ask: Ask) -> bool:

@@ -10,6 +10,7 @@ import torch
 import torch.distributed as dist
 from conftest import PATIENCE_S, fork
 from launchers import Site
+from test_rendezvous import free_port
 from torch.distributed.distributed_c10d import _new_process_group_helper, _world
 
 import graywire.torch
@@ -112,3 +113,22 @@ def test_a_replacement_waits_for_the_join_timeout_if_that_is_the_longer(job, tmp
     job.await_death(1)
     job.start(second, 1)
     assert job.results() == [None, True]
+
+
+def test_a_named_job_with_a_store_given_takes_a_rank_0_that_brings_a_new_store_of_pytorchs(job):
+    job.size, port, began = 2, free_port(), fork.Barrier(2, timeout=PATIENCE_S)
+
+    def main():
+        rank = int(os.environ["RANK"])
+        store = dist.TCPStore("127.0.0.1", port, 2, rank == 0, wait_for_workers=False)
+        dist.init_process_group("graywire", None, TIMEOUT, 2, rank, store)
+        if not (is_replacement := graywire.torch.communicator().is_replacement):
+            began.wait()
+            rank or os.kill(os.getpid(), signal.SIGKILL)
+        graywire.torch.recover(1)
+        return is_replacement
+
+    job.start(main)
+    job.await_death(0)
+    job.start(main, 0)
+    assert job.results() == [True, False]

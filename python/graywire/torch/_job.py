@@ -19,7 +19,7 @@ from graywire._launch import identity, is_torchruns, join_timeout, readable, sea
 from graywire._plugin import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, recover_each, shrink_to
 from graywire._rendezvous import Rendezvous, Scope
-from graywire._stores import layers
+from graywire._stores import must_meet
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import join_apart
@@ -67,12 +67,6 @@ def init_process_group(**options: Any) -> None:
 def _own_launch(rank: int, size: int) -> str | None:
     """The start's identity, if it needs no meeting. torchrun's restarts all inherit the same names."""
     return None if is_torchruns(os.environ) else identity(os.environ, rank, size)
-
-
-def _must_meet(store: dist.Store, launch: str) -> bool:
-    """Whether the ``store`` says more than the ``launch`` does about who is in the job."""
-    is_private = isinstance(layers(store)[-1], dist.HashStore)
-    return not (is_private or "+meeting=" in launch or os.environ.get("GRAYWIRE_FABRIC"))
 
 
 def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicator:
@@ -280,7 +274,7 @@ def start_job(
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
     rendezvous, began = None, time.monotonic()
     has_store = is_default and bool(os.environ.get("GRAYWIRE_STORE"))
-    if has_store and (launch := _own_launch(rank, size)) and not _must_meet(store, launch):
+    if has_store and (launch := _own_launch(rank, size)) and not must_meet(store, rank, size):
         variables["GRAYWIRE_LAUNCH"] = launch
     else:
         store = dist.PrefixStore("graywire", _meeting_place or store)
