@@ -26,6 +26,8 @@ Only then must everything match. A first call that was cut short is presumed to 
 - **An error that ends the script is no sign that it went on.** Hydra catches any error and exits with 1. So the mark of an error is removed when the process exits in good order.
 - **Seeds.** Building from the snapshot's generators hides `manual_seed(trial)` before `train`. PyTorch draws 64 bits for an unseeded process, so a seed below 2³² is taken as chosen. Python's generator gives no such sign, and NumPy's only until it is used. At first the seed always had to match, and a script with `manual_seed(random.randint(...))` went back to step 0 at every restart. It now counts like the other outer values.
 - **Loops.** Repeats of one unseeded trial differ in nothing that `build` reaches. The variables of the `for` loops around the call are read from the frames. All locals would have brought the clocks back.
+- **The call's number.** The first version left it out, so that a sweep which skips trials could resume a later one. That was [a wrong answer](bugs/QA10-a-restarts-first-call-takes-the-seconds-snapshot.md).
+- **Spares.** A global with the host's name made any spare disown a second call's snapshot. Ranks on new hosts now compare only what `build` made.
 - **Entropy.** On a mismatch `build` runs once more, and entries that differ between the two builds are dropped.
 - **Unwritten memory.** The guess was that the second build would cover `torch.empty` too. It did not: with 112 tensors on a used heap, 3 of 3 restarts lost their snapshot, since some block came back with the same stale bytes. The second build now runs in PyTorch's deterministic mode, which fills new tensors.
 

@@ -3,6 +3,7 @@
 import atexit
 import contextlib
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -327,3 +328,32 @@ def test_known_issue_a_script_that_draws_its_seed_trains_twice(attempt, tmp_path
         return counting(tmp_path, [])
 
     assert [attempt(script) for _ in range(2)] == [(STEPS, 0), (STEPS, 8)]
+
+
+def test_a_clocks_reading_does_not_make_a_call_that_has_returned_another(attempt, tmp_path):
+    assert [attempt(lambda: trial(tmp_path)) for _ in range(2)] == [(0, STEPS), (8, STEPS)]
+
+
+def test_each_of_several_calls_that_are_alike_resumes_only_its_own(attempt, tmp_path):
+    def ensemble(*ends):
+        return list(map(lambda it: trial(tmp_path, fails=it), ends))
+
+    attempt(partial(ensemble, None, KeyboardInterrupt))
+    assert attempt(partial(ensemble, None, None)) == [(0, STEPS), (6, STEPS)]
+
+
+def test_a_spares_own_values_do_not_disown_a_snapshot(attempt, tmp_path):
+    def script(names):
+        socket.gethostname = lambda: names[dist.get_rank()]
+        return counting(tmp_path, [], flag=socket.gethostname())
+
+    assert [attempt(partial(script, it)) for it in ("AB", "AC")] == [(STEPS, 0), (STEPS, 8)]
+
+
+@pytest.mark.xfail(strict=True, reason="the call's number has changed")
+def test_known_issue_a_later_trial_begins_again_if_the_restart_skips_the_first(attempt, tmp_path):
+    def sweep(ends):
+        return [trial(tmp_path, rate, fails=ends[rate]) for rate in ends]
+
+    attempt(partial(sweep, {1: None, 2: KeyboardInterrupt}))
+    assert attempt(partial(sweep, {2: None})) == [(6, 2 * STEPS)]

@@ -62,7 +62,7 @@ def train(
     global _calls, _last
     _calls += 1
     _lease.tell("entered")
-    around = identity.surroundings(sys._getframe(1))
+    around = identity.surroundings(sys._getframe(1), _calls)
     snapshots = Snapshots(memory, _calls, steps, f"{every=}, {compare=}", around)
     try:
         _job.label(0)

@@ -6,6 +6,7 @@ import hashlib
 import itertools
 import json
 import os
+import socket
 import time
 from collections.abc import Iterator
 from types import FrameType
@@ -17,9 +18,9 @@ import torch
 from graywire import Communicator, _native
 from graywire._launch import readable
 from graywire.torch._train import runs
-from graywire.torch._train.pieces import Stream
+from graywire.torch._train.pieces import Stream, name_of
 
-_SEED = "torch.initial_seed()"
+_SEED, _HOST = "PyTorch's seeded generator", "the host's name"
 #: PyTorch draws 64 bits for a process that has chosen no seed.
 _CHOSEN_SEEDS = 2**32
 #: Each clock's reading at this import, and how much earlier a script may have read it.
@@ -40,7 +41,10 @@ class Label(NamedTuple):
         made = {it for it in self.made.keys() & other.made if self.made[it] != other.made[it]}
         # A seed that only one has was left by an earlier call, which the other's script has skipped.
         unset = {_SEED} - (self.given.keys() & other.given)
-        return made | (_unequal(self.given, other.given) - unset) if is_strict else made
+        return made | (_unequal(self.given, other.given) - unset - {_HOST}) if is_strict else made
+
+    def has_moved(self, other: "Label") -> bool:
+        return self.given.get(_HOST) != other.given.get(_HOST)
 
     def __and__(self, other: "Label") -> "Label":
         """The entries that both have alike."""
@@ -54,7 +58,7 @@ def decode(stream: Stream) -> Label:
     return Label(*json.loads(np.concatenate(stream).tobytes()))
 
 
-def surroundings(caller: FrameType) -> Label:
+def surroundings(caller: FrameType, call: int) -> Label:
     """The part of a label that ``build`` and ``step`` need not reach."""
     made, lines = {}, []
     frame: FrameType | None = caller
@@ -69,8 +73,10 @@ def surroundings(caller: FrameType) -> Label:
     wrappers = runs.variables(runs.launch().worker or os.getpid())
     given = {f"${it}": _digest(own.get(it)) for it in _unequal(own, wrappers)}
     if torch.initial_seed() < _CHOSEN_SEEDS:
-        given[_SEED] = str(torch.initial_seed())
-    return Label(made, given | {"the line that calls train": str(lines)})
+        given[_SEED] = name_of([torch.get_rng_state().numpy()])
+    # An ensemble's members may differ in nothing but how far the generators have got.
+    given |= {"the call's number": str(call), "the line that calls train": str(lines)}
+    return Label(made, given | {_HOST: socket.gethostname()})
 
 
 def is_incidental(text: str) -> bool:

@@ -114,8 +114,11 @@ class Snapshots:
             theirs = identity.decode(self.offered) if self.offered else self.label
             # What two builds of one process make otherwise says nothing of whose a snapshot is.
             steady = self.label & earlier if is_second else self.label
-            odd = steady.differences(theirs, is_strict=standing == Standing.DOUBTED)
             catch_up()
+            # A spare has values of its own, so the ranks that have kept their hosts speak for it.
+            moved = gather(self.label.has_moved(theirs))
+            is_strict = standing == Standing.DOUBTED and (all(moved) or not moved[self.world.rank])
+            odd = steady.differences(theirs, is_strict)
             rows = gather((min(odd, default=None), is_second))
             if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(rows) if it[0]]:
                 if all(it[1] for it in rows):
