@@ -206,6 +206,15 @@ def test_a_named_run_is_resumed_on_the_hosts_that_have_its_newest_copies():
     assert len({2, 3, 4} & set(network.places())) >= 2
 
 
+def test_a_launcher_that_comes_back_to_its_copies_is_preferred_to_a_spare():
+    network = started(0, 2, 3)
+    places = network.places()
+    del network.machines[places[1]]
+    network.start(places[1])
+    network.run(3)
+    assert network.places() == places and network.plan.restarts == 1
+
+
 def test_a_later_calls_snapshot_keeps_its_hosts_until_that_call_has_fetched_it():
     keepers = {"a": [0, ["c"]], "c": [1, ["a"]]}
     afresh, resumed = {"call": 1}, {"call": 1, "has_resumed": True}

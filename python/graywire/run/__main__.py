@@ -1,6 +1,7 @@
 """One host's launcher. See docs/run.md."""
 
 import argparse
+import contextlib
 import functools
 import importlib
 import logging
@@ -22,6 +23,7 @@ from graywire.run.link import Link
 from graywire.run.options import parse
 from graywire.run.peers import PERIOD
 from graywire.run.plan import Plan, Report, Rules
+from graywire.torch._train.copies import last_kept
 
 _log = logging.getLogger("graywire.run")
 
@@ -41,8 +43,7 @@ def main() -> int:
         importlib.import_module(name)
     forker, launcher, end = Forker(options), None, Exit(1, "", is_over=options.hosts == 1)
     try:
-        with _reserve() as port:
-            link = Link(options)
+        with _reserve() as port, contextlib.closing(Link(options)) as link:
             launcher = _assemble(options, forker, link, port.getsockname()[1])
             end = _drive(options, launcher, link)
     except OSError as error:
@@ -61,7 +62,7 @@ def main() -> int:
 def _assemble(options: argparse.Namespace, forker: Forker, link: Link, port: int) -> Launcher:
     name, size = secrets.token_hex(6), determine_local_world_size(options.nproc_per_node)
     rules = Rules(*(getattr(options, it) for it in Rules._fields))
-    report = Report(socket.gethostname(), port, options.node_rank)
+    report = Report(socket.gethostname(), port, options.node_rank, last_kept())
     variables = functools.partial(_variables, options, size, secrets.token_hex(6))
     host = Host(name, report, size, rules.max_restarts != 0, forker, variables)
     return Launcher(Agreement(name, link.contact, rules, report, time.monotonic()), host)

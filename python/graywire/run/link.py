@@ -74,6 +74,11 @@ class Link:
         if not where:
             threading.Thread(target=self._follow_endpoint, daemon=True).start()
 
+    def close(self) -> None:
+        """The others then see at once that this launcher has gone. Its exit may take seconds more."""
+        self.socket.close()
+        self._calls.close()
+
     def refusals(self) -> Iterator[tuple[str, int]]:
         """The addresses whose kernels say that the port is closed, and quote what was sent there."""
         for each in self.socket, self._calls:

@@ -135,7 +135,10 @@ class Hosts:
                     out.add(it)
         order = sorted(free, key=lambda it: self.staying[it].wish not in range(self.rules.hosts))
         order.sort(key=lambda it: -self.staying[it].kept_at)
-        order.sort(key=lambda it: (dislikes[it], it not in plan.keepers, it not in placed))
+        # A launcher that is started again finds its host's copies.
+        addresses = {self.view.contacts[it][1] for it in plan.keepers}
+        order.sort(key=lambda it: (self.view.contacts[it][1] not in addresses, it not in placed))
+        order.sort(key=lambda it: (dislikes[it], it not in plan.keepers))
         return order[: self.rules.hosts]
 
     def _seat(self, plan: Plan, chosen: list[str]) -> tuple[str, ...]:
