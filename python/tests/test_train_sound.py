@@ -137,6 +137,16 @@ def test_ld2_nor_does_one_that_found_them_before_build(tmp_path):
     assert "`labels" in refusal(tmp_path, script)
 
 
+def test_ta1_a_build_that_fills_a_cache_is_trained_as_it_first_ran(tmp_path):
+    def script(_):
+        if not os.path.exists(path := f"split{dist.get_rank()}"):
+            torch.save(torch.randn(4, 8), path)
+        rows = torch.load(path)
+        return fitting(layers(), lambda n: rows + torch.rand(8))
+
+    Trial(tmp_path, script).check([8])
+
+
 def counter():
     count = 0
 

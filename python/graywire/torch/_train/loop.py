@@ -16,13 +16,13 @@ from graywire.torch import _job
 from graywire.torch._train import callbacks, chance, compiling, loaders
 from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
 from graywire.torch._train.packing import pack, unpack
-from graywire.torch._train.pieces import Stream
+from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.session import Saved, Session, Survey, given
 from graywire.torch._train.snapshots import Snapshots
 from graywire.torch._train.state import Unsaved
 from graywire.torch._train.trust import is_trusted
-from graywire.torch._train.twin import Twin
+from graywire.torch._train.twin import Twin, can_be_built_twice
 
 _log = logging.getLogger("graywire")
 
@@ -32,6 +32,10 @@ _SHARE = 0.025
 _EARLY = 2
 #: How long, in seconds, a rank that has been fenced may take to read how its call ended.
 _READING_S = 5
+_REGISTERS = (
+    "`build` patches a library, and makes other values each time that it runs. Patch it before "
+    "`train`, or derive all values from a seed"
+)
 
 
 @dataclass
@@ -183,10 +187,33 @@ class _Training:
         self.is_under_way |= bool(saved)
         if self.is_under_way:
             compiling.load(saved.compiled if saved else {})
-        # The twin comes first, so that whatever a build registers anywhere is the living one's.
-        twin = Twin(None if saved else self.rebuild(origin, None)[1])
-        run, session = self.rebuild(origin, saved.survey if saved else twin.survey)
-        assert self.outer
+        run, session = self.rebuild(origin, saved.survey if saved else None)
+        made, twin = self.fingerprint(session), Twin(None)
+        if not saved and can_be_built_twice(session):
+            drawn = pack(chance.generators())
+            second, other = self.rebuild(origin, session.survey)
+            again = self.fingerprint(other)
+            is_alike = made == again and name_of(drawn) == name_of(pack(chance.generators()))
+            if all(gather(is_alike)):
+                # Whatever a build registers with a library is the later one's.
+                run, session, other = second, other, session
+            else:
+                # The first may have filled a cache, and only it is what a plain loop would train.
+                _agree(_REGISTERS * (session.patches != other.patches), None)
+                chance.set_generators(unpack(drawn))
+                assert self.outer
+                session = Session(run, self.outer, session.survey)
+                made = {path: it for path, it in made.items() if again.get(path) == it}
+            twin = Twin(other)
+            del second, other
+            if not twin.session:
+                gc.collect()
+        if not self.snapshots.claim(made, self.given):
+            return None
+        self.origin = origin
+        return run, session, twin, saved
+
+    def fingerprint(self, session: Session) -> dict[str, str]:
         made, complaint = {}, ""
         try:
             made = session.fingerprint()
@@ -196,10 +223,7 @@ class _Training:
         if len(_job._live()) != self.groups:
             complaint = "`build` made a process group. Make groups and meshes before `train`"
         _agree(complaint, None)
-        if not self.snapshots.claim(made, self.given):
-            return None
-        self.origin = origin
-        return run, session, twin, saved
+        return made
 
     def rebuild(self, origin: Stream, survey: Survey | None) -> tuple[Run, Session]:
         if self.outer:

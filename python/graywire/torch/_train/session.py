@@ -63,6 +63,8 @@ class Session:
         patches = callbacks.held_by_libraries() if survey.is_patched else []
         #: The form of the snapshot that is loaded.
         self.form, self.survey = survey.form, Survey(bool(patches), survey.unseen, _FORM)
+        #: The ids of the code that libraries hold.
+        self.patches = {id(it) for _, it in patches if not isinstance(it, type)}
         self.state = State(run.state)
         roots = {"step": run.step, "": callbacks.Operators(survey.unseen)}
         # The seal comes first, since neither `start` nor a load may change what is not declared.

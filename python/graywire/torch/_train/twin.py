@@ -4,6 +4,7 @@ import gc
 import logging
 import os
 import re
+import sys
 from collections import Counter
 
 import numpy as np
@@ -21,19 +22,19 @@ _log = logging.getLogger("graywire")
 
 #: A twin is kept only if it takes no more than this share of any device's memory.
 _SHARE = 1 / 32
+#: Before the first step it may take this much of a GPU's, which no other rank uses.
+_BRIEF_SHARE = 1 / 5
 
 
 class Twin:
     def __init__(self, session: Session | None) -> None:
         """All ranks do this together. A recovery has no twin, since its load is a real one."""
         self.built = session.built if session else None
-        self.survey = session.survey if session else None
         self.session: Session | None = None
         #: The values that steps have changed and a load has brought back, without their indices.
         self.proven: set[str] | None = None
         if session:
-            # The next build could not register its kernels while these live.
-            can_stay = _fits(session) and not session.has_kernels
+            can_stay = _fits(session, _SHARE)
             catch_up()
             rows = gather((session.state.has_own_loads(), can_stay))
             is_wanted = any(it[0] for it in rows)
@@ -97,17 +98,31 @@ class Twin:
                     optimizer.state.clear()
 
 
-def _fits(session: Session) -> bool:
+def can_be_built_twice(session: Session) -> bool:
+    """Whether a second build can stand beside this one, on all ranks."""
+    # A kernel, a port or a locked file can be had only once.
+    ignored = (
+        it for it in session.seal.ignored.values() if it is not sys.stdout and it is not sys.stderr
+    )
+    is_sole = session.has_kernels or any(hasattr(type(it), "fileno") for it in ignored)
+    catch_up()
+    if all(gather(not is_sole and _fits(session, _BRIEF_SHARE))):
+        return True
+    _log.info("a second build cannot stand beside the first, so none is rehearsed")
+    return False
+
+
+def _fits(session: Session, share_of_a_gpu: float) -> bool:
     sizes = Counter[torch.device]()
     for _, it, _ in session.seal.made + session.inside:
         if isinstance(it, torch.Tensor) and not it.is_meta:
             sizes[it.device] += local(it).numel() * it.element_size()
         elif isinstance(it, np.ndarray) and not isinstance(it, np.memmap):
             sizes[torch.device("cpu")] += it.nbytes
-    return all(size <= _SHARE * _memory(device) for device, size in sizes.items())
+    return all(size <= _room(device, share_of_a_gpu) for device, size in sizes.items())
 
 
-def _memory(device: torch.device) -> int:
+def _room(device: torch.device, share_of_a_gpu: float) -> float:
     if device.type == "cuda":
-        return int(torch.cuda.get_device_properties(device).total_memory)
-    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+        return share_of_a_gpu * int(torch.cuda.get_device_properties(device).total_memory)
+    return _SHARE * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
