@@ -1,6 +1,7 @@
 """What libraries keep to themselves is left alone by a snapshot, and brought back by a load."""
 
 import contextlib
+import random
 from pathlib import Path
 
 import pytest
@@ -70,6 +71,38 @@ def j7_a_sampler_has_drawn_its_order(_):
     sampler = torch.utils.data.WeightedRandomSampler(range(1, 101), 100)
     batches = iter(loader := StatefulDataLoader(torch.randn(100, 8), 4, sampler=sampler))
     return fitting(layers(), lambda n: next(batches) if n % 2 else None, loader=loader)
+
+
+def feeding(state=(), after=lambda n: None, **options):
+    from torchdata.stateful_dataloader import StatefulDataLoader
+
+    batches = iter(loader := StatefulDataLoader(torch.randn(64, 8), **options))
+    return fitting(layers(), lambda n: next(batches), after, loader=loader, **dict(state))
+
+
+def j7_ta5_a_sampler_draws_for_each_row_and_counts(_):
+    class Blend(torch.utils.data.Sampler):
+        def __iter__(self):
+            count = 0
+            while True:
+                count += random.random() < 0.3
+                yield count % 64
+
+    return feeding(after=lambda n: random.random(), sampler=Blend(), batch_size=4)
+
+
+def j7_ta8_an_inner_sampler_has_its_own_generator(_):
+    class Joined(torch.utils.data.Sampler):
+        def __init__(self, *parts):
+            self.parts = parts
+
+        def __iter__(self):
+            return iter([[it] for part in self.parts for it in part])
+
+    generator = torch.Generator().manual_seed(0)
+    shuffled = torch.utils.data.RandomSampler(range(24), generator=generator)
+    sampler = Joined(torch.utils.data.SequentialSampler(range(10)), shuffled)
+    return feeding({"generator": generator}, batch_sampler=sampler)
 
 
 class Feeder:
@@ -214,6 +247,8 @@ def a_hook_clips_each_bucket(_):
         j5_a_teachers_root_stays_gathered_while_its_shards_change,
         j6_gradients_wait_in_ddps_buckets,
         j7_a_sampler_has_drawn_its_order,
+        j7_ta5_a_sampler_draws_for_each_row_and_counts,
+        j7_ta8_an_inner_sampler_has_its_own_generator,
         j8_a_step_changes_a_setting_of_fsdp2s,
         j9_a_scaler_has_found_an_overflow,
         j11_a_replay_begins_in_inference_mode,

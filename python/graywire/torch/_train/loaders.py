@@ -8,6 +8,7 @@ import contextlib
 import functools
 import gc
 import itertools
+import operator
 import sys
 import types
 from collections.abc import Iterator
@@ -16,6 +17,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from torch.utils.data import Sampler
 
 from graywire.torch._train import chance, workers
 from graywire.torch._train.packing import pack
@@ -24,7 +26,8 @@ from graywire.torch._train.pieces import name_of
 _MODULE = "torchdata.stateful_dataloader.stateful_dataloader"
 #: Attributes of an iterator's, and of a loader's during a load.
 _DRAW, _REDRAW = "<draw>", "<redraw>"
-_CURSORS = tuple(map(type, (iter([0]), iter((0,)), iter(np.empty(0)))))
+#: Each takes about 10 kB. Past this, a redraw may end elsewhere, which `order_of` then shows.
+_MOST_NOTES = 1024
 
 
 @dataclass
@@ -52,7 +55,24 @@ def _is_a(it: Any, kind: str) -> bool:
 
 
 def samplers(it: Any) -> list[Any]:
-    """Those of a loader or an iterator, from the outermost in."""
+    """Those of a loader or an iterator, and those that they are made of."""
+    found = {id(x): x for x in _chain(it)}
+    for sampler in (queue := list(found.values())):
+        for held in getattr(sampler, "__dict__", {}).values():
+            parts = (
+                held.values()
+                if type(held) is dict
+                else held
+                if type(held) in (list, tuple)
+                else [held]
+            )
+            for part in itertools.takewhile(lambda x: isinstance(x, Sampler), parts):
+                queue += [found.setdefault(id(part), part)] if id(part) not in found else []
+    return queue
+
+
+def _chain(it: Any) -> list[Any]:
+    """The samplers that torchdata knows of, from the outermost in."""
     found = [it._index_sampler]
     while (inner := getattr(found[-1], "sampler", None)) is not None and len(found) < 8:
         found.append(inner)
@@ -107,33 +127,38 @@ def load(loader: Any, has_iterator: bool, position: Any, generator: Any, epoch: 
         loader.generator.set_state(generator)
 
 
-def order_of(iterator: Any) -> str:
-    """A digest of the indices that it has drawn and not yet used, as far as they can be seen."""
-    hidden = []
-    is_spent = False
+def order_of(iterator: Any) -> dict[str, str]:
+    """Digests of the variables in which its sampler and its stream keep what is yet to come."""
+    parts, is_spent, draw = {}, False, vars(iterator).get(_DRAW)
     with contextlib.suppress(TypeError):
         is_spent = iterator._sampler_iter_yielded >= len(iterator._index_sampler)
-    inner = getattr(iterator._sampler_iter, "sampler_iter", None)
-    if not (is_spent or _saves_itself(inner) or any(map(_saves_itself, samplers(iterator)))):
-        hidden += _indices(inner, has_tensors=True)
-    fetcher = getattr(iterator, "_dataset_fetcher", None)
-    rows = getattr(fetcher, "dataset_iter", None)
+    if draw and not is_spent:
+        order = getattr(iterator._sampler_iter, "sampler_iter", iterator._sampler_iter)
+        # Under another name, the load is rehearsed again.
+        key = "<order>" if len(draw.batches) < _MOST_NOTES else "<long order>"
+        parts[key] = name_of(pack(_variables(order, is_whole=True)))
+    rows = getattr(getattr(iterator, "_dataset_fetcher", None), "dataset_iter", None)
     if not (iterator._finished or _saves_itself(rows) or _saves_itself(iterator._dataset)):
-        hidden += _indices(rows, has_tensors=False)
-    return name_of(pack(hidden))
+        parts["<stream>"] = name_of(pack(_variables(rows, is_whole=False)))
+    return parts
 
 
-def _indices(it: Any, has_tensors: bool) -> list[Any]:
-    if isinstance(it, types.FrameType):
-        parts = [x for x in gc.get_referents(it) if not isinstance(x, types.FrameType)]
-    elif isinstance(it, (types.GeneratorType, itertools.islice, enumerate, *_CURSORS)):
-        parts = gc.get_referents(it)
-    elif isinstance(it, torch.Tensor | np.ndarray):
-        is_wanted = has_tensors or isinstance(it, np.ndarray)
-        return [it] if is_wanted and it.ndim == 1 and str(it.dtype).endswith("int64") else []
-    else:
-        return [np.array(it)] if type(it) is list and set(map(type, it)) == {int} else []
-    return [found for part in parts for found in _indices(part, has_tensors)]
+def _variables(it: Any, is_whole: bool, depth: int = 12) -> list[Any]:
+    """Unless ``is_whole``, this leaves out what may be the last row, which is spent."""
+    kind = type(it)
+    if kind in (int, str, range) or isinstance(it, torch.Tensor | np.ndarray | np.integer):
+        return [it] if is_whole else []
+    if kind in chance.GENERATORS:
+        return [chance.state_of(it)] if is_whole and it not in chance.GLOBAL else []
+    if kind in (list, tuple) and set(map(type, it)) <= {int, str}:
+        return [repr(it)]
+    is_native = kind.__module__ in ("builtins", "itertools", "collections")
+    is_holder = kind in (list, tuple, types.FrameType) or (kind is dict and "__name__" not in it)
+    if not depth or not (is_holder or (is_native and isinstance(it, Iterator))):
+        return []
+    parts = (x for x in gc.get_referents(it) if not kind is type(x) is types.FrameType)
+    left = [operator.length_hint(it)] if is_whole and hasattr(it, "__length_hint__") else []
+    return left + [found for part in parts for found in _variables(part, is_whole, depth - 1)]
 
 
 def _saves_itself(it: Any) -> bool:
@@ -159,8 +184,8 @@ def _impose(it: Any, conditions: Any) -> None:
 
 def _is_drawn_anew(it: Any) -> bool:
     """A sampler of the script's that saves itself is left to do so."""
-    own = (x for x in samplers(it) if not _is_a(x, "StatefulDistributedSampler"))
-    last = type(samplers(it)[-1])
+    own = (x for x in _chain(it) if not _is_a(x, "StatefulDistributedSampler"))
+    last = type(_chain(it)[-1])
     is_torchdatas = last.__name__ == "RandomSampler" and last.__module__.startswith("torchdata.")
     return not (it._dataset_kind or is_torchdatas or any(map(_saves_itself, own)))
 
@@ -226,7 +251,6 @@ def _next_index(iterator: Any, next_index: Any) -> Any:
     index = next_index(iterator)
     if number == draw.first or before[0] != _conditions(iterator)[0]:
         draw.batches[number] = before
-        ahead = getattr(iterator, "_prefetch_factor", 0) * iterator._num_workers
-        if len(draw.batches) > 2 + ahead + (getattr(iterator, "_snapshot_interval", 0) or 0):
+        if len(draw.batches) > _MOST_NOTES:
             del draw.batches[list(draw.batches)[1]]
     return index

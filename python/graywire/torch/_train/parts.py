@@ -60,11 +60,12 @@ _LISTED |= {types.MappingProxyType, types.MethodWrapperType, types.GenericAlias}
 _LISTED |= {functools._lru_cache_wrapper}
 _LISTED |= {getattr(typing, it, object) for it in ("TypeVar", "TypeVarTuple", "ParamSpec")}
 _LISTED |= {typing.ParamSpecArgs, typing.ParamSpecKwargs}
-#: The bookkeeping of Python, optimizers, DDP, FSDP2 and Dynamo.
+#: The bookkeeping of Python, optimizers, recurrent layers, DDP, FSDP2 and Dynamo.
 _NOISE = {"_abc_impl", "__slotnames__", "__annotations__", "_opt_called", "_has_rebuilt_buckets"}
 _NOISE |= {"_lazy_init_ran", "_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}
 _NOISE |= {"modules_buffers", "named_module_buffers", "_static_graph_delay_allreduce_enqueued"}
 _NOISE |= {"_module_parameters", "_dynamo_static_input_type", "_numel_cache"}
+_NOISE |= {"_flat_weights", "_flat_weight_refs"}
 _DYNAMOS = "_torchdynamo", "get_compiler_config", "aot_compile"
 _LOGGING = {*vars(logging.Logger("")), "manager"}
 
@@ -132,7 +133,7 @@ class Inspector:
         ):
             return {}
         if self.is_inside and loaders.is_iterator(it):
-            return _digest(it.state_dict()) | {"<order>": loaders.order_of(it)}
+            return _digest(it.state_dict()) | loaders.order_of(it)
         if self.is_inside and libraries.is_scaler(it):
             # It makes its tensors at its first use, from the numbers that were loaded.
             return dict(it.state_dict()) | libraries.overflows(it)
