@@ -6,7 +6,18 @@ use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES, seal_on_path};
 use graywire_wire::{Frame, FrameKind, Rank};
 use highway::{HighwayHash, HighwayHasher};
 
-use crate::meddler::Hop;
+/// Where a message is going.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Hop {
+    /// A frame, from this rank to its leaf.
+    Up(Rank),
+    /// A frame, to this rank.
+    Down(Rank),
+    /// A head and then a body, from one rank of a server to another.
+    Local(Rank, Rank),
+    /// An entry for the log.
+    Log,
+}
 
 /// The key of every job here.
 pub(crate) const KEY: graywire_wire::Key = graywire_wire::Key([7; 16]);

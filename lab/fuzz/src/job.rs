@@ -12,7 +12,8 @@ use graywire_transport::Recovery;
 use graywire_wire::{Rank, Rate, Time, Topology, Wiring, frame};
 
 use crate::KEY;
-use crate::meddler::{Hop, Intercepted, Interceptor};
+use crate::forge::Hop;
+use crate::meddler::{Intercepted, Interceptor};
 use crate::same_process::SameProcess;
 use crate::tape::Tape;
 

@@ -1,22 +1,7 @@
 //! Someone who sees all of a job's messages, and adds their own.
 
-use graywire_wire::Rank;
-
-use crate::forge::{self, Forger};
+use crate::forge::{self, Forger, Hop};
 use crate::tape::Tape;
-
-/// Where a message is going.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Hop {
-    /// A frame, from this rank to its leaf.
-    Up(Rank),
-    /// A frame, to this rank.
-    Down(Rank),
-    /// A head and then a body, from one rank of a server to another.
-    Local(Rank, Rank),
-    /// An entry for the log.
-    Log,
-}
 
 #[derive(Clone)]
 pub struct Intercepted {

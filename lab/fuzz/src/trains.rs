@@ -12,7 +12,7 @@ use graywire_transport::{PrivateHeap, Recovery, TransportConfig};
 use graywire_wire::datagram::Envelope;
 use graywire_wire::{Rank, Time};
 
-use crate::meddler::Hop;
+use crate::forge::Hop;
 use crate::tape::Tape;
 use crate::{KEY, forge};
 

@@ -5,6 +5,7 @@
 //! job that failed leaves flight records, which [`trace`] merges, and a judged run becomes a [`page`].
 
 pub mod drain;
+mod exercise;
 mod jobs;
 pub mod live;
 pub mod metrics;
@@ -14,8 +15,8 @@ mod survey;
 pub mod trace;
 mod words;
 
+#[doc(hidden)]
+pub use exercise::exercise;
 pub use jobs::Jobs;
 pub use status::{Health, Status, Text};
 pub use survey::Survey;
-#[doc(hidden)]
-pub use survey::exercise;

@@ -67,7 +67,7 @@ impl Survey {
         Ok(survey)
     }
 
-    fn of(replies: impl Iterator<Item = Reply<Vitals>>) -> Self {
+    pub(crate) fn of(replies: impl Iterator<Item = Reply<Vitals>>) -> Self {
         let possible =
             replies.filter(|it| it.answer.rank < it.answer.size && it.answer.size <= MAX_RANKS);
         let ranks = BTreeMap::from_iter(possible.map(|it| (it.answer.rank, it)));
@@ -163,16 +163,6 @@ impl Survey {
     }
 }
 
-/// For the fuzzer: puts any answers into words, JSON and metrics.
-pub fn exercise(vitals: Vec<Vitals>, overview: Option<Overview>) {
-    let now = std::time::Instant::now();
-    let replies = vitals.into_iter().map(|answer| Reply { answer, asked: now, heard: now });
-    let mut survey = Survey { located: (0..4).collect(), ..Survey::of(replies) };
-    survey.believe(Vec::from_iter(overview));
-    let jobs = crate::Jobs { jobs: Vec::new(), surveys: vec![survey], troubles: Vec::new() };
-    drop((jobs.text(), jobs.to_json(), crate::metrics::expose(Some(&jobs), true)));
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -210,6 +200,5 @@ mod tests {
     fn the_largest_job_is_described_though_one_rank_answers() {
         let status = crate::Status::of(&Survey::of([claim(0, MAX_RANKS)].into_iter()));
         assert_eq!(status.missing.len(), MAX_RANKS as usize - 1);
-        exercise(vec![claim(0, MAX_RANKS).answer], None);
     }
 }
