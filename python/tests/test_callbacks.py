@@ -56,3 +56,21 @@ def test_a_callback_that_is_given_no_processor_keeps_its_turn(monkeypatch):
         libc.pthread_spin_unlock(lock)
 
     assert order_of(first, starve) == ["first", "second"]
+
+
+def test_a_job_goes_behind_one_that_another_groups_callback_has_added():
+    row, column = (_completer.Completer(runs_callbacks=True) for _ in range(2))
+    order, is_added, may_end, has_ended = [], *(threading.Event() for _ in range(3))
+
+    def first():
+        _completer.await_calls(may_end.wait, PATIENCE_S)
+        order.append("first")
+
+    row.add(lambda: (column.add(lambda: first(), holds_turn=True), is_added.set()))
+    assert is_added.wait(PATIENCE_S) and column.is_turn_held()
+    column.add(lambda: (order.append("second"), has_ended.set()), holds_turn=True)
+    assert not has_ended.wait(0.2)
+    may_end.set()
+    assert has_ended.wait(PATIENCE_S) and order == ["first", "second"]
+    row.stop()
+    column.stop()

@@ -95,3 +95,15 @@ def test_a_used_wrapper_is_refused_however_it_was_made(job, remake):
             loss(wrapper, 0)
 
     job.run(main)
+
+
+def test_wrappers_that_share_only_a_frozen_layer_both_go_on(job):
+    def main():
+        init()
+        frozen = layers().requires_grad_(False)
+        first = DistributedDataParallel(torch.nn.Sequential(frozen, layers()))
+        graywire.torch.recover(0)
+        second = DistributedDataParallel(torch.nn.Sequential(frozen, layers()))
+        assert loss(first, 0) == loss(second, 0)
+
+    job.run(main)

@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 
 import pytest
 import torch
@@ -38,13 +39,24 @@ def test_the_callback_of_a_finished_call_waits_for_earlier_ones(job, is_awaited)
         dist.barrier(other)
         (second if is_awaited else third).wait()
         assert has_begun.wait(PATIENCE_S)
-        threading.Timer(0.3, may_come.set).start()
-        future = second.get_future()
-        assert future.done() or not is_awaited
-        torch.futures.wait_all([*futures, future.then(lambda _: order.append("second"))])
+        futures.append(second.get_future().then(lambda _: order.append("second")))
+        may_come.set()
+        torch.futures.wait_all(futures)
         return order
 
     assert job.run(main)[0] == ["first", "second"]
+
+
+def test_an_awaited_works_future_is_complete_though_earlier_ones_were_queued(job):
+    def main():
+        graywire.torch.init_process_group()
+        for _ in range(20):
+            first, second = (dist.all_reduce(torch.ones(1), async_op=True) for _ in range(2))
+            first.get_future().then(lambda _: time.sleep(0.005))
+            second.wait()
+            assert second.get_future().done()
+
+    job.run(main)
 
 
 def test_a_forked_childs_future_fails(job):

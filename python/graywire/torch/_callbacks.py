@@ -9,6 +9,7 @@ from collections.abc import Hashable, Sequence
 from torch.futures import Future
 
 from graywire import Communicator, TimedOut
+from graywire.torch._completer import run_callbacks
 from graywire.torch._operation import Operation
 from graywire.torch._stream import Stream
 
@@ -33,7 +34,7 @@ class Callbacks:
         self._thread = threading.get_ident()
         try:
             self._stream.see_through(self._operations)
-            self._future.set_result(None)
+            run_callbacks(lambda: self._future.set_result(None))
         finally:
             self._is_over = True
 

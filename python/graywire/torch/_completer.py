@@ -2,6 +2,7 @@
 
 import _thread
 import contextlib
+import functools
 import os
 import queue
 import threading
@@ -71,8 +72,14 @@ class _Worker:
 
     def __init__(self, depth: int, jobs: _Jobs) -> None:
         self.depth, self.is_replaced = depth, False
+        #: The lanes that may be waiting for its present job, its own included.
+        self.askers: frozenset[_Lane] = frozenset()
+        #: The lanes to which that job has added others.
+        self.asked: set[_Lane] = set()
         #: How many waits that have a deadline it is in.
         self.waits = 0
+        #: Whether its job has come to the callbacks.
+        self.is_in_callback = False
         #: Counts up as each job begins and as it ends.
         self._turn = 0
         self._clock: int | None = None
@@ -99,8 +106,11 @@ class _Worker:
                 return self._turn == turn
 
     def _helpers(self) -> list["_Worker"]:
-        """Itself, and the deeper workers, which complete the futures that are made inside a callback."""
-        return [it for it in list(_workers) if it is self or it.depth > self.depth]
+        """Itself, and the workers that may be completing the futures that its callback has made."""
+        found = [self, *(it for it in list(_workers) if it.depth > self.depth)]
+        for worker in found:
+            found += {it._worker for it in worker.asked.copy()}.difference(found)
+        return found
 
     def _time_used(self) -> float:
         # The thread's clock goes when the thread does.
@@ -178,18 +188,35 @@ class Completer:
         _completers.add(weakref.ref(self, _completers.discard))
 
     def add(self, complete: Callable[[], None], *, holds_turn: bool = False) -> None:
-        depth = _depth()
         with self._lock:
-            if depth not in self._lanes:
+            if (depth := self._depth()) not in self._lanes:
                 self._lanes[depth] = _Lane(depth, self._runs_callbacks)
+            lane, askers = self._lanes[depth], _askers()
+            if _current.worker:
+                _current.worker.asked.add(lane)
             if holds_turn:
-                self._lanes[depth].last_in_turn = weakref.ref(complete)
-            self._lanes[depth].add(complete)
+                lane.last_in_turn = weakref.ref(complete)
+            lane.add(functools.partial(_run_for, askers | {lane}, complete))
 
     def is_turn_held(self) -> bool:
         """Whether a job that was done at once, and not added, would overtake one that holds its turn."""
-        lane = self._lanes.get(_depth())
+        lane = self._lanes.get(self._depth())
         return lane is not None and lane.last_in_turn() is not None
+
+    def awaits_peers(self) -> bool:
+        """Whether a callback that a new job would follow is in a call, and so depends on other ranks."""
+        lane = self._lanes.get(self._depth())
+        worker = lane._worker if lane else None
+        return bool(worker and worker.is_in_callback and any(it.waits for it in worker._helpers()))
+
+    def _depth(self) -> int:
+        """By chance a callback runs on a worker, or on the thread that chains it. So whichever thread
+        adds a job, it goes behind those that hold their turn, unless they may be waiting for it.
+        """
+        lanes, askers = self._lanes.copy(), _askers()
+        own = max((depth for depth, it in lanes.items() if it in askers), default=0)
+        held = (depth for depth, it in lanes.items() if depth > own and it.last_in_turn())
+        return min(held, default=own + 1)
 
     def stop(self) -> None:
         """Ends the threads. One that is inside PyTorch when the interpreter exits aborts the process."""
@@ -211,8 +238,24 @@ def _forget_lanes() -> None:
 os.register_at_fork(after_in_child=_forget_lanes)
 
 
-def _depth() -> int:
-    return _current.worker.depth + 1 if _current.worker else 1
+def _askers() -> frozenset[_Lane]:
+    return _current.worker.askers if _current.worker else frozenset()
+
+
+def _run_for(askers: frozenset[_Lane], job: Callable[[], None]) -> None:
+    if worker := _current.worker:
+        worker.askers, worker.asked = askers, set()
+    job()
+
+
+def run_callbacks(complete: Callable[[], None]) -> None:
+    if (worker := _current.worker) is None:
+        return complete()
+    worker.is_in_callback = True
+    try:
+        complete()
+    finally:
+        worker.is_in_callback = False
 
 
 def await_calls(wait: Callable[P, T], *args: P.args, **named: P.kwargs) -> T:

@@ -128,8 +128,10 @@ def _note_wrapper(parent: Module, _name: str, child: Module | None) -> None:
     is_fsdp1 = _is_a(parent, "fully_sharded_data_parallel", "FullyShardedDataParallel")
     if child is not None and (is_fsdp1 or isinstance(parent, DistributedDataParallel)):
         _wrappers.add(parent)
+        trained = {it for it in child.parameters() if it.requires_grad}
         for earlier in list(_spared):
-            if earlier is not parent and set(earlier.parameters()) & set(child.parameters()):
+            has_gone_on = earlier is parent or getattr(earlier, "_lazy_init_ran", False)
+            if not has_gone_on and trained & set(earlier.parameters()):
                 _retire_ddp(earlier)
 
 
