@@ -11,8 +11,8 @@ from datetime import timedelta
 
 from graywire import _native
 from graywire._calls import describe
-from graywire._communicator import Communicator
-from graywire._errors import Fenced, LeftOut, ResyncNeeded, StepFailed, StepMismatch
+from graywire._communicator import Communicator, Handle
+from graywire._errors import Fenced, LeftOut, ResyncNeeded, StepFailed
 
 _REJOIN_PERIOD = timedelta(milliseconds=50)
 
@@ -49,25 +49,37 @@ def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | Non
 
 
 def recover_each(
-    communicators: Sequence[Communicator], step: int | None, timeout: timedelta
+    communicators: Sequence[Communicator], step: int | None, timeout: timedelta, levels: int
 ) -> None:
     """Resyncs communicators of which none spans the others, as those beside Gloo's default group.
 
-    All begin at once, and all end before any error is raised. So a rank's n-th recovery meets its
-    peers' n-th in each, and none waits in one for a rank that waits in another.
+    A rank that left before its peers' peers had come would be called back, and would call back its
+    own, around a mesh for ever. So this is a synchronizer. Each communicator's first level is its
+    resync, and the rest are barriers. None begins a level before all of this rank's have had the last,
+    and one that fails begins again by itself. A rank leaves once all within ``levels`` have come.
     """
-    resyncs = [each._native.resync(step, timeout) for each in communicators]
-    errors = [resync.error() for resync in resyncs]
-
-    def gravity(error: Exception | None) -> tuple[bool, bool, int]:
-        is_mismatch = isinstance(error, StepMismatch)
-        return isinstance(error, LeftOut), not is_mismatch, getattr(error, "highest", 0)
-
-    for resync, error in zip(resyncs, errors, strict=True):
-        if error is None:
-            resync.result()
-    if any(errors):
-        resyncs[errors.index(max(filter(None, errors), key=gravity))].result()
+    rest, reached = _countdown(timeout), dict.fromkeys(communicators, 0)
+    calls: dict[Communicator, _native.Handle] = {}
+    while (lowest := min(reached.values())) < levels:
+        for each in communicators:
+            if each not in calls and reached[each] == lowest:
+                native = each._native
+                calls[each] = (
+                    _barrier(each, rest())._native if lowest else native.resync(step, rest())
+                )
+        calls[min(calls, key=reached.__getitem__)].wait(_REJOIN_PERIOD)
+        for each in communicators:
+            if each not in calls:
+                # A message to itself needs none if members have only closed in good order.
+                if each._lazy.send(b"", each.rank)._native.needs_recovery():
+                    reached[each] = 0
+            elif calls[each].wait(timedelta()):
+                call = calls.pop(each)
+                if not reached[each]:
+                    for other in calls if call.error() else ():
+                        other.abandon()
+                    call.result()
+                reached[each] = 0 if call.error() else reached[each] + 1
 
 
 def recover_all(
@@ -109,11 +121,15 @@ def _countdown(timeout: timedelta) -> Callable[[], timedelta]:
     return lambda: max(timeout - timedelta(seconds=time.monotonic() - began), timedelta())
 
 
-def _meet(world: Communicator, patience: timedelta, rejoiner: "_Rejoiner") -> None:
+def _barrier(communicator: Communicator, patience: timedelta) -> Handle:
     # Ranks may be at different steps, and a replacement at none. No caller's call may pair with this.
     told = bytearray(1)
     call = describe("all_reduce", told, told, op="max")._replace(meaning="in a recovery")
-    barrier = world.start.within(patience.total_seconds())._make(call, 0)
+    return communicator.start.within(patience.total_seconds())._make(call, 0)
+
+
+def _meet(world: Communicator, patience: timedelta, rejoiner: "_Rejoiner") -> None:
+    barrier = _barrier(world, patience)
     rejoiner.wait(barrier._native)
     barrier.wait()
 

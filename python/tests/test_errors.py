@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 
 import numpy as np
@@ -147,7 +148,7 @@ def test_a_recovery_that_is_interrupted_once_the_ranks_have_met_must_be_made_aga
     job.run(main)
 
 
-@pytest.mark.parametrize("answer", ["retry", "no step", "remake"])
+@pytest.mark.parametrize("answer", ["retry", "no step", "remake", "one ahead"])
 def test_an_error_in_a_row_beside_gloo_stops_the_columns(job, tmp_path, answer):
     job.variables = {"GRAYWIRE_DEADLINE": "60", "GLOO_SOCKET_IFNAME": "lo"}
 
@@ -173,12 +174,34 @@ def test_an_error_in_a_row_beside_gloo_stops_the_columns(job, tmp_path, answer):
             row, column = own([0, 1], [2, 3]), own([0, 2], [1, 3])
         with pytest.raises((graywire.StepFailed, graywire.ResyncNeeded)):
             total(1 + rank // 2, column)
-        with pytest.raises(graywire.StepMismatch) as raised:
-            graywire.torch.recover(1 + rank // 2)
-        graywire.torch.recover(raised.value.highest)
+        step = [0, 1, 0, 2][rank] if answer == "one ahead" else 1 + rank // 2
+        while graywire.torch.has_failed():
+            try:
+                graywire.torch.recover(step)
+            except graywire.StepMismatch as error:
+                step = error.highest
+        assert step == 2
         return total(2, column), total(2, row)
 
     assert job.run(main) == [(4, 4)] * 4
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+def test_an_error_stops_a_job_of_another_thread_and_one_that_is_joined_later(job, is_later):
+    job.size, job.variables["GRAYWIRE_STORE"] = 2, ""
+
+    def join():
+        variables = {"GRAYWIRE_LAUNCH": os.environ["GRAYWIRE_LAUNCH"] + "-side"}
+        with ThreadPoolExecutor() as pool:
+            return pool.submit(graywire.init, variables=variables).result()
+
+    def main():
+        comm, side = graywire.init(), None if is_later else join()
+        with pytest.raises(graywire.StepFailed):
+            comm.all_reduce(np.zeros(1 + comm.rank))
+        assert (side or join()).must_resync
+
+    job.run(main)
 
 
 def test_the_joins_that_new_group_leaves_behind_end_nothing(job):

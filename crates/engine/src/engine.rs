@@ -395,7 +395,7 @@ impl Engine {
 
     /// The same for a driver whose caller may hear later or never, and that [says when](Self::handle_heard).
     pub fn poll_unheard(&mut self) -> Option<Completion> {
-        self.next_completion().map(|it| it.0)
+        self.next_completion().map(|it| it.0).inspect(|it| self.usage.note_unheard(it))
     }
 
     fn next_completion(&mut self) -> Option<(Completion, Option<GroupId>)> {

@@ -464,6 +464,12 @@ impl Communicator {
         venue.begin(self.record().clone());
     }
 
+    /// For bindings: has this job share errors with all others that say so, whichever threads use them.
+    #[doc(hidden)]
+    pub fn share_with_all_threads(&self) {
+        self.record().share_with_all_threads();
+    }
+
     /// For bindings: says that a framework answers for this job's steps, so that it shares no
     /// errors with the process's other jobs.
     #[doc(hidden)]

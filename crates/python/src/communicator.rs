@@ -376,6 +376,7 @@ impl Communicator {
 
 impl Communicator {
     fn of(communicator: graywire::Communicator) -> Self {
+        communicator.share_with_all_threads();
         Self(communicator, Arc::default())
     }
 

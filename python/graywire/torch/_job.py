@@ -33,6 +33,9 @@ from graywire.torch._wrappers import reset_wrappers
 #: Whether PyTorch can make full use of a backend that is written in Python.
 _HAS_BACKENDS = torch_version() >= (2, 16)
 
+#: Through how many groups, one after another, a recovery beside another backend waits for ranks.
+_MOST_HOPS = 64
+
 #: The groups that have not been destroyed, oldest first.
 _groups: list[Group] = []
 #: The store at ``MASTER_ADDR``, while a default group is being made that has been given another.
@@ -110,10 +113,13 @@ def recover(step: int | None = None) -> None:
 
 
 def _rejoin(step: int | None) -> None:
-    rest, groups = end_calls(), _live()
-    spans = groups[0].is_default or all(groups[0].shares_engine_with(it) for it in groups)
+    rest, communicators = end_calls(), [group.communicator for group in _live()]
     with _waiting():
-        (recover_all if spans else recover_each)([it.communicator for it in groups], step, rest)
+        if _groups[0].is_default:
+            recover_all(communicators, step, rest)
+        else:
+            size = dist.get_world_size() if dist.is_initialized() else _MOST_HOPS
+            recover_each(communicators, step, rest, min(size, _MOST_HOPS))
 
 
 def end_calls() -> timedelta:

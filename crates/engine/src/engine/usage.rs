@@ -5,6 +5,10 @@
 //! messages, and its calls on other communicators, whose peers have had no such error. Nothing
 //! tells that from a retry of the failed call alone, so those calls wait until all give one step.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
 use super::Engine;
@@ -12,6 +16,11 @@ use crate::entry::encode;
 use crate::group::Group;
 use crate::views::Standing;
 use crate::{Completion, Done, Error, GroupId, Request, Ticket};
+
+/// For how long the first messages after a resync stay here, if the caller may be about to hear an
+/// older error. A peer that took one would start calls which the next resync fails, and so on.
+const HOLD: Duration = Duration::from_millis(100);
+const MOST_UNHEARD: usize = 64;
 
 /// An error or an interruption that a caller has been handed.
 #[derive(Clone, Copy, Debug)]
@@ -65,6 +74,12 @@ pub(super) struct Usage {
     preface: Option<(GroupId, u64)>,
     /// The communicators in which a join has left the caller fenced until a resync.
     lost: Vec<GroupId>,
+    /// Whether an error was heard between the job's last two resyncs, and since.
+    errors: [bool; 2],
+    /// The latest requests that have failed, and whose errors the caller has not heard.
+    unheard: BTreeSet<Ticket>,
+    /// Until when messages are [held](HOLD).
+    held_until: Time,
     /// The highest step of each communicator's last resync, if that was a mismatch and no echo.
     mismatches: FxHashMap<GroupId, u64>,
     /// The open resyncs that [echo](Standing::has_echo) one.
@@ -74,6 +89,23 @@ pub(super) struct Usage {
 }
 
 impl Usage {
+    pub fn note_unheard(&mut self, Completion { ticket, result, .. }: &Completion) {
+        if let Err(Error::Failed { .. } | Error::Fenced { .. }) = result
+            && self.unheard.insert(*ticket)
+            && self.unheard.len() > MOST_UNHEARD
+        {
+            self.unheard.pop_first();
+        }
+    }
+
+    /// Until when a message that is sent `now` is held.
+    fn hold(&mut self, now: Time, deadline: Duration) -> Time {
+        if self.unheard.extract_if(..=Ticket(self.resynced_after), |_| true).count() > 0 {
+            self.held_until = now + HOLD.min(deadline / 8);
+        }
+        self.held_until
+    }
+
     /// Adds why the caller makes this join.
     pub fn explain(&self, id: GroupId, ticket: Option<Ticket>, standing: Standing) -> Standing {
         let has_echo = ticket.is_some_and(|it| self.echoes.contains(&it));
@@ -110,14 +142,14 @@ impl Engine {
             self.usage.resync_asked_after = ticket.0 - 1;
             // The caller may have seen a failure between its calls, and had no error.
             if self.shrinks.origin_of(id) == GroupId::WORLD && !self.config.retry_in_place {
-                self.groups.require_step(|it| self.shrinks.origin_of(it) != GroupId::WORLD);
-                // A peer that waits in a subgroup could not come before its deadline.
+                // After an error, a peer may wait in a subgroup for a call that will never come.
                 self.groups.activate_held();
                 for (&id, group) in &mut self.groups.active {
                     if self.shrinks.origin_of(id) != GroupId::WORLD {
                         group.leave_if_adrift(&mut self.effects);
                     }
                 }
+                self.groups.require_step(|it| self.shrinks.origin_of(it) != GroupId::WORLD);
             }
         }
         self.usage.open.insert(ticket, id);
@@ -126,6 +158,10 @@ impl Engine {
         }
         self.follow_joins();
         let origin = self.shrinks.origin_of(id);
+        if let Request::Send { .. } = request {
+            let until = self.usage.hold(self.effects.now, self.self_test.deadline());
+            self.groups.get_mut(id).into_iter().for_each(|it| it.hold_messages(until));
+        }
         self.effects.preface = self.usage.preface.filter(|it| it.0 == origin).map(|it| it.1);
         if !matches!(request, Request::Resync) {
             self.follow_lost_places(request.stream().is_none().then_some(origin));
@@ -155,6 +191,8 @@ impl Engine {
             return receiver.into_iter().for_each(|(it, ticket)| it.note_refusal_heard(ticket));
         }
         self.follow_joins();
+        self.usage.errors[1] = true;
+        self.usage.unheard.retain(|&it| Some(it) != ticket);
         if is_outlived {
             self.note_warning(self.shrinks.origin_of(group));
         }
@@ -212,7 +250,10 @@ impl Engine {
         let is_new = self.config.incarnation > 0 && !self.has_joined(id);
         let has_shrunk =
             self.views.view().group(self.shrinks.origin_of(id)) != self.shrinks.origin_of(id);
-        if (is_new || self.must_resync(id))
+        // Only a caller that has had an error can expect its earlier messages to be gone.
+        let may_discard = self.usage.errors.contains(&true)
+            || !self.groups.get(id).is_some_and(Group::has_had_messages);
+        if (is_new || self.must_resync(id) && may_discard)
             && !(has_shrunk || self.config.retry_in_place || self.usage.reopened.contains(&id))
         {
             self.usage.reopened.push(id);
@@ -245,6 +286,7 @@ impl Engine {
             self.forget_outsiders(id);
             if origin == GroupId::WORLD {
                 self.usage.used = Used::Nothing;
+                self.usage.errors = [self.usage.errors[1], false];
             }
         }
     }

@@ -123,7 +123,7 @@ fn a_subgroup_that_all_open_again_after_a_resync_begins_anew() {
     let pair = open(&mut job, WORLD, &[0, 1]);
     run(&mut job, 0, pair, send(1, 5)).unwrap();
     (0..2).for_each(|rank| job.engine(rank).release(pair));
-    job.run_for(MOMENT);
+    fail(&mut job, &[0, 1]);
     resync(&mut job, WORLD, &ALL);
     open(&mut job, WORLD, &[0, 1]);
     run(&mut job, 0, pair, send(1, 6)).unwrap();
@@ -150,9 +150,44 @@ fn a_resync_of_the_job_ends_a_peers_wait_in_a_subgroup() {
     let mut job = Job::new(3, 1);
     let (pair, began) = (open(&mut job, WORLD, &[0, 1]), job.now);
     let sum = add(&mut job, 0, pair, 1);
+    job.engine(1).handle_heard(Heard::in_group(WORLD));
     job.submit(1, WORLD, Request::ResyncAt(0));
     let ended = job.wait(sum);
     assert!(ended.result.is_err() && ended.at - began < DEADLINE / 4);
+}
+
+#[test]
+fn one_that_follows_no_error_lets_the_subgroups_calls_end() {
+    let mut job = Job::new(3, 1);
+    let pair = open(&mut job, WORLD, &[0, 1]);
+    add(&mut job, 0, pair, 1);
+    job.submit(0, WORLD, Request::ResyncAt(0));
+    job.run_for(MOMENT);
+    let late = add(&mut job, 1, pair, 1);
+    job.wait(late).result.unwrap();
+}
+
+#[test]
+fn with_no_error_a_subgroup_that_is_opened_again_discards_no_message() {
+    let mut job = Job::new(3, 1);
+    let pair = open(&mut job, WORLD, &[0, 1]);
+    run(&mut job, 0, pair, send(1, 5)).unwrap();
+    resync(&mut job, WORLD, &ALL);
+    open(&mut job, WORLD, &[0, 1]);
+    run(&mut job, 0, pair, send(1, 6)).unwrap_err();
+}
+
+#[test]
+fn a_peer_does_not_run_ahead_on_a_message_whose_sender_then_hears_an_old_error() {
+    let mut job = Job::adjusted(3, 1, |job| job.hears_late = true);
+    let old = add(&mut job, 0, WORLD, 0);
+    let error = job.wait(old).result.unwrap_err();
+    resync(&mut job, WORLD, &ALL);
+    let waiting = job.submit(1, WORLD, receive());
+    run(&mut job, 0, WORLD, send(1, 5)).unwrap();
+    job.engine(0).handle_heard(Heard::of(WORLD, Some(old.1), &error));
+    job.submit(0, WORLD, Request::ResyncAt(0));
+    job.wait(waiting).result.unwrap_err();
 }
 
 #[test]

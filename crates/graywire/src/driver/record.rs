@@ -25,6 +25,8 @@ use crate::{Error, Settings, now};
 /// A program may start a thread for each call. Its first threads and its latest are kept.
 const MOST_THREADS: usize = 1024;
 
+const ANY_THREAD: u64 = 0;
+
 const MOST_UNDONE: u32 = 16;
 const ENDLESS: &str = "this call failed before the last resync, and each such error calls for another resync, so the \
     loop would never go on; drop the handles or works of earlier calls when you resync or recover";
@@ -144,6 +146,10 @@ impl Record {
 
     pub fn set_lineage(&self, lineage: &str) {
         self.change(|it| it.lineage = Some(lineage.into()));
+    }
+
+    pub fn share_with_all_threads(&self) {
+        self.change(|it| it.threads.insert(ANY_THREAD));
     }
 
     pub fn set_apart(&self) {
@@ -282,7 +288,7 @@ impl Record {
         else {
             return;
         };
-        let mut follows_an_error = false;
+        let mut follows_an_error = self.siblings().iter().any(|it| it.has_errors());
         JOBS.lock().retain(|other| {
             let mut it = other.state.lock();
             let pairs = || self.seats.iter().flat_map(|a| other.seats.iter().map(move |b| (a, b)));
@@ -325,7 +331,7 @@ impl Record {
 impl State {
     /// Says whether it is the first.
     fn add_thread(&mut self, thread: u64) -> bool {
-        let is_first = self.threads.is_empty();
+        let is_first = self.threads.last().is_none_or(|&it| it == ANY_THREAD);
         if self.threads.len() >= MOST_THREADS
             && let Some(&middle) = self.threads.iter().nth(MOST_THREADS / 2)
         {

@@ -94,6 +94,11 @@ impl Group {
         self.point_to_point.mailbox.note_heard(ticket);
     }
 
+    /// Posts no part of a message before `until`.
+    pub fn hold_messages(&mut self, until: Time) {
+        self.point_to_point.streams.held_until = until;
+    }
+
     /// Whether a send or a receive would fail for want of a recovery.
     pub fn needs_recovery(&self, request: &Request) -> bool {
         let mailbox = &self.point_to_point.mailbox;
@@ -141,7 +146,7 @@ impl Group {
     }
 
     /// Whether any message has been sent or received.
-    pub(in crate::group) fn has_had_messages(&self) -> bool {
+    pub fn has_had_messages(&self) -> bool {
         !self.point_to_point.streams.is_unused()
     }
 

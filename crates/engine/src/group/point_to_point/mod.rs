@@ -107,10 +107,13 @@ impl PointToPoint {
     }
 
     pub fn next_wake(&self) -> Time {
-        if self.is_copying_out() || self.streams.has_output() {
+        if self.is_copying_out() {
             return Time::ZERO;
         }
-        self.outbox.next_wake(&self.streams, &self.departures).min(self.mailbox.next_wake())
+        self.outbox
+            .next_wake(&self.streams, &self.departures)
+            .min(self.mailbox.next_wake())
+            .min(self.streams.next_wake())
     }
 
     /// Whether it may be set aside: every request has ended, and every message has arrived.

@@ -21,6 +21,8 @@ pub(super) struct Streams {
     flight_bytes: u64,
     /// The last that this member has joined, which its messages bear.
     pub epoch: u32,
+    /// No fragment is posted before then.
+    pub held_until: Time,
     /// The first epoch of each member's process, unless that is its first process.
     first_epochs: BTreeMap<Member, u32>,
     streams: BTreeMap<Member, PeerStream>,
@@ -37,7 +39,16 @@ impl Streams {
         // The acknowledgements are delayed, and come from further away than the transport's.
         let flight_bytes = 2 * resources.network.window_bytes() as u64;
         let (first_epochs, streams, ready, heard, lost) = Default::default();
-        Self { flight_bytes, epoch: 0, first_epochs, streams, ready, heard, lost }
+        Self {
+            flight_bytes,
+            epoch: 0,
+            held_until: Time::ZERO,
+            first_epochs,
+            streams,
+            ready,
+            heard,
+            lost,
+        }
     }
 
     /// The first epoch that has the present processes of both members.
@@ -109,6 +120,7 @@ impl Streams {
             arrived.into_iter().for_each(|arrived| self.say(peer, arrived, context));
         }
         while bytes > 0
+            && self.held_until <= context.effects.now
             && let Some(&peer) = self.ready.first()
         {
             let flight_bytes = self.flight_bytes(peer, context);
@@ -177,8 +189,12 @@ impl Streams {
         owed.chain(self.lost.iter().map(|&peer| (peer, Time::ZERO)))
     }
 
-    pub fn has_output(&self) -> bool {
-        !self.ready.is_empty() || !self.heard.is_empty()
+    pub fn next_wake(&self) -> Time {
+        match (self.heard.is_empty(), self.ready.is_empty()) {
+            (false, _) => Time::ZERO,
+            (true, false) => self.held_until,
+            (true, true) => Time::NEVER,
+        }
     }
 
     pub fn has_sent_all(&self) -> bool {
