@@ -172,7 +172,7 @@ def test_an_error_in_a_row_beside_gloo_stops_the_columns(job, tmp_path, answer):
             dist.destroy_process_group(row)
             dist.destroy_process_group(column)
             row, column = own([0, 1], [2, 3]), own([0, 2], [1, 3])
-        with pytest.raises((graywire.StepFailed, graywire.ResyncNeeded)):
+        with pytest.raises((graywire.StepFailed, graywire.Fenced, graywire.ResyncNeeded)):
             total(1 + rank // 2, column)
         step = [0, 1, 0, 2][rank] if answer == "one ahead" else 1 + rank // 2
         while graywire.torch.has_failed():

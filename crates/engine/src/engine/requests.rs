@@ -154,7 +154,8 @@ impl Engine {
         intent: Intent,
         request: (Time, Duration),
     ) {
-        let standing = self.usage.explain(id, ticket, self.standing(self.shrinks.origin_of(id)));
+        let is_echo = ticket.is_some_and(|it| self.effects.repeats.get(&it) == Some(&true));
+        let standing = self.usage.explain(id, is_echo, self.standing(self.shrinks.origin_of(id)));
         if self.has_to_deliver_before(id) {
             self.effects.delivering.insert(id);
         }

@@ -80,10 +80,8 @@ pub(super) struct Usage {
     unheard: BTreeSet<Ticket>,
     /// Until when messages are [held](HOLD).
     held_until: Time,
-    /// The highest step of each communicator's last resync, if that was a mismatch and no echo.
-    mismatches: FxHashMap<GroupId, u64>,
-    /// The open resyncs that [echo](Standing::has_echo) one.
-    echoes: Vec<Ticket>,
+    /// The step of each communicator's last resync, and the highest if that was a mismatch and no repeat.
+    steps: FxHashMap<GroupId, (u64, Option<u64>)>,
     /// The subgroups that have been [opened again](Standing::is_reopened), and not joined yet.
     reopened: Vec<GroupId>,
 }
@@ -107,8 +105,7 @@ impl Usage {
     }
 
     /// Adds why the caller makes this join.
-    pub fn explain(&self, id: GroupId, ticket: Option<Ticket>, standing: Standing) -> Standing {
-        let has_echo = ticket.is_some_and(|it| self.echoes.contains(&it));
+    pub fn explain(&self, id: GroupId, has_echo: bool, standing: Standing) -> Standing {
         Standing { has_echo, is_reopened: self.reopened.contains(&id), ..standing }
     }
 }
@@ -134,9 +131,11 @@ impl Engine {
         if let Request::Resync | Request::ResyncAt(_) = request {
             // The caller ends these itself.
             self.usage.open.retain(|_, it| *it != id);
-            let highest = self.usage.mismatches.remove(&id);
-            if matches!(*request, Request::ResyncAt(step) if highest == Some(step)) {
-                self.usage.echoes.push(ticket);
+            let last = self.usage.steps.remove(&id);
+            if let Request::ResyncAt(step) = *request {
+                self.usage.steps.insert(id, (step, None));
+                let repeated = last.filter(|it| it.1 == Some(step));
+                self.effects.repeats.extend(repeated.map(|(own, _)| (ticket, own < step)));
             }
             self.usage.reopened.clear();
             self.usage.resync_asked_after = ticket.0 - 1;
@@ -233,11 +232,11 @@ impl Engine {
         {
             self.usage.unproven = None;
         }
-        let is_echo = self.usage.echoes.extract_if(.., |it| it == ticket).count() > 0;
+        let is_repeat = self.effects.repeats.remove(ticket).is_some();
         let id = self.usage.open.remove(ticket)?;
         match *result {
-            Err(Error::StepMismatch { highest, .. }) if !is_echo => {
-                self.usage.mismatches.insert(id, highest);
+            Err(Error::StepMismatch { highest, .. }) if !is_repeat => {
+                self.usage.steps.entry(id).and_modify(|it| it.1 = Some(highest));
             }
             Ok(Done::Finished | Done::Received(_)) => self.note_handover_call(id, *ticket),
             _ => {}
@@ -283,6 +282,7 @@ impl Engine {
         self.usage.lost.extend(self.groups.get(id).filter(|it| it.has_lost_place()).map(Group::id));
         self.usage.reopened.retain(|&it| it != id);
         if is_resync && !self.must_resync(id) {
+            self.usage.steps.remove(&id);
             self.forget_outsiders(id);
             if origin == GroupId::WORLD {
                 self.usage.used = Used::Nothing;

@@ -23,7 +23,6 @@ use graywire_wire::{Rank, Time};
 
 use self::answers::Held;
 use self::ballots::Term;
-use self::outlived::Handover;
 use self::petition::Replies;
 pub(super) use self::petition::{Petition, Progress};
 use super::Engine;
@@ -72,6 +71,18 @@ struct Told {
 struct Outlook {
     replacements: u64,
     store: Option<Instance>,
+}
+
+/// The state that a process lacks as it joins the members of a shrunk communicator.
+struct Handover {
+    /// The ranks and incarnations of the processes that may have the state.
+    holders: Vec<(Rank, u32)>,
+    /// The last request before the join. Only a later one can have brought the state.
+    begun_after: u64,
+    has_called: bool,
+    /// The highest step that a resync has shown until then, and the caller's latest.
+    highest: Option<u64>,
+    given: Option<u64>,
 }
 
 impl Views {

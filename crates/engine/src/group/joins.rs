@@ -350,11 +350,13 @@ impl Group {
         }
         // A loop that catches up gives its own step, echoes the highest, and begins again if that
         // fails. Two that are behind and out of phase would fail each other's echoes for good. So
-        // only those that have echoed are told, and the rest wait for them to begin again.
+        // only those that have repeated the highest are told, and the rest wait for them to begin again.
         let is_mixed =
             start.standing.has_echo && matches!(start.agreement, Agreement::Differs { .. });
+        let repeats = Vec::from_iter(effects.repeats.keys().copied().map(Some));
         let is_told = |it: &Joiner| {
-            is_answered(it) && (!is_mixed || it.standing.has_echo || it.intent == Intent::Recover)
+            is_answered(it)
+                && (!is_mixed || repeats.contains(&it.ticket) || it.intent == Intent::Recover)
         };
         self.welcome_joiners(is_told, start.epoch, start.is_resync(), effects);
         self.joiners.iter_mut().for_each(|it| it.back_off(effects.now));

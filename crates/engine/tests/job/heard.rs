@@ -209,6 +209,15 @@ fn ranks_that_catch_up_out_of_phase_fall_into_one() {
 }
 
 #[test]
+fn a_leader_that_keeps_its_step_holds_nobody_back() {
+    let mut job = Job::new(3, 1);
+    for lowest in [3, 4] {
+        let mismatch = Error::StepMismatch { lowest, highest: 5, leader: 0 };
+        assert_eq!(give(&mut job, [5, 5, lowest])[2], Err(mismatch));
+    }
+}
+
+#[test]
 fn every_join_warns_of_lost_steps_until_a_caller_has_heard() {
     let mut job = Job::adjusted(3, 1, |job| job.hears_late = true);
     shrink(&mut job, WORLD, &[0, 1]).unwrap();

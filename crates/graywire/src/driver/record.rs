@@ -5,8 +5,8 @@
 //! error is written here as it is handed over, which may be long after its request has ended, or
 //! never. The engines that it concerns then refuse calls until their members have given one step.
 //!
-//! Two jobs have the same caller if one thread has made requests of both. The ranks of one job never
-//! do, though they may share a process. See `journal/record-of-errors.md`.
+//! Two jobs have the same caller if one thread has made requests of both, or if a binding says so. The
+//! ranks of one job never do, though they may share a process. See `journal/record-of-errors.md`.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +39,7 @@ pub struct Record {
     inbox: Weak<DriverInbox>,
     /// As the settings were given, and as the start has filled them in.
     seats: [Seat; 2],
+    has_peers: bool,
     state: ProcessLocal<Mutex<State>>,
     /// These spare a healthy call the lock.
     has_errors: AtomicBool,
@@ -131,6 +132,7 @@ impl Record {
         let record = Arc::new(Self {
             inbox: Arc::downgrade(&driver.inbox),
             seats: [given, Seat::new(settings)],
+            has_peers: settings.size > 1,
             state: ProcessLocal::new(Mutex::new(state)),
             has_errors,
             last_thread,
@@ -288,7 +290,8 @@ impl Record {
         else {
             return;
         };
-        let mut follows_an_error = self.siblings().iter().any(|it| it.has_errors());
+        let mut follows_an_error =
+            self.has_peers && self.siblings().iter().any(|it| it.has_errors());
         JOBS.lock().retain(|other| {
             let mut it = other.state.lock();
             let pairs = || self.seats.iter().flat_map(|a| other.seats.iter().map(move |b| (a, b)));

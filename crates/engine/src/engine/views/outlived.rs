@@ -8,22 +8,10 @@
 
 use graywire_wire::Rank;
 
-use super::Outlook;
+use super::{Handover, Outlook};
 use crate::outcome::{Agreement, Start};
 use crate::views::election::Support;
 use crate::{Engine, Error, GroupId, Ticket};
-
-/// The state that a process lacks as it joins the members of a shrunk communicator.
-pub(super) struct Handover {
-    /// The ranks and incarnations of the processes that may have the state.
-    holders: Vec<(Rank, u32)>,
-    /// The last request before the join. Only a later one can have brought the state.
-    begun_after: u64,
-    has_called: bool,
-    /// The highest step that a resync has shown until then, and the caller's latest.
-    highest: Option<u64>,
-    given: Option<u64>,
-}
 
 impl Handover {
     /// A call may have been made only to choose who sends the state. The caller's step tells.
