@@ -147,17 +147,22 @@ def test_ta1_a_build_that_fills_a_cache_is_trained_as_it_first_ran(tmp_path):
     Trial(tmp_path, script).check([8])
 
 
+def growing(_):
+    class Curriculum(torch.utils.data.Sampler):
+        def __iter__(self):
+            yield from range(20 + len(stages))
+
+    return feeding({"stages": (stages := [])}, stages.append, sampler=Curriculum())
+
+
 def test_ta2_an_order_that_was_drawn_from_values_which_have_changed_is_refused(tmp_path):
     pytest.importorskip("torchdata")
+    assert "<order>` is not brought back" in refusal(tmp_path, growing)
 
-    def script(_):
-        class Curriculum(torch.utils.data.Sampler):
-            def __iter__(self):
-                yield from range(20 + len(stages))
 
-        return feeding({"stages": (stages := [])}, stages.append, sampler=Curriculum())
-
-    assert "<order>` is not brought back" in refusal(tmp_path, script)
+@pytest.mark.xfail(strict=True, reason="a load draws the order from the present values")
+def test_known_issue_ta2_such_an_order_is_brought_back(tmp_path):
+    assert refusal(tmp_path, growing) == "None"
 
 
 @pytest.mark.xfail(strict=True, reason="torchdata counts its rows twice in a load")

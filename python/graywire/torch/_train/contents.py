@@ -108,6 +108,11 @@ class Contents:
 
 def lost(had: dict[str, str], has: dict[str, str]) -> str:
     path = next((path for path in had | has if has.get(path) != had.get(path)), "")
+    if path.endswith(("order>", "<stream>", "._iterator")):
+        return (
+            f"`{path}` is not brought back by a load. Give the loader's sampler or its "
+            "`IterableDataset` a `state_dict` and a `load_state_dict`"
+        )
     return path and (
         f"`{path}` is not brought back by a load, or is shared with another object. Of a tensor, "
         "keep `detach().clone()`, and of an array, `copy()`"

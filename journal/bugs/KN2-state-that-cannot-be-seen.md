@@ -1,0 +1,15 @@
+# KN2 (and BU1, KN1): State that cannot be seen spoils a run
+
+**State:** partly mended.
+
+**Found by.** A reading of the known issues and the manual, at `7c2265bb`.
+
+**How it showed.** A count in a file or in a library's global ended otherwise than in a plain loop, even with no fault.
+
+**Cause.** The third step ran twice, and a recovery repeats steps.
+
+**Fix.** With no fault no step runs twice. A loader's workers get their generators back, and a value that a script keeps in a library's module is sealed. A recovery still cannot roll back a file or another process: it cannot tell a log, which may repeat, from a count, which may not.
+
+**Test.** The `kn2_` tests in `test_train_internals.py`, and `test_bu1_a_count_that_a_step_keeps_in_a_librarys_module_is_sealed`. `test_known_issue_a_recovery_brings_back_a_file` is expected to fail.
+
+**Cost.** See [the twin](../the-twin.md).
