@@ -62,7 +62,10 @@ def test_a_step_waits_for_its_own_rank_though_another_has_its_launch(site):
     assert site.hear("1-0") != ["1001"]
 
 
-def test_a_rank_that_leaves_a_trial_does_not_come_back_to_it_with_the_next(site):
+@pytest.mark.parametrize(
+    "launcher", ["srun", pytest.param("hand", marks=known("SA1: it has been given the launch"))]
+)
+def test_a_rank_that_leaves_a_trial_does_not_come_back_to_it_with_the_next(site, launcher):
     site.program(
         "script.py",
         """
@@ -75,7 +78,7 @@ def test_a_rank_that_leaves_a_trial_does_not_come_back_to_it_with_the_next(site)
         job("next", 1000, variables={"GRAYWIRE_JOIN_TIMEOUT": "5"})
         """,
     )
-    site.launch("srun", "exec $PYTHON script.py")
+    site.launch(launcher, "exec $PYTHON script.py")
     assert "GRAYWIRE_ATTEMPT" in site.hear("next-1")[0]
 
 
@@ -114,6 +117,22 @@ def test_known_issue_trials_that_differ_only_in_a_variable_are_two_jobs(site):
     )
     site.launch("srun", "for it in 1 1000; do VALUE=$it $PYTHON script.py; done")
     assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+@known("SA8: each child is a new process, with the same command")
+def test_known_issue_a_child_for_each_trial_is_counted(site):
+    site.program(
+        "script.py",
+        """
+        import multiprocessing
+        for trial in [("again", 1)] if was_said(f"first-{RANK}") else [("first", 1), ("next", 1000)]:
+            (child := multiprocessing.get_context("fork").Process(target=job, args=trial)).start()
+            child.join()
+            RANK and os._exit(1)
+        """,
+    )
+    site.launch("srun", "$PYTHON script.py || $PYTHON script.py; true")
+    assert "1001" not in site.hear("next-0", "again-1")
 
 
 @known("ST7: an init that follows one that failed is taken for a retry")

@@ -217,3 +217,28 @@ def test_a_master_may_come_back_at_another_address(start, network, tmp_path):
     network.hosts[0].ip("address flush dev manage", "address add 10.0.0.11/24 dev manage")
     (tmp_path / "hosts1").write_text(names := NAMES.replace("10.0.0.1 ", "10.0.0.11 "))
     assert_right(start(STAYING, 0, names=names, **shared), kept)
+
+
+def test_a_short_job_does_not_end_the_store_of_one_that_has_no_rank_on_the_master(
+    network, tmp_path
+):
+    shared = {
+        "GRAYWIRE_KEY": secrets.token_hex(16),
+        "MASTER_ADDR": "10.0.0.1",
+        "TMPDIR": str(tmp_path),
+    }
+
+    def start(host, script, **variables):
+        command = network.hosts[host].command(sys.executable, "-c", script)
+        env = os.environ | shared | {"RANK": str(host), "WORLD_SIZE": "2"} | variables
+        process = subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True)
+        network.enter_context(process)
+        network.callback(process.kill)
+        return process
+
+    lost, kept = (start(it, STAYING, GRAYWIRE_LAUNCH="long") for it in range(2))
+    launch_of(lost, kept)
+    lost.kill(), lost.wait()
+    assert start(0, PLAIN, GRAYWIRE_LAUNCH="short", WORLD_SIZE="1").wait(PATIENCE_S) == 0
+    dial = "import socket, time; time.sleep(1); socket.create_connection(('10.0.0.1', 29501))"
+    assert start(1, dial).wait(PATIENCE_S) == 0

@@ -20,7 +20,7 @@ use graywire_wire::{Key, Rank};
 use crate::lease::{Lease, Terms};
 use crate::site::Site;
 use crate::store_daemon::DaemonArgs;
-use crate::{Countdown, Turn};
+use crate::{Countdown, Turn, launches};
 
 const NO_KEY: &str = "a job that spans machines needs a secret in GRAYWIRE_KEY; give every rank the \
     same, as by `export GRAYWIRE_KEY=$(openssl rand -hex 16)`";
@@ -222,6 +222,8 @@ impl Bootstrap {
             && store.wait_all("left/", size as usize, linger(countdown)).is_ok()
             // Every rank has left at some time, but may have been replaced since.
             && wait_for_latest_processes(store, linger(countdown)).is_some()
+            // Another launch may have ranks elsewhere. The store then ends when it has no clients.
+            && launches::listed(store, linger(countdown)).is_ok_and(|all| all.iter().all(|it| *it == self.launch))
         {
             lease.end(linger(countdown));
         }

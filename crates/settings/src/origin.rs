@@ -214,8 +214,12 @@ mod tests {
 
     #[test]
     fn the_next_trial_of_a_sweep_does_not_pass_for_a_rank() {
-        let ahead = Origin { earlier_faults: 900, ..wrapped(1, "a.py --seed 1") };
-        assert!(!wrapped(0, "a.py --seed 0").agrees_with(&ahead));
+        for earlier_faults in [0, 60_000] {
+            let behind = Origin { earlier_faults, ..wrapped(0, "a.py --seed 0") };
+            let ahead =
+                Origin { earlier_faults: earlier_faults + 900, ..wrapped(1, "a.py --seed 1") };
+            assert!(!behind.agrees_with(&ahead));
+        }
     }
 
     #[test]

@@ -172,3 +172,18 @@ fn a_full_cluster_is_not_taken_for_a_slow_one() {
     });
     assert!(said.starts_with("etcd is full"), "{said}");
 }
+
+/// Each refusal has the client dial again.
+#[test]
+fn a_full_etcd_is_left_with_no_more_connections_than_are_in_use() {
+    let Some(etcd) = Etcd::with_flags(&["--quota-backend-bytes=262144"]) else { return };
+    let client = Client::connect(&etcd.address(), Key([7; 16]), Box::new(drop)).unwrap();
+    client.claim("small", &[], FOREVER).unwrap();
+    assert!(client.claim("large", &[0; 300_000], std::time::Duration::from_secs(4)).is_err());
+    let ends = Vec::from_iter(etcd.members().iter().map(|it| format!(":{:04X} 01 ", it.port())));
+    eventually(|| {
+        let sockets = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let open = sockets.lines().filter(|line| ends.iter().any(|it| line.contains(it)));
+        (open.count() <= 12).then_some(())
+    });
+}

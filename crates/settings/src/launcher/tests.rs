@@ -110,3 +110,12 @@ fn a_given_launch_and_torchruns_start_both_count() {
         assert_eq!(std::collections::BTreeSet::from(names).len(), 3);
     }
 }
+
+#[test]
+fn a_launch_under_a_supervisor_is_the_users_only_if_it_has_both_names() {
+    for (launch, is_named) in [("job", false), ("mine+start=job", true)] {
+        let variables =
+            format!("RANK=0 WORLD_SIZE=2 GRAYWIRE_SUPERVISOR=1 GRAYWIRE_LAUNCH={launch}");
+        assert_eq!(read(&[&variables]).unwrap().origin.unwrap().is_named, is_named);
+    }
+}

@@ -13,7 +13,7 @@ use futures_util::{StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use prost::Message;
 use tokio::net::TcpStream;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio_util::io::InspectReader;
 use tonic::client::Grpc;
 use tonic::metadata::MetadataMap;
@@ -100,6 +100,8 @@ pub struct Channel {
     headers: MetadataMap,
     /// Wakes its waiters whenever bytes arrive.
     pub arrivals: Arc<Notify>,
+    /// Its end is that of each subscription's requests, any of which would keep the connection open.
+    life: watch::Sender<()>,
 }
 
 impl Channel {
@@ -121,7 +123,8 @@ impl Channel {
         let once = move |_| ready(stream.take().ok_or("the connection was lost"));
         let channel = endpoint.connect_with_connector(tower::service_fn(once)).await;
         let grpc = Grpc::new(channel.map_err(explain)?).max_decoding_message_size(MAX_REPLY_BYTES);
-        let mut channel = Self { grpc, headers: MetadataMap::new(), arrivals };
+        let mut channel =
+            Self { grpc, headers: MetadataMap::new(), arrivals, life: watch::Sender::new(()) };
         // A member that has lost its leader then says so, instead of staying silent.
         channel.headers.insert("hasleader", "true".parse().map_err(explain)?);
         if let Some(user) = &with.user {
@@ -150,7 +153,9 @@ impl Channel {
         method: &str,
         request: impl Message + 'static,
     ) -> io::Result<Streaming<R>> {
-        let requests = stream::once(ready(request)).chain(stream::pending());
+        let mut life = self.life.subscribe();
+        let end = async move { life.changed().await };
+        let requests = stream::once(ready(request)).chain(stream::pending()).take_until(end);
         let (mut grpc, request, path) = self.prepare(method, requests).await?;
         let replies = grpc.streaming(request, path, ProstCodec::default()).await;
         Ok(replies.map_err(explain)?.into_inner())
