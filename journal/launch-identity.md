@@ -66,6 +66,8 @@ A client of that store in Rust would spare other programs a setting. It was not 
 
 ## What is left
 
+This list proved too short: see [who is in a job](who-is-in-a-job.md).
+
 Each case needs one identity to have been given to two jobs: one `GRAYWIRE_LAUNCH`; one command, which a wrapper runs twice at once in one task
 ([Z204](bugs/Z204-two-programs-of-one-task.md)); or, for PyTorch's ranks that are started by hand, one store. PyTorch has no default for that
 store's address, and Gloo sums such halves too.

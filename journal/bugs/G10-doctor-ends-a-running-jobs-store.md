@@ -1,12 +1,15 @@
 # G10: `doctor` ends the store of a running job
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools.
 
-**Lost job.** D31. A job shrinks without rank 0's server. The operator runs `doctor` on that server and a spare, with the job's key and port but another launch. The store exits under its live clients, and the next replacement fails. A short job does the same (seen once).
+**How it showed.** A job had shrunk without its master. `doctor` ran there with its key and port, and the store exited under the job.
 
-*Cause.* One store serves all launches of a key. `Word::End` (`crates/join/src/store_daemon.rs:193`) looks only at local ranks, and its sender (`bootstrap.rs:175`) only at its own launch.
-*Fix.* Ignore `End` while another launch has a client.
+**Cause.** A launch's last rank ended the store, whoever else used it.
 
-**Test.** `audit/repros/operator/G10-doctor-ends-a-running-jobs-store.py`.
+**Fix.** It does so only if no other launch is listed. Otherwise the store ends when it has no clients.
+
+**Test.** `python/tests/test_starts.py`, `test_a_short_job_does_not_end_the_store_of_one_that_has_no_rank_on_the_master`.
+
+**Cost.** A store that has served two launches stays about 2 s longer.
