@@ -15,10 +15,10 @@ Bindings have `peek` for an outcome that they will not pass on. A healthy call p
 |---|---|---|
 | When does an error count? | At its end; at the handover; at both | At the handover. Both would keep the needless failures. `abandon` counts too if it ends anything, since its caller need never wait |
 | What of a thread that waits while another resyncs? | Count its error; do not | Do not. The caller has ended that call itself, and the mark would race with the resync |
-| Which jobs share errors? | All of a process; those that a binding links; those that one thread has used | The last. Test programs run unrelated jobs, and ranks, as threads of one process. A binding's links would leave out Rust |
+| Which jobs share errors? | All of a process; those that a binding links; those that one thread has used | The last. Test programs run unrelated jobs, and ranks, as threads of one process. A binding's links alone would leave out Rust. Python links all its jobs as well |
 | What answers an error, for a second `init`? | Only a resync; also a later collective in that communicator | Both. A program of one communicator never resyncs |
 
-Two jobs that no thread has in common share nothing, even if the program's threads tell each other of errors.
+In Rust, two jobs that no thread has in common share nothing, even if the program's threads tell each other of errors.
 
 ## Old handles
 
@@ -26,7 +26,8 @@ The first version had any error from before a resync call for another. That is s
 Such a loop of one communicator had been right, if all its ranks did alike. So there the old errors that a caller has heard go into the digest of its collectives, which match only if all have heard the same.
 With messages that proves nothing, since ranks that all repeat a send are all wrong. Those loops must drop their handles, and are told so after 16 resyncs.
 
-To hold back the sends of a caller that has such a handle would let some of those loops settle. It needs a timer, and does nothing for a step that receives before it waits, so it was not built.
+A caller that has such an error unheard also has its first messages held for 100 ms, so that no peer runs ahead on one. That was first rejected, since it is a timer, and does nothing for a step that receives before it waits.
+But without it V9's program, which sends and then waits, had not ended after 60 s. With it that took 3 s, in three runs of three. Nothing but progress rests on it.
 
 ## The tests of whole programs
 

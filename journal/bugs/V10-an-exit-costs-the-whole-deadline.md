@@ -8,7 +8,7 @@
 
 **Cause.** A resync of the job only marked the subgroups. Their epochs ended at that rank's next call there, which never came.
 
-**Fix.** The resync ends them at once.
+**Fix.** After an error, the resync ends them at once.
 
 **Test.** `crates/engine/tests/job/heard.rs`, `a_resync_of_the_job_ends_a_peers_wait_in_a_subgroup`.
 

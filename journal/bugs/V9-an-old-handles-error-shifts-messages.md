@@ -1,4 +1,4 @@
-# V9, LD5: An old handle's error shifts every later message
+# V9, LD5, VA4: An old handle's error shifts every later message
 
 **State:** mended.
 
@@ -12,5 +12,6 @@
 
 **Test.** `python/tests/test_errors.py`, `test_an_old_handles_error_lets_no_send_be_repeated`. The tests after it cover works, futures and the two cases below, and `crates/graywire/tests/errors.rs` covers Rust.
 
-**Cost.** The program that showed this now gets no wrong message, but it does not finish either. The old error needs a second resync, which fails the call that a peer has just started, and that peer then has an old handle. No fix can avoid this in general: the survivors never make the call that the peer's would run with.
-Such a program must drop its handles at the resync, and after 16 such resyncs in a row the handle says so by `ValueError`. A program of one communicator is spared. A future that only C++ waits for is not seen.
+**Cost.** With that alone the program that showed this got no wrong message, but never finished. The old error needs a second resync, which fails the call that a peer has just started, and that peer then has an old handle.
+So a caller with such an error unheard has its first messages held for up to 100 ms, and that program now ends rightly. One that receives or computes for long before it waits may still not settle, and must drop its handles at the resync. After 16 such resyncs in a row the handle says so by `ValueError`.
+A thread that polls a receive which `recover` has ended, and then waits for it, calls for another recovery too (VA10), as does `is_success()` of an old work. A program of one communicator is spared. A future that only C++ waits for is not seen.
