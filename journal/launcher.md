@@ -17,7 +17,7 @@ for a tiny model, nothing takes a lost host's place, and a host that falls silen
 
 No consensus on a log is needed, since the one remedy is a new job with a random name, and a job's collectives need all its hosts. A launcher runs one job
 at a time, and any two quorums share a launcher. A leader with an old plan can only cause a needless restart. The leader still speaks to every launcher ten times a second, and
-no more than six launchers have been tried.
+no more than six launchers have been tried. That reasoning proved wrong, and [the agreement](launchers-agreement.md) has replaced it.
 
 A host forks a lost rank again only if that rank had loaded its state, was killed by a signal, and is the only one being replaced in the job. Anything else is a new job.
 

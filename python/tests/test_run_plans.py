@@ -206,6 +206,17 @@ def test_a_named_run_is_resumed_on_the_hosts_that_have_its_newest_copies():
     assert len({2, 3, 4} & set(network.places())) >= 2
 
 
+@pytest.mark.xfail(strict=True, reason="QA4: nothing tells empty hosts that the run has snapshots")
+def test_a_named_run_is_resumed_though_a_quorum_of_empty_spares_comes_first():
+    network = Network(0, 2, 3)
+    network.kept_at = {3: 1000, 4: 1000}
+    network.start(0, 1, 2)
+    network.run(5)
+    network.start(3, 4)
+    network.run(4)
+    assert {3, 4} & set(network.places())
+
+
 def test_a_launcher_that_comes_back_to_its_copies_is_preferred_to_a_spare():
     network = started(0, 2, 3)
     places = network.places()

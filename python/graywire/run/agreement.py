@@ -89,7 +89,8 @@ class Agreement:
         if is_due := now >= self._due:
             self._due = max(self._due + peers.period, now + peers.period / 2)
         if self.leader != self.id and self._is_lost(self.leader):
-            self._fallen = self.leader, peers.ran
+            # Each period of the election adds to the time for which the job stands.
+            self._fallen, is_due = (self.leader, peers.ran), True
             self._follow(self.id)
         if self.leader == self.id:
             self._lead()
