@@ -4,6 +4,7 @@ A forked rank inherits both. A program that a rank executes opens them anew thro
 wrapper may close descriptors. Under any other launcher there is neither, and nothing waits.
 """
 
+import functools
 import json
 import logging
 import mmap
@@ -91,6 +92,26 @@ def is_draining() -> bool:
 def tell(what: str, detail: Any = None) -> None:
     if current:
         report(current.pipe, what, current.start, current.rank, os.getpid(), detail)
+
+
+def report_joins() -> None:
+    """Has the launcher told while the rank joins its first group, whatever the backend."""
+    import torch.distributed as dist
+    from torch.distributed import device_mesh, distributed_c10d
+
+    init, is_first = dist.init_process_group, True
+
+    @functools.wraps(init)
+    def init_and_tell(*arguments: Any, **named: Any) -> Any:
+        nonlocal is_first
+        tell("joining", is_first)
+        # After an error the rank still counts as joining, since a lost host may be the cause.
+        result, is_first = init(*arguments, **named), False
+        tell("joining", False)
+        return result
+
+    for module in dist, distributed_c10d, device_mesh:
+        vars(module)["init_process_group"] = init_and_tell
 
 
 def has_loaded() -> None:

@@ -3,11 +3,14 @@
 So this must be quick and must not fail: the backend is imported only when a group asks for it.
 """
 
+import os
 import re
 from typing import Any
 
 NAME = "graywire"
 OLDEST_TORCH = (2, 8)
+#: ``graywire.run`` sets this for a program that it executes. The program's helpers do not get it.
+REPORTS_JOINS = "_GRAYWIRE_REPORTS_JOINS"
 
 
 def register() -> None:
@@ -17,6 +20,10 @@ def register() -> None:
 
     if dist.is_available() and NAME not in dist.Backend.backend_list:
         dist.Backend.register_backend(NAME, _create, extended_api=True, devices=devices())
+    if dist.is_available() and os.environ.pop(REPORTS_JOINS, ""):
+        from graywire._lease import report_joins
+
+        report_joins()
 
 
 def devices() -> list[str]:

@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 
+import pytest
 from test_run import SCRIPT, cluster  # noqa: F401
 from test_run_scripts import until
 
@@ -47,8 +48,9 @@ dist.destroy_process_group()
 """
 
 
-def test_a_spare_replaces_a_host_that_is_lost_while_gloo_ranks_join(cluster):  # noqa: F811
-    (run := cluster(GLOO, "--nnodes=2", "--spares=1")).start(3)
+@pytest.mark.parametrize("flags", [(), ("--no-python", sys.executable)])
+def test_a_spare_replaces_a_host_that_is_lost_while_gloo_ranks_join(cluster, flags):  # noqa: F811
+    (run := cluster(GLOO, "--nnodes=2", "--spares=1", *flags)).start(3)
     os.kill(host := int(until(run.events)[0][0]), signal.SIGKILL)
     run.launchers.pop(host).join()
     assert run.statuses() == [0, 0]

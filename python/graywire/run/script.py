@@ -2,7 +2,6 @@
 
 import argparse
 import builtins
-import functools
 import importlib.machinery
 import io
 import os
@@ -15,11 +14,10 @@ from typing import Any, NoReturn
 
 import numpy as np
 import torch
-import torch.distributed as dist
-from torch.distributed import device_mesh, distributed_c10d
 from torch.distributed.elastic.utils import macros
 
 from graywire import _lease
+from graywire._plugin import REPORTS_JOINS
 
 
 def run(options: argparse.Namespace) -> NoReturn:
@@ -33,7 +31,7 @@ def run(options: argparse.Namespace) -> NoReturn:
     torch.default_generator.seed()
     np.random.seed()
     _unbuffer()
-    _report_joins()
+    _lease.report_joins()
     # `runpy`'s public functions put the launcher's module back before threads and exit handlers
     # have run, and leave the script's open files to the collector, which does not flush them.
     main = sys.modules["__main__"] = types.ModuleType("__main__")
@@ -53,6 +51,7 @@ def _execute(command: list[str]) -> NoReturn:
     # Python ignores these, and a program would inherit that.
     for number in signal.SIGPIPE, signal.SIGXFSZ:
         signal.signal(number, signal.SIG_DFL)
+    os.environ[REPORTS_JOINS] = "1"
     os.execvp(command[0], command)
 
 
@@ -73,20 +72,3 @@ def _unbuffer() -> None:
         new = io.TextIOWrapper(file, old.encoding, old.errors, write_through=True)
         vars(new)["mode"] = "w"
         vars(sys).update({name: new, f"__{name}__": new})
-
-
-def _report_joins() -> None:
-    """Has the launcher told while the rank joins its first group, whatever the backend."""
-    init, is_first = dist.init_process_group, True
-
-    @functools.wraps(init)
-    def init_and_tell(*arguments: Any, **named: Any) -> Any:
-        nonlocal is_first
-        _lease.tell("joining", is_first)
-        # After an error the rank still counts as joining, since a lost host may be the cause.
-        result, is_first = init(*arguments, **named), False
-        _lease.tell("joining", False)
-        return result
-
-    for module in dist, distributed_c10d, device_mesh:
-        vars(module)["init_process_group"] = init_and_tell
