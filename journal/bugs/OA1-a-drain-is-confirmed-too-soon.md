@@ -1,4 +1,4 @@
-# OA1: A drain is confirmed before its machine has it
+# OA1, GA1: A drain is confirmed before its machine has it
 
 **State:** mended.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Any rank's view counted as confirmation, but only the link's own machine keeps an order.
 
-**Fix.** `drain` and `undrain` succeed only if a rank of that machine answers. Otherwise they say that this job obeys, and that the order must be given again. A file that cannot be written is still only logged.
+**Fix.** `drain` and `undrain` succeed only if the link's own rank answers. The first fix took any rank of that machine, but with a NIC for each rank the others cannot keep it (GA1). Otherwise they say that this job obeys, and that the order must be given again. A file that cannot be written is still only logged.
 
-**Test.** `a_drain_is_not_confirmed_while_no_rank_of_its_machine_can_keep_it`.
+**Test.** `a_drain_is_not_confirmed_while_its_rank_cannot_keep_it`.
 
 **Cost.** Such an order takes 10 s, and its status is not 0.

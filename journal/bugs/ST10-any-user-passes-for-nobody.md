@@ -12,4 +12,4 @@
 
 **Test.** `a_job_that_runs_as_nobody_in_a_user_namespace_tells_its_key_to_its_own_user_only`.
 
-**Cost.** Such a job needs Linux 6.5, and its ranks must see each other's processes.
+**Cost.** Such a job needs Linux 6.5, and its ranks must see each other's processes (GA3).

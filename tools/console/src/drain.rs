@@ -81,8 +81,8 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
                 return Ok(lines);
             };
             problem = format!(
-                "this job obeys the order for {}, but no rank of its machine answered, so the next \
-                 job may not; give the order again once one runs there",
+                "this job obeys the order for {}, but its rank did not answer, so the next \
+                 job may not; give the order again once that rank runs",
                 survey.link_name(unkept)
             );
         }
@@ -90,10 +90,10 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
     Err(Error::new(ErrorKind::TimedOut, problem))
 }
 
-/// Only a rank of the link's own machine can write an order down. An emulated fabric keeps none.
+/// Only a rank that has the link can write an order down. An emulated fabric keeps none.
 fn has_keeper(survey: &Survey, link: Rank) -> bool {
-    let server = survey.overview.nics.get(link as usize).map(|it| it.server);
-    survey.overview.topology.is_some() || server.is_some_and(|it| survey.hosts.contains_key(&it))
+    let owner = survey.overview.nics.get(link as usize).map(|it| it.owner);
+    survey.overview.topology.is_some() || owner.is_some_and(|it| survey.ranks.contains_key(&it))
 }
 
 fn resolve(survey: &Survey, name: &str) -> Result<Option<Rank>> {

@@ -136,16 +136,16 @@ fn a_job_of_one_server_keeps_a_drain() {
 }
 
 #[test]
-fn a_drain_is_not_confirmed_while_no_rank_of_its_machine_can_keep_it() {
+fn a_drain_is_not_confirmed_while_its_rank_cannot_keep_it() {
     if !can_run(&[]) {
         return;
     }
     let site = Site::new(3, 2);
-    let job = site.step(1, "TMPDIR=.");
-    job[2].signal(Signal::SIGSTOP);
+    let job = site.step(2, "TMPDIR=.");
+    job[5].signal(Signal::SIGSTOP);
     let (status, text) = site.hosts[0].attempt("$GRAYWIRE drain s2.n1");
     assert_ne!(status, 0, "{text}");
-    assert_says(&text, "no rank of its machine answered");
+    assert_says(&text, "its rank did not answer");
 }
 
 #[test]
