@@ -35,4 +35,6 @@ The limits on a twin's size, 1/32 of a device's memory and 1/5 of a GPU's for a 
 failed 6 times, all on one misnamed method in the new code for DDP's buckets. Twenty more scripts, written by kind, found a crash and three needless refusals of optimizers, which are mended.
 Three others were refused and still are: two streams with no `state_dict`, and a `reshard_after_forward` of 2, which makes a group in `build`.
 
+Later, seeds 20 to 37 passed on PyTorch 2.8, and 35 of seeds 40 to 75 on 2.16. Seed 75 was refused, since a spent sampler's names were compared. It is mended, and is in the quick set.
+
 Named snapshots that the code of `7c2265bb` wrote, under DDP and under FSDP2, were resumed to a plain loop's bits. The older streams kept their bytes, and four were added after them.

@@ -15,7 +15,11 @@ from plain_loop import Trial
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
-@pytest.mark.parametrize("seed", range(*map(int, os.environ.get("TRAIN_SEEDS", "0:6").split(":"))))
+SEEDS = range(*map(int, os.environ.get("TRAIN_SEEDS", "0:6").split(":")))
+
+
+# In 75, workers have used up a sampler that `start` has loaded.
+@pytest.mark.parametrize("seed", sorted({*SEEDS, 75}))
 def test_a_drawn_script_has_a_plain_loops_bits(tmp_path, seed):
     print(case := draw(seed))
     Trial(tmp_path, script_of(case), size=case.size).check()

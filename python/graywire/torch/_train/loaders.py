@@ -157,6 +157,9 @@ def _variables(it: Any, is_whole: bool, depth: int = 12) -> list[Any]:
     if not depth or not (is_holder or (is_native and isinstance(it, Iterator))):
         return []
     parts = (x for x in gc.get_referents(it) if not kind is type(x) is types.FrameType)
+    if kind is types.GeneratorType:
+        # A spent generator still has its names, where a spent `islice` has let go of it.
+        parts = (x for x in parts if x is not it.__name__ and x is not it.__qualname__)
     left = [operator.length_hint(it)] if is_whole and hasattr(it, "__length_hint__") else []
     return left + [found for part in parts for found in _variables(part, is_whole, depth - 1)]
 
