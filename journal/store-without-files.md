@@ -24,6 +24,7 @@ then tell it. A job that spans machines still keeps its log on disk if it can, s
 **The price:** another user who guesses the name of a keyless job's socket can take it first. The ranks then go on to the next name, but one who
 keeps taking and dropping it can keep them apart. That is a denial of service, and no wrong sum. Random names with an election by
 `/proc/net/unix` would resist it, but that file can skip a line while sockets close, and two ranks would then each found a store.
+That election is now used, but with a random name only if the usual one is taken ([BU9](bugs/BU9-another-user-keeps-keyless-ranks-apart.md)).
 
 **What failed:** the daemon first took its sockets before it forked, and the handler that hides a rank's descriptors from its children closed them.
 

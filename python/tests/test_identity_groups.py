@@ -132,3 +132,24 @@ def test_a_named_job_with_a_store_given_takes_a_rank_0_that_brings_a_new_store_o
     job.await_death(0)
     job.start(main, 0)
     assert job.results() == [True, False]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SA9: its round is in the name")
+def test_known_issue_an_elastic_torchruns_worker_meets_another_launchers_rank(site):
+    site.program(
+        "script.py",
+        """
+        import torch.distributed as dist
+        own, patience = int(sys.argv[1]), datetime.timedelta(seconds=3)
+        RANK and wait("met-0")
+        say(f"ready-{own}"), wait(f"ready-{1 - own}")
+        try:
+            RANK or dist.init_process_group("graywire", f"file://{os.getcwd()}/store", patience, 2, own)
+        finally:
+            RANK or say(f"met-{own}", dist.is_initialized())
+        """,
+    )
+    site.variables["GRAYWIRE_JOIN_TIMEOUT"] = 3
+    site.launch("elastic", "exec $PYTHON script.py 0")
+    site.spawn(site.variables["PYTHON"], "script.py", "1", RANK=0)
+    assert site.hear("met-0", "met-1") == ["True", "True"]
