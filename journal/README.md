@@ -167,4 +167,13 @@ The older entries use names that the code has since exchanged for the field's ow
 - [newcomer.md](newcomer.md): what stopped a reader who followed the manual from a wheel to a lost host.
 - [one-check.md](one-check.md): what moved from the first audit into the check.
 - [shared-bottleneck.md](shared-bottleneck.md): how probes jam a shared network, and a backoff that is kept as a patch.
-- [last-comparison.md](last-comparison.md): every run behind the README's figures.
+- [last-comparison.md](last-comparison.md): the third comparison with the first release.
+- [who-is-in-a-job.md](who-is-in-a-job.md): what is given, what is inferred, and what is compared at the join.
+- [record-of-errors.md](record-of-errors.md): one record of the errors that callers are handed.
+- [catching-up.md](catching-up.md): why the documented loop span, and how it ends now.
+- [life-of-snapshots.md](life-of-snapshots.md): which snapshot a recovery takes, and what may be erased.
+- [whose-snapshot.md](whose-snapshot.md): how a snapshot is tied to its call of `train`.
+- [the-twin.md](the-twin.md): rehearsing loads without touching the living run.
+- [launchers-agreement.md](launchers-agreement.md): numbered plans, leases and drains among launchers.
+- [orders-and-devices.md](orders-and-devices.md): how a drain stays with its NIC.
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): every run behind the README's figures.

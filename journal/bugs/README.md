@@ -1,11 +1,107 @@
 # Bugs
 
-One file for each bug that the review of `5ce9171` found, and for each that has been found since (X). It says how the bug showed, what caused it,
-how it was fixed, which test shows it and what the fix cost. [Known issues](../../docs/known-issues.md) describes the open ones for users.
+One file for each bug that has been found. It says how the bug showed, what caused it,
+how it was fixed, which test shows it and what the fix cost. [Known issues](../../README.md#known-issues) describes the open ones for users.
 `scripts/bug-index` writes this page.
 
 ## Open
 
+- [CA8: Beside Gloo, a split ends with its parent](CA8-a-split-ends-with-its-parent.md).
+- [CA9: Calls that are missing before 2.16](CA9-calls-are-missing-before-pytorch-2-16.md).
+- [CA10: A look shortens a receive's timeout](CA10-a-look-shortens-a-receives-timeout.md).
+- [CN2: The plugin's RDMA stays at a NIC's old address](CN2-rdma-stays-at-a-nics-old-address.md).
+- [CN3: Two verdicts of light loss stop a GPU's messages](CN3-verdicts-stop-a-gpus-messages.md).
+- [CN4: One communicator's abort stalls another, over verbs](CN4-an-abort-stalls-other-communicators.md).
+- [CN5: libfabric refuses a replacement that has its predecessor's process id](CN5-libfabric-refuses-a-replacement.md).
+- [CN7: Such a NIC is never taken back, over UDP too](CN7-a-nic-that-was-down-at-the-start-is-never-used.md).
+- [CN8: One NIC that is down takes RDMA from every rail](CN8-one-dead-nic-takes-rdma-from-every-rail.md).
+- [CN9: A NIC with no address needs more ports than documented](CN9-a-nic-without-an-address-needs-more-ports.md).
+- [CN10: A forked child keeps libfabric's ports](CN10-a-forked-child-keeps-libfabrics-ports.md).
+- [CN11: Static striping never leaves a dead NIC](CN11-static-striping-never-leaves-a-dead-nic.md).
+- [CN14: A dual-stack NIC that starts without IPv4 is never used](CN14-a-dual-stack-nic-is-never-taken-back.md).
+- [E7: gNMI refuses a trusted certificate of X.509 version 1](E7-version-1-certificate.md).
+- [E10: `GRAYWIRE_LAUNCHER=slurm` stops NCCL's plugin](E10-plugin-with-a-named-launcher.md).
+- [F1: One short pause of a peer uses up a rank's descriptors](F1-a-pause-uses-up-the-descriptors.md).
+- [F2: A replacement that gets a neighbour's old port is never heard](F2-a-reused-port-is-never-heard.md).
+- [F3: Workers outlive `close`, with their ports and memory](F3-workers-outlive-close.md).
+- [F4: Under `ulimit -f`, ranks with workers cannot meet their neighbours](F4-neighbours-never-meet-under-ulimit-f.md).
+- [F5: A rank under `ulimit -v` breaks down beside a neighbour without one](F5-unequal-ulimit-v.md).
+- [G3: `LinkFlaps` names the healthy cable](G3-the-flap-alert-names-the-healthy-cable.md).
+- [G4: `drain` and `status --all` miss a job that shares a key](G4-drain-misses-a-job-with-the-same-key.md).
+- [G5: A stuck pipeline is HEALTHY](G5-a-stuck-pipeline-is-healthy.md).
+- [G6: A rank that holds up a recovery is not named](G6-a-stuck-recovery-names-nobody.md).
+- [G7: A machine that loses power pages nobody](G7-a-lost-machine-pages-nobody.md).
+- [G8: With the last release's store, a job starts but takes no replacement](G8-the-last-releases-store-takes-no-replacement.md).
+- [G9: Mixed releases name no build](G9-mixed-releases-name-no-build.md).
+- [G11: `status` says that traffic has left a link that carries all of it](G11-status-hides-payload-on-a-link-that-is-out.md).
+- [G12: A restarted agent forgets a link with no carrier](G12-slurm-resumes-a-node-with-a-dead-link.md).
+- [G14: `doctor` gives no report if a NIC has lost its address](G14-doctor-gives-no-report-for-a-nic-without-its-address.md).
+- [G15: A job that has gone is still found by `--store`](G15-a-job-that-has-gone-is-still-found.md).
+- [G16: `drain` exits with 0 though a job was not told](G16-drain-succeeds-though-a-job-was-not-told.md).
+- [G17: The last rail is drained if each rank lists only its own NIC](G17-the-last-rail-is-drained.md).
+- [G18: A cancelled `doctor` spoils the next](G18-an-interrupted-doctor-spoils-the-next.md).
+- [GA2: A new card inherits the drain for good](GA2-a-new-card-inherits-the-drain-for-good.md).
+- [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md).
+- [I2: When the first server stops receiving, the healthy ranks are told that a healthy server failed](I2-deaf-first-server-has-a-healthy-one-blamed.md).
+- [I3: The loop for subgroups stands for a whole join timeout, and a healthy replacement dies (like BU13 and BU15)](I3-subgroup-loop-stands-for-a-join-timeout.md).
+- [I4: A healthy rank is fenced because idle deciders keep another call's pace](I4-short-deadline-fences-a-healthy-rank.md).
+- [I5: A small receive ends late behind large ones](I5-small-receive-ends-late.md).
+- [KN3: A GPU that fails after the commit raises on its rank alone](KN3-a-gpu-fails-after-the-commit.md). Open. No fix has been tried.
+- [KN9: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md). Open. No fix has been built.
+- [KN10: CRC32C alone passes one corrupt frame in four billion](KN10-crc32c-alone.md). Open. No fix has been tried.
+- [KN11: RDMA trusts a NIC not to write after its queue pair is destroyed](KN11-a-nic-that-writes-after-its-fence.md). Open. It needs hardware, and none has shown it.
+- [KN17: A send that has returned is lost with its process](KN17-a-send-that-returned-is-lost-with-its-process.md).
+- [KN21: Forged LLDP, or the agents' key, takes another host's link out](KN21-forged-lldp-and-the-agents-key.md). Open. No fix has been tried, and no test shows it.
+- [LD17: On 2.8, a functional collective's result crashes the rank](LD17-a-functional-result-crashes-pytorch-2-8.md).
+- [LD22: A paused rank 0 keeps its store down](LD22-a-paused-rank-keeps-the-store-down.md).
+- [LK1: gNMI does not name a link whose job has long steps](LK1-gnmi-never-names-a-link-of-a-job-with-long-steps.md).
+- [LK2: A link returns though a second watcher holds it out](LK2-a-link-returns-though-a-watcher-holds-it-out.md).
+- [LK3: A shrunk job never leaves a gray link](LK3-a-shrunk-job-never-leaves-a-gray-link.md).
+- [LK4: Agents keep a job on a gray link beside a sound one](LK4-agents-keep-a-job-on-a-gray-link.md).
+- [LK5: Switches without jumbo frames blind the hosts' detector](LK5-a-small-path-mtu-blinds-the-detector.md).
+- [LK6: Graywire's switches are late for a nearly dead link](LK6-switches-are-late-for-a-nearly-dead-link.md).
+- [LK7: A flap that is left at once is ruled broken](LK7-a-flap-that-is-left-at-once-is-ruled-broken.md).
+- [LK8: A neighbour that LLDP learns again frees a bad link](LK8-a-relearnt-lldp-neighbour-frees-a-bad-link.md).
+- [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md).
+- [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md).
+- [LK11: A dead leaf beside a short last group costs 1.27](LK11-a-dead-leaf-beside-a-short-group-is-dear.md).
+- [LK12: The same on IPv6 rails, with default settings](LK12-on-ipv6-a-link-that-cannot-send-is-never-left.md).
+- [LK13: `fault clear` does not end a stall](LK13-a-stall-outlives-its-event.md).
+- [LK14: A verdict never crosses a shrunk job](LK14-a-verdict-never-crosses-a-shrunk-job.md).
+- [LK15: With a NIC for each rank, a link that loses what it sends is never left](LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.md).
+- [LK16: A dead link cannot be drained by its name](LK16-a-dead-link-cannot-be-drained-by-its-name.md).
+- [OA2: Two drains at once take the last rail](OA2-two-drains-at-once-take-the-last-rail.md).
+- [OA3: `status` and `drain` lose the store with the master's link](OA3-status-loses-the-store-with-the-masters-link.md).
+- [OA4: A hung job vanishes from the metrics](OA4-a-hung-job-vanishes-from-the-metrics.md).
+- [OA5: Old failures page after a blind scrape](OA5-old-failures-page-after-a-blind-scrape.md).
+- [OA6: A server that was shrunk away goes on paging](OA6-a-server-that-was-shrunk-away-pages-for-ever.md).
+- [OA7: `drain` silently skips a job whose store is down](OA7-drain-skips-a-job-whose-store-is-down.md).
+- [OA9: A second job restarts the first's alerts](OA9-a-second-job-resolves-the-firsts-alerts.md).
+- [OA10: A lost store pages for every healthy rank](OA10-a-lost-store-pages-for-every-healthy-rank.md).
+- [OA11: A replacement that reaches a restored store first is `Superseded`](OA11-a-replacement-on-a-restored-store-is-superseded.md).
+- [OA14: `--clear` at the link's other end says "withdrawn", and the verdict stands](OA14-clear-at-the-other-end-withdraws-nothing.md).
+- [OA15: A key with a final newline locks `status --store` out](OA15-a-key-with-a-final-newline-locks-the-operator-out.md).
+- [OA16: A Kubernetes service named `graywire` stops every rank's `init`](OA16-a-kubernetes-service-named-graywire-stops-every-rank.md).
+- [PR5: torchft never heals a model with tied weights in place](PR5-torchft-never-heals-tied-weights.md).
+- [PR8: `ShardedTensor.gather` of CPU shards asks for a GPU](PR8-a-sharded-tensor-asks-for-a-gpu.md).
+- [PR12: Ranks that have finished fence a healthy one](PR12-a-finished-rank-fences-a-healthy-one.md).
+- [PY6: Under torchft, a tensor subclass is refused or crashes the rank](PY6-torchft-crashes-on-a-functional-collectives-result.md).
+- [PY7: A running callback aborts the exit](PY7-a-running-callback-aborts-the-exit.md).
+- [PY8: A chain of callbacks leaks two threads a call](PY8-a-chain-of-callbacks-leaks-threads.md).
+- [PY10: An earlier `atexit` handler finds the job closed](PY10-an-earlier-atexit-handler-finds-the-job-closed.md).
+- [PY11: A `multiprocessing` rank that returns counts as crashed](PY11-a-multiprocessing-rank-that-returns-counts-as-crashed.md).
+- [RA1: After any earlier replacement, a shrink or a new subgroup may need the store (lost job)](RA1-an-old-replacement-blocks-a-shrink.md).
+- [RA4: A send waits with only 240 to 256 MiB unread, and the job stands until the deadline (needless failure)](RA4-a-send-waits-below-256-mib.md).
+- [RA6: A replacement in a shrunk job can never rejoin the job's subgroups (lost job)](RA6-a-shrunk-jobs-replacement-has-no-parent.md).
+- [ST9: A stateful firewall hides exits](ST9-an-exit-behind-a-stateful-firewall.md).
+- [ST15: Survivors miss a store at its other port](ST15-survivors-never-find-the-store-at-its-other-port.md).
+- [ST16: A rootless container ignores root's agent](ST16-a-rootless-container-ignores-the-agent.md).
+- [ST22: So does a NIC's new address](ST22-an-exit-after-a-new-address.md).
+- [ST32: On one machine, a wrong launch is not explained](ST32-a-wrong-launch-is-not-explained-on-one-machine.md).
+- [SZ4: The heaps take a quarter of `ulimit -v`, however little is free](SZ4-the-heaps-take-a-quarter-of-ulimit-v.md).
+- [V3: One rank shrinks the job by an old vote, and the majority is left out (lost job)](V3-one-rank-shrinks-by-an-old-vote.md).
+- [V4: A shrink that has its quorum never succeeds (lost job)](V4-a-lost-host-blocks-a-shrink.md).
+- [V8: A communicator that has ended for good comes back (other)](V8-an-ended-communicator-comes-back.md).
 - [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
 - [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md). Open. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
@@ -18,15 +114,10 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9405: With `GRAYWIRE_STORE` and no torchrun, a second `init_process_group` is no new job](X9405-a-second-init-is-no-new-job.md).
 - [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md).
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
-- [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Open. It is a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
 - [Z2601: A loss of the whole network excuses a gray link, even after it has ended](Z2601-a-loss-that-has-ended-excuses-a-gray-link.md).
 - [Z3202: Work that is queued on the GPU after a call can hold that call up](Z3202-later-gpu-work-holds-up-a-call.md).
 - [Z3302: Ranks that lack cores run out of time, and the error blames the network](Z3302-crowded-ranks-blame-the-network.md).
 - [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
-- [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md).
-- [Z4100: The fuzzer's insider forges no segment that is accepted](Z4100-the-insiders-forgeries-are-refused.md).
-- [Z4101: A receipt that names no rank of the job panics an engine](Z4101-a-receipt-for-no-rank-panics.md).
-- [Z4102: `status` believes any size that a rank claims](Z4102-status-believes-any-size.md).
 - [Z4103: A model with a restart reaches no OK call after a resync](Z4103-a-model-reaches-no-call-after-a-resync.md).
 - [Z4201: A launch that loses every process and its store runs anew, and a backup of its first run then bars replacements](Z4201-one-launch-that-runs-twice.md).
 - [Z4202: A healthy rank is fenced where its call should fail](Z4202-two-needless-fences.md).
@@ -35,9 +126,17 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 
 - [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. A job that never pauses is now mostly in time at 100 Mbit/s, and a network that loses 0.1% too, but not always. A light loss in the direction that a tenant keeps full cannot be, and other losses beside it are still late.
 - [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
+- [BU3 and SA8: Two jobs with one identity are summed](BU3-two-jobs-with-one-identity.md).
+- [BU6: Some scripts are refused only at their first fault](BU6-refused-only-at-the-first-fault.md).
+- [G1, G2, G19: A replacement erases a drain, loses one, or takes one to another machine](G1-an-order-belongs-to-a-device.md). Partly mended. A spare that takes over the first machine's IP addresses passes for it.
+- [G13: A replacement with a fresh `TMPDIR` calls a dead link fit](G13-a-replacement-calls-a-dead-link-fit.md). Partly mended. On a machine to which the rank had moved, it still does so for a moment.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
+- [KN2 (and BU1, KN1): State that cannot be seen spoils a run](KN2-state-that-cannot-be-seen.md).
+- [KN14, BU5: A second host is lost before the first one's copies are made again](KN14-a-second-host-is-lost-before-the-copies-are-remade.md).
+- [LD21: A restart compiles other kernels](LD21-a-restart-compiles-other-kernels.md).
+- [QA4: A resumed run seats the empty hosts](QA4-a-resumed-run-seats-the-empty-hosts.md).
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS`, libfabric or NCCL's plugin.
@@ -48,6 +147,12 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them, dead or lossy, and the repro's steps then cost 1.145. Longer steps cost 1.22 to 1.24, and the attempts at that failed.
 - [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Neither copies nor late frames now hide a loss of all frames. They still hide one of large frames alone, and links that reorder together are judged in turn.
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended. Cuts of under 100 ms are left, and two servers in direct mode. The attempts at both failed.
+- [SA1: A sweep's next trial replaces its own rank in the first](SA1-the-next-trial-goes-back-into-the-first.md).
+- [SA9: Workers of two torchruns never meet at a store of their own](SA9-two-torchruns-workers-never-meet.md).
+- [ST7: A restarted sweep meets the next trial](ST7-a-restarted-sweep-meets-the-next-trial.md).
+- [TA2: An order is drawn again from later state](TA2-an-order-is-redrawn-from-later-state.md).
+- [TA3 (and TA7): More sound scripts are refused](TA3-more-sound-scripts-are-refused.md).
+- [VA3: A job that is joined after another's error, or on another thread, mixes steps](VA3-a-later-job-mixes-steps.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -76,17 +181,27 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
 - [Z1002: On busy cores, `train` spends all its retries on one fault](Z1002-train-spends-its-retries-on-busy-cores.md). Partly mended. Its likely cause is gone, but the trial has not been repeated.
 - [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Verdicts no longer pile up. The detector has changed since, and the run has not been repeated.
+- [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md). Partly mended. Repeated cargo that is mostly zeros, or is forged to match, still costs its train.
 
 ## Impossible
 
 - [K8: A straggler in the last part of the deadline fails the step](K8-a-straggler-in-the-margin.md). Impossible. The margin is stated, and is limit 2.
 - [K34: An idle rank takes more than 1% of a core](K34-an-idle-rank-is-not-cheap.md). Impossible. With a kernel's sockets, no rate of probes keeps both that and the 200 ms, which come first.
+- [KN4: A step that is repeated after the program's own exception is summed with the next](KN4-a-step-is-repeated-after-the-programs-own-exception.md).
+- [KN5 and BU2: A second set of processes commits a step again, if the store has lost the first](KN5-a-second-set-of-processes.md).
+- [KN6: A step commits twice after a false `GRAYWIRE_PREDECESSORS_STOPPED`](KN6-a-false-word-that-predecessors-have-stopped.md).
+- [KN7: `retry_in_place` believes its caller](KN7-retry-in-place-believes-its-caller.md).
+- [KN8, BU4: A resync believes its callers](KN8-a-resync-believes-its-callers.md).
+- [KN12: With more launchers than the command counts, nothing promises one leader](KN12-more-launchers-than-counted.md).
+- [KN13: `recover`'s count of commits can be too low](KN13-the-count-of-commits-can-be-too-low.md).
+- [KN16: A shrunk job's steps end with its members](KN16-a-shrunk-jobs-steps-end-with-it.md).
 - [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Impossible. That is, without breaking another promise; it was so before A5's fix too.
 - [X2406: Half of a job or less cannot leave out ranks that are silent](X2406-a-minority-cannot-leave-out-the-silent.md). Impossible. It is a cost of [X1501](X1501-a-store-that-forgets-lets-two-shrinks-win.md)'s fix, and narrows D24: at 5ce9171 any ranks could shrink, and so both sides of a cut did.
 
 ## By design
 
 - [K15, K26, K36: What cannot be had by design](K15-what-cannot-be-had-by-design.md). By design. Each is said where the promise is made.
+- [KN19, KN20, KN22: What a stranger can still do](KN19-what-a-stranger-can-still-do.md).
 - [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). By design. Its fix let one step commit twice, and [was taken out](../one-step-once.md) with its tests. Such a host's replacements need the launcher's word.
 - [X9712: Two kinds of replacement now need `GRAYWIRE_LAUNCH`](X9712-two-starts-need-a-launch.md). By design. It is the cost of [X9707](X9707-a-requeue-whose-tasks-are-not-ranks.md) and [X9708](X9708-two-jobs-share-the-next-attempt.md), which were wrong sums.
 
@@ -100,8 +215,28 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced ([X1408](X1408-two-servers-lose-one-and-the-store.md)), and ranks may be given different causes ([X1405](X1405-two-causes-for-one-failure.md)). K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
 - [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Mended, but for two links that are dead both ways, which is impossible.
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
+- [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
+- [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
 - [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md).
 - [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md).
+- [CA1: Before PyTorch 2.16, `wait_tensor` does not wait for an eager call](CA1-wait-tensor-does-not-wait.md).
+- [CA2, CA3: Two PyTorch groups of one name share a communicator](CA2-two-groups-share-a-communicator.md).
+- [CA4: The tensor of a call that is held back is not guarded](CA4-a-held-back-call-is-not-guarded.md).
+- [CA5: After a recovery, `all_reduce` returns and does nothing](CA5-coalescing-outlives-a-recovery.md).
+- [CA6: Before PyTorch 2.16, a traced function loses its collective](CA6-a-trace-loses-its-collective.md).
+- [CA11: Under torchft, an old quorum's receive writes in the next quorum](CA11-an-old-quorums-receive.md).
+- [CN1: A polled buffer gets its flag before its data](CN1-a-polled-flag-before-its-data.md).
+- [CN6: `flush` and `close` confirm a message that was lost](CN6-flush-confirms-a-lost-message.md).
+- [CN12: A second `init` forgets a receive that timed out](CN12-a-second-init-forgets-a-timeout.md).
+- [CN13: A second `init` from `settings()` forgets the error](CN13-a-second-init-from-the-settings-forgets-the-error.md).
+- [CN15: A success in one subgroup erases another's error](CN15-an-overlapping-success-erases-the-error.md).
+- [E3, PR3: What a script saves after its last line, or leaves open, is lost](E3-a-checkpoint-after-the-last-line-is-lost.md).
+- [E4: A script's `__file__` is relative](E4-file-is-relative.md).
+- [E5, Q20: Launchers never meet if the head calls itself 127.0.1.1](E5-the-head-resolves-to-its-loopback.md).
+- [E6: One cut-off pod ends a healthy Kubernetes Job](E6-a-cut-off-pod-fails-the-job.md).
+- [E8: A wrapped rank outlives its launcher](E8-a-wrapped-rank-outlives-its-launcher.md).
+- [E9: `PET_NODE_RANK` is ignored](E9-pet-node-rank-is-ignored.md).
+- [G10: `doctor` ends the store of a running job](G10-doctor-ends-a-running-jobs-store.md).
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
 - [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).
@@ -115,6 +250,22 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [H14 (threads): A rank that cannot start a thread never reads the log again](H14-a-shortage-of-threads-is-for-good.md).
 - [H15: A dead neighbour's heap is freed inside a turn](H15-a-dead-neighbours-heap-is-freed-in-a-turn.md).
 - [H18, L3: A healthy etcd fences ranks, with many communicators or one silent follower](H18-etcd-is-slow-to-settle.md). Mended. This is also the store's half of L4.
+- [J1, Q15: A restarted sweep's next trial ends with the last one's weights](J1-a-restarted-sweep-resumes-the-finished-trial.md).
+- [J2, Q10: A wrapper's next program resumes the one that failed](J2-a-wrappers-next-program-resumes-the-last.md).
+- [J3, Q9, J15: An old record outranks a whole snapshot](J3-an-old-record-outranks-a-whole-snapshot.md).
+- [J4: A run cannot resume from a `torch.load` checkpoint](J4-a-checkpoint-cannot-be-resumed.md).
+- [J5: Taking a snapshot changes an FSDP2 run](J5-a-snapshot-reshards-fsdp2.md).
+- [J6: A load parts gradients from DDP's buckets](J6-gradients-leave-ddps-buckets.md).
+- [J7: A loader's order is drawn again](J7-a-loaders-order-is-drawn-again.md).
+- [J8: Some settings are neither sealed nor restored](J8-a-setting-is-not-sealed.md).
+- [J9: A `GradScaler` forgets an overflow](J9-a-scaler-forgets-an-overflow.md).
+- [J10: An optimizer of the script's own class is refused](J10-a-scripts-own-optimizer-is-refused.md).
+- [J11: A replay that begins with validation crashes](J11-a-replay-begins-with-validation.md).
+- [J12, Q18: A restart erases its own snapshots](J12-a-restart-erases-its-own-snapshots.md).
+- [J13, Q4: A host that returns with old snapshots has no room, and all are erased](J13-an-old-host-has-no-room.md).
+- [J14: A new epoch comes back spent](J14-a-new-epoch-comes-back-spent.md).
+- [J16: A snapshot's transfer ignores the group's timeout](J16-a-snapshot-outwaits-the-timeout.md).
+- [J17: A model under plain `torch.compile` is refused](J17-a-compiled-model-is-refused.md).
 - [K1: By default, someone on the path changes a sum](K1-payload-altered-in-transit.md).
 - [K2: One dead NIC on the master's network cuts a rank off from the store](K2-the-store-behind-a-dead-nic.md).
 - [K3 (the shrink): Survivors cannot go on while the default store's host stays away](K3-no-shrink-while-the-first-host-is-away.md). Mended, for survivors that are most of the job. For half or fewer it is impossible.
@@ -132,11 +283,32 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [K32: Path reports are filed by the far NIC alone](K32-reports-filed-by-the-far-nic.md).
 - [K35: One death pages as several failures](K35-one-death-pages.md). Mended. Its other half, the clock that is behind, is with S16.
 - [K37: `doctor` calls a sound path slow when its machine is busy](K37-doctor-blames-a-sound-nic.md).
+- [KN18: Whoever reaches PyTorch's store can join a keyless job](KN18-anyone-joins-a-keyless-job.md).
+- [KN18, BU8: With no key, anyone who reaches the launchers can join them](KN18-anyone-joins-keyless-launchers.md).
 - [L2: `launch` exits with 0 though a rank died before it had finished](L2-launch-exits-0-though-a-rank-died.md).
 - [L5, K6: The store runs out of descriptors, to its own ranks or to a stranger](L5-the-store-runs-out-of-descriptors.md).
 - [L6: `run` exits with 0 for a job that stood still](L6-run-exits-0-for-a-job-that-stood-still.md).
 - [L7: `launch` leaves processes running](L7-launch-leaves-processes.md).
 - [L8: Quick flapping hangs `run` and fills the memory](L8-quick-flapping-hangs-run.md).
+- [LD1: Beside Gloo, groups that are made again after an error add up different steps](LD1-a-remade-group-mixes-steps.md).
+- [LD2: A restart's `build` makes other constants](LD2-a-restart-makes-other-constants.md).
+- [LD3: `ignore` unseals every variable of that name](LD3-ignore-unseals-every-namesake.md).
+- [LD4: A declared `DTensor` stops learning](LD4-a-declared-dtensor-stops-learning.md).
+- [LD6: A subgroup of one member keeps a stale message](LD6-a-lone-member-keeps-a-stale-message.md).
+- [LD7: PyTorch's `recover` swallows the warning of lost steps](LD7-recover-swallows-left-out.md).
+- [LD8: A host whose rails are dead keeps its place](LD8-a-host-with-dead-rails-keeps-its-place.md).
+- [LD9: A second drain ends the run](LD9-a-second-drain-ends-the-run.md).
+- [LD10: After a return to `start`, new snapshots do not count](LD10-new-snapshots-do-not-count.md).
+- [LD11: Beside Gloo, a plain retry adds up different steps](LD11-a-retry-beside-gloo-mixes-steps.md).
+- [LD12, LD23: A restart reads only one folder for each rank](LD12-a-restart-reads-only-one-folder.md).
+- [LD13: A preempted host counts as finished](LD13-a-preempted-host-counts-as-finished.md).
+- [LD14: A side group passes for the default](LD14-a-side-group-passes-for-the-default.md).
+- [LD15: A copied DDP is not refused after a recovery](LD15-a-copied-ddp-is-not-refused.md).
+- [LD16 (and KN39): On PyTorch 2.8, `train` refuses every script](LD16-train-refuses-everything-on-pytorch-2-8.md).
+- [LD18: A subgroup's `shrink_group` fails the default group](LD18-a-subgroups-shrink-fails-the-default-group.md).
+- [LD19: A restart loads each tensor into another](LD19-a-restart-loads-by-position.md).
+- [LD24: A snapshot commits on a lapsed lease](LD24-a-snapshot-commits-on-a-lapsed-lease.md).
+- [LD25: A woken spare leads by an old plan](LD25-a-woken-spare-leads-by-an-old-plan.md).
 - [M1: A child forked after a close loses its own memory](M1-a-forked-child-loses-its-memory.md).
 - [M2 = U5: A close or a breakdown leaves all or half of a result behind an error](M2-a-stop-leaves-a-result-behind-an-error.md).
 - [M3: `allocate` after `close` wipes a neighbour's committed result](M3-allocating-after-a-close-wipes-a-loan.md).
@@ -173,6 +345,51 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [O11: A refused receive eats its message](O11-refused-receive-eats-its-message.md).
 - [O14: Jobs run back to back with one key sometimes cannot start](O14-the-next-job-meets-the-last-store.md). Mended. The repro ran 420 jobs, but it does not always show the bug.
 - [O15: The default store deletes a live job's log](O15-the-store-deletes-a-live-log.md).
+- [OA1, GA1: A drain is confirmed before its machine has it](OA1-a-drain-is-confirmed-too-soon.md).
+- [OA8: A restarted agent forgets a submitted verdict](OA8-a-restarted-agent-forgets-a-submission.md).
+- [OA12: To withdraw a submission erases a dead link's record](OA12-a-withdrawal-erases-a-dead-links-record.md).
+- [OA13: A dead link's record that met a full disk is never written](OA13-a-record-that-met-a-full-disk.md).
+- [PR1: Two jobs under one torchrun are summed together](PR1-two-jobs-under-one-torchrun.md).
+- [PR2, KN15: One host's memory is briefly full, and every host erases its snapshots](PR2-a-full-host-erases-every-snapshot.md).
+- [PR4: Spawned ranks never meet in a shell of `srun`](PR4-no-start-in-a-shell-of-srun.md).
+- [PR6: The first `save_pretrained` ends the run](PR6-save-pretrained-ends-the-run.md).
+- [PR7: A step that calls psutil crashes `train`](PR7-psutil-crashes-train.md).
+- [PR9: `/dev/shm` is emptied, and a healthy run begins again](PR9-an-emptied-memory-restarts-a-healthy-run.md).
+- [PR10, QA6: A Gloo group stalls every rank after one kill](PR10-a-gloo-group-stalls-the-replacement.md).
+- [PR11, LD20: With `--log-dir /dev/null`, torchrun's restart forgets the snapshots](PR11-torchrun-without-logs-loses-the-snapshots.md).
+- [PR13: Two jobs under one torchrun swap their snapshots](PR13-two-jobs-swap-their-snapshots.md).
+- [PY1: A later future's callback overtakes an earlier one's](PY1-a-later-callback-overtakes.md).
+- [PY2: Beside Gloo, a recovery with no step adds up different steps](PY2-recover-with-no-step-beside-gloo.md).
+- [PY3: DDP's hooks in Python outlive a recovery](PY3-ddps-python-hooks-outlive-a-recovery.md).
+- [PY4: `new_group` leaves a join behind, which ends the job](PY4-new-group-leaves-a-join-that-ends-the-job.md).
+- [PY5, CA7: A receive that nobody waits for ends the job, or stops the next](PY5-a-receive-that-nobody-waits-for-ends-the-job.md).
+- [PY9: A sparse tensor in open calls of two groups is not refused](PY9-a-sparse-tensor-in-two-groups.md).
+- [PY12: The start ignores a longer join timeout](PY12-the-start-ignores-a-longer-join-timeout.md).
+- [PY13: A forked child's future never ends](PY13-a-forked-childs-future.md).
+- [PY14: A retry raises the failure from before `recover`, on one rank](PY14-a-retry-raises-an-old-failure.md).
+- [PY15: An interrupted `recover` leaves FSDP2 as it was](PY15-an-interrupted-recover-leaves-fsdp2-as-it-was.md).
+- [Q1, E1: The 30 s after SIGTERM last 0.05 s](Q1-no-time-to-save-after-sigterm.md).
+- [Q2: A switch's restart sends the job back to `start`](Q2-an-outage-replaces-healthy-hosts.md).
+- [Q3: Two drains lose the snapshot](Q3-two-drains-lose-the-snapshot.md).
+- [Q5, QA2: A named run is trained twice](Q5-a-named-run-is-trained-twice.md).
+- [Q6: A drain parks every rank for ever](Q6-a-drain-parks-for-ever.md).
+- [Q7: A drain under `--max-restarts 0` ends the run](Q7-a-drain-counts-as-a-failure.md).
+- [Q8: `--no-python` turns off all recovery](Q8-no-python-has-no-recovery.md).
+- [Q11: A returning host resets the plan](Q11-a-returning-host-resets-the-plan.md).
+- [Q12: A suspended job exits when it is resumed](Q12-a-resumed-job-exits-at-once.md).
+- [Q13: A replayed datagram evicts hosts](Q13-a-replayed-datagram-evicts-hosts.md).
+- [Q14: With one dead NIC, the next killed rank ends the run](Q14-one-dead-nic-stops-every-restart.md).
+- [Q16: Another user ends a run by taking its directory's name](Q16-another-user-takes-the-directorys-name.md).
+- [Q17: New snapshots commit with one good copy](Q17-damage-outlives-new-snapshots.md).
+- [Q19: Snapshots outlive a killed launcher if a loader has workers](Q19-snapshots-outlive-the-run.md).
+- [Q21: No spare replaces a host that is lost while Gloo ranks join](Q21-a-host-is-lost-while-gloo-ranks-join.md).
+- [QA1: A restart disowns its snapshot, for unwritten memory or a drawn seed](QA1-a-restart-disowns-its-snapshot.md).
+- [QA3, QA7: A host that is done leaves while rank 0 still saves](QA3-a-done-host-leaves-too-soon.md).
+- [QA5: Two drains lose a second call's snapshot](QA5-two-drains-lose-a-second-calls-snapshot.md).
+- [QA8: A spare that missed a run's end fails the next run](QA8-an-old-spare-ends-the-next-run.md).
+- [QA9: A spare disowns a second call's snapshot](QA9-a-spare-disowns-a-second-calls-snapshot.md).
+- [QA10: A restart's first call takes the second call's snapshot](QA10-a-restarts-first-call-takes-the-seconds-snapshot.md).
+- [QA11: A named pipeline cannot be resumed](QA11-a-named-pipeline-cannot-be-resumed.md).
 - [R1: A link that worsens gradually is found seconds late, and may be taken back](R1-gradual-worsening.md).
 - [R4: In direct mode a lossy leaf keeps one host for ever, and sets off a storm on healthy links](R4-a-lossy-leaf-sets-off-a-storm.md).
 - [R5: Slow links are left although that is far slower](R5-slow-links-are-all-left.md).
@@ -180,6 +397,9 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [R12: Incast takes a healthy uplink out](R12-incast-silences-an-uplink.md).
 - [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md). Mended. Beside one with under a fifth of its rate, P3's two halves cannot both be had, and the gray link is kept.
 - [R17, R18, R19: The judge says "held", or exits with 0, when P3 or P4 broke](R17-the-judge-flatters.md).
+- [RA2: A rank that is fenced until a resync still sends, and calls in subgroups](RA2-a-fenced-rank-still-sends.md).
+- [RA3: After a shrink, `flush` and `close` raise for good](RA3-flush-fails-for-good-after-a-shrink.md).
+- [RA5: A receive behind a refused one takes its message](RA5-a-receive-takes-a-refused-ones-message.md).
 - [S1 = T5, S2 = K14, T6 = S11: Under PyTorch the key protects nothing, and groups share it](S1-the-key-under-pytorch.md).
 - [S3: VLAN-tagged traffic with DSCP 5 or 7 condemns a healthy link](S3-tagged-traffic-condemns.md).
 - [S4: The agent erases DSCP 5 and 7 from other people's traffic](S4-dscp-erased.md). Mended, but for the first frames of a clash, which is impossible.
@@ -193,6 +413,37 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [S14: Another user can hang a replacement](S14-another-user-hangs-a-replacement.md).
 - [S15: Another user can mislead `graywire status`](S15-another-user-misleads-status.md).
 - [S16, K35: A verdict outlives its agent, and a clock that is behind voids a verdict or a drain](S16-a-verdict-outlives-its-agent.md).
+- [SA2: The directory is missed if the wrapper is no shell](SA2-a-wrappers-directory-is-missed.md).
+- [SA3: Rank 0 is not replaced, despite `GRAYWIRE_STORE`](SA3-rank-0-is-not-replaced.md).
+- [SA4: `--seed 1` passes for rank 1 after a preparation](SA4-a-seed-passes-for-a-rank.md).
+- [SA7: `GRAYWIRE_LAUNCH` does nothing under `graywire.run`](SA7-the-remedy-does-nothing-under-graywire-run.md).
+- [ST1: A killed torchrun's worker joins the next run](ST1-the-last-runs-worker-joins-the-next.md).
+- [ST2: On one node a restart joins the last attempt](ST2-a-restart-joins-the-last-attempt.md).
+- [ST3: A second static torchrun evicts a healthy rank](ST3-a-second-torchrun-evicts-a-rank.md).
+- [ST4: Two programs of a wrapper meet at PyTorch's store](ST4-two-programs-meet-at-pytorchs-store.md).
+- [ST5: The command line does not tell programs apart](ST5-the-command-line-does-not-tell-programs-apart.md).
+- [ST6: The backend ignores `GRAYWIRE_ATTEMPT`](ST6-the-attempt-is-ignored.md).
+- [ST10: Any user gets the key of a job that runs as `nobody` in a user namespace](ST10-any-user-passes-for-nobody.md).
+- [ST11: Two containers' `mpirun`s are one job](ST11-two-containers-mpiruns-are-one-job.md).
+- [ST12: Jobs that tasks fork evict each other](ST12-jobs-that-tasks-spawn-evict-each-other.md).
+- [ST13 and SA5: A profiler or a `tee` on one rank splits the job](ST13-a-profiler-splits-the-job.md).
+- [ST14: A keyless `init` that is tried again never meets](ST14-a-retried-init-never-meets.md).
+- [ST17: An orphan passes for the new round's worker](ST17-an-orphan-passes-for-a-worker.md).
+- [ST18: A stranger joins a job of one machine](ST18-a-stranger-joins-a-job-of-one-machine.md).
+- [ST19: Two masters share one log](ST19-two-masters-share-one-log.md).
+- [ST20: Consecutive ports split a job](ST20-consecutive-ports-split-a-job.md).
+- [ST21: The documented replacement misses an `mpirun` of one machine](ST21-a-replacement-misses-mpiruns-job.md).
+- [ST23: `--run-path` hides a living agent](ST23-run-path-hides-the-agent.md).
+- [ST24: Removing a variable makes jobs of one rank](ST24-an-unset-variable-makes-jobs-of-one.md).
+- [ST25 and ST33: torchrun's name and a given launch replace each other](ST25-torchrun-discards-a-given-launch.md).
+- [ST26: `graywire store` takes a weak key](ST26-the-store-takes-a-weak-key.md).
+- [ST27: A master that comes back at another address is never found](ST27-a-master-at-another-address.md).
+- [ST28: Another user hides a paused rank](ST28-another-user-hides-a-paused-rank.md).
+- [ST29, ST30 and ST31: Connections to etcd stay open](ST29-connections-to-etcd-stay-open.md).
+- [SZ1: Hosts that stay off make the leader mute](SZ1-hosts-that-stay-off-mute-the-leader.md).
+- [SZ2: `train` holds a descriptor for each piece](SZ2-each-piece-holds-a-descriptor.md).
+- [SZ3: At 66 hosts a healthy job is restarted again and again](SZ3-dozens-of-launchers-drown-their-leader.md).
+- [SZ5: Two ranks serve each piece to every replica](SZ5-two-ranks-serve-every-replica.md).
 - [T1, W5, W10: `train` loses buffers, or cannot roll them back](T1-buffers-are-not-handed-over-or-rolled-back.md).
 - [T2: Replicas part for good after a replacement](T2-replicas-part-after-a-catch-up.md).
 - [T3: A replacement that resumes from a newer checkpoint ends the job](T3-replacement-with-a-later-start.md).
@@ -209,6 +460,9 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [T17: Ranks that disagree on unequal blocks, or on a true type, all succeed](T17-unequal-blocks-are-not-compared.md).
 - [T20: `train` applies a step twice](T20-a-step-is-applied-twice.md).
 - [T21: A replacement's first call of `train` pairs with the survivors' second](T21-replacement-joins-another-call-of-train.md).
+- [TA1: The twin fills `build`'s cache](TA1-the-twin-fills-builds-cache.md).
+- [TA4: A snapshot makes tensors unresizable](TA4-a-snapshot-makes-tensors-unresizable.md).
+- [TA5 (and TA6, TA8): A redraw misses some of what an order was drawn from](TA5-a-redraw-misses-some-generators.md).
 - [U1: `resync` does nothing on a communicator that has not failed](U1-resync-is-no-rendezvous.md).
 - [U2: A join that has timed out still votes](U2-a-timed-out-join-votes.md).
 - [U3 = U4: Both sides of a cut shrink each other away, and a second shrink reopens the first](U3-both-sides-shrink.md).
@@ -216,6 +470,21 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [U7: The plugin in a forked child writes into the child's memory](U7-plugin-in-a-forked-child.md).
 - [U8: Dropping a subgroup forgets a receive that has no deadline](U8-dropped-subgroup-forgets-a-receive.md).
 - [U9 = H12 = A6 = K16: A rank that misses a join's commit is not told of the failure after it](U9-a-joiner-misses-the-commit.md).
+- [V1, I1, I6: The documented loop spins for ever after two replacements](V1-the-documented-loop-spins-for-ever.md).
+- [V2: A flush that fails shifts every later message](V2-a-failed-flush-shifts-messages.md).
+- [V5: The first message or subgroup after a shrink fails](V5-the-first-message-after-a-shrink-fails.md).
+- [V6: Committed steps are lost unsaid if their last holder dies in a regrowth](V6-committed-steps-are-lost-unsaid.md).
+- [V7: Going back to the whole job is not fenced after steps of messages](V7-going-back-is-not-fenced.md).
+- [V9, LD5, VA4: An old handle's error shifts every later message](V9-an-old-handles-error-shifts-messages.md).
+- [V10: In the loop for subgroups, a kill costs the whole deadline](V10-an-exit-costs-the-whole-deadline.md).
+- [V11: After a resync, a dropped subgroup's name never works again](V11-a-dropped-subgroup-never-works-again.md).
+- [VA1: Beside Gloo, recoveries circle a mesh for ever](VA1-recoveries-circle-a-mesh.md).
+- [VA2: In a chain of two callbacks, the second ones overtake each other](VA2-nested-callbacks-overtake.md).
+- [VA5: A resync with no error fails a subgroup's earlier calls](VA5-a-healthy-resync-fails-a-subgroups-calls.md).
+- [VA6: Opening a subgroup again discards a message unsaid](VA6-opening-a-subgroup-again-discards-a-message.md).
+- [VA7: `get_future` waits for a callback that waits for a peer](VA7-a-future-waits-for-peers.md).
+- [VA8: A DDP is refused because another shares a frozen layer](VA8-a-shared-frozen-layer.md).
+- [VA9: A leader that keeps its step holds back a laggard's mismatch](VA9-a-leader-passes-for-an-echo.md).
 - [W1, W2, W3: A transfer that times out shifts those behind it, or steals the next](W1-W2-W3-timeouts-shift-messages.md).
 - [W4: Ctrl-C is swallowed](W4-ctrl-c-is-swallowed.md).
 - [W6, K31: A full window deadlocks tags that are received out of order, and ranks that all send first](W6-K31-full-window-deadlocks.md).
@@ -490,6 +759,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9711: One start with a wrong launch, on an empty store, bars every replacement](X9711-a-wrong-launch-takes-an-empty-store.md).
 - [X9901: A replacement that entered after a step back waits for its own reply](X9901-a-replacement-waits-for-its-own-reply.md). Mended. The fix of [X9206](X9206-no-replacement-after-going-back-a-step.md) had made this state reachable.
 - [X9902: No replacement enters between a step back and its first collective](X9902-no-replacement-just-after-a-step-back.md).
+- [X9903: After a regrowth, a receive does not wait for a shrunk communicator's message](X9903-a-receive-does-not-wait-after-a-regrowth.md). Mended. It was a cost of [X9207](X9207-an-old-winner-goes-on-beside-the-next.md)'s fix, ea36b287, and two jobs were worse.
 - [X10301: After a death between calls, a change that only the replacement makes stays](X10301-a-replacements-change-after-a-death-between-calls.md).
 - [X10302: A copy keeps a replacement's value of what was first changed just before it](X10302-a-copy-of-what-has-just-changed.md).
 - [X10303: A copy keeps a replacement's value of a buffer that is not persistent](X10303-a-copys-buffer-passes-for-a-constant.md).
@@ -556,3 +826,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z3501: One sample with no queue starts workers on a full link](Z3501-workers-start-on-a-full-link.md).
 - [Z4001: A load changed a view's strides or a parameter's class, and `train` ended with other bits](Z4001-a-load-changes-a-views-strides.md).
 - [Z4002: No spare replaced a host that was lost before any rank had reached `train`](Z4002-a-host-is-lost-before-train.md).
+- [Z4100: The fuzzer's insider forges no segment that is accepted](Z4100-the-insiders-forgeries-are-refused.md).
+- [Z4101: A receipt that names no rank of the job panics an engine](Z4101-a-receipt-for-no-rank-panics.md).
+- [Z4102, BU16: `status` believes any size that a rank claims](Z4102-status-believes-any-size.md).
