@@ -1711,3 +1711,33 @@ Another reader took the checker's own changes. The 12 s of [Z3304](bugs/Z3304-a-
 That reader read the account of [the moved trials](one-check.md), not their code, and found three things looser. All three were restored, which nobody else has read.
 
 **The stricter limits are not in `audit/check` yet.** It still has [the three looser places](../journal/one-check.md), whatever the last run above used.
+
+## Since 7c2265bb
+
+A reader who wrote none of these changes ruled on each, at `3f68a28c`.
+
+| Change | Ruling |
+|---|---|
+| `test_train_scripts.py`: `a_clock` is refused after a fault, and no longer with none | **Looser,** on purpose: no step is rehearsed now. A strict expected failure in `test_train_sound.py` keeps the old claim |
+| `test_overlaps.py`: in `..._is_refused_and_keeps_its_place`, the first group's second call now follows the refusal | **Looser.** No call is held back now. The old form fails, since the error then comes at the call and not at the wait (CA4). A new test checks that refusal, but not what the group's next call does |
+| `test_run_peers.py`: the first job has 5 s to form and take a snapshot, where it had 3 s to form | **Looser,** needlessly: the old limit held for 200 seeds of 200 |
+| `test_run_peers.py`: the seeded test drives whole launchers | Stricter: 65 seeds for 30, ten kinds of fault for four, eight shapes for five, and more checks at every tick. Its 6 s count from the last drain's end. The draws differ, so the old workload was run too, and passed 200 seeds of 200 |
+| `test_run_peers.py`: any one host is replaced | As strict: the same faults and limits |
+| Three tests of `decide` moved to `test_run_plans.py`. A lower snapshot now resets the count of restarts, unless `train` has returned | As strict. That rule changed on purpose (LD10), and both its sides are asserted |
+| `succession.rs`: a sum follows each replacement | As strict. No assertion went. A loss before that sum now gives `Outlived` on purpose (V6), which `heard.rs` asserts |
+| `returns.rs`: X9903's expected failure must pass | Stricter |
+| The engine's `harness.rs`: no two views may have one number | Stricter |
+| `test_keys.py`: the keyless case of `test_no_key_crosses_the_store`, and two tests of a job that declares itself to be of one machine, went | As strict. Every keyless job that spans machines is now refused, which two new tests assert of all ranks and of a lured one |
+| `test_keys.py`: the keyless stranger is a job of one machine, and a job's name is read from `GRAYWIRE_LAUNCH` | As strict |
+| `test_starts.py`, `against_gloo.py` and torchft's benchmark give a key | As strict. Such jobs now need one |
+| `test_starts.py`: a job with no key is told so | Stricter: both ranks, and either master |
+| `test_train.py`, `test_train_runs.py`: step 2 runs once | As strict: the whole sequence is still compared |
+| `test_train_callbacks.py`: the refusal names another buffer of the same layer | As strict |
+| Patches follow the code: `time` in `loop.py`, `Directory.room`, `_accept`, and a new field in `membership.rs` | As strict: no assertion changed |
+| `cargo.rs`: a train's name includes its sender | Stricter |
+| `lab/fuzz`: the forger must sign real messages as Graywire does, and nine more corpora run | Stricter |
+| `benchmarks/hsdp/recovery.py`: each host has its own memory, and a return to `start` beside a whole snapshot fails | Stricter |
+| `scripts/test-versions` installs torchdata, and `scripts/test-python` lints `audit/repros` | Stricter |
+| `test_callbacks.py`, `connections.rs`, `etcd.rs`, the tests of loans and of launchers' settings, and the command's tests | Stricter: they only gain tests |
+
+Two of the three were then tightened as the reader asked: the test of a held-back call checks its retry, and the first job has 3 s again.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Among 4,096 real ranks, the loss of the server with the root and the store named nobody ([Z2201](bugs/Z2201-the-loss-of-the-first-server-names-nobody.md)). Among 72 starved ranks, one failure had two causes ([Z2302](bugs/Z2302-two-causes-among-72-starved-ranks.md)).
+Among 4,096 real ranks, the loss of the server with the root and the store named nobody ([Z2201](bugs/Z2201-the-loss-of-the-first-server-names-nobody.md)). Among 72 starved ranks, one failure had two causes ([Z2302](bugs/Z2302-two-causes-with-no-cut.md)).
 The simulator showed neither, since all its ranks raise their alarms together.
 
 Real ranks do not. Each widens its margin by its own round trips and its own waits for a core, and the most hurried of thousands ends the step. That rank opens a round of reports 125 ms before its alarm.

@@ -102,6 +102,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [V3: One rank shrinks the job by an old vote, and the majority is left out (lost job)](V3-one-rank-shrinks-by-an-old-vote.md).
 - [V4: A shrink that has its quorum never succeeds (lost job)](V4-a-lost-host-blocks-a-shrink.md).
 - [V8: A communicator that has ended for good comes back (other)](V8-an-ended-communicator-comes-back.md).
+- [VA10: A listener that polls undoes each recovery](VA10-a-polling-listener-undoes-a-recovery.md). Open. It came with [V9](V9-an-old-handles-error-shifts-messages.md)'s fix, and mixed steps were worse.
 - [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
 - [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md). Open. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).

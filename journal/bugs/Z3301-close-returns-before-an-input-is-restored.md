@@ -13,3 +13,5 @@ A `wait` after the `close` raised only once the input was back. So did an abando
 **Fix.** An engine that stops first restores every open call's input. It waits for overwrites that are under way, and for no reader.
 
 **Test.** `an_engine_that_stops_restores_the_input_without_waiting_for_a_reader`, in the engine's `workers.rs`. The check's `loans-closes` closes in the same state, but its six tries did not meet the race.
+
+**Guards.** A place that has been overwritten can be neither read nor overwritten again, and a result that was rolled back cannot commit. `crates/engine/src/loan/tests.rs` has a test of each.

@@ -205,6 +205,8 @@ def test_the_tensor_of_a_call_that_is_held_back_is_in_no_other(job, ahead):
                 dist.all_reduce(tensor, group=group, async_op=True)
         ahead(rank, 0)
         works[-1].wait()
-        return tensor.item()
+        # The refused call was not counted, so its retry meets rank 1's first.
+        dist.all_reduce(tensor, group=group)
+        return tensor.item(), graywire.torch.communicator(group).calls
 
-    assert job.run(main) == [2] * 2
+    assert job.run(main) == [(4, 1)] * 2

@@ -248,6 +248,8 @@ def started(seed, hosts, spares, **options):
     for count, index in enumerate(network.chance.sample(network.indexes, hosts + spares)):
         network.start(index)
         network.run(network.chance.choice([0, 0.1, 3]) if count < 6 else 0)
-    network.run(5 + hosts // 100)
+    network.run(3 + hosts // 100)
+    assert network.places()
+    network.run(2)
     assert network.places() and network.snapshot
     return network
