@@ -424,6 +424,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [ST4: Two programs of a wrapper meet at PyTorch's store](ST4-two-programs-meet-at-pytorchs-store.md).
 - [ST5: The command line does not tell programs apart](ST5-the-command-line-does-not-tell-programs-apart.md).
 - [ST6: The backend ignores `GRAYWIRE_ATTEMPT`](ST6-the-attempt-is-ignored.md).
+- [ST8: Another user holds up a replacement](ST8-another-user-holds-up-a-replacement.md).
 - [ST10: Any user gets the key of a job that runs as `nobody` in a user namespace](ST10-any-user-passes-for-nobody.md).
 - [ST11: Two containers' `mpirun`s are one job](ST11-two-containers-mpiruns-are-one-job.md).
 - [ST12: Jobs that tasks fork evict each other](ST12-jobs-that-tasks-spawn-evict-each-other.md).
