@@ -5,18 +5,24 @@
 torchft decides who is in the quorum, and each quorum is a Graywire job of its own.
 """
 
-import atexit
 import os
 import threading
 from datetime import timedelta
 from typing import Any
 
+import torch
 import torch.distributed as dist
+from torch import Tensor
 from torchft.process_group import ProcessGroupWrapper
 
+from graywire._exit import at_exit
+from graywire._native import Spans
 from graywire._rendezvous import Scope
+from graywire.torch._group import Group
 from graywire.torch._job import start_job
 from graywire.torch._process_group import GraywireProcessGroup
+from graywire.torch._tensors import only
+from graywire.torch._work import Work
 
 __all__ = ["ProcessGroupGraywire"]
 
@@ -51,13 +57,28 @@ class ProcessGroupGraywire(ProcessGroupWrapper):  # type: ignore[misc]
 
     def _create_pg(self, store: dist.Store, rank: int, world_size: int) -> dist.ProcessGroup:
         group = start_job(store, rank, world_size, self._timeout, self._scope, is_apart=True)
-        # Handlers run newest first, and the group's threads must end before its engine does.
-        atexit.unregister(self.shutdown)
-        atexit.register(self.shutdown)
+        # The group's threads must end before its engine does.
+        at_exit(self.shutdown)
         return _Quorum(group)
 
 
 class _Quorum(GraywireProcessGroup):
+    def __init__(self, group: Group) -> None:
+        super().__init__(group)
+        self._receives: Spans[Work] = Spans()
+
+    def recv(self, tensors: list[Tensor], srcRank: int, tag: int) -> Work:
+        """A healing posts a receive for each of a tied weight's names, before it waits for any."""
+        tensor = only(tensors)
+        is_flat = (
+            type(tensor) is Tensor and tensor.layout is torch.strided and tensor.is_contiguous()
+        )
+        span = (tensor.data_ptr(), tensor.data_ptr() + tensor.nbytes) if is_flat else (0, 0)
+        for earlier in self._receives.overlapping(span):
+            earlier.wait()
+        self._receives.add(span, [], work := super().recv(tensors, srcRank, tag))
+        return work
+
     def end_calls(self) -> None:
         """No call touches a tensor once this returns."""
         self.group.stream.abort()
@@ -66,4 +87,4 @@ class _Quorum(GraywireProcessGroup):
     def abort(self) -> None:
         """The next quorum need not wait for the close."""
         self.end_calls()
-        threading.Thread(target=self.group.shutdown, name="graywire-close").start()
+        threading.Thread(target=self.group.close, name="graywire-close").start()

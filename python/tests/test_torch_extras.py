@@ -152,18 +152,13 @@ def test_a_sparse_sum_keeps_the_label_that_it_was_made_with(job, label):
     job.run(main)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="X9307: its future has no C++ type")
-def test_known_issue_ddps_built_in_fp16_hook_works(job):
+def test_ddps_built_in_fp16_hook_works(job):
     def main():
         rank = init()
         model = DistributedDataParallel(nn.Linear(1, 1))
         model._register_builtin_comm_hook(dist.BuiltinCommHookType.FP16_COMPRESS)
-        try:
-            model(torch.full((1,), 2.0 * rank)).sum().backward()
-        except RuntimeError as error:
-            if "isTensorList" not in str(error):
-                raise
-        return model.module.weight.grad is not None and model.module.weight.grad.item()
+        model(torch.full((1,), 2.0001 * rank)).sum().backward()
+        return model.module.weight.grad.item()
 
     assert job.run(main) == [3] * 4
 
@@ -320,3 +315,26 @@ def test_a_result_that_goes_through_a_copy_leaves_a_backward_pass_alone(job):
 
     first, *others = job.run(main)
     assert others == [first] * 3
+
+
+@needs_2_16
+def test_beside_gloo_a_split_outlives_its_parent_and_recovers(job, tmp_path):
+    def main():
+        rank = int(os.environ["RANK"])
+        dist.init_process_group("gloo", f"file://{tmp_path}/store", rank=rank, world_size=4)
+        parent = dist.new_group(backend="graywire")
+        part = dist.split_group(parent, [[0, 1], [2, 3]])
+        engine = graywire.torch.communicator(part)
+        dist.destroy_process_group(parent)
+        with pytest.raises(graywire.StepFailed):
+            dist.all_reduce(torch.ones(1 + rank), group=part)
+        graywire.torch.recover(0)
+        dist.all_reduce(tensor := torch.tensor([10.0**rank]), group=part)
+        dist.barrier()
+        dist.destroy_process_group(part)
+        with pytest.raises(graywire.GraywireError, match="has stopped"):
+            engine.barrier()
+        return tensor.item()
+
+    job.variables = {"GRAYWIRE_DEADLINE": "60", "GLOO_SOCKET_IFNAME": "lo"}
+    assert job.run(main) == [11, 11, 1100, 1100]

@@ -9,7 +9,7 @@ use std::ptr::{NonNull, null, with_exposed_provenance_mut};
 use std::sync::Arc;
 
 use graywire::{Buffers, DeviceMemory, GpuBuffers};
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyMemoryView;
 use pyo3::{ffi, intern};
@@ -69,13 +69,28 @@ impl Memory {
     #[staticmethod]
     pub fn of_tensor(tensor: &Bound<'_, PyAny>) -> PyResult<Self> {
         let py = tensor.py();
+        let owner = Self::storage_of(tensor)?;
         let address = tensor.call_method0(intern!(py, "data_ptr"))?.extract()?;
         let bytes = tensor.getattr(intern!(py, "nbytes"))?.extract()?;
-        let owner = tensor.call_method0(intern!(py, "untyped_storage"))?.unbind();
-        if address == 0 && bytes > 0 {
-            return Err(PyValueError::new_err("the tensor has no storage"));
-        }
         Ok(Self { address, bytes, writable: true, _owner: owner, gpu: None })
+    }
+
+    /// Refuses a wrapper, and a tensor whose storage has been freed. Their addresses are only offsets.
+    #[staticmethod]
+    fn storage_of(tensor: &Bound<'_, PyAny>) -> PyResult<Py<PyAny>> {
+        let py = tensor.py();
+        let storage = tensor.call_method0(intern!(py, "untyped_storage"))?;
+        let start = match storage.call_method0(intern!(py, "data_ptr")) {
+            Err(error) if error.get_type(py).is(py.get_type::<PyRuntimeError>()) => 0,
+            start => start?.extract::<usize>()?,
+        };
+        if start == 0 && tensor.call_method0(intern!(py, "numel"))?.is_truthy()? {
+            return Err(PyValueError::new_err(format!(
+                "the {} has no storage: it has been freed, or it wraps the tensor that must be passed",
+                tensor.get_type().name()?
+            )));
+        }
+        Ok(storage.unbind())
     }
 
     /// Those of the input and of the result, if it is on a GPU.

@@ -3,12 +3,14 @@
 import _thread
 import contextlib
 import functools
+import math
 import os
 import queue
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from datetime import timedelta
 from pathlib import Path
 from typing import ParamSpec, TypeVar
 
@@ -36,7 +38,7 @@ _workers: set["_Worker"] = set()
 os.register_at_fork(after_in_child=_workers.clear)
 
 
-class _Thread:
+class Thread:
     """A daemon thread. ``threading.Thread.start`` breaks if a signal handler raises inside it."""
 
     def __init__(self, job: Callable[[], None]) -> None:
@@ -44,8 +46,9 @@ class _Thread:
         self._running.acquire()
         self._id = _thread.start_new_thread(self._run, ([job],))
 
-    def join(self) -> None:
-        if self._id != threading.get_ident() and self._running.acquire(timeout=1):
+    def join(self, seconds: float = 1) -> None:
+        seconds = min(max(seconds, 0), threading.TIMEOUT_MAX)
+        if self._id != threading.get_ident() and self._running.acquire(timeout=seconds):
             self._running.release()
 
     def _run(self, jobs: list[Callable[[], None]]) -> None:
@@ -57,12 +60,12 @@ class _Thread:
             self._running.release()
 
 
-#: The threads of `run_apart`, and those that are stuck, that are still running, and so hold themselves.
-_apart: set[weakref.ref[_Thread]] = set()
+#: The threads of `run_apart` and of stopped lanes, while they run, and so hold themselves.
+_apart: set[weakref.ref[Thread]] = set()
 os.register_at_fork(after_in_child=_apart.clear)
 
 
-def _set_apart(thread: _Thread) -> None:
+def _set_apart(thread: Thread) -> None:
     # The callback of a `WeakSet` is written in Python, and would swallow a signal handler's exception.
     _apart.add(weakref.ref(thread, _apart.discard))
 
@@ -84,7 +87,7 @@ class _Worker:
         self._turn = 0
         self._clock: int | None = None
         self._stat = Path()
-        self.thread = _Thread(lambda: self._run(jobs))
+        self.thread = Thread(lambda: self._run(jobs))
         _workers.add(self)
 
     def is_stuck(self) -> bool:
@@ -144,31 +147,37 @@ class _Lane:
         self._jobs: _Jobs = queue.SimpleQueue()
         self._arrivals: queue.SimpleQueue[bool] = queue.SimpleQueue()
         self._worker = _Worker(depth, self._jobs)
-        self._watcher = _Thread(self._watch) if is_watched else None
-        self._is_stopping = False
+        self._watcher = Thread(self._watch) if is_watched else None
+        #: After a stop, it ends once all the jobs have run.
+        self.thread = self._watcher or self._worker.thread
+        self.is_stopping = False
         #: The latest job that none may overtake. The lane holds a job only until it has run.
         self.last_in_turn: Callable[[], object] = lambda: None
+        self.last: Callable[[], object] = lambda: None
 
     def add(self, job: Callable[[], None]) -> None:
+        self.last = weakref.ref(job)
         self._jobs.put(job)
         if self._watcher:
             self._arrivals.put(True)
 
-    def stop(self) -> None:
-        self._is_stopping = True
+    def stop(self) -> Thread:
+        self.is_stopping = True
         self._jobs.put(None)
         self._arrivals.put(False)
-        if self._watcher:
-            self._watcher.join()
-        self._worker.thread.join()
+        _set_apart(self.thread)
+        return self.thread
 
     def _watch(self) -> None:
+        replaced: weakref.WeakSet[Thread] = weakref.WeakSet()
         while self._arrivals.get():
-            while self._jobs.qsize() > self._is_stopping:
+            while self._jobs.qsize() > self.is_stopping:
                 if (stuck := self._worker).is_stuck():
                     stuck.is_replaced = True
-                    _set_apart(stuck.thread)
+                    replaced.add(stuck.thread)
                     self._worker = _Worker(stuck.depth, self._jobs)
+        for thread in (*replaced, self._worker.thread):
+            thread.join(math.inf)
 
 
 class Completer:
@@ -190,8 +199,10 @@ class Completer:
     def add(self, complete: Callable[[], None], *, holds_turn: bool = False) -> None:
         with self._lock:
             if (depth := self._depth()) not in self._lanes:
+                self._end_idle_lanes()
                 self._lanes[depth] = _Lane(depth, self._runs_callbacks)
-            lane, askers = self._lanes[depth], _askers()
+            lane = self._lanes[depth]
+            askers = frozenset(it for it in _askers() if not it.is_stopping or it.last())
             if _current.worker:
                 _current.worker.asked.add(lane)
             if holds_turn:
@@ -218,12 +229,17 @@ class Completer:
         held = (depth for depth, it in lanes.items() if depth > own and it.last_in_turn())
         return min(held, default=own + 1)
 
-    def stop(self) -> None:
-        """Ends the threads. One that is inside PyTorch when the interpreter exits aborts the process."""
+    def _end_idle_lanes(self) -> None:
+        """A chain in which each callback starts the next call, and returns, goes ever deeper."""
+        for depth, lane in self._lanes.copy().items():
+            if depth > 1 and lane.last() is None:
+                self._lanes.pop(depth).stop()
+
+    def stop(self) -> list[Thread]:
+        """Has the threads end after their jobs. It does not wait."""
         with self._lock:
             lanes, self._lanes = self._lanes, {}
-        for lane in lanes.values():
-            lane.stop()
+        return [lane.stop() for lane in lanes.values()]
 
 
 _completers: set[weakref.ref[Completer]] = set()
@@ -269,14 +285,28 @@ def await_calls(wait: Callable[P, T], *args: P.args, **named: P.kwargs) -> T:
         worker.waits -= 1
 
 
-def run_apart(job: Callable[[], None]) -> _Thread:
+def run_apart(job: Callable[[], None]) -> Thread:
     """Gives a thread of its own to a job that may end at any time, as the wait for a receive may."""
-    _set_apart(thread := _Thread(job))
+    _set_apart(thread := Thread(job))
     return thread
 
 
-def join_apart() -> None:
-    """For the interpreter's exit, once the engines have closed and so ended those jobs' waits."""
-    for reference in list(_apart):
-        if thread := reference():
-            thread.join()
+def join(threads: Iterable[Thread], patience: timedelta) -> None:
+    """Leaves out those that may be waiting for the caller."""
+    until, own = time.monotonic() + patience.total_seconds(), {it.thread for it in _askers()}
+    for thread in (it for it in threads if it not in own):
+        if (left := until - time.monotonic()) <= 0:
+            return
+        thread.join(left)
+
+
+def all_threads() -> Iterator[Thread]:
+    """For the interpreter's exit, which aborts if one is inside PyTorch. A callback may start others."""
+    given: set[Thread] = set()
+    while True:
+        for completer in filter(None, [it() for it in _completers.copy()]):
+            completer.stop()
+        if not (found := {it for held in _apart.copy() if (it := held())} - given):
+            return
+        given |= found
+        yield from found

@@ -1,9 +1,7 @@
 """Ties PyTorch's process groups to communicators, which all share the default group's engine."""
 
-import atexit
 import contextlib
 import os
-import sys
 import time
 from collections.abc import Iterator
 from datetime import timedelta
@@ -15,6 +13,7 @@ import torch.distributed as dist
 import graywire
 from graywire import _lease, _native
 from graywire._communicator import start_world
+from graywire._exit import at_exit, has_raised
 from graywire._launch import identity, is_torchruns, join_timeout, readable, seated
 from graywire._plugin import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, recover_each, shrink_to
@@ -22,7 +21,8 @@ from graywire._rendezvous import Rendezvous, Scope
 from graywire._stores import must_meet
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks, has_callbacks
-from graywire.torch._completer import join_apart
+from graywire.torch._completer import all_threads, join
+from graywire.torch._detours import reroute_fp16_hook, reroute_gather_out, reroute_monitored_barrier
 from graywire.torch._futures import watch_failed_futures
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
@@ -40,6 +40,8 @@ _MOST_HOPS = 64
 _groups: list[Group] = []
 #: The store at ``MASTER_ADDR``, while a default group is being made that has been given another.
 _meeting_place: dist.Store | None = None
+#: The latest job's join timeout, for which the exit waits for callbacks.
+_patience = timedelta()
 
 
 def init_process_group(**options: Any) -> None:
@@ -187,25 +189,21 @@ def _waiting() -> Iterator[None]:
 
 
 def _leave() -> None:
-    """Lets the collectives that have been called end, unless the program has ended in an exception."""
-    groups = list(_live())
-    if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
+    """Lets open collectives and their callbacks end, unless the program has ended in an exception."""
+    groups, patience = list(_live()), _patience
+    if has_raised():
+        # A callback may be waiting for the code that raised.
+        patience = timedelta(seconds=1)
         abandon()
     try:
         for group in groups:
             group.stream.drain()
     finally:
-        # The oldest goes first: it closes the engine, which ends the waits of the others' threads.
+        # The engines close first, which ends the waits of the groups' threads.
         with contextlib.ExitStack() as stack:
-            stack.callback(join_apart)
+            stack.callback(join, all_threads(), patience)
             for group in reversed(groups):
-                stack.callback(group.shutdown)
-
-
-def _leave_at_exit() -> None:
-    """Handlers run newest first, and this one must come before that which closes the newest engine."""
-    atexit.unregister(_leave)
-    atexit.register(_leave)
+                stack.callback(group.close)
 
 
 def _disown() -> None:
@@ -227,6 +225,9 @@ def _joining() -> Iterator[None]:
 @_joining()
 def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     """Answers ``init_process_group`` and ``new_group``."""
+    if not torch.cuda.device_count():
+        # PyTorch puts tensors of its own on any other device that a backend claims.
+        dist.Backend.backend_capability[NAME] = ["cpu"]
     ranks = options.global_ranks_in_group
     world = next((group for group in _live() if group.is_default), None)
     if ranks and world:
@@ -275,6 +276,7 @@ def start_job(
 
     One that ``is_apart`` shares no errors with the process's other jobs.
     """
+    global _patience
     variables = seated(rank, size)
     if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
@@ -292,7 +294,8 @@ def start_job(
         spent = timedelta(seconds=time.monotonic() - began)
         settings, venue = {**os.environ, **variables}, rendezvous.venue if rendezvous else None
         world = start_world(settings, (), (timeout, spent), lineage, is_apart, venue)
-    _leave_at_exit()
+    _patience = world._native.join_timeout
+    at_exit(_leave)
     group = Group(world, timeout, is_default=is_default)
     group.rendezvous = rendezvous
     group.resources.enter_context(world)
@@ -301,7 +304,11 @@ def start_job(
 
 os.register_at_fork(after_in_child=_disown)
 mark_default_timeout()
+reroute_fp16_hook()
 if _HAS_BACKENDS:
     reveal_failures()
     label_shrunk_groups()
     leave_unwrapped()
+else:
+    reroute_monitored_barrier()
+    reroute_gather_out()

@@ -38,6 +38,10 @@ class _Steps(threading.local):
 _steps = _Steps()
 
 
+def is_in_step() -> bool:
+    return bool(_steps.open)
+
+
 def is_interrupted(stream: object) -> bool:
     """Whether this thread is in a signal handler that came in the middle of a step of this stream.
 

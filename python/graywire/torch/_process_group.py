@@ -21,6 +21,12 @@ from graywire.torch._work import Work, let_reducer_hold_works
 
 #: The options' fields, by the names that the short forms give them.
 _FIELDS = {"op": "reduceOp", "root": "rootRank", "timeout": "timeout"}
+#: The bindings' names for operands, in the order in which any of them takes those.
+_OPERANDS = (
+    *("tensor", "tensors", "output", "outputs", "output_tensor", "output_tensors", "output_lists"),
+    *("outputTensor", "input", "inputs", "input_tensor", "input_tensors", "input_list"),
+    *("inputTensor", "output_split_sizes", "input_split_sizes"),
+)
 
 
 def _collective(
@@ -29,8 +35,9 @@ def _collective(
     """A method whose operands are nested in so many lists, and whose short form then takes ``short``."""
 
     def method(self: "GraywireProcessGroup", *args: Any, opts: Any = None, **named: Any) -> Work:
-        _refuse_trace()
         operands, rest = args[: len(depths)], args[len(depths) :]
+        if len(operands) < len(depths):
+            operands += tuple(named.pop(it) for it in _OPERANDS if it in named)
         if rest and hasattr(rest[0], "timeout"):
             opts = rest[0]
         if opts is None:
@@ -38,7 +45,7 @@ def _collective(
             for key, value in [*zip([*short, "timeout"], rest, strict=False), *named.items()]:
                 if value is not None:
                     setattr(opts, _FIELDS[key], value)
-        work: Work = getattr(self.group, name)(*map(_nest, operands, depths), opts)
+        work = _call(getattr(self.group, name), *map(_nest, operands, depths), opts)
         if opts.asyncOp and c10d._allow_inflight_collective_as_graph_input():
             _let_wait_tensor_find(work)
         return work
@@ -46,9 +53,26 @@ def _collective(
     return method
 
 
-def _refuse_trace() -> None:
+def _call(method: Callable[..., Work], *args: Any) -> Work:
+    """Does what PyTorch's dispatcher would on the way to a backend."""
     if torch._C._is_tracing():
         raise RuntimeError("torch.jit.trace would leave this call out: make it outside the trace")
+    if not torch._C._are_functorch_transforms_active():
+        return method(*map(_unwrap, args))
+    with torch._C._DisableFuncTorch():
+        return method(*map(_unwrap, args))
+
+
+def _unwrap(operand: Any) -> Any:
+    """Any other wrapper has no memory of its own, and is refused for that."""
+    if isinstance(operand, list | tuple):
+        return [_unwrap(it) for it in operand]
+    if not isinstance(operand, Tensor):
+        return operand
+    if torch._C._functorch.is_gradtrackingtensor(operand):
+        return _unwrap(torch._C._functorch.get_unwrapped(operand))
+    # It is a functional collective's result. Their module takes long to import.
+    return _unwrap(operand.trigger_wait()) if hasattr(operand, "trigger_wait") else operand
 
 
 def _let_wait_tensor_find(work: Work) -> None:
@@ -107,16 +131,13 @@ class GraywireProcessGroup(dist.ProcessGroup):
     )
 
     def send(self, tensors: list[Tensor], dstRank: int, tag: int) -> Work:
-        _refuse_trace()
-        return self.group.send(tensors, dstRank, tag)
+        return _call(self.group.send, tensors, dstRank, tag)
 
     def recv(self, tensors: list[Tensor], srcRank: int, tag: int) -> Work:
-        _refuse_trace()
-        return self.group.recv(tensors, srcRank, tag)
+        return _call(self.group.recv, tensors, srcRank, tag)
 
     def recv_anysource(self, tensors: list[Tensor], tag: int) -> Work:
-        _refuse_trace()
-        return self.group.recv(tensors, None, tag)
+        return _call(self.group.recv, tensors, None, tag)
 
     def monitored_barrier(
         self, timeout: timedelta | None = None, wait_all_ranks: bool = False

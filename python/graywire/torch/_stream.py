@@ -18,7 +18,7 @@ from typing import TypeVar
 from graywire import Communicator
 from graywire._native import Handle, Queue
 from graywire._unwinding import Watcher, on_unwinding
-from graywire.torch._completer import Completer, await_calls, run_apart
+from graywire.torch._completer import Completer, Thread, await_calls, run_apart
 from graywire.torch._copies import check_free, claim, has_copies
 from graywire.torch._operation import AT_ONCE, NEVER, Operation, is_interrupted
 from graywire.torch._untraced import untraced
@@ -122,9 +122,8 @@ class Stream:
         """Waits for every call that has been made, and raises none of their errors."""
         self.wait(self._unfinished.all(), None)
 
-    def stop(self) -> None:
-        self._stager.stop()
-        self._completer.stop()
+    def stop(self) -> list[Thread]:
+        return self._stager.stop() + self._completer.stop()
 
     def _release(self) -> None:
         for operation in self._unfinished.all():

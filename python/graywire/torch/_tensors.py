@@ -113,6 +113,8 @@ class Flat:
         self.is_on_gpu = self._staging is not None
         is_flat = first.is_contiguous() and not first.is_conj() and not first.is_neg()
         if len(tensors) > 1 or not is_flat or self.is_on_gpu or copies:
+            for tensor in tensors:
+                Memory.storage_of(tensor)
             # The caller may reuse its list, or point a tensor elsewhere, before the call ends.
             # Unlike `detach`, this keeps a result from counting as a new version for autograd.
             self._tensors = [tensor.data for tensor in tensors]

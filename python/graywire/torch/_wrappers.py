@@ -29,10 +29,10 @@ def reset_wrappers() -> None:
     """No call may be under way."""
     # An error inside `_coalescing_manager` leaves the group queueing its calls, and making none.
     queues = dist.distributed_c10d._world.pg_coalesce_state
-    for group in [it for it in queues if _is_ours([it])]:
+    for group in [it for it in queues if is_ours([it])]:
         del queues[group]
     for wrapper in list(_wrappers):
-        if _is_ours([getattr(wrapper, "process_group", None)]):
+        if is_ours([getattr(wrapper, "process_group", None)]):
             _retire(wrapper)
     states: set[Any] = {reference() for reference in _module_state_mapping.values()}
     for state in states:
@@ -72,7 +72,7 @@ def _retire_ddp(wrapper: Any) -> None:
 def _reset_fsdp2(root: Any) -> None:
     groups = [it for state in root._state_ctx.all_states for it in _param_groups(state)]
     names = "shard_process_group", "replicate_process_group"
-    if not _is_ours(getattr(it.mesh_info, name, None) for it in groups for name in names):
+    if not is_ours(getattr(it.mesh_info, name, None) for it in groups for name in names):
         return
     if not hasattr(root, "_reset_iter_state"):
         remedy = "build it again and load its weights, or use a PyTorch with `reset_iter_state`"
@@ -114,7 +114,7 @@ def _refuse(module: Any, remedy: str) -> None:
     _wrappers.discard(module)
 
 
-def _is_ours(groups: Iterable[dist.ProcessGroup | None]) -> bool:
+def is_ours(groups: Iterable[dist.ProcessGroup | None]) -> bool:
     known = dist.distributed_c10d._world.pg_map
     return any(NAME in known[it][0] for it in groups if it in known)
 

@@ -1,0 +1,77 @@
+"""Leaves the process's jobs as it ends, once none of the program's threads or handlers can use them."""
+
+import atexit
+import contextlib
+import os
+import sys
+import threading
+from collections.abc import Callable
+
+Action = Callable[[], None]
+
+
+class _Exit:
+    """Of one process. A forked child has no engine's thread, and must not speak for its parent."""
+
+    def __init__(self) -> None:
+        self.pid = os.getpid()
+        self.actions: dict[Action, None] = {}
+        self.has_raised = False
+        atexit.register(_AfterHandlers(self.run))
+        processes = sys.modules.get("multiprocessing")
+        if processes and processes.parent_process():
+            processes.util.Finalize(None, self._end_child, exitpriority=-sys.maxsize)
+
+    def run(self) -> None:
+        if self.pid == os.getpid():
+            with contextlib.ExitStack() as stack:
+                for action in list(self.actions):
+                    stack.callback(action)
+                self.actions.clear()
+
+    def _end_child(self) -> None:
+        """A child that ``multiprocessing`` has forked waits for its threads, and calls ``os._exit``."""
+        error = sys.exc_info()[1]
+        self.has_raised = bool(error.code) if isinstance(error, SystemExit) else error is not None
+        if sys.modules["multiprocessing"].get_start_method() in ("fork", "forkserver"):
+            threading._shutdown()  # type: ignore[attr-defined]
+            self.run()
+
+
+class _AfterHandlers:
+    """``atexit`` calls its handlers, newest first, and drops them only when all have run."""
+
+    def __init__(self, action: Action) -> None:
+        self._action, self._is_due = action, False
+
+    def __call__(self) -> None:
+        self._is_due = True
+
+    def __del__(self) -> None:
+        if self._is_due:
+            self._action()
+
+
+_latest: _Exit | None = None
+
+
+def _own() -> _Exit:
+    global _latest
+    if _latest is None or _latest.pid != os.getpid():
+        _latest = _Exit()
+    return _latest
+
+
+def at_exit(action: Action) -> None:
+    """The action that was given last runs first, and none runs twice."""
+    not_at_exit(action)
+    _own().actions[action] = None
+
+
+def not_at_exit(action: Action) -> None:
+    _own().actions.pop(action, None)
+
+
+def has_raised() -> bool:
+    """Whether it is an exception that ends the program."""
+    return _own().has_raised or (hasattr(sys, "last_value") and not hasattr(sys, "ps1"))

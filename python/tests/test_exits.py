@@ -1,0 +1,99 @@
+"""However a program ends, its job is left in good order, and only after the program's own work."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+from conftest import PATIENCE_S
+
+HEAD = """
+import atexit, multiprocessing, os, threading, time, torch, torch.distributed as dist
+import graywire.torch
+
+rank, one = int(os.environ["RANK"]), torch.ones(1)
+torch.set_num_threads(1)
+"""
+
+
+@pytest.fixture
+def run(job, tmp_path):
+    """Runs a program as each rank, and gives what they print."""
+
+    def run(program, size=2, status=0):
+        job.size = size
+        (script := tmp_path / "program.py").write_text(HEAD + textwrap.dedent(program))
+        options = dict(capture_output=True, text=True, timeout=PATIENCE_S / 2)
+        ranks = job.run(lambda: subprocess.run([sys.executable, script], **options))
+        assert [it.returncode for it in ranks] == [status] * size, [it.stderr for it in ranks]
+        return [it.stdout.strip() for it in ranks]
+
+    return run
+
+
+def test_a_handler_from_before_the_start_can_use_the_job(run):
+    program = """
+        atexit.register(lambda: (dist.all_reduce(one), print(one.item())))
+        graywire.torch.init_process_group()
+    """
+    assert run(program) == ["2.0"] * 2
+
+
+@pytest.mark.parametrize("ending", ["dist.destroy_process_group(); os._exit(0)", "pass"])
+def test_a_running_callback_is_waited_for(run, ending):
+    program = f"""
+        def save(_):
+            until, matrix = time.monotonic() + 3, torch.ones(200, 200)
+            while time.monotonic() < until:
+                matrix @ matrix
+            print("saved", flush=True)
+
+        graywire.torch.init_process_group()
+        if rank == 0:
+            dist.all_reduce(torch.ones(4), async_op=True).get_future().then(save)
+            dist.send(one, 1)
+        else:
+            dist.recv(one, 0)
+            dist.all_reduce(torch.ones(4))
+        {ending}
+    """
+    assert run(program) == ["saved", ""]
+
+
+def test_an_exception_does_not_wait_for_a_callback_that_waits_for_the_program(run):
+    program = """
+        graywire.torch.init_process_group()
+        dist.irecv(one, 1 - rank).get_future().then(lambda _: threading.Event().wait())
+        dist.barrier()
+        raise OSError
+    """
+    assert run(program, status=1) == [""] * 2
+
+
+@pytest.mark.parametrize("method", ["fork", "forkserver"])
+def test_a_forked_rank_that_returns_has_not_crashed(run, method):
+    """Rank 1's part is done by a thread that outlives its function."""
+    program = f"""
+        def pass_on():
+            dist.recv(pid := torch.zeros(1, dtype=torch.int64), 0)
+            while os.path.exists(f"/proc/{{pid.item()}}"):
+                time.sleep(0.01)
+            time.sleep(1)
+            dist.send(7 * one, 2)
+
+        def main():
+            graywire.torch.init_process_group()
+            dist.barrier()
+            if rank == 0:
+                dist.send(torch.tensor([os.getpid()]), 1)
+            elif rank == 1:
+                threading.Thread(target=pass_on).start()
+            else:
+                dist.recv(one, 1)
+                print(one.item())
+
+        if __name__ == "__main__":
+            (child := multiprocessing.get_context("{method}").Process(target=main)).start()
+            child.join()
+    """
+    assert run(program, size=3) == ["", "", "7.0"]

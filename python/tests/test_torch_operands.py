@@ -1,0 +1,160 @@
+"""Tensors that wrap others, and calls that go past PyTorch's dispatcher."""
+
+import os
+import sys
+import threading
+import time
+from types import SimpleNamespace
+
+import pytest
+import torch
+import torch.distributed as dist
+import torch.distributed._functional_collectives as functional
+from conftest import PATIENCE_S, fork
+from test_bounds import Wrapper
+from test_torch_extras import init
+from test_torch_waits import as_before_2_16
+from torch.distributed._shard import sharded_tensor, sharding_spec
+from torch.testing._internal.two_tensor import TwoTensor
+
+import graywire.torch
+
+
+@pytest.mark.parametrize("part", [slice(None), slice(2, None), slice(1, None, 2)])
+def test_a_functional_collectives_result_can_be_passed_on_unawaited(job, part):
+    def main():
+        init()
+        as_before_2_16()
+        group = dist.new_group([0, 1, 2, 3])
+        result = functional.all_reduce(torch.ones(4), "sum", dist.group.WORLD)[part]
+        group.allreduce([result]).wait()
+        return set(result.tolist())
+
+    assert job.run(main) == [{16}] * 4
+
+
+def test_a_tensor_without_memory_of_its_own_is_refused_and_harms_nothing(job):
+    def main():
+        as_before_2_16()
+        init()
+        freed, wrapper = torch.ones(8), TwoTensor(torch.ones(8), torch.ones(8))
+        views = [it[part] for it in (freed, wrapper) for part in (slice(2, 8), slice(1, 8, 2))]
+        freed.untyped_storage().resize_(0)
+        for view in views:
+            with pytest.raises(ValueError, match="has no storage"):
+                dist.all_reduce(view)
+        dist.all_reduce(tensor := torch.ones(1))
+        return tensor.item()
+
+    assert job.run(main) == [4] * 4
+
+
+def test_calls_that_pytorch_before_2_16_keeps_from_a_backend_in_python(job):
+    def loss(tensor):
+        dist.all_reduce(count := torch.ones_like(tensor))
+        return (tensor / count).sum()
+
+    def main():
+        as_before_2_16()
+        rank, world, ops = init(), dist.group.WORLD, torch.ops._c10d_functional
+        assert torch.func.grad(loss)(torch.ones(1)).item() == 0.25
+        world.allreduce(tensors=[total := torch.ones(1)]).wait()
+        parts = [torch.zeros(1) for _ in range(4)]
+        world.allgather(input_tensors=[total * rank], output_tensors=[parts]).wait()
+        graywire.torch._detours.reroute_monitored_barrier()
+        graywire.torch._detours.reroute_gather_out()
+        dist.monitored_barrier()
+        out = ops.all_gather_into_tensor_out(total * rank, 4, world.group_name, out=torch.zeros(4))
+        return ops.wait_tensor(out).tolist(), torch.cat(parts).tolist()
+
+    assert job.run(main) == [([0, 4, 8, 12],) * 2] * 4
+
+
+def test_a_sharded_tensor_is_gathered_without_a_gpu(job):
+    def main():
+        rank = init()
+        spec = sharding_spec.ChunkShardingSpec(0, [f"rank:{it}/cpu" for it in range(4)])
+        whole = None if rank else torch.zeros(8, 1)
+        sharded_tensor.full(spec, (8, 1), rank).gather(0, whole)
+        return None if rank else whole.view(-1).tolist()
+
+    job.variables["CUDA_VISIBLE_DEVICES"] = ""
+    assert job.run(main)[0] == [0, 0, 1, 1, 2, 2, 3, 3]
+
+
+def test_a_chain_of_callbacks_keeps_few_threads(job):
+    is_chained, calls = fork.Semaphore(0), 100
+
+    def main():
+        rank, has_ended, counts = init(), threading.Event(), []
+
+        def start(_=None):
+            counts.append(len(os.listdir("/proc/self/task")))
+            if len(counts) > calls:
+                return has_ended.set()
+            dist.all_reduce(torch.ones(1), async_op=True).get_future().then(start)
+            is_chained.release()
+
+        if rank == 0:
+            start()
+            assert has_ended.wait(PATIENCE_S)
+            return min(counts[-20:]) - counts[0]
+        for _ in range(calls):
+            assert is_chained.acquire(timeout=PATIENCE_S)
+            time.sleep(0.002)
+            dist.all_reduce(torch.ones(1))
+
+    job.size = 2
+    assert job.run(main)[0] < 40
+
+
+def test_a_call_may_outlast_the_profiler(job):
+    has_stopped = fork.Semaphore(0)
+
+    def main():
+        rank, lengths = init(), []
+        for _ in range(5):
+            if rank == 1:
+                assert has_stopped.acquire(timeout=PATIENCE_S)
+                dist.all_reduce(torch.ones(1))
+                continue
+            with torch.profiler.profile(activities=[torch.profiler.ProfilerActivity.CPU]) as it:
+                work = dist.all_reduce(torch.ones(1), async_op=True)
+                time.sleep(0.05)
+            spans = {event.name: event.time_range.elapsed_us() for event in it.events()}
+            lengths.append(spans["graywire:all_reduce"])
+            # These take the place of the profiler's records.
+            others = [bytearray(1 << size) for size in range(10, 21) for _ in range(16)]
+            has_stopped.release()
+            work.wait()
+            assert all(it.count(0) == len(it) for it in others)
+        return lengths
+
+    job.size = 2
+    assert min(job.run(main)[0]) >= 50_000
+
+
+def test_under_torchft_a_tied_weight_is_received_under_each_of_its_names(job, tmp_path):
+    has_posted = fork.Event()
+
+    def main():
+        sys.modules["torchft.process_group"] = SimpleNamespace(ProcessGroupWrapper=Wrapper)
+        from graywire.torchft import ProcessGroupGraywire, Scope
+
+        rank, wrapper = int(os.environ["RANK"]), ProcessGroupGraywire()
+        wrapper._scope = Scope("quorum", is_launchers=False)
+        group = wrapper._create_pg(dist.FileStore(str(tmp_path / "store")), rank, 2)
+        weight = torch.full((100,), 7.0 * rank)
+        if rank == 1:
+            assert has_posted.wait(PATIENCE_S)
+            time.sleep(0.2)
+            works = [group.send([weight], 0, tag) for tag in (3, 4)]
+        else:
+            works = [group.recv([weight.view(-1)], 1, 3)]
+            has_posted.set()
+            works += [group.recv([weight.view(-1)], 1, 4)]
+        assert all(it.wait() for it in works)
+        return set(weight.tolist())
+
+    job.size = 2
+    assert job.run(main) == [{7}] * 2
