@@ -30,7 +30,7 @@ pub(crate) struct Effects {
     pub store_silent_since: Option<Time>,
     /// By how much the driver expects waits for a core to lengthen the settling of an outcome.
     pub settling_delay: Duration,
-    /// By how much the driver has brought forward the deadlines that the caller gave.
+    /// How long before its deadline the driver needs the outcome of the next collective.
     pub shortening: Duration,
     /// How long this rank's peers have lately taken to answer it.
     pub round_trip: Duration,

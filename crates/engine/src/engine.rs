@@ -249,8 +249,8 @@ impl Engine {
         self.review_processes();
     }
 
-    /// Learns since when the store has not answered, or that it does. A driver need not say, but a
-    /// rank that knows itself cut off gives up a little sooner, and so is on time on a busy machine.
+    /// Learns since when the store has not answered, or that it does. A driver need not say, but
+    /// calls may then name an arbiter that is lost.
     pub fn handle_store_silence(&mut self, since: Option<Time>) {
         self.effects.store_silent_since = since;
     }
@@ -261,8 +261,8 @@ impl Engine {
         self.effects.settling_delay = delay;
     }
 
-    /// Learns by how much the deadlines of the open collectives are earlier than their caller's, so
-    /// that an error can say so.
+    /// Has the collectives that are called from now on end so long before their deadlines, with
+    /// their margins whole.
     pub fn handle_shortening(&mut self, by: Duration) {
         self.effects.shortening = by;
     }
@@ -280,7 +280,9 @@ impl Engine {
         let (mut told, mut steps) = (Vec::new(), Vec::new());
         while let Some(message) = links.receive(effects) {
             match message.kind {
-                MessageKind::Entry(purpose) => told.push((message.from, purpose, message.body)),
+                MessageKind::Entry(purpose, hurry) => {
+                    told.push((message.from, purpose, hurry, message.body))
+                }
                 MessageKind::Election | MessageKind::Canvass => steps.push(message),
                 MessageKind::Ping(deadline) => {
                     self_test.handle_ping(message.from, deadline, effects)

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_multipath::{Class, HEADER_BYTES, Incarnation, PeerMessage};
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Time};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::GroupId;
 use crate::entry::encode;
+use crate::group::Hurry;
 use crate::outcome::{CallDigest, CommitMessage, Instance};
 
 /// One rank's message to another, by whatever route.
@@ -51,7 +52,8 @@ pub(crate) enum MessageKind {
     Credit(u64),
     CommitMessage(CommitMessage),
     /// The body is an entry for the job's log, which cannot wait for the store. It names its own epoch.
-    Entry(Purpose),
+    /// With it comes the time that the sender has to settle a call.
+    Entry(Purpose, Option<Hurry>),
     /// The body is a step in choosing one of several shrinks.
     Election,
     /// The body is part of a [canvass](crate::canvass).
@@ -240,7 +242,11 @@ impl MessageKind {
             }
             Self::CommitMessage(CommitMessage::Accept(count)) => (0x3e, 0, count, 0),
             Self::CommitMessage(CommitMessage::Made(count)) => (0x3f, 0, count, 0),
-            Self::Entry(purpose) => (12, purpose as u32, 0, 0),
+            Self::Entry(purpose, hurry) => {
+                let spans = hurry.map(|it| [it.pace, it.left]).unwrap_or_default();
+                let [pace, left] = spans.map(|it| (Time::ZERO + it).0);
+                (12, purpose as u32, pace, left)
+            }
             Self::Ask { number, signature, overdue } => {
                 (3, overdue.map_or(0, ms), number, signature)
             }
@@ -293,6 +299,10 @@ impl MessageKind {
             12 => Self::Entry(
                 *[Purpose::Ask, Purpose::Tell, Purpose::Nominate, Purpose::Propose]
                     .get(small as usize)?,
+                (second > 0).then(|| Hurry {
+                    pace: Duration::from_nanos(first),
+                    left: Duration::from_nanos(second),
+                }),
             ),
             0x30 => {
                 Self::CommitMessage(CommitMessage::Join(postcard::from_bytes(body).ok()?, second))

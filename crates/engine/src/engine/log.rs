@@ -5,7 +5,7 @@ use graywire_wire::{Audience, Rank, Time};
 
 use super::Engine;
 use crate::entry::{LogEntry, LogRecord};
-use crate::group::{Group, store_patience};
+use crate::group::{Group, Hurry, store_patience};
 use crate::message::Purpose;
 use crate::outcome::Instance;
 use crate::relays::Relays;
@@ -74,7 +74,7 @@ impl Engine {
     }
 
     /// Takes the entries that peers have `told`, and passes on those of this rank's that are overdue.
-    pub(super) fn bypass_store(&mut self, told: Vec<(Rank, Purpose, Bytes)>) {
+    pub(super) fn bypass_store(&mut self, told: Vec<(Rank, Purpose, Option<Hurry>, Bytes)>) {
         let (now, mut news) = (self.effects.now, Vec::new());
         let is_open = |(_, close): &(_, LogEntry)| match *close {
             LogEntry::LogRecord { group, epoch, .. } => {
@@ -83,16 +83,17 @@ impl Engine {
             _ => false,
         };
         let due = self.early_closes.take_due(now).filter(is_open);
-        let mut entries = Vec::from_iter(due.map(|(from, it)| (from, Purpose::Tell, Some(it))));
-        for (from, purpose, value) in told {
+        let mut entries =
+            Vec::from_iter(due.map(|(from, it)| (from, Purpose::Tell, None, Some(it))));
+        for (from, purpose, hurry, value) in told {
             match self.open_entry(&value) {
                 Some(it) if purpose == Purpose::Tell && self.may_await_log(&it) => {
                     self.early_closes.add(now, from, it)
                 }
-                entry => entries.push((from, purpose, entry)),
+                entry => entries.push((from, purpose, hurry, entry)),
             }
         }
-        for (from, purpose, entry) in entries {
+        for (from, purpose, hurry, entry) in entries {
             if let Some(close @ LogEntry::LogRecord { log_record: LogRecord::Close(_), .. }) =
                 &entry
                 && purpose == Purpose::Tell
@@ -113,7 +114,7 @@ impl Engine {
                         }
                         continue;
                     };
-                    if group.handle_told(from, purpose, &entry, &mut self.effects) {
+                    if group.handle_told(from, purpose, hurry, &entry, &mut self.effects) {
                         self.links.cancel(id, group.epoch(), &mut self.effects);
                     }
                 }

@@ -19,7 +19,7 @@ use graywire_wire::{Rank, Time};
 
 use super::Group;
 use super::diagnosis::NO_ROUND;
-use super::timing::store_patience;
+use super::timing::{Hurry, Timetable};
 use crate::Cause;
 use crate::effects::Effects;
 use crate::entry::{Close, LogEntry, LogRecord, Report};
@@ -95,6 +95,7 @@ impl Group {
         &mut self,
         from: Rank,
         purpose: Purpose,
+        hurry: Option<Hurry>,
         entry: &LogEntry,
         effects: &mut Effects,
     ) -> bool {
@@ -107,6 +108,14 @@ impl Group {
             return false;
         }
         let is_current = epoch == self.epoch.number;
+        let pace = self.pace();
+        if let Some(hurry) = hurry.filter(|_| is_current && purpose != Purpose::Tell) {
+            let (heard, others) =
+                (Timetable::heard(hurry, effects.now), &mut self.epoch.termination.others);
+            *others = Some(
+                others.filter(|it| it.fence_at > effects.now).map_or(heard, |it| it.and(heard)),
+            );
+        }
         if self.is_apart_from(from) {
             self.epoch.bypass.heard_at = Some(effects.now);
             self.epoch.diagnosis.heard_at = effects.now;
@@ -155,7 +164,8 @@ impl Group {
             _ => {
                 let known = self.participant.evidence();
                 self.read(entry, false, effects);
-                let is_news = epoch == self.epoch.number && self.participant.evidence() != known;
+                let is_news = epoch == self.epoch.number
+                    && (self.participant.evidence() != known || self.pace() != pace);
                 if is_news && purpose == Purpose::Ask && !self.is_decider() && !self.is_above(from)
                 {
                     self.ask_upward(self.knowledge(), effects);
@@ -221,7 +231,7 @@ impl Group {
     /// Until when this member leaves the close to the deciders, given when it `knew` of the trouble and when it `read` of it.
     pub(super) fn defers_until(&self, knew: Time, read: Time) -> Time {
         let (termination, bypass) = (&self.epoch.termination, &self.epoch.bypass);
-        let patience = store_patience(termination.deadline);
+        let patience = self.patience();
         let is_unanswered = termination.has_written && bypass.heard_at < Some(knew);
         // A call that stays in doubt has waited for the deciders already.
         if self.deciders().next().is_none() || !self.participant.evidence().is_settled() {
@@ -240,7 +250,11 @@ impl Group {
             return call.alarm_at() + 2 * patience + call.extra_margin() / 2;
         }
         if is_unanswered {
-            return self.ripe_at(knew) + patience / 2;
+            // If its server only fails to hear, the others have heard it, and know better whom to name.
+            let (at, last) = (self.ripe_at(knew), call.timetable().last_write_at(read) - patience);
+            let is_deaf = self.epoch.diagnosis.is_one_sided(&self.membership);
+            let theirs = if is_deaf { last.min(at + 2 * patience) } else { Time::ZERO };
+            return theirs.max(at + patience / 2);
         }
         // They may need the longer time to go round the store.
         let has_chosen = self.is_decider() && bypass.cause.is_some();
@@ -276,7 +290,7 @@ impl Group {
     /// Takes a close that most of the deciders have proposed. If that was while this member was stopped, they may
     /// have taken another from the log since. So it proposes this one back, and gives them time to answer.
     fn carry(&mut self, close: &Close, effects: &mut Effects) {
-        let patience = store_patience(self.epoch.termination.deadline) / 2;
+        let patience = self.patience() / 2;
         match effects.woke_at.map(|at| at + patience).filter(|&at| at > effects.now) {
             None => self.spread(close.clone(), effects),
             Some(at) if self.epoch.bypass.carried.is_none() => {
@@ -326,8 +340,8 @@ impl Group {
 
     /// Keeps a proposal of another cause for the last moment. One that has just woken first hears what became of it.
     fn note_rival(&mut self, from: Member, close: &Close, effects: &Effects) {
-        let patience = store_patience(self.epoch.termination.deadline);
-        let last = self.alarm_at().min(effects.now) + 4 * patience;
+        let patience = self.patience();
+        let last = self.first_alarm_at().min(effects.now) + 4 * patience;
         let at = effects.woke_at.map_or(last, |it| last.max(it + patience / 2));
         self.epoch.bypass.rivals.entry(from).or_insert((at, close.clone()));
     }
@@ -361,7 +375,7 @@ impl Group {
             return Time::NEVER;
         };
         let is_involved = termination.has_written || termination.awaits_turn || self.is_decider();
-        let patience = store_patience(termination.deadline);
+        let patience = self.patience();
         let from = match is_involved {
             true => at,
             false if self.is_crowd() => self.alarm_at(),
@@ -378,6 +392,10 @@ impl Group {
         else {
             return Time::NEVER;
         };
+        // It would bind those who hear it to the guess of a server that hears nobody.
+        if self.epoch.diagnosis.is_one_sided(&self.membership) && !self.is_in_touch() {
+            return Time::NEVER;
+        }
         // The proof that a join has failed ends its epoch by itself, as soon as the log has it.
         if self.membership.has_relays() && self.participant.evidence().limit == 0 {
             return Time::NEVER;
@@ -394,10 +412,10 @@ impl Group {
         let Some(turn) = turn.filter(|_| self.is_in_touch() && !bypass.has_proposed) else {
             return Time::NEVER;
         };
-        let patience = store_patience(self.epoch.termination.deadline);
+        let patience = self.patience();
         let at = self.ripe_at(self.first_read_at().unwrap_or(troubled_at)) + patience;
         // A store that is slow must not use up the margin.
-        at.min(self.alarm_at().max(troubled_at) + 2 * patience).max(self.ripe_at(troubled_at))
+        at.min(self.first_alarm_at().max(troubled_at) + 2 * patience).max(self.ripe_at(troubled_at))
             + patience / 2 * turn as u32
     }
 }

@@ -73,8 +73,8 @@ use self::point_to_point::PointToPoint;
 use self::replan::Replan;
 pub(crate) use self::run::{Run, Terms};
 use self::termination::Termination;
-pub use self::timing::settling_margin;
-pub(crate) use self::timing::store_patience;
+pub(crate) use self::timing::{Hurry, store_patience};
+pub use self::timing::{alarm_after, settling_margin};
 use crate::effects::Effects;
 use crate::entry::{FaultReport, LogEntry};
 use crate::message::{Message, MessageKind};
@@ -268,7 +268,7 @@ impl Group {
                     self.dispute(number, from, effects);
                 }
             }
-            MessageKind::Entry(_)
+            MessageKind::Entry(..)
             | MessageKind::Election
             | MessageKind::Canvass
             | MessageKind::Ping(_)
@@ -316,7 +316,7 @@ impl Group {
         self.follow_outcome(effects);
 
         let Epoch { executor, termination, .. } = &mut self.epoch;
-        termination.deadline = executor.pressing().map(|it| it.deadline).or(termination.deadline);
+        termination.deadline = executor.pressing().map(|it| it.pace()).or(termination.deadline);
         let (deadline, slots) =
             (termination.deadline.unwrap_or(self_test.deadline()), self.slots());
         let context =

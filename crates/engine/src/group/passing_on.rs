@@ -2,7 +2,6 @@
 //! member's excuse, and to say when its own failure is one.
 
 use super::Group;
-use super::timing::store_patience;
 use crate::effects::Effects;
 use crate::message::MessageKind;
 use crate::outcome::MemberState;
@@ -37,7 +36,7 @@ impl Group {
         let is_new = !self.epoch.diagnosis.excuses.awaited.contains_key(&who.rank);
         let suspect = membership.member_of(who.rank).filter(|&it| is_new && it != membership.me);
         let keepers = suspect.and_then(|it| self.first_parents_of(it)).unwrap_or_default();
-        let until = effects.now + store_patience(termination.deadline) / 2;
+        let until = effects.now + self.patience() / 2;
         for to in keepers.into_iter().filter(|&it| it != membership.me) {
             self.epoch.diagnosis.excuses.awaited.insert(who.rank, until);
             self.context(effects).say(to, MessageKind::AskExcuse(who.rank));

@@ -153,9 +153,9 @@ impl Group {
             buffers: Loan::new(buffers),
             called_at,
             deadline,
-            settling_delay: effects
-                .settling_delay
-                .saturating_add(self.relaying_time(effects.round_trip)),
+            shortening: effects.shortening,
+            settling_delay: effects.settling_delay,
+            relaying_time: self.relaying_time(effects.round_trip),
             workers: Default::default(),
             unfinished_shares: 0,
             result: Vec::new(),

@@ -107,8 +107,9 @@ impl Group {
         effects: &mut Effects,
     ) {
         let body = Bytes::from(entry.seal(&self.resources.key).value);
+        let hurry = self.timetable().and_then(|it| it.tell(effects.now));
         for to in members.into_iter().filter(|&it| it != self.membership.me) {
-            self.context(effects).send(to, MessageKind::Entry(purpose), body.clone());
+            self.context(effects).send(to, MessageKind::Entry(purpose, hurry), body.clone());
         }
     }
 

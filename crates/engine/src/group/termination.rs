@@ -10,14 +10,14 @@ use graywire_wire::Time;
 
 use super::Group;
 use super::context::SendContext;
-use super::timing::{CROWD, LATE_VOTES, Slots, store_patience};
+use super::timing::{CROWD, LATE_VOTES, Slots, Timetable, store_patience};
 use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogRecord};
 use crate::outcome::{Evidence, Start};
 
 #[derive(Default)]
 pub(super) struct Termination {
-    /// That of the most pressing call, or of the last one. An idle member has to keep the others' pace.
+    /// That of this member's most pressing call, or of its last one.
     pub deadline: Option<Duration>,
     /// The evidence that this member has read in the log, or has written there.
     logged: Option<Evidence>,
@@ -32,7 +32,8 @@ pub(super) struct Termination {
     first_read: Option<(Time, Member)>,
     /// Whether it has written of the present trouble.
     pub has_written: bool,
-    store_silent_since: Option<Time>,
+    /// That of the most pressing call that another member has told it of, in the present trouble.
+    pub others: Option<Timetable>,
     has_closed: bool,
     /// Whether it has given the deciders its reason to end the epoch, and leaves it to them to write that.
     pub awaits_turn: bool,
@@ -65,7 +66,7 @@ impl Group {
     /// Takes whichever steps are due.
     pub(super) fn terminate(&mut self, effects: &mut Effects) {
         let now = effects.now;
-        self.epoch.termination.store_silent_since = effects.store_silent_since;
+        self.epoch.termination.others.take_if(|it| it.fence_at <= now);
         self.observe(now);
         let Deadlines { freeze, refuse, write, close, fence } = self.deadlines();
         if freeze.min(refuse).min(write).min(close).min(fence) > now {
@@ -149,14 +150,30 @@ impl Group {
             termination.settled_at = termination.settled_at.or(known.is_settled().then_some(now));
         } else if known.is_settled() && termination.logged(known.roster).is_settled() {
             (termination.unsettled_at, termination.first_read) = (None, None);
-            termination.has_written = false;
+            (termination.has_written, termination.others) = (false, None);
             return self.epoch.bypass.rest();
         }
         termination.unsettled_at.get_or_insert(now);
     }
 
+    /// That of the most pressing call that this member has, or has been told of.
+    pub(super) fn timetable(&self) -> Option<Timetable> {
+        let own = self.epoch.executor.pressing().map(|it| it.timetable());
+        own.into_iter().chain(self.epoch.termination.others).reduce(Timetable::and)
+    }
+
+    /// The deadline from which the timers follow.
+    pub(super) fn pace(&self) -> Option<Duration> {
+        let Termination { deadline, others, .. } = self.epoch.termination;
+        deadline.into_iter().chain(others.map(|it| it.pace)).min()
+    }
+
+    pub(super) fn patience(&self) -> Duration {
+        store_patience(self.pace())
+    }
+
     pub(super) fn slots(&self) -> Slots {
-        let slots = Slots::new(self.epoch.termination.deadline, self.membership.size());
+        let slots = Slots::new(self.pace(), self.membership.size());
         if self.epoch.diagnosis.is_certain(&self.membership) { slots.fast() } else { slots }
     }
 
@@ -210,10 +227,10 @@ impl Group {
         let at = at.max(diagnosis.excuses.awaited_until());
         if diagnosis.is_one_sided(&self.membership) {
             // It may be only just back, and the others have had no time to say that they ran.
-            let patience = store_patience(self.epoch.termination.deadline);
+            let patience = self.patience();
             let answered_at = self.epoch.bypass.first_answered_at;
             let from = at.max(answered_at.unwrap_or(at));
-            let fence_at = self.epoch.executor.pressing().map_or(Time::NEVER, |it| it.fence_at());
+            let fence_at = self.timetable().map_or(Time::NEVER, |it| it.fence_at);
             // If its reports have only just got out, it is fenced rather than name one that could not reply.
             let told_at = diagnosis.logged_at.into_iter().chain(answered_at).fold(from, Time::min);
             return (from + patience.min((fence_at - from) / 2)).max(told_at + patience);
@@ -224,11 +241,11 @@ impl Group {
             return at;
         };
         let (slots, size) = (self.slots(), self.membership.size());
-        let end = (at + slots.grace(size, true)).min(self.alarm_at());
+        let end = (at + slots.grace(size, true)).min(self.first_alarm_at());
         // What holds up this member's description holds up the others' too.
         let end = end.max(at + slots.grace(size, false)).max(from + slots.least_grace());
         // The store may be slow, and describing a mismatch is not worth fencing anyone.
-        let last = self.epoch.executor.pressing().map_or(Time::NEVER, |it| it.last_write_at(at));
+        let last = self.timetable().map_or(Time::NEVER, |it| it.last_write_at(at));
         end.min(if size > CROWD { last } else { last.max(at + slots.least_grace()) })
     }
 
@@ -240,6 +257,11 @@ impl Group {
 
     pub(super) fn alarm_at(&self) -> Time {
         self.epoch.executor.pressing().map_or(Time::NEVER, |call| call.alarm_at())
+    }
+
+    /// The same, of its own calls and those that it has been told of.
+    pub(super) fn first_alarm_at(&self) -> Time {
+        self.timetable().map_or(Time::NEVER, |it| it.alarm_at).min(self.alarm_at())
     }
 
     pub(super) fn is_decider(&self) -> bool {
@@ -361,10 +383,6 @@ impl Group {
     }
 
     fn fence_at(&self) -> Time {
-        let Some(call) = self.epoch.executor.pressing() else { return Time::NEVER };
-        match self.epoch.termination.store_silent_since {
-            Some(since) => call.cut_off_fence_at(since, self.epoch.bypass.heard_at),
-            None => call.fence_at(),
-        }
+        self.epoch.executor.pressing().map_or(Time::NEVER, |call| call.fence_at())
     }
 }

@@ -7,6 +7,9 @@
 //!                              |<------------------------ margin ----------------------->|
 //! ```
 //!
+//! The deciders may have a later deadline than the member that asks them, or no call at all. So each
+//! question says how long its asker has, and whoever hears it keeps that [`Timetable`] too.
+//!
 //! The grace is waited only for a call that is in doubt, or for members to describe calls that differ.
 //!
 //! Members take turns in *slots*, twice as many in each as in the last. Each writes only if the log
@@ -33,11 +36,29 @@ const SPARE_SLOTS: u32 = 12;
 pub(super) const LATE_VOTES: Duration = Duration::from_millis(250);
 /// A dispute waits this many times the grace for members that have not made the call yet.
 const DISPUTE_GRACES: u32 = 10;
+/// That of the default deadline.
+const LONGEST_MARGIN: Duration = Duration::from_secs(12);
 
 /// The end of a deadline that is kept for settling the outcome: a straggler must come before it.
 pub fn settling_margin(deadline: Duration) -> Duration {
     let usual = part(deadline, 4).min(50 * SLOT);
-    usual.max(part(deadline, 25).min(Duration::from_secs(2)))
+    usual.max(part(deadline, 25).min(LONGEST_MARGIN))
+}
+
+/// When the margin begins, for a collective that must end `shortening` before its deadline, and
+/// whose settling may meet this `delay`. Half of the usual margin is there for delays. The call
+/// itself always has half of the time.
+pub fn alarm_after(deadline: Duration, shortening: Duration, delay: Duration) -> Duration {
+    let span = deadline.saturating_sub(shortening);
+    let usual = settling_margin(pace(deadline, span));
+    span - usual.saturating_add(delay.saturating_sub(part(usual, 2))).min(part(span, 2))
+}
+
+/// The deadline from which the margin and all timers follow, for a call that must end within
+/// `span`. That is its caller's, as far as it fits: a rank that has to end a call sooner needs no
+/// less time to settle it.
+fn pace(deadline: Duration, span: Duration) -> Duration {
+    deadline.min(span.saturating_add(span))
 }
 
 /// How long the store is given before members go round it. There is time for that four times in the
@@ -54,42 +75,79 @@ fn part(span: Duration, parts: u64) -> Duration {
 
 impl PendingCall {
     pub fn expires_at(&self) -> Time {
-        self.called_at + self.deadline
+        self.called_at + self.span()
     }
 
     pub fn alarm_at(&self) -> Time {
-        self.called_at + (self.deadline - self.margin())
+        let delay = self.settling_delay.saturating_add(self.relaying_time);
+        self.called_at + alarm_after(self.deadline, self.shortening, delay)
     }
 
-    /// Half of the usual margin is there for delays. The call itself always has half of its deadline.
-    fn margin(&self) -> Duration {
-        let usual = settling_margin(self.deadline);
-        let more = self.settling_delay.saturating_sub(part(usual, 2));
-        usual.saturating_add(more).min(part(self.deadline, 2))
+    pub fn fence_at(&self) -> Time {
+        self.called_at + (self.span() - part(settling_margin(self.pace()), 10))
+    }
+
+    pub fn pace(&self) -> Duration {
+        pace(self.deadline, self.span())
     }
 
     /// How much sooner than usual its alarm comes.
+    pub fn earliness(&self) -> Duration {
+        self.called_at + (self.deadline - settling_margin(self.deadline)) - self.alarm_at()
+    }
+
+    /// How much of that is margin.
     pub fn extra_margin(&self) -> Duration {
-        self.margin().saturating_sub(settling_margin(self.deadline))
+        self.expires_at() - settling_margin(self.pace()) - self.alarm_at()
+    }
+
+    pub fn timetable(&self) -> Timetable {
+        Timetable { pace: self.pace(), alarm_at: self.alarm_at(), fence_at: self.fence_at() }
+    }
+
+    fn span(&self) -> Duration {
+        self.deadline.saturating_sub(self.shortening)
+    }
+}
+
+/// By when a call must be settled, be it this member's or another's.
+#[derive(Clone, Copy)]
+pub(super) struct Timetable {
+    /// See [`pace`].
+    pub pace: Duration,
+    pub alarm_at: Time,
+    pub fence_at: Time,
+}
+
+/// A [`Timetable`] as one member tells another, whose clock differs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Hurry {
+    pub pace: Duration,
+    /// Until the fence.
+    pub left: Duration,
+}
+
+impl Timetable {
+    pub fn heard(Hurry { pace, left }: Hurry, now: Time) -> Self {
+        let (margin, fence_at) = (settling_margin(pace), now + left);
+        Self { pace, alarm_at: fence_at - (margin - part(margin, 10)), fence_at }
+    }
+
+    /// `None` once it is too late to help.
+    pub fn tell(self, now: Time) -> Option<Hurry> {
+        (now < self.fence_at).then(|| Hurry { pace: self.pace, left: self.fence_at - now })
+    }
+
+    /// One that keeps both.
+    pub fn and(self, other: Self) -> Self {
+        let first = if other.fence_at < self.fence_at { other } else { self };
+        Self { pace: self.pace.min(other.pace), ..first }
     }
 
     /// When a write must be made if all are to read it before the fence, to judge by how long the first
     /// vote took to be read after the alarm.
-    pub fn last_write_at(&self, first_vote_at: Time) -> Time {
-        self.fence_at() - (first_vote_at - self.alarm_at()) * 7 / 4
-    }
-
-    pub fn fence_at(&self) -> Time {
-        self.called_at + (self.deadline - part(settling_margin(self.deadline), 10))
-    }
-
-    /// When to give up if the store has not answered `since`, and a decider was last `heard`. A rank that
-    /// has heard from neither for so long will hardly learn the outcome in this margin, and the time is better
-    /// spent on getting the error to the caller: on a crowded machine a thread may wait 100 ms and more for a core.
-    pub fn cut_off_fence_at(&self, since: Time, heard: Option<Time>) -> Time {
-        let margin = self.margin();
-        let since = since.max(heard.unwrap_or(since));
-        (since + 2 * margin).max(self.alarm_at() + margin / 5).min(self.fence_at())
+    pub fn last_write_at(self, first_vote_at: Time) -> Time {
+        self.fence_at - (first_vote_at - self.alarm_at) * 7 / 4
     }
 }
 

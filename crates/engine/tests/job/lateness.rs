@@ -90,7 +90,6 @@ fn fail_at_half_the_deadline(pause: Duration, message: &str) {
     let mut job = Job::new(3, 1);
     job.reading_time.insert(1, Duration::from_millis(1));
     let tickets = Vec::from_iter((0..3).map(|rank| job.all_reduce(rank, 2_000_000)));
-    job.engine(0).handle_shortening(DEADLINE / 2);
     job.engine(0).bring_forward(|_| Some(DEADLINE / 2));
     job.set_paused(2, true);
     job.run_for(pause);

@@ -2,6 +2,7 @@
 
 mod arbiter;
 mod arbiter_fuzz;
+mod blame;
 mod calls;
 mod costs;
 mod count_fuzz;
@@ -17,6 +18,7 @@ mod forks;
 mod forsaken;
 mod harness;
 mod heard;
+mod hurry;
 mod inheritance;
 mod joins;
 mod lateness;

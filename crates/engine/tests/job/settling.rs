@@ -234,9 +234,9 @@ fn a_deadline_runs_from_the_call_however_long_that_waited_for_the_engine() {
 }
 
 #[test]
-fn a_rank_gives_up_sooner_only_if_the_store_has_long_been_silent() {
+fn a_rank_gives_up_no_sooner_because_the_store_has_long_been_silent() {
     let slack = |ms| slack_of_a_fence(Duration::ZERO, Some(Duration::from_millis(ms))).as_millis();
-    assert_eq!([slack(0), slack(1400), slack(1750)], [200, 100, 25]);
+    assert_eq!([slack(0), slack(1400), slack(1750)], [25; 3]);
 }
 
 /// A long deadline makes for long slots, and in a crowd the usual grace is then about a second.

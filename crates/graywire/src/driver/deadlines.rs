@@ -1,12 +1,12 @@
 //! What the open requests' deadlines ask of the driver, which unlike the engine knows that work takes time.
 //!
-//! A large result takes a while to copy out, and a starved rank a while to get a core. So the engine is given a deadline that
-//! is earlier by that much. And once a request is in its settling margin, turns must be short enough to keep its timers.
+//! A large result takes a while to copy out, and a starved rank a while to get a core. So the engine ends a call
+//! earlier by that much. And once a request is in its settling margin, turns must be short enough to keep its timers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use graywire_engine::{Done, Error, GroupId, Request, Ticket, settling_margin};
+use graywire_engine::{Done, Error, GroupId, Request, Ticket, alarm_after, settling_margin};
 use graywire_plan::Collective;
 use graywire_wire::Time;
 use rustc_hash::FxHashMap;
@@ -30,8 +30,10 @@ pub struct Deadlines {
 
 pub struct OpenRequest {
     /// The deadline that the engine is to keep.
-    pub deadline: Duration,
+    deadline: Duration,
     given: Duration,
+    /// For a collective, what the engine has been told of [waits for a core](Deadlines::settling_delay).
+    settling_delay: Duration,
     group: GroupId,
     called_at: Time,
     output: Option<Output>,
@@ -41,19 +43,30 @@ pub struct OpenRequest {
 }
 
 impl OpenRequest {
-    fn margin_at(&self) -> Time {
-        self.called_at + (self.deadline - settling_margin(self.deadline))
+    /// The deadline that the engine is given, from which its timers follow.
+    pub fn pace(&self) -> Duration {
+        if self.copy_reserve.is_some() { self.given } else { self.deadline }
     }
 
-    /// A collective's deadline if these `waits` for a core may come again.
+    /// How much sooner than that the engine is to end it.
+    pub fn shortening(&self) -> Duration {
+        self.pace() - self.deadline
+    }
+
+    fn margin_at(&self) -> Time {
+        self.called_at + alarm_after(self.pace(), self.shortening(), self.settling_delay)
+    }
+
+    /// A collective's deadline if these `waits` for a core may come again. It keeps a quarter at least.
     fn deadline_if(&self, waits: Waits) -> Option<Duration> {
-        let (reserve, wait) = (self.copy_reserve? + waits.to_return(), waits.worst());
+        let (copy, wait) = (self.copy_reserve?, waits.worst());
         let margin = settling_margin(self.given);
         // The engine leaves a tenth of the margin unused anyway.
-        let usual = less(self.given, reserve.saturating_sub(margin / 10));
-        // A rank that sleeps after `given - wait` may wake too late. No deadline helps with a wait of nearly all of it.
-        let is_long = (self.given / 2..=self.given - margin).contains(&wait);
-        Some(if is_long { self.given - wait } else { usual })
+        let usual = less(self.given, (copy + waits.to_return()).saturating_sub(margin / 10));
+        // A rank that sleeps after `given - wait` may wake too late. No deadline helps with a longer wait than these.
+        let least = self.given / 4;
+        let is_long = (self.given / 2..=self.given - least).contains(&wait);
+        Some(if is_long { (self.given - wait).saturating_sub(copy).max(least) } else { usual })
     }
 }
 
@@ -70,10 +83,11 @@ impl Deadlines {
         called_at: Time,
         given: Duration,
     ) -> OpenRequest {
-        let (output, copy_time, copy_reserve) = Default::default();
+        let (output, copy_time, copy_reserve, settling_delay) = Default::default();
         let mut open = OpenRequest {
             deadline: given,
             given,
+            settling_delay,
             group,
             called_at,
             output,
@@ -87,6 +101,7 @@ impl Deadlines {
                 }
                 open.copy_time = self.rates.time_to_fill(open.output);
                 open.copy_reserve = Some(self.copy_reserve(group, open.copy_time));
+                open.settling_delay = self.settling_delay(called_at);
                 open.deadline =
                     open.deadline_if(self.starvation.longest(called_at)).unwrap_or(given);
             }
@@ -159,12 +174,6 @@ impl Deadlines {
         self.starvation.longest(now).to_settle()
     }
 
-    /// By how much the deadline whose margin comes first is earlier than its caller's.
-    pub fn shortening(&self) -> Duration {
-        let first = self.margins.first().and_then(|(_, ticket)| self.open.get(ticket));
-        first.map_or(Duration::ZERO, |it| it.given.saturating_sub(it.deadline))
-    }
-
     /// The deadline that the engine is to keep.
     pub fn of(&self, ticket: Ticket) -> Option<Duration> {
         self.open.get(&ticket).map(|request| request.deadline)
@@ -183,6 +192,7 @@ impl Deadlines {
             {
                 self.margins.remove(&(request.margin_at(), ticket));
                 (request.deadline, any) = (deadline, true);
+                request.settling_delay = request.settling_delay.max(waits.to_settle());
                 self.margins.insert((request.margin_at(), ticket));
             }
         }
@@ -354,7 +364,8 @@ mod tests {
             (1000, 10, 6000),
             (1000, 200, 5625),
             (1000, 2500, 3000),
-            (1000, 5000, 1250),
+            (1000, 4500, 1500),
+            (1000, 5000, 3000),
             (1000, 7000, 3000),
             (5500, 200, 5750),
             (5900, 200, 6000),
@@ -366,10 +377,22 @@ mod tests {
                 recurring(Duration::from_millis(wait)),
             );
             assert_eq!(deadlines.of(Ticket(0)), Some(Duration::from_millis(expected)));
-            assert_eq!(
-                deadlines.first_margin(),
-                Time::ZERO + Duration::from_millis(expected - 250)
-            );
+            // The margin grows by what two waits exceed half of it, if the deadline has moved.
+            let more = if expected < 6000 { 2 * wait - 125 } else { 0 };
+            let alarm = expected - (250 + more).min(expected / 2);
+            assert_eq!(deadlines.first_margin(), Time::ZERO + Duration::from_millis(alarm));
         }
+    }
+
+    #[test]
+    fn no_wait_leaves_a_call_under_a_quarter_or_takes_the_time_to_copy() {
+        let deadline = |bytes, wait| {
+            let deadlines = &mut Deadlines::default();
+            add(deadlines, 0, vec![0; bytes]);
+            deadlines.bring_forward(Time::ZERO, recurring(Duration::from_millis(wait)));
+            deadlines.of(Ticket(0)).unwrap()
+        };
+        assert!((0..7000).step_by(50).all(|wait| deadline(1, wait) >= GIVEN / 4));
+        assert_eq!(deadline(100_000_000, 3500).as_millis(), 2300);
     }
 }

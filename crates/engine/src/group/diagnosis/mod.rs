@@ -222,7 +222,7 @@ impl Diagnosis {
         let Some(call) = calls.pressing().filter(|_| self.reported <= self.round) else {
             return Time::NEVER;
         };
-        let lead = settling_margin(call.deadline) / 2;
+        let lead = settling_margin(call.pace()) / 2;
         match self.round_at {
             Some(at) if at + 2 * lead >= call.alarm_at() => Time::NEVER,
             _ => call.alarm_at() - lead + slots.reserve(membership.me),
@@ -298,8 +298,7 @@ impl Diagnosis {
             let round = self.round + u32::from(opens);
             let Report { local, peer, .. } = look();
             // Its own stall matters only to explain its silence, and its reply will tell of that.
-            let early = calls.pressing().map_or(Duration::ZERO, |it| it.extra_margin());
-            let lasted = context.effects.shortening + early;
+            let lasted = calls.pressing().map_or(Duration::ZERO, |it| it.earliness());
             let is_own =
                 |it: Stall| (it.rank, it.kind) == (me, StallKind::Stopped) && it.lasted < lasted;
             let local = match opens && lasted > least && local.is_none_or(is_own) {

@@ -30,9 +30,14 @@ pub(super) struct PendingCall {
     /// How many calls came before it.
     pub place: u64,
     pub called_at: Time,
+    /// As its caller gave it.
     pub deadline: Duration,
-    /// How much longer than usual its outcome may take to settle.
+    /// How much sooner the driver needs its outcome.
+    pub shortening: Duration,
+    /// How much longer than usual its outcome may take to settle, for want of cores.
     pub settling_delay: Duration,
+    /// Likewise, for the relays of a large communicator.
+    pub relaying_time: Duration,
     pub buffers: Loan,
     /// Those that have shares of it.
     pub workers: SmallVec<[usize; 2]>,
@@ -151,8 +156,8 @@ impl Executor {
     ) {
         self.pressing.clear();
         for mut call in std::mem::take(&mut self.pending) {
-            call.deadline =
-                deadline_of(call.ticket).map_or(call.deadline, |it| it.min(call.deadline));
+            let deadline = deadline_of(call.ticket).unwrap_or(call.deadline);
+            call.shortening = call.shortening.max(call.deadline.saturating_sub(deadline));
             call.settling_delay = call.settling_delay.max(delay);
             self.push(call);
         }
