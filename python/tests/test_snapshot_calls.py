@@ -151,10 +151,7 @@ def test_nor_does_one_that_differs_only_in_its_seed_or_its_loops_turn(attempt, t
     assert attempt(lambda: turn(1)) == (0, 2 * STEPS)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells such a value from a time or a process's id")
-def test_known_issue_a_restart_drops_a_killed_trial_for_one_that_no_replay_tells_apart(
-    attempt, tmp_path
-):
+def test_a_killed_trial_is_not_resumed_by_one_that_no_replay_tells_from_it(attempt, tmp_path):
     attempt(lambda: trial(tmp_path, fails=KeyboardInterrupt))
     assert attempt(lambda: trial(tmp_path, early=5)) == (0, STEPS + 5)
 
@@ -321,8 +318,7 @@ def test_memory_that_build_leaves_unwritten_does_not_make_a_restart_another_call
     assert [attempt(on_a_used_heap) for _ in range(2)] == [0, 8]
 
 
-@pytest.mark.xfail(strict=True, reason="nothing tells a drawn seed from the next trial's")
-def test_known_issue_a_script_that_draws_its_seed_trains_twice(attempt, tmp_path):
+def test_a_script_that_draws_its_seed_is_not_trained_twice(attempt, tmp_path):
     def script():
         torch.manual_seed(os.getpid())
         return counting(tmp_path, [])
@@ -350,8 +346,7 @@ def test_a_spares_own_values_do_not_disown_a_snapshot(attempt, tmp_path):
     assert [attempt(partial(script, it)) for it in ("AB", "AC")] == [(STEPS, 0), (STEPS, 8)]
 
 
-@pytest.mark.xfail(strict=True, reason="the call's number has changed")
-def test_known_issue_a_later_trial_begins_again_if_the_restart_skips_the_first(attempt, tmp_path):
+def test_a_later_trial_is_resumed_though_the_restart_skips_the_first(attempt, tmp_path):
     def sweep(ends):
         return [trial(tmp_path, rate, fails=ends[rate]) for rate in ends]
 

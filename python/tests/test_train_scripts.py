@@ -285,6 +285,11 @@ def build_draws_an_unseeded_constant_that_is_read_only_much_later(run, model):
     return lambda n: n > 10 and order[0]
 
 
+@refused("gave other bits", "`compare=False`")
+def a_clock(run, model):
+    return lambda n: 1 + time.time() % 1
+
+
 class Forgetful:
     count = 0
 
@@ -651,7 +656,8 @@ def z3201_a_type_variable_holds_a_count(run, model):
 @pytest.fixture(scope="module")
 def ends(tmp_path_factory):
     scripts = {name: (script_of(case), FAULTS) for name, case in KEPT.items()}
-    scripts["a_clock"] = script_of(lambda *_: lambda n: 1 + time.time() % 1), FAULTS[:1]
+    late_clock = script_of(lambda *_: lambda n: 1 + (n > 2) * time.time() % 1)
+    scripts["a_late_clock"] = late_clock, FAULTS[:1]
     scripts |= {name: (script_of(case), []) for name, (case, _) in REFUSED.items()}
     return Drill(tmp_path_factory.mktemp("scripts"), scripts).run()
 
@@ -667,4 +673,4 @@ def test_through_faults_it_keeps_its_bits(ends, name):
 
 
 def test_a_replay_that_gives_other_bits_is_refused(ends):
-    assert_refused(ends["a_clock"], "gave other bits", "`compare=False`")
+    assert_refused(ends["a_late_clock"], "gave other bits", "`compare=False`")

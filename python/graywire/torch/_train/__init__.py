@@ -11,7 +11,6 @@ from typing import Any
 
 from graywire import _lease
 from graywire.torch import _job
-from graywire.torch._train import identity
 from graywire.torch._train.agreement import Refused
 from graywire.torch._train.loop import Run, _Training
 from graywire.torch._train.snapshots import Snapshots
@@ -62,8 +61,7 @@ def train(
     global _calls, _last
     _calls += 1
     _lease.tell("entered")
-    around = identity.surroundings(sys._getframe(1), _calls)
-    snapshots = Snapshots(memory, _calls, steps, f"{every=}, {compare=}", around)
+    snapshots = Snapshots(memory, _calls, steps, f"{every=}, {compare=}", sys._getframe(1))
     try:
         _job.label(0)
         # The survivors wait for a replacement in a recovery.

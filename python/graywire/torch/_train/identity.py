@@ -2,15 +2,17 @@
 
 import contextlib
 import dis
+import functools
 import hashlib
 import itertools
 import json
 import os
+import re
 import socket
 import time
 from collections.abc import Iterator
 from types import FrameType
-from typing import NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 import torch
@@ -18,9 +20,16 @@ import torch
 from graywire import Communicator, _native
 from graywire._launch import readable
 from graywire.torch._train import runs
+from graywire.torch._train.flow import Flow
+from graywire.torch._train.paths import path_of
 from graywire.torch._train.pieces import Stream, name_of
+from graywire.torch._train.sources import Origins
 
-_SEED, _HOST = "PyTorch's seeded generator", "the host's name"
+if TYPE_CHECKING:
+    from graywire.torch._train.session import Session
+
+_SEED, _DRAWN = "PyTorch's seed", "PyTorch's seeded generator"
+_HOST, _NUMBER = "the host's name", "the call's number"
 #: PyTorch draws 64 bits for a process that has chosen no seed.
 _CHOSEN_SEEDS = 2**32
 #: Each clock's reading at this import, and how much earlier a script may have read it.
@@ -35,13 +44,13 @@ class Label(NamedTuple):
     #: What was there before ``build``. A process's id or a seed that was drawn may be among it.
     given: dict[str, str]
 
-    def differences(self, other: "Label", is_strict: bool) -> set[str]:
-        """The paths that differ. Those that are ``given`` count only if it ``is_strict``."""
+    def differences(self, other: "Label") -> tuple[set[str], set[str]]:
+        """The paths that differ, of what was made and of what was given."""
         # Memory that was never written has no entry.
         made = {it for it in self.made.keys() & other.made if self.made[it] != other.made[it]}
         # A seed that only one has was left by an earlier call, which the other's script has skipped.
-        unset = {_SEED} - (self.given.keys() & other.given)
-        return made | (_unequal(self.given, other.given) - unset - {_HOST}) if is_strict else made
+        unset = {_SEED, _DRAWN} - (self.given.keys() & other.given)
+        return made, _unequal(self.given, other.given) - unset - {_HOST}
 
     def has_moved(self, other: "Label") -> bool:
         return self.given.get(_HOST) != other.given.get(_HOST)
@@ -54,11 +63,63 @@ class Label(NamedTuple):
         return [np.frombuffer(json.dumps(self, sort_keys=True).encode(), np.uint8)]
 
 
+class Judge:
+    """Says which of the values that were there before ``build`` tell one call from another."""
+
+    def __init__(self, origins: Origins, session: "Session") -> None:
+        self.origins, self.session = origins, session
+
+    def settings(self, paths: set[str]) -> set[str]:
+        """Those that the state depends on: a chosen seed, and what the steps compute with."""
+        return {it for it in paths if it == _SEED or self._is_setting(it)}
+
+    def choices(self, paths: set[str]) -> set[str]:
+        """All but those that each process draws for its logs, such as its id."""
+        return {it for it in paths if not self.origins.is_drawn(_name(it)) or self._is_setting(it)}
+
+    def numbered(self, label: Label, earlier: list[Label]) -> Label:
+        """Adds which call this is, of those that nothing else tells from it.
+
+        An ensemble's members may differ only in how far the generators have got. A sweep's trials
+        differ in more, and so keep their numbers if a restart skips the finished ones.
+        """
+        odd = (label.differences(it) for it in earlier)
+        alike = sum(not (made or self.choices(given - {_DRAWN, _NUMBER})) for made, given in odd)
+        return Label(label.made, label.given | {_NUMBER: str(1 + alike)})
+
+    def _is_setting(self, path: str) -> bool:
+        # Only the other call's list may be that long.
+        value = self._values.get(path, self._values.get(re.sub(r"\d+$", "0", path)))
+        if value is None or path in self.session.seal.names:
+            return False
+        holder, it = value
+        is_data = isinstance(holder, torch.Tensor | np.ndarray)
+        if isinstance(it, torch.device) or (not is_data and self.origins.is_a_place(_name(path))):
+            return False
+        is_text = isinstance(it, str | os.PathLike) and not is_data
+        return self._flow.computes_with(_name(path), is_text)
+
+    @functools.cached_property
+    def _values(self) -> dict[str, tuple[Any, Any]]:
+        """Those that a step can reach, each with its holder."""
+        views = self.session.reached()
+        return {path_of(path, k): (it, v) for path, it, parts in views for k, v in parts.items()}
+
+    @functools.cached_property
+    def _flow(self) -> Flow:
+        return self.session.flow()
+
+
+def _name(path: str) -> str:
+    """The last name in a path, which may end in indices."""
+    return next((it for it in reversed(path.split(".")) if it.isidentifier()), path)
+
+
 def decode(stream: Stream) -> Label:
     return Label(*json.loads(np.concatenate(stream).tobytes()))
 
 
-def surroundings(caller: FrameType, call: int) -> Label:
+def surroundings(caller: FrameType, origins: Origins) -> Label:
     """The part of a label that ``build`` and ``step`` need not reach."""
     made, lines = {}, []
     frame: FrameType | None = caller
@@ -72,10 +133,10 @@ def surroundings(caller: FrameType, call: int) -> Label:
     own = runs.variables(os.getpid())
     wrappers = runs.variables(runs.launch().worker or os.getpid())
     given = {f"${it}": _digest(own.get(it)) for it in _unequal(own, wrappers)}
-    if torch.initial_seed() < _CHOSEN_SEEDS:
-        given[_SEED] = name_of([torch.get_rng_state().numpy()])
-    # An ensemble's members may differ in nothing but how far the generators have got.
-    given |= {"the call's number": str(call), "the line that calls train": str(lines)}
+    if torch.initial_seed() < _CHOSEN_SEEDS and not origins.is_seed_drawn():
+        given[_SEED] = str(torch.initial_seed())
+        given[_DRAWN] = name_of([torch.get_rng_state().numpy()])
+    given["the line that calls train"] = str(lines)
     return Label(made, given | {_HOST: socket.gethostname()})
 
 

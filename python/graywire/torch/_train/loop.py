@@ -8,7 +8,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-import torch
 import torch.distributed as dist
 
 from graywire import Fenced, GraywireError, TimedOut, _lease
@@ -22,7 +21,7 @@ from graywire.torch._train.session import Saved, Session, Survey, given
 from graywire.torch._train.snapshots import Snapshots
 from graywire.torch._train.state import Unsaved
 from graywire.torch._train.trust import is_trusted
-from graywire.torch._train.twin import Twin, can_be_built_twice
+from graywire.torch._train.twin import Twin, can_be_built_twice, doubt_of, warn_of
 
 _log = logging.getLogger("graywire")
 
@@ -119,7 +118,9 @@ class _Training:
                 except Unsaved as error:
                     complaint = complaint or str(error)
                 if twin.session and first < at == due < self.steps:
-                    complaint = twin.rehearse(session, streams, complaint)
+                    complaint = twin.rehearse(session, streams, complaint, at)
+                if at == check:
+                    complaint = complaint or twin.compare(streams, at)
                 _lease.hold()
                 table, costs = snapshots.meet(at, streams, complaint, (paused, stepped, count))
                 if at == check:
@@ -162,20 +163,10 @@ class _Training:
             # A load makes collective calls, so all ranks must come to it.
             _agree(complaint, at := known.step)
             _log.info("replaying from step %d", at)
-            complaint = session.load(saved)
+            complaint = session.load(saved) or session.seal.broken()
         elif not isinstance(at := run.start(), int) or at < 0:
             raise TypeError(f"`start` must return the first step's number, and not {at!r}")
         _agree(complaint, at)
-        is_on_a_gpu = any(it.is_cuda for it in session.state.tensors)
-        if (
-            is_on_a_gpu
-            and self.compare
-            and not (saved or torch.are_deterministic_algorithms_enabled())
-        ):
-            _log.warning(
-                "a recovery will be refused if a GPU's kernel is not deterministic: call "
-                "`torch.use_deterministic_algorithms(True)`, or pass `compare=False`"
-            )
         return run, session, twin, at
 
     def claim(self) -> tuple[Run, Session, Twin, Saved | None] | None:
@@ -188,7 +179,8 @@ class _Training:
         if self.is_under_way:
             compiling.load(saved.compiled if saved else {})
         run, session = self.rebuild(origin, saved.survey if saved else None)
-        made, twin = self.fingerprint(session), Twin(None)
+        made, twin = self.fingerprint(session), Twin(None, "")
+        doubt = "" if saved or not self.compare else doubt_of(session)
         if not saved and can_be_built_twice(session):
             drawn = pack(chance.generators())
             second, other = self.rebuild(origin, session.survey)
@@ -204,11 +196,13 @@ class _Training:
                 assert self.outer
                 session = Session(run, self.outer, session.survey)
                 made = {path: it for path, it in made.items() if again.get(path) == it}
-            twin = Twin(other)
+            twin = Twin(other, doubt)
             del second, other
             if not twin.session:
                 gc.collect()
-        if not self.snapshots.claim(made, self.given):
+        elif doubt:
+            warn_of(doubt)
+        if not self.snapshots.claim(made, self.given, session):
             return None
         self.origin = origin
         return run, session, twin, saved

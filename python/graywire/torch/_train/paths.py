@@ -32,6 +32,16 @@ def walk(
     return views
 
 
+def reach(roots: Iterable[Any], views: Views) -> Views:
+    """Those of the views that the roots lead to."""
+    left, found, queue = {id(it[1]): it for it in views}, [], list(roots)
+    for it in queue:
+        if view := left.pop(id(it), None):
+            found.append(view)
+            queue += view[2].values()
+    return found
+
+
 def is_table(it: Any) -> bool:
     kinds = dict, collections.OrderedDict, collections.defaultdict, collections.Counter
     return type(it) in kinds and len(it) > 1 and set(map(type, it)) == {str}

@@ -11,9 +11,10 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from graywire.torch._train import callbacks, chance, compiling, libraries, wrappers
 from graywire.torch._train.contents import Contents, lost
+from graywire.torch._train.flow import Flow
 from graywire.torch._train.identity import is_incidental
 from graywire.torch._train.packing import local, pack, unpack
-from graywire.torch._train.paths import REMEDY, Views, by_path, digest, values
+from graywire.torch._train.paths import REMEDY, Views, by_path, digest, reach, values
 from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.state import State, Unsaved, naming
@@ -65,7 +66,7 @@ class Session:
         self.form, self.survey = survey.form, Survey(bool(patches), survey.unseen, _FORM)
         #: The ids of the code that libraries hold.
         self.patches = {id(it) for _, it in patches if not isinstance(it, type)}
-        self.state = State(run.state)
+        self.state, self.run = State(run.state), run
         roots = {"step": run.step, "": callbacks.Operators(survey.unseen)}
         # The seal comes first, since neither `start` nor a load may change what is not declared.
         self.seal = Seal(roots, run.ignore, self.state, outer, patches)
@@ -103,6 +104,16 @@ class Session:
             for name, it in named["notebooks"].items():
                 made[f"{name} (notes)"] = digest(repr(sorted(libraries.notes_of(it).items())))
         return made | {"the declared names": digest(repr(sorted(layout)))}
+
+    def reached(self) -> Views:
+        """What a step can reach. Some of it `build` can reach too, so the outer seal has that."""
+        assert self.seal.outer
+        views = self.seal.outer.views + self.seal.views + self.inside
+        return reach([self.run.step, *(it[1] for it in self.seal.views + self.inside)], views)
+
+    def flow(self) -> Flow:
+        reached = (it for _, it, _ in self.reached())
+        return Flow(self.run.step, reached, self.seal.names, self.seal.unwatched())
 
     def adopt(self, built: Built | None) -> str:
         """Says what `build` has made otherwise than the first time. Only orders may differ."""
@@ -163,7 +174,7 @@ class Session:
             # It listed other parts of some objects.
             had = {path: it for path, it in had.items() if path in has and "hooks" not in path}
             has = {path: has[path] for path in had}
-        return lost(had, has) or self.seal.broken()
+        return lost(had, has)
 
     def comparable(self, table: list[list[Any]], recorded: list[list[Any]]) -> list[list[Any]]:
         """The names of all ranks' pieces after a replay, with the recorded ones where they may differ."""
@@ -171,6 +182,11 @@ class Session:
         if self.form == 1:
             return [[*then[:2], now[2], then[3], *now[4:-_ADDED]] for now, then in rows]
         return [now[:-_ADDED] + then[-_ADDED:] for now, then in rows]
+
+
+def digests(streams: list[Stream]) -> list[str]:
+    """Of those of a session's streams that a step must give alike each time."""
+    return [*map(name_of, streams[1:-_ADDED])]
 
 
 def given(outer: Seal) -> dict[str, str]:

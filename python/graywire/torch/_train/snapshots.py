@@ -7,6 +7,7 @@ import math
 import os
 import secrets
 import sys
+from types import FrameType
 from typing import Any
 
 import torch.distributed as dist
@@ -16,11 +17,13 @@ from graywire.torch import _job
 from graywire.torch._train import identity, runs
 from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
 from graywire.torch._train.directory import Directory, how_to_resume
-from graywire.torch._train.identity import Label
+from graywire.torch._train.identity import Judge, Label
 from graywire.torch._train.keeper import Keeper
 from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, Standing
 from graywire.torch._train.pieces import Stream, cut, name_of
 from graywire.torch._train.records import Record, Table
+from graywire.torch._train.session import Session
+from graywire.torch._train.sources import Origins
 from graywire.torch._train.watcher import EXITED
 
 _log = logging.getLogger("graywire")
@@ -38,7 +41,7 @@ class Snapshots:
     keeper: Keeper
 
     def __init__(
-        self, memory: str | os.PathLike[str], call: int, steps: int, options: str, around: Label
+        self, memory: str | os.PathLike[str], call: int, steps: int, options: str, caller: FrameType
     ) -> None:
         self.memory, self.call, words = memory, call, f"train(), for {steps} steps"
         #: What the ranks must have alike, and what a later start must have.
@@ -50,8 +53,11 @@ class Snapshots:
         self.is_open = False
         #: The snapshots of this process's last call, until this one has made its own.
         self.previous: Snapshots | None = None
+        self.origins = Origins(caller)
         #: This rank's label without the part that ``build`` gives, and with it.
-        self.around = self.label = around
+        self.around = self.label = identity.surroundings(caller, self.origins)
+        #: The labels of this process's earlier calls.
+        self.earlier: list[Label] = []
         #: The fetched snapshot's label, and the lineage that the last ``build`` was compared with.
         self.offered: Stream = []
         self.compared = ""
@@ -74,6 +80,8 @@ class Snapshots:
 
     def follow(self, previous: "Snapshots | None") -> None:
         """Notes that the script has gone on from its ``previous`` call to this one."""
+        if previous:
+            self.earlier = [*previous.earlier, previous.label._replace(made=previous.around.made)]
         self.previous = previous if not previous or previous.is_open else previous.previous
         if self.previous:
             self.previous.lineages.mark_own(ENDED)
@@ -99,13 +107,15 @@ class Snapshots:
                 return streams
         raise GraywireError(f"something keeps damaging the snapshots in {self.memory}")
 
-    def claim(self, made: dict[str, str], given: dict[str, str]) -> bool:
+    def claim(self, made: dict[str, str], given: dict[str, str], session: Session) -> bool:
         """Whether what was fetched is this call's, by what ``build`` made from its first stream.
 
         If not, the caller must fetch and build again.
         """
         self.second_build.close()
-        earlier, self.label = self.label, Label(made | self.around.made, given | self.around.given)
+        judge = Judge(self.origins, session)
+        outer = judge.numbered(self.around._replace(given=given | self.around.given), self.earlier)
+        earlier, self.label = self.label, outer._replace(made=made | outer.made)
         lineage, record = self.keeper.lineage, self.record
         standing = self.lineages.standings[lineage]
         if record and standing != Standing.OWN:
@@ -118,7 +128,9 @@ class Snapshots:
             # A spare has values of its own, so the ranks that have kept their hosts speak for it.
             moved = gather(self.label.has_moved(theirs))
             is_strict = standing == Standing.DOUBTED and (all(moved) or not moved[self.world.rank])
-            odd = steady.differences(theirs, is_strict)
+            odd, others = steady.differences(theirs)
+            odd |= judge.choices(others) if is_strict else judge.settings(others)
+            catch_up()
             rows = gather((min(odd, default=None), is_second))
             if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(rows) if it[0]]:
                 if all(it[1] for it in rows):

@@ -1,0 +1,198 @@
+"""Reads a script's source, to tell the values that a process draws from those that it is given."""
+
+import ast
+import builtins
+import contextlib
+import functools
+import linecache
+import re
+import types
+from collections import ChainMap
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from graywire.torch._train.callbacks import is_foreign
+from graywire.torch._train.trust import is_trusted
+
+_FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
+#: Each call of these gives another result, whatever has been seeded.
+_CLOCKS = {"time", "monotonic", "perf_counter", "process_time"}
+_FRESH = {*_CLOCKS, *(f"{it}_ns" for it in _CLOCKS), "now", "utcnow", "urandom", "uuid1", "uuid4"}
+_FRESH |= {"SystemRandom", "randbits", "randbelow", "token_bytes", "token_hex", "token_urlsafe"}
+#: So do these, if they are given no seed.
+_UNSEEDED = {"default_rng", "Random", "RandomState", "SeedSequence", "seed"}
+#: These differ from one process to the next.
+_OWN = {"getpid", "getppid", "gethostname", "uname", "strftime", "mkdtemp", "TemporaryDirectory"}
+#: The calls that seed PyTorch, with those of Transformers, Accelerate and Lightning.
+_SEEDING = r"^(torch\.(random\.)?)?manual_seed$|(set_seed|set_random_seed|seed_everything)$"
+_DRAWS = {"randint", "randrange", "getrandbits", "random"}
+
+
+class Body:
+    """A function's source or a module's, and what its free names stand for.
+
+    It is empty if there is no source.
+    """
+
+    def __init__(self, code: types.CodeType, *scopes: Mapping[str, Any]) -> None:
+        self.code, self.root = code, _definitions(code.co_filename).get(_key(code), [])
+        self.scope: Mapping[str, Any] = ChainMap(*scopes, vars(builtins))  # type: ignore[arg-type]
+
+    @classmethod
+    def of(cls, function: types.FunctionType) -> "Body":
+        cells = {}
+        for name, it in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+            with contextlib.suppress(ValueError):
+                cells[name] = it.cell_contents
+        return cls(function.__code__, cells, function.__globals__)
+
+    @functools.cached_property
+    def parents(self) -> dict[ast.AST, ast.AST]:
+        """Of every node, those of inner functions too."""
+        nodes = (it for root in self.root for it in ast.walk(root))
+        return {child: it for it in nodes for child in ast.iter_child_nodes(it)}
+
+    def own_nodes(self) -> Iterator[ast.AST]:
+        nodes = [it for root in self.root for it in ast.iter_child_nodes(root)]
+        for it in nodes:
+            yield it
+            nodes += () if isinstance(it, _FUNCTIONS) else ast.iter_child_nodes(it)
+
+
+class Origins:
+    """Where values come from, in the code that has led to a call and the functions that it calls."""
+
+    def __init__(self, caller: types.FrameType) -> None:
+        bodies: dict[types.CodeType, Body] = {}
+        frame: types.FrameType | None = caller
+        while frame:
+            if not is_trusted(frame.f_globals.get("__name__")):
+                bodies[frame.f_code] = Body(frame.f_code, frame.f_locals, frame.f_globals)
+            frame = frame.f_back
+        queue = [it for code, it in bodies.items() if is_beside(code, caller.f_code)]
+        self._calls: list[ast.Call] = []
+        self._values: dict[str, list[ast.AST]] = {}
+        for body in queue:
+            for node in body.own_nodes():
+                for target, value in bindings(node):
+                    self._values.setdefault(word(target), []).append(value)
+                if isinstance(node, ast.Return) and node.value:
+                    self._values.setdefault(body.code.co_name, []).append(node.value)
+                if not isinstance(node, ast.Call):
+                    continue
+                self._calls.append(node)
+                it = lookup(node.func, body.scope)
+                if type(it) is not types.FunctionType or not is_foreign(it):
+                    continue
+                for name, argument in zip(it.__code__.co_varnames, node.args, strict=False):
+                    self._values.setdefault(name, []).append(argument)
+                if it.__code__ not in bodies and is_beside(it.__code__, caller.f_code):
+                    queue.append(bodies.setdefault(it.__code__, Body.of(it)))
+        self._sources = _OWN
+        # A generator that has been given a chosen seed draws nothing of the process's own.
+        seeds = [it for it in self._calls if word(it.func) == "seed"]
+        if all(self._has(it, _OWN | _DRAWS, set()) for it in seeds):
+            self._sources = _OWN | _DRAWS
+
+    def is_seed_drawn(self) -> bool:
+        calls = [it for it in self._calls if it.args or it.keywords]
+        seeds = [it for it in calls if re.search(_SEEDING, ast.unparse(it.func))]
+        return bool(seeds) and all(self._has(it, self._sources, set()) for it in seeds)
+
+    def is_drawn(self, name: str) -> bool:
+        return self._has(ast.Name(name), self._sources, set())
+
+    def is_a_place(self, name: str) -> bool:
+        """Whether it follows from where the rank runs, as its GPU does."""
+        return self._has(ast.Name(name), {"LOCAL_RANK", "local_rank"}, set(), are_calls=False)
+
+    def _has(
+        self, root: ast.AST, sources: set[str], seen: set[str], are_calls: bool = True
+    ) -> bool:
+        for it in ast.walk(root):
+            if isinstance(it, ast.Call) and are_calls:
+                if is_fresh(it) or word(it.func) in sources:
+                    return True
+            elif (name := word(it)) and name not in seen:
+                seen.add(name)
+                if (name in sources and not are_calls) or any(
+                    self._has(x, sources, seen, are_calls) for x in self._values.get(name, ())
+                ):
+                    return True
+        return False
+
+
+def is_beside(code: types.CodeType, scripts: types.CodeType) -> bool:
+    """Whether code is the script's own, and not that of another installed package."""
+    own, its = (it.co_filename.partition("-packages/")[2].split("/")[0] for it in (scripts, code))
+    return its in ("", own)
+
+
+def is_fresh(call: ast.Call) -> bool:
+    """Whether it reads a clock or the system's entropy."""
+    name = word(call.func)
+    return name in _FRESH or (name in _UNSEEDED and not (call.args or call.keywords))
+
+
+def word(node: ast.AST) -> str:
+    """The last name in `rate`, `options.rate` or `options["rate"]`."""
+    match node:
+        case ast.Name(id=name) | ast.Attribute(attr=name):
+            return name
+        case ast.Subscript(slice=ast.Constant(value=str(name))):
+            return name
+        case ast.Call(
+            func=ast.Attribute(attr="get" | "getenv"), args=[ast.Constant(str(name)), *_]
+        ):
+            return name
+    return ""
+
+
+def lookup(node: ast.AST, scope: Mapping[str, Any]) -> Any:
+    """What a dotted name stands for, if that shows without running any code."""
+    if isinstance(node, ast.Attribute):
+        with contextlib.suppress(AttributeError):
+            return object.__getattribute__(lookup(node.value, scope), "__dict__").get(node.attr)
+    return scope.get(node.id) if isinstance(node, ast.Name) else None
+
+
+def bindings(node: ast.AST) -> list[tuple[ast.AST, ast.AST]]:
+    """The targets that a node assigns to, each with the expression that it is taken from."""
+    match node:
+        case ast.Assign(targets=targets, value=value):
+            return [pair for it in targets for pair in _unpacked(it, value)]
+        case ast.AugAssign() | ast.AnnAssign() | ast.NamedExpr() if node.value:
+            return [(node.target, node.value)]
+        case ast.For() | ast.comprehension():
+            return _unpacked(node.target, ast.Starred(node.iter))
+        case ast.withitem() if node.optional_vars:
+            return _unpacked(node.optional_vars, node.context_expr)
+    return []
+
+
+def _unpacked(target: ast.AST, value: ast.AST) -> list[tuple[ast.AST, ast.AST]]:
+    if not isinstance(target, ast.Tuple | ast.List):
+        return [(target, value)]
+    parts: list[Any] = [value] * len(target.elts)
+    if isinstance(value, ast.Tuple) and len(value.elts) == len(parts):
+        parts = value.elts
+    return [it for pair in zip(target.elts, parts, strict=True) for it in _unpacked(*pair)]
+
+
+def _key(code: types.CodeType) -> tuple[str, int]:
+    return code.co_name, 0 if code.co_name == "<module>" else code.co_firstlineno
+
+
+@functools.lru_cache(64)
+def _definitions(file: str) -> dict[tuple[str, int], list[Any]]:
+    """By name and first line. One line may have several lambdas."""
+    try:
+        module = ast.parse("".join(linecache.getlines(file)))
+    except (SyntaxError, ValueError):
+        return {}
+    found: dict[tuple[str, int], list[Any]] = {("<module>", 0): [module]}
+    for it in ast.walk(module):
+        if isinstance(it, _FUNCTIONS):
+            line = min(x.lineno for x in (it, *getattr(it, "decorator_list", ())))
+            found.setdefault((getattr(it, "name", "<lambda>"), line), []).append(it)
+    return found
