@@ -367,7 +367,7 @@ def test_a_failure_is_recorded_though_the_replacement_came_before_the_call(job, 
     strict=True, raises=AssertionError, reason="X6002: their watchers exit with them"
 )
 def test_the_exits_of_many_servers_at_once_are_all_known(job):
-    job.size, ready, killed = 8, fork.Semaphore(0), fork.Event()
+    job.size, ready, killed = 12, fork.Semaphore(0), fork.Event()
 
     def main():
         comm = graywire.init(variables={"GRAYWIRE_SERVER": os.environ["RANK"]})

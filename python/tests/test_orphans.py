@@ -1,7 +1,9 @@
 """What a job leaves in the kernel once all of its processes have gone."""
 
 import ctypes
+import errno
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ProcessPoolExecutor
@@ -13,6 +15,7 @@ from conftest import Job, fork
 import graywire
 
 CLONE_NEWNET = 0x40000000
+TCP_MD5SIG = 14
 #: Sockets that are repeating their FIN.
 CLOSING = "state fin-wait-1 state last-ack"
 
@@ -66,7 +69,19 @@ def test_a_rank_that_wakes_long_after_its_peer_died_leaves_no_socket():
         assert pool.submit(orphans_after_a_pause, 1, wakes=True).result() == ""
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="X8601: it tries for an hour")
+def can_sign():
+    """A kernel that knows the option refuses only its empty value."""
+    try:
+        with socket.socket() as probe:
+            probe.setsockopt(socket.IPPROTO_TCP, TCP_MD5SIG, b"")
+    except OSError as refusal:
+        return refusal.errno == errno.EINVAL
+    return False
+
+
+@pytest.mark.xfail(
+    can_sign(), strict=True, raises=AssertionError, reason="X8601: it tries for an hour"
+)
 def test_a_rank_that_was_paused_as_its_peer_died_leaves_no_socket():
     with ProcessPoolExecutor(1, fork) as pool:
         assert pool.submit(orphans_after_a_pause, 1).result() == ""

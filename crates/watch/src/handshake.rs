@@ -35,7 +35,7 @@ use graywire_settings::fresh_key;
 use graywire_wire::{Key, Time};
 use nix::sys::socket::{self, MsgFlags, sockopt};
 
-use super::signing::{can_sign, has_backlog, has_had_gaps, sign, was_signed};
+use super::signing::{can_sign, has_backlog, has_had_gaps, sign, silence, was_signed};
 use super::will::Will;
 
 /// How long a kernel goes on trying to tell of an exit, and holds the connection's port, if the other end is silent.
@@ -338,6 +338,17 @@ impl Connection {
     /// One that is not signed never gives up, since its kernel's resets could then be taken for an exit.
     fn persist(&self, waited: Duration) {
         self.give_up_after(self.signing_key.map_or(Duration::MAX, |_| waited + ORPHAN_LIFE));
+        self.keep_alive();
+    }
+
+    /// A firewall forgets an idle connection, and may then drop its FIN. Keepalives stop in a long
+    /// cut, before their lapse would end the connection.
+    fn keep_alive(&self) {
+        let (seconds, is_wanted) =
+            (PATIENCE.as_secs() as u32, silence(&self.socket) < ORPHAN_LIFE / 2);
+        let _ = socket::setsockopt(&self.socket, sockopt::TcpKeepIdle, &seconds);
+        let _ = socket::setsockopt(&self.socket, sockopt::TcpKeepInterval, &seconds);
+        let _ = socket::setsockopt(&self.socket, sockopt::KeepAlive, &is_wanted);
     }
 
     fn give_up_after(&self, span: Duration) {

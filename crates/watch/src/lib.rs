@@ -21,7 +21,7 @@ mod will;
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -45,6 +45,7 @@ pub use sighting::Sighting;
 enum MonitorCommand {
     Greet(Process),
     Watch(Process, Vec<SocketAddr>),
+    Renumber(usize, IpAddr),
     Notify(Rank, mpsc::Sender<()>),
     Publish(Votes, mpsc::Sender<()>),
     Stop { goodbye: bool },
@@ -95,6 +96,11 @@ impl Monitor {
     /// Keeps liveness connections to a process, which takes them at these addresses.
     pub fn watch(&self, process: Process, addresses: Vec<SocketAddr>) {
         self.order(MonitorCommand::Watch(process, addresses));
+    }
+
+    /// Moves the liveness connections of the interface of this index to its new address.
+    pub fn renumber(&self, index: usize, ip: IpAddr) {
+        self.order(MonitorCommand::Renumber(index, ip));
     }
 
     /// A channel that closes once the exit of `rank`, which is to be watched, would be seen; or once it has refused.
@@ -152,6 +158,9 @@ impl Monitored {
                     MonitorCommand::Greet(process) => self.neighbours.meet(process),
                     MonitorCommand::Watch(process, addresses) => {
                         self.liveness_connections.watch(process, &addresses)
+                    }
+                    MonitorCommand::Renumber(index, ip) => {
+                        self.liveness_connections.renumber(index, ip)
                     }
                     MonitorCommand::Notify(rank, waiter) => {
                         self.liveness_connections.notify(rank, waiter)

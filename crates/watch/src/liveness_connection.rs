@@ -1,24 +1,25 @@
 //! Idle TCP connections to ranks of other servers, whose closing tells of an exit. There is one on each rail,
 //! so the news comes by any that works. This dials and accepts them; each then has its [`handshake`](super::handshake).
 
+mod resets;
+mod sockets;
+
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
-use std::ops::RangeInclusive;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use graywire_engine::Votes;
 use graywire_os::fork::Unshared;
 use graywire_os::inbox::Inbox;
-use graywire_os::tuning::{PATIENCE, POLL_INTERVAL};
-use graywire_os::{Exit, Process};
-use graywire_os::{now, ports};
+use graywire_os::{Process, now};
 use graywire_wire::{Key, Rank, Time};
-use nix::errno::Errno;
-use nix::sys::socket::{self, SockFlag, SockType, SockaddrStorage};
 
+use self::resets::Reset;
+use self::sockets::Target;
+pub use self::sockets::{connect, listen};
 use super::handshake::{Connection, ConnectionStage, Credentials, ORPHAN_LIFE};
 use super::shortage::Shortage;
 use super::signing::has_backlog;
@@ -34,13 +35,6 @@ const BACKLOG_PATIENCE: Duration = Duration::from_millis(250);
 const RESET_GRACE: Duration = Duration::from_millis(200);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(ORPHAN_LIFE.as_secs() / 60);
 
-/// One address of a process that this one watches.
-struct Target {
-    address: SocketAddr,
-    dial_at: Time,
-    retry: Duration,
-}
-
 pub struct LivenessConnections {
     credentials: Credentials,
     trusts_network: bool,
@@ -48,30 +42,16 @@ pub struct LivenessConnections {
     listeners: Vec<Unshared<TcpListener>>,
     shortage: Shortage,
     connections: Vec<Connection>,
-    /// The latest process of each rank that this one watches.
-    watched: BTreeMap<Rank, (Process, Vec<Target>)>,
+    /// The latest process of each rank that this one watches, and the earlier ones that may yet be seen to exit.
+    watched: BTreeMap<Process, Vec<Target>>,
     /// When to look for connections whose last status has not arrived.
     review_at: Option<Time>,
     /// When to [renew](Connection::renew) them all.
     renew_at: Time,
-    /// Exits that only a reset has shown, and when the grace of each ends. A kernel also resets the connections of a
-    /// running process if an operator destroys its sockets, as `ss -K` does.
-    resets: BTreeMap<Process, (Time, Exit)>,
+    resets: BTreeMap<Process, Reset>,
     reset_grace: Duration,
     /// Each is dropped once a connection to its rank is established, or a dial on every rail has failed.
     waiters: Vec<(Rank, mpsc::Sender<()>)>,
-}
-
-/// Opens the port that takes liveness connections, on each of `addresses`.
-pub fn listen(
-    addresses: &[IpAddr],
-    range: Option<&RangeInclusive<u16>>,
-) -> io::Result<(Vec<Unshared<TcpListener>>, u16)> {
-    ports::bind_all(addresses, range, |address| {
-        let listener = Unshared::new(TcpListener::bind(address)?);
-        listener.set_nonblocking(true)?;
-        listener.local_addr().map(|it| (listener, it.port()))
-    })
 }
 
 impl LivenessConnections {
@@ -106,25 +86,44 @@ impl LivenessConnections {
 
     /// How long `serve` can wait if no socket is ready.
     pub fn patience(&self) -> Option<Duration> {
-        let targets = self.watched.values().flat_map(|(_, targets)| targets);
+        let targets = self.watched.values().flatten();
         let dial_at = targets.map(|target| target.dial_at).filter(|&at| at != Time::NEVER).min();
         let dial = dial_at
             .into_iter()
             .chain(self.review_at)
             .chain(self.connections.iter().any(Connection::needs_renewing).then_some(self.renew_at))
-            .chain(self.resets.iter().map(|(&peer, it)| believed_at(peer, it.0, &self.connections)))
+            .chain(
+                self.resets.iter().filter_map(|(&peer, it)| it.counts_at(peer, &self.connections)),
+            )
             .min()
             .map(|at| at - now() + Duration::from_millis(1));
         dial.into_iter().chain(self.shortage.patience()).min()
     }
 
-    /// Dials `process`, in place of its rank's earlier ones.
+    /// Dials `process`, in place of its rank's earlier ones, at those of these addresses that are new.
     pub fn watch(&mut self, process: Process, addresses: &[SocketAddr]) {
-        if self.watched.get(&process.rank).is_none_or(|&(known, _)| known < process) {
-            let target = |&address| Target { address, dial_at: Time::ZERO, retry: POLL_INTERVAL };
-            self.watched.insert(process.rank, (process, addresses.iter().map(target).collect()));
-            self.dial();
+        let mut known = self.watched.remove(&process).unwrap_or_default().into_iter();
+        let target = |&address| {
+            known.next().filter(|it| it.address == address).unwrap_or(Target::new(address))
+        };
+        self.watched.insert(process, addresses.iter().map(target).collect());
+        self.dial();
+    }
+
+    /// Listens and dials at a rail's new address. The old connections stay open, or they would
+    /// show an exit if the old address came back.
+    pub fn renumber(&mut self, rail: usize, ip: IpAddr) {
+        let port = self.listeners.get(rail).and_then(|it| it.local_addr().ok()).map(|it| it.port());
+        let opened = port.and_then(|port| listen(&[ip], Some(&(port..=port))).ok());
+        if let Some(listener) = opened.and_then(|(mut listeners, _)| listeners.pop()) {
+            self.listeners[rail] = listener;
         }
+        for targets in self.watched.values_mut() {
+            let is_any = targets.len() != self.listeners.len();
+            let moved = targets.iter_mut().enumerate().filter(|it| is_any || it.0 == rail);
+            moved.for_each(|(_, it)| *it = Target::new(it.address));
+        }
+        self.dial();
     }
 
     /// Drops `waiter` once `rank`'s exit would be seen, or there is no use in waiting for that.
@@ -163,11 +162,7 @@ impl LivenessConnections {
         for (connection, how) in ended {
             self.hung_up(&connection, how, inbox);
         }
-        let is_due =
-            |&peer: &_, it: &mut (Time, _)| believed_at(peer, it.0, &self.connections) <= now();
-        for (peer, (_, exit)) in self.resets.extract_if(.., is_due) {
-            inbox.post(Sighting::Exit(peer, exit));
-        }
+        self.report_resets(inbox);
         self.shortage = Shortage::default();
         for index in 0..self.listeners.len() {
             for _ in 0..MAX_STRANGERS {
@@ -210,11 +205,12 @@ impl LivenessConnections {
                 self.resets.remove(&peer);
                 return inbox.post(Sighting::Exit(peer, exit));
             }
-            self.resets.entry(peer).or_insert((now() + self.reset_grace, exit));
+            self.handle_reset(peer, exit, inbox);
         }
-        if let Some((peer, rail)) = connection.target
-            && !self.is_surplus(connection)
-            && let Some((_, targets)) = self.watched.get_mut(&peer.rank).filter(|it| it.0 == peer)
+        let Some((peer, rail)) = connection.target else { return };
+        self.check_reset(peer, connection, how);
+        if !self.is_surplus(connection)
+            && let Some(targets) = self.watched.get_mut(&peer)
         {
             match exit.is_some() || how == ErrorKind::ConnectionAborted {
                 true => targets[rail].dial_at = Time::ZERO,
@@ -232,7 +228,7 @@ impl LivenessConnections {
     /// A status that has met a cut is repeated ever more rarely, and a FIN would wait behind it long after the cut has
     /// healed. So this dials those targets again, until a new connection or the old one gets through.
     fn bypass_backlogs(&mut self) {
-        for (process, targets) in self.watched.values_mut() {
+        for (process, targets) in &mut self.watched {
             for (rail, target) in targets.iter_mut().enumerate() {
                 let is_own = |it: &Connection| it.target == Some((*process, rail));
                 let is_dialling =
@@ -249,7 +245,8 @@ impl LivenessConnections {
 
     /// Dials the targets that are due.
     fn dial(&mut self) {
-        for (process, targets) in self.watched.values_mut() {
+        self.forget_predecessors();
+        for (process, targets) in &mut self.watched {
             let has_rails = self.listeners.len() > 1 && self.listeners.len() == targets.len();
             for (rail, target) in targets.iter_mut().enumerate().filter(|it| it.1.dial_at <= now())
             {
@@ -266,9 +263,22 @@ impl LivenessConnections {
         }
     }
 
+    /// Stops dialling a process that has been replaced, once nothing is left that could show its exit.
+    fn forget_predecessors(&mut self) {
+        let pairs = self.watched.keys().zip(self.watched.keys().skip(1));
+        let replaced = pairs.filter(|(it, next)| it.rank == next.rank).map(|it| *it.0);
+        for process in Vec::from_iter(replaced) {
+            let is_connected = self.connections.iter().any(|it| it.peer() == Some(process));
+            if !is_connected && !self.resets.contains_key(&process) {
+                self.watched.remove(&process);
+            }
+        }
+    }
+
     fn release_waiters(&mut self) {
         self.waiters.retain(|(rank, _)| {
-            let Some((process, targets)) = self.watched.get(rank) else { return true };
+            let latest = self.watched.iter().rfind(|it| it.0.rank == *rank);
+            let Some((process, targets)) = latest else { return true };
             // To exit with a status unread would reset the connection.
             let is_established = |it: &Connection| matches!(it.stage, ConnectionStage::Established { peer, status } if peer == *process && status.votes.is_some());
             !self.connections.iter().any(is_established) && !targets.iter().all(Target::has_failed)
@@ -303,41 +313,6 @@ impl LivenessConnections {
 impl Drop for LivenessConnections {
     fn drop(&mut self) {
         self.connections.drain(..).for_each(Connection::close_for_good);
-    }
-}
-
-impl Target {
-    fn has_failed(&self) -> bool {
-        self.retry > POLL_INTERVAL
-    }
-
-    fn dial_later(&mut self) {
-        self.dial_at = now() + self.retry;
-        self.retry = (2 * self.retry).min(PATIENCE);
-    }
-}
-
-/// When a reset counts as `peer`'s exit. A handshake that it has answered is given longer, since the first signed
-/// segment often comes too soon, and is repeated only after 200 ms.
-fn believed_at(peer: Process, grace_ends: Time, connections: &[Connection]) -> Time {
-    let has_answered = connections.iter().any(|it| {
-        matches!(it.stage, ConnectionStage::Proving { peer: it, .. } | ConnectionStage::Confirming(it) if it == peer)
-    });
-    if has_answered { grace_ends + PATIENCE } else { grace_ends }
-}
-
-/// Starts connecting. The listener speaks first, so the socket turns readable on success or failure.
-pub fn connect(from: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStream> {
-    let family =
-        if address.is_ipv4() { socket::AddressFamily::Inet } else { socket::AddressFamily::Inet6 };
-    let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
-    let socket = socket::socket(family, SockType::Stream, flags, None)?;
-    if let Some(from) = from.filter(|from| from.is_ipv4() == address.is_ipv4()) {
-        socket::bind(socket.as_raw_fd(), &SockaddrStorage::from(SocketAddr::new(from, 0)))?;
-    }
-    match socket::connect(socket.as_raw_fd(), &SockaddrStorage::from(address)) {
-        Ok(()) | Err(Errno::EINPROGRESS) => Ok(socket.into()),
-        Err(error) => Err(error.into()),
     }
 }
 

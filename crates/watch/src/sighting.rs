@@ -14,6 +14,8 @@ pub enum Sighting {
     NeighbourExit(Process),
     /// A liveness connection closed.
     Exit(Process, Exit),
+    /// One that this process had dialled was reset. To learn whether it has exited, have it [watched](crate::Monitor::watch).
+    Reset(Process),
     /// Whether the interface of this index is up.
     Carrier(usize, bool),
     /// The interface of this index has lost its address, and has this one.

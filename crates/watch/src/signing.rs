@@ -9,8 +9,13 @@
 use std::io;
 use std::net::{SocketAddr, TcpStream};
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use nix::sys::socket::{SockaddrLike, SockaddrStorage};
+
+/// The places of `tcpi_last_ack_recv` and `tcpi_rcv_ooopack` in the kernel's `tcp_info`.
+const SINCE_LAST_ACK: usize = 14;
+const OUT_OF_ORDER: usize = 56;
 
 /// The kernel's `tcp_md5sig`.
 #[repr(C, align(8))]
@@ -52,10 +57,17 @@ pub fn has_backlog(socket: &TcpStream) -> bool {
     bytes > 0
 }
 
+/// For how long the other end's kernel has acknowledged nothing, not even a keepalive.
+pub fn silence(socket: &TcpStream) -> Duration {
+    Duration::from_millis(info(socket, SINCE_LAST_ACK).unwrap_or(0).into())
+}
+
 /// `None` before Linux 5.4.
 fn gaps(socket: &TcpStream) -> Option<u32> {
-    /// The place of `tcpi_rcv_ooopack` in the kernel's `tcp_info`.
-    const OUT_OF_ORDER: usize = 56;
+    info(socket, OUT_OF_ORDER)
+}
+
+fn info(socket: &TcpStream, place: usize) -> Option<u32> {
     let mut info = [0_u32; OUT_OF_ORDER + 1];
     let (fd, mut length) = (socket.as_raw_fd(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the kernel writes at most `length` bytes.
@@ -68,7 +80,7 @@ fn gaps(socket: &TcpStream) -> Option<u32> {
             &raw mut length,
         )
     };
-    (length as usize == size_of_val(&info)).then_some(info[OUT_OF_ORDER])
+    (length as usize >= size_of_val(&info[..=place])).then_some(info[place])
 }
 
 fn set(socket: &TcpStream, peer: SocketAddr, secret: &[u8]) -> io::Result<()> {

@@ -46,6 +46,8 @@ pub enum DriverInput {
     NeighbourExit(Process),
     /// A liveness connection closed, and whether after a goodbye.
     Exit(Process, Exit),
+    /// One was reset, and only a dial can show whether this process has exited.
+    Reset(Process),
     Carrier(usize, bool),
     /// The interface of this index has lost its address, and has this one.
     Renumbered(usize, IpAddr),
@@ -70,6 +72,7 @@ impl From<Sighting> for DriverInput {
             Sighting::Neighbour(links) => Self::Neighbour(links),
             Sighting::NeighbourExit(process) => Self::NeighbourExit(process),
             Sighting::Exit(process, exit) => Self::Exit(process, exit),
+            Sighting::Reset(process) => Self::Reset(process),
             Sighting::Carrier(index, is_up) => Self::Carrier(index, is_up),
             Sighting::Renumbered(index, address) => Self::Renumbered(index, address),
             Sighting::Agent(index, fault, version) => Self::Agent(index, fault, version),

@@ -3,10 +3,11 @@
 //! So each communicator's servers form a ring, which closes again when ranks exit, and which does not lean on servers that a shrink
 //! has left out. Both ends of a connection see it close. None is ever given up, since that would look like an exit.
 //!
-//! Neighbours that exit together take the news of the inner ones with them. So if the servers are few, a rank watches one on each.
+//! Neighbours that exit together take the news of the inner ones with them. So if the servers are few, a rank is connected to
+//! one on each. Otherwise it also watches one half way round, which outlasts the loss of any row of up to half of them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use graywire_os::Process;
@@ -15,6 +16,8 @@ use graywire_wire::Rank;
 
 /// The most servers that all watch each other. A rank has two connections on each rail for each of the others.
 const FEW_SERVERS: usize = 6;
+/// The most that are all connected with no more than that, since of any two only one dials.
+const SEVERAL_SERVERS: usize = 2 * FEW_SERVERS - 1;
 
 pub struct Ring {
     own: Rank,
@@ -22,8 +25,10 @@ pub struct Ring {
     /// For each list of members, whom this rank watches while all of them run.
     successors: BTreeMap<Arc<[Rank]>, Vec<Rank>>,
     watched: BTreeSet<Rank>,
-    /// Each rank's latest process that is known, and where it listens.
-    contacts: BTreeMap<Rank, (Process, Vec<SocketAddr>)>,
+    /// Where each process that is known listens.
+    contacts: BTreeMap<Process, Vec<SocketAddr>>,
+    /// The processes that are to be dialled though their ranks may have later ones.
+    suspects: Vec<Process>,
     /// The ranks that are newly watched, or have a new process.
     due: Vec<Rank>,
 }
@@ -36,15 +41,37 @@ pub enum RingOutput {
 
 impl Ring {
     pub fn new(own: Rank, layout: Arc<Layout>) -> Self {
-        let (successors, watched, contacts, due) = Default::default();
-        Self { own, layout, successors, watched, contacts, due }
+        let (successors, watched, contacts, suspects, due) = Default::default();
+        Self { own, layout, successors, watched, contacts, suspects, due }
     }
 
     pub fn meet(&mut self, process: Process, addresses: Vec<SocketAddr>) {
-        if self.contacts.get(&process.rank).is_none_or(|(known, _)| *known < process) {
-            self.contacts.insert(process.rank, (process, addresses));
+        if self.latest(process.rank).is_none_or(|(known, _)| *known < process) {
             self.due.extend(self.watched.get(&process.rank));
         }
+        self.contacts.entry(process).or_insert(addresses);
+    }
+
+    /// Follows a process's interface of this index to its new address.
+    pub fn handle_move(&mut self, process: Process, index: usize, ip: IpAddr) {
+        if let Some(address) = self.contacts.get_mut(&process).and_then(|it| it.get_mut(index)) {
+            address.set_ip(ip);
+            self.due.extend(self.watched.get(&process.rank));
+        }
+    }
+
+    /// Has a process dialled that may have exited, wherever it is in the ring.
+    pub fn check(&mut self, process: Process) {
+        if self.contacts.contains_key(&process) {
+            self.suspects.push(process);
+        } else if self.watched.insert(process.rank) {
+            self.due.push(process.rank);
+        }
+    }
+
+    fn latest(&self, rank: Rank) -> Option<(&Process, &Vec<SocketAddr>)> {
+        let [first, last] = [0, u32::MAX].map(|incarnation| Process { rank, incarnation });
+        self.contacts.range(first..=last).next_back()
     }
 
     /// Takes a communicator's members. If it had none with just those, it returns whom it watches for them.
@@ -69,21 +96,31 @@ impl Ring {
         }
     }
 
-    /// One of those that run on the next server, or on each other if they are few.
+    /// One of those that run, on each of the servers that it is to dial.
     fn choose(&self, members: &[Rank], has_exited: impl Fn(Rank) -> bool) -> Vec<Rank> {
         let (own, layout) = (self.own, &self.layout);
         let running = members.iter().copied().filter(|&it| !has_exited(it));
         let servers = BTreeSet::from_iter(members.iter().map(|&it| layout.server_of(it)));
-        if servers.len() > FEW_SERVERS {
-            return Vec::from_iter(successor(own, layout, running));
-        }
+        let alive = BTreeSet::from_iter(running.clone().map(|it| layout.server_of(it)));
+        let home = layout.server_of(own);
+        let others = Vec::from_iter(servers.range(home + 1..).chain(servers.range(..home)));
+        let distances = match servers.len() {
+            count @ ..=FEW_SERVERS => Vec::from_iter(1..count),
+            count @ ..=SEVERAL_SERVERS => Vec::from_iter(1..=count / 2),
+            count => vec![1, count / 2],
+        };
+        let nearest = |distance: usize| others[distance - 1..].iter().find(|it| alive.contains(it));
+        let servers = BTreeSet::from_iter(distances.into_iter().filter_map(nearest).map(|it| **it));
         let on = |server| running.clone().filter(move |&it| layout.server_of(it) == server);
         servers.into_iter().filter_map(|server| successor(own, layout, on(server))).collect()
     }
 
     pub fn poll(&mut self) -> Option<RingOutput> {
+        if let Some(process) = self.suspects.pop() {
+            return Some(RingOutput::Dial(process, self.contacts[&process].clone()));
+        }
         let rank = self.due.pop()?;
-        Some(match self.contacts.get(&rank) {
+        Some(match self.latest(rank) {
             Some((process, addresses)) => RingOutput::Dial(*process, addresses.clone()),
             None => RingOutput::LookUp(rank),
         })
@@ -102,17 +139,31 @@ pub fn successor(own: Rank, layout: &Layout, ranks: impl Iterator<Item = Rank>) 
 
 #[test]
 fn a_rank_that_began_while_its_successor_was_away_watches_the_replacement() {
-    let mut ring = Ring::new(0, Arc::new(Layout::uniform(8, 1, 8)));
+    let mut ring = Ring::new(0, Arc::new(Layout::uniform(16, 1, 8)));
     let dialled = |ring: &mut Ring| match ring.poll() {
         Some(RingOutput::Dial(process, _)) => Some(process.rank),
         _ => None,
     };
-    (0..8).for_each(|rank| ring.meet(Process { rank, incarnation: 0 }, Vec::new()));
-    ring.add(&(0..8).collect(), |rank| rank == 1);
-    assert_eq!(dialled(&mut ring), Some(2));
+    (0..16).for_each(|rank| ring.meet(Process { rank, incarnation: 0 }, Vec::new()));
+    ring.add(&(0..16).collect(), |rank| rank == 1);
+    assert_eq!([dialled(&mut ring), dialled(&mut ring)], [Some(8), Some(2)]);
     ring.meet(Process { rank: 1, incarnation: 1 }, Vec::new());
     ring.repair(|_| false);
     assert_eq!([dialled(&mut ring), dialled(&mut ring)], [Some(1), None]);
+}
+
+#[test]
+fn each_of_a_row_of_servers_that_exit_together_was_connected_to_a_survivor() {
+    for count in 2..40 {
+        let layout = Arc::new(Layout::uniform(count, 1, 8));
+        let dials = |rank| Ring::new(rank, layout.clone()).add(&(0..count).collect(), |_| false);
+        let dials = Vec::from_iter((0..count).map(dials));
+        let links = |a: Rank, b: Rank| usize::from(dials[a as usize].contains(&b));
+        let links = |a, b| links(a, b) + links(b, a);
+        assert!((0..count).map(|it| links(0, it)).sum::<usize>() <= 10);
+        let lost = if count <= 11 { count - 1 } else { count / 2 };
+        assert!((0..lost).all(|it| (lost..count).any(|other| links(it, other) > 0)), "{count}");
+    }
 }
 
 #[test]
@@ -131,12 +182,12 @@ fn whichever_servers_go_and_come_the_next_one_that_runs_is_watched() {
 
 #[test]
 fn a_shrunk_communicator_has_a_ring_of_its_own() {
-    let mut ring = Ring::new(0, Arc::new(Layout::uniform(9, 1, 9)));
-    assert_eq!(ring.add(&(0..9).collect(), |_| false), [1]);
-    assert_eq!(ring.add(&[0, 2, 4, 5, 6, 7, 8].into(), |_| false), [2]);
+    let mut ring = Ring::new(0, Arc::new(Layout::uniform(16, 1, 9)));
+    assert_eq!(ring.add(&(0..16).collect(), |_| false), [1, 8]);
+    assert_eq!(ring.add(&[0, 2].into_iter().chain(4..16).collect(), |_| false), [2, 9]);
     // Those that were left out may be silent, and not known to have exited.
     ring.repair(|rank| rank == 2);
-    assert_eq!(Vec::from_iter(ring.watched), [1, 2, 4]);
+    assert_eq!(Vec::from_iter(ring.watched), [1, 2, 4, 8, 9]);
 }
 
 #[test]

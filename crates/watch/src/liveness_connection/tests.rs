@@ -1,8 +1,12 @@
 use std::io::{Read, Write};
 use std::net::Ipv4Addr;
+use std::os::fd::AsRawFd;
 
 use graywire_os::Exit;
+use graywire_os::tuning::PATIENCE;
+use nix::sys::socket;
 
+use super::resets::believed_at;
 use super::*;
 use crate::signing;
 
@@ -240,7 +244,7 @@ fn a_connection_that_is_dropped_to_make_room_is_no_exit_and_is_not_dialled_again
         let (inbox, began) = (Inbox::<Sighting>::new().unwrap(), now());
         dialler.watch(LISTENER, &[address]);
         for _ in 0..MAX_UNSIGNED {
-            dialler.watched.get_mut(&LISTENER.rank).unwrap().1[0].dial_at = Time::ZERO;
+            dialler.watched.get_mut(&LISTENER).unwrap()[0].dial_at = Time::ZERO;
             dialler.dial();
         }
         while dialler.connections.len() > MAX_UNSIGNED
@@ -337,6 +341,8 @@ fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
         pair.serve_until(|it| {
             matches!(it.connections[0].stage, ConnectionStage::Established { status, .. } if status.votes == Some(votes))
         });
+        // Nothing listens there.
+        pair.listener.watch(DIALLER, &[(Ipv4Addr::LOCALHOST, 0).into()]);
         let socket = &pair.dialler.socket;
         match is_reset {
             // The listener's status is unread.
@@ -351,7 +357,7 @@ fn a_close_shows_the_last_votes_and_a_reset_shows_none() {
 
 /// Does to one end's connection what `ss -K` does, and says whether the other end takes that for an exit.
 fn is_a_destroyed_socket_an_exit(victim: usize, is_paused: bool) -> bool {
-    let ((mut dialler, _), (listener, address)) = (end(DIALLER), end(LISTENER));
+    let ((mut dialler, back), (listener, address)) = (end(DIALLER), end(LISTENER));
     let (inbox, began) = (Inbox::<Sighting>::new().unwrap(), now());
     dialler.watch(LISTENER, &[address]);
     let mut ends = [dialler, listener];
@@ -367,12 +373,15 @@ fn is_a_destroyed_socket_an_exit(victim: usize, is_paused: bool) -> bool {
     socket::setsockopt(&destroyed.socket, socket::sockopt::Linger, &at_once).unwrap();
     ends[victim].hung_up(&destroyed, ErrorKind::ConnectionAborted, &inbox);
     drop(destroyed);
+    let wakes_at = if is_paused { now() + 5 * RESET_GRACE } else { Time::ZERO };
     loop {
         assert!(now() - began < Duration::from_secs(60));
-        let running = ends.iter_mut().enumerate().filter(|it| it.0 != victim || !is_paused);
+        let running = ends.iter_mut().enumerate().filter(|it| it.0 != victim || wakes_at <= now());
         running.for_each(|(_, it)| it.serve(&|_| true, &inbox));
-        if inbox.pop().is_some() {
-            return true;
+        match inbox.pop() {
+            Some(Sighting::Reset(DIALLER)) => ends[1].watch(DIALLER, &[back]),
+            Some(_) => return true,
+            None => {}
         }
         if ends.iter().all(|it| it.connections.iter().any(is_whole)) {
             return ends.iter().any(|it| !it.resets.is_empty());
@@ -395,9 +404,8 @@ fn a_reset_is_not_believed_in_the_middle_of_the_next_handshake() {
 }
 
 #[test]
-#[should_panic = "it was taken to have exited"]
-fn known_issue_a_paused_rank_whose_socket_is_destroyed_passes_for_dead() {
-    assert!(!is_a_destroyed_socket_an_exit(0, true), "it was taken to have exited");
+fn a_paused_rank_whose_socket_is_destroyed_has_not_exited() {
+    assert!(!is_a_destroyed_socket_an_exit(0, true) && !is_a_destroyed_socket_an_exit(1, true));
 }
 
 /// The first connection stays cut here, as it does in effect until its next retransmission.

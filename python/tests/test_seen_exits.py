@@ -1,0 +1,87 @@
+"""An exit is seen long before the deadline, whatever the hosts' networks have been through."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+import test_second_jobs
+from conftest import PATIENCE_S, fork
+from test_second_jobs import ask, ip, kill
+
+import graywire
+
+hosts = test_second_jobs.hosts
+needs_hosts = test_second_jobs.pytestmark
+
+FIREWALL = """table inet filter { chain input { type filter hook input priority 0;
+    ct state established,related accept
+    ct state invalid drop
+}; }
+"""
+
+
+def start(hosts):
+    hosts.store()
+    return [hosts.rank(rank, 3, rank + 1) for rank in range(3)]
+
+
+def assert_the_last_is_seen_to_exit(ranks):
+    kill(ranks[2])
+    assert all("rank 2 (server 2) exited" in it for it in ask(ranks[:2], "total(comm, 1)"))
+
+
+@needs_hosts
+@pytest.mark.skipif(not shutil.which("nft"), reason="needs nft")
+def test_behind_a_firewall_that_forgets_idle_connections(hosts):
+    ranks = start(hosts)
+    forget = "echo 5 >/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established"
+    for host in (1, 2, 3):
+        command = ["ip", "netns", "exec", hosts.names[host], "sh", "-c", f"nft -f - && {forget}"]
+        if subprocess.run(command, input=FIREWALL.encode(), check=False).returncode:
+            pytest.skip("needs connection tracking")
+    assert ask(ranks, "total(comm := graywire.init(), 1)") == ["3"] * 3
+    time.sleep(9)
+    assert_the_last_is_seen_to_exit(ranks)
+
+
+@needs_hosts
+@pytest.mark.parametrize("moved", [[3], [1, 2, 3]])
+def test_after_new_addresses(hosts, moved):
+    ranks = start(hosts)
+    assert ask(ranks, "total(comm := graywire.init(), 1)") == ["3"] * 3
+    for host in moved:
+        ip(f"-n {hosts.names[host]} address del 10.91.0.{host}/24 dev eth0")
+        ip(f"-n {hosts.names[host]} address add 10.91.0.{host + 10}/24 dev eth0")
+    assert ask(ranks, "total(comm, 1)") == ["3"] * 3
+    time.sleep(4)
+    assert_the_last_is_seen_to_exit(ranks)
+
+
+@pytest.mark.parametrize(("size", "survivors"), [(8, 1), (12, 6)])
+def test_of_a_row_of_servers_that_exit_together(job, size, survivors):
+    job.size, ready, killed = size, fork.Semaphore(0), fork.Event()
+    lost = list(range(survivors, size))
+
+    def main():
+        comm = graywire.init(variables={"GRAYWIRE_SERVER": os.environ["RANK"]})
+        ready.release()
+        if comm.rank:
+            time.sleep(PATIENCE_S)
+        assert killed.wait(PATIENCE_S)
+        until = time.monotonic() + PATIENCE_S / 8
+        while comm.status()["exited"] != lost and time.monotonic() < until:
+            time.sleep(0.1)
+        return comm.status()["exited"]
+
+    job.start(main)
+    assert all(ready.acquire(timeout=PATIENCE_S) for _ in range(size))
+    # `init` waits for the handshakes only as far as each dialler sees them.
+    time.sleep(3)
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for rank in lost:
+            job.signal(rank, number)
+    killed.set()
+    assert job.results(0) == [lost]
