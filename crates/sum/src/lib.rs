@@ -5,7 +5,7 @@
 //!
 //! An exact sum of floats is the true sum, rounded once, so its bits depend on nothing but the
 //! inputs: its partials lose nothing, and are somewhat larger than the elements they stand for.
-//! Every other reduction's partials are plain elements. Every NaN produced is the canonical one.
+//! So are those of an average of integers. All others are plain elements. Every NaN produced is the canonical one.
 //!
 //! ```
 //! use graywire_sum::{Dtype, Op, Operand, Packing, Reduction, SumMode};
@@ -23,7 +23,8 @@
 //! |---|---|
 //! | `types`, `reduction` | The interface |
 //! | `element` | Each type as bytes and as a number |
-//! | `native` | Every reduction but the exact sum |
+//! | `mean` | The average of integers |
+//! | `native` | Every other reduction but the exact sum |
 //! | `exact` | The exact sum, a block at a time. Start here, and go on in this order |
 //! | `short` | Summing 16-bit floats in `f32`, where that is proved to be enough |
 //! | `expansion` | Adding a block with no error |
@@ -39,6 +40,7 @@ mod exact;
 mod expansion;
 mod kernel;
 mod layer;
+mod mean;
 mod native;
 mod nibble;
 mod reduction;

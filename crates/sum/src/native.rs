@@ -9,7 +9,7 @@ use crate::{Dtype, Isa, Op, Operand};
 /// Elements reduced at a time: few enough that every operand is read as a steady stream.
 const TILE: usize = 128;
 
-/// Reduces operands that are each as long as `out`. Sums are then divided by `divisor`.
+/// Reduces operands that are each as long as `out`. Sums of floats are then divided by `divisor`.
 pub fn reduce(
     isa: Isa,
     dtype: Dtype,
@@ -23,9 +23,6 @@ pub fn reduce(
     macro_rules! integer {
         ($type:ty) => {
             match op {
-                Op::Avg if divisor > 1 => job.run_then::<$type>(<$type>::wrapping_add, |sum| {
-                    (i64::from(sum) / i64::from(divisor)) as $type
-                }),
                 Op::Sum | Op::Avg => job.run::<$type>(<$type>::wrapping_add),
                 Op::Product => job.run::<$type>(<$type>::wrapping_mul),
                 Op::Min => job.run::<$type>(Ord::min),

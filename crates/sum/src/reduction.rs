@@ -2,7 +2,7 @@
 
 use crate::element::{Bf16, F16};
 use crate::types::{Dtype, Malformed, Op, Operand, Packing, SumMode};
-use crate::{Isa, cpu, exact, native};
+use crate::{Isa, cpu, exact, mean, native};
 
 /// One collective's arithmetic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -22,7 +22,8 @@ impl Reduction {
     pub fn is_defined(&self) -> bool {
         match self.op {
             Op::And | Op::Or | Op::Xor => !self.dtype.is_float(),
-            Op::Avg => self.dtype != Dtype::Bool && self.ranks > 0,
+            Op::Avg if self.dtype.is_float() => self.ranks > 0,
+            Op::Avg => self.dtype != Dtype::Bool && (1..=mean::MOST_RANKS).contains(&self.ranks),
             Op::Sum | Op::Product | Op::Min | Op::Max => true,
         }
     }
@@ -36,6 +37,9 @@ impl Reduction {
     /// The usual size of a tightly packed partial over `contributions` ranks, in percent of the native size.
     /// It assumes heavy tails; normally distributed elements take less.
     pub fn partial_percent(&self, contributions: u32) -> u32 {
+        if self.is_integer_mean() && contributions > 1 {
+            return (100 * mean::wide_bytes(self.dtype) / self.dtype.bytes()) as u32;
+        }
         if !self.is_exact_sum() || contributions <= 1 {
             return 100;
         }
@@ -89,6 +93,13 @@ impl Reduction {
                 _ => exact::combine::<F16>(isa, packing, operands, elements, out),
             });
         }
+        if self.is_integer_mean() && !alone {
+            let wide_bytes = elements * mean::wide_bytes(self.dtype);
+            if let Some(out) = out.get_mut(..wide_bytes) {
+                mean::reduce(self.dtype, 1, operands, elements, out);
+            }
+            return Ok(wide_bytes);
+        }
         match out.get_mut(..native_bytes) {
             Some(out) if alone => out.copy_from_slice(operands[0].bytes()),
             Some(out) => cpu::with_default_floats(|| {
@@ -113,6 +124,10 @@ impl Reduction {
             && matches!(self.dtype, Dtype::F32 | Dtype::F64)
             && matches!(operands, [Operand::Raw(_), Operand::Raw(_)]);
         cpu::with_default_floats(|| match self.dtype {
+            _ if self.is_integer_mean() => {
+                mean::reduce(self.dtype, divisor, operands, out.len() / self.dtype.bytes(), out);
+                Ok(())
+            }
             _ if !self.is_exact_sum() || is_one_addition => {
                 native::reduce(isa, self.dtype, self.op, divisor, operands, out);
                 Ok(())
@@ -124,6 +139,10 @@ impl Reduction {
         })
     }
 
+    fn is_integer_mean(&self) -> bool {
+        self.op == Op::Avg && !self.dtype.is_float()
+    }
+
     fn is_exact_sum(&self) -> bool {
         self.dtype.is_float() && self.mode == SumMode::Exact && matches!(self.op, Op::Sum | Op::Avg)
     }
@@ -131,6 +150,10 @@ impl Reduction {
     fn check(&self, operands: &[Operand<'_>], native_bytes: usize) -> Result<(), Malformed> {
         let fits = |operand: &Operand<'_>| match operand {
             Operand::Partial(_) if self.is_exact_sum() => true,
+            Operand::Partial(it) if self.is_integer_mean() && it.len() != native_bytes => {
+                (native_bytes / self.dtype.bytes()).checked_mul(mean::wide_bytes(self.dtype))
+                    == Some(it.len())
+            }
             _ => operand.bytes().len() == native_bytes,
         };
         let sound = self.is_defined()

@@ -30,8 +30,11 @@ fn integer(how: &Reduction, terms: &[u64]) -> u64 {
         Op::Or => a | b,
         Op::Xor => a ^ b,
     };
-    let folded = terms.iter().map(|&term| wrap(term as i64)).reduce(step).unwrap();
-    (folded / if how.op == Op::Avg { how.ranks.into() } else { 1 }) as u64
+    let terms = terms.iter().map(|&term| wrap(term as i64));
+    match how.op {
+        Op::Avg => (terms.map(i128::from).sum::<i128>() / i128::from(how.ranks)) as u64,
+        _ => terms.reduce(step).unwrap() as u64,
+    }
 }
 
 fn float(how: &Reduction, terms: &[u64]) -> u64 {
@@ -89,7 +92,9 @@ proptest! {
         let bytes = bytes.repeat(13);
         let inputs: Vec<_> = bytes.chunks(size).take(ranks).collect();
         let operands: Vec<_> = inputs.iter().map(|input| Operand::Raw(input)).collect();
-        let (mut partial, mut out) = (vec![0; size], vec![0; size]);
+        let is_wide = op == Op::Avg && !dtype.is_float() && ranks > 1;
+        let partial_size = size + if is_wide { 2 * elements } else { 0 };
+        let (mut partial, mut out) = (vec![0; partial_size], vec![0; size]);
         if !how.is_defined() {
             prop_assert_eq!(how.finish(&operands, &mut out), Err(Malformed));
             return Ok(());
@@ -97,13 +102,31 @@ proptest! {
         for isa in Isa::available() {
             how.finish_on(isa, &operands, &mut out).unwrap();
             prop_assert_eq!(&out, &expected(&how, &inputs));
-            prop_assert_eq!(how.combine_on(isa, Packing::Quick, &operands, elements, &mut partial), Ok(size));
-            if op != Op::Avg || dtype.bytes() != 2 {
+            prop_assert_eq!(how.combine_on(isa, Packing::Quick, &operands, elements, &mut partial), Ok(partial_size));
+            if op != Op::Avg || dtype.bytes() != 2 || is_wide {
                 let mut again = vec![0; size];
                 how.finish_on(isa, &[Operand::Partial(&partial)], &mut again).unwrap();
                 prop_assert_eq!(&again, &out);
             }
         }
+    }
+}
+
+#[test]
+fn an_average_of_extreme_integers_over_the_most_ranks_does_not_wrap() {
+    for dtype in [Dtype::I64, Dtype::I32, Dtype::I16, Dtype::I8, Dtype::U8] {
+        let element = |rest: u8, top| [vec![rest; dtype.bytes() - 1], vec![top]].concat();
+        let input = [element(0xff, 0x7f), element(0, 0x80), element(0xff, 0xff)].concat();
+        let how = Reduction { dtype, op: Op::Avg, mode: SumMode::Exact, ranks: 1 << 16 };
+        let mut partial = input.clone();
+        for _ in 0..16 {
+            let (halves, mut out) = ([Operand::Partial(&partial); 2], [0; 30]);
+            let length = how.combine(Packing::Quick, &halves, 3, &mut out).unwrap();
+            partial = out[..length].to_vec();
+        }
+        let mut average = vec![0; input.len()];
+        how.finish(&[Operand::Partial(&partial)], &mut average).unwrap();
+        assert_eq!(average, input);
     }
 }
 
