@@ -3,6 +3,9 @@
 //! The block stays allocated for as long as a slot or a NIC refers to it, so the heap never gives
 //! its pages back to the kernel. Neighbours can read a slot as they do any other block. The engine
 //! makes its pieces in slots while there are some to spare, and the NIC then sends them as they lie.
+//!
+//! A slot whose receive was fenced is *suspect* for good, since a faulty NIC might yet write it. It
+//! serves only for receives, whose bytes are copied out before they are checked.
 
 #![allow(unsafe_code)]
 
@@ -40,12 +43,38 @@ pub struct Arena(Arc<Shared>);
 struct Shared {
     base: *mut u8,
     slots: usize,
-    /// A bit for each free slot, and how many of those have not been claimed.
-    free: Box<[AtomicU64]>,
-    unclaimed: AtomicUsize,
+    clean: FreeSlots,
+    suspects: FreeSlots,
     is_retired: AtomicBool,
     heap: Arc<dyn Heap>,
     _block: Box<dyn Block>,
+}
+
+/// A bit for each free slot of one kind, and how many of those have not been claimed.
+struct FreeSlots {
+    bits: Box<[AtomicU64]>,
+    unclaimed: AtomicUsize,
+}
+
+impl FreeSlots {
+    fn none_of(slots: usize) -> Self {
+        Self { bits: (0..slots.div_ceil(64)).map(|_| 0.into()).collect(), unclaimed: 0.into() }
+    }
+
+    /// The index of the lowest, unless no more than `kept` are left.
+    fn take(&self, kept: usize) -> Option<usize> {
+        self.unclaimed.fetch_update(Acquire, Acquire, |it| (it > kept).then(|| it - 1)).ok()?;
+        // A claim is backed by a bit, though another thread may take the first that this one sees.
+        self.bits.iter().enumerate().cycle().find_map(|(at, word)| {
+            let bits = word.fetch_update(Acquire, Relaxed, |it| Some(it & it.checked_sub(1)?));
+            Some(64 * at + bits.ok()?.trailing_zeros() as usize)
+        })
+    }
+
+    fn add(&self, index: usize) {
+        self.bits[index / 64].fetch_or(1 << (index % 64), Release);
+        self.unclaimed.fetch_add(1, Release);
+    }
 }
 
 // SAFETY: the block is `Send`, and its memory is reached only by slots, which never overlap.
@@ -57,18 +86,20 @@ unsafe impl Sync for Shared {}
 pub struct Slot {
     arena: Arena,
     range: Range<usize>,
+    pub(crate) is_suspect: bool,
 }
 
 impl Arena {
     /// As many slots as fit in `block`. Whatever is not put in a slot comes from `heap`.
     pub fn new(mut block: Box<dyn Block>, heap: Arc<dyn Heap>) -> Self {
         let slots = (*block).as_ref().len() / SLOT_BYTES;
-        let word = |first: usize| AtomicU64::new(u64::MAX >> (64 - (slots - first).min(64)));
+        let clean = FreeSlots::none_of(slots);
+        (0..slots).for_each(|index| clean.add(index));
         Self(Arc::new(Shared {
             base: (*block).as_mut().as_mut_ptr(),
             slots,
-            free: (0..slots).step_by(64).map(word).collect(),
-            unclaimed: slots.into(),
+            clean,
+            suspects: FreeSlots::none_of(slots),
             is_retired: false.into(),
             heap,
             _block: block,
@@ -82,21 +113,29 @@ impl Arena {
 
     /// The lowest free slot, which is likeliest to be in cache, if one can be had for this use.
     pub fn take(&self, priority: Priority) -> Option<Slot> {
-        let Shared { slots, free, unclaimed, is_retired, .. } = &*self.0;
-        let kept = slots * priority as usize / 8;
-        let claim = |count: usize| (count > kept && !is_retired.load(Relaxed)).then(|| count - 1);
-        unclaimed.fetch_update(Acquire, Acquire, claim).ok()?;
-        // A claim is backed by a bit, though another thread may take the first that this one sees.
-        let index = free.iter().enumerate().cycle().find_map(|(at, word)| {
-            let bits = word.fetch_update(Acquire, Relaxed, |it| Some(it & it.checked_sub(1)?));
-            Some(64 * at + bits.ok()?.trailing_zeros() as usize)
-        })?;
-        Some(Slot { arena: self.clone(), range: index * SLOT_BYTES..(index + 1) * SLOT_BYTES })
+        let Shared { slots, clean, suspects, is_retired, .. } = &*self.0;
+        if is_retired.load(Relaxed) {
+            return None;
+        }
+        let take_clean = || Some((clean.take(slots * priority as usize / 8)?, false));
+        let take_suspect = |kept| Some((suspects.take(kept)?, true));
+        // A suspect costs a copy each time, so some may lie idle.
+        let (index, is_suspect) = match priority {
+            Priority::Granting => {
+                take_suspect(slots / 8).or_else(take_clean).or_else(|| take_suspect(0))?
+            }
+            Priority::Sending | Priority::Sparing => take_clean()?,
+        };
+        Some(Slot {
+            arena: self.clone(),
+            range: index * SLOT_BYTES..(index + 1) * SLOT_BYTES,
+            is_suspect,
+        })
     }
 
     /// How many slots are free.
     pub fn free_slots(&self) -> usize {
-        self.0.unclaimed.load(Relaxed)
+        self.0.clean.unclaimed.load(Relaxed) + self.0.suspects.unclaimed.load(Relaxed)
     }
 
     /// Gives out no more slots, so that those which a NIC still has may be dropped before the fence.
@@ -174,8 +213,7 @@ impl Block for Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        let (shared, index) = (&self.arena.0, self.range.start / SLOT_BYTES);
-        shared.free[index / 64].fetch_or(1 << (index % 64), Release);
-        shared.unclaimed.fetch_add(1, Release);
+        let free = if self.is_suspect { &self.arena.0.suspects } else { &self.arena.0.clean };
+        free.add(self.range.start / SLOT_BYTES);
     }
 }

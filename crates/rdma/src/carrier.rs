@@ -110,7 +110,7 @@ impl<N: Nic> RdmaCarrier<N> {
 
     fn handle_nic(&mut self, now: Time, event: NicEvent) {
         match event {
-            NicEvent::Destroyed(id) => return drop(self.cx.fences.remove(&id)),
+            NicEvent::Destroyed(id) => return self.cx.handle_destroyed(id),
             NicEvent::Loss(direction) => self.cx.frames.handle_hidden_loss(now, direction),
             _ => {}
         }

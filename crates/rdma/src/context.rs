@@ -74,6 +74,8 @@ pub(crate) struct QueuePair {
     pub name: Name,
     /// An inlet's posted receives, oldest first. An outlet has one slot, for its headers.
     pub slots: VecDeque<Slot>,
+    /// Whether those have been posted as receives.
+    pub is_receiving: bool,
     /// The payload of the sends that have not completed, oldest first.
     pub sends: VecDeque<Bytes>,
 }
@@ -129,13 +131,19 @@ impl<N: Nic> Context<N> {
         let id = QueuePairId { peer, serial: self.serial };
         self.serial = self.serial.wrapping_add(1);
         self.nic.create(id);
-        QueuePair { id, name, slots, sends: VecDeque::new() }
+        QueuePair { id, name, slots, is_receiving: false, sends: VecDeque::new() }
     }
 
     /// Has the NIC destroy the queue pair, and keeps its memory from reuse until that is done.
     pub fn fence(&mut self, queue_pair: QueuePair) {
         self.nic.destroy(queue_pair.id);
         self.fences.insert(queue_pair.id, queue_pair);
+    }
+
+    pub fn handle_destroyed(&mut self, id: QueuePairId) {
+        if let Some(mut fenced) = self.fences.remove(&id).filter(|it| it.is_receiving) {
+            fenced.slots.iter_mut().for_each(|it| it.is_suspect = true);
+        }
     }
 
     /// Spares the link probes while payload crosses it. They are still owed if losses go uncounted.

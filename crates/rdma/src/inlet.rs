@@ -98,18 +98,30 @@ impl Inlet {
         // SAFETY: the queue pair keeps the slot, unread, until its completion or the fence.
         unsafe { cx.nic.post_receive(self.queue_pair.id, slot.range()) };
         self.queue_pair.slots.push_back(slot);
+        self.queue_pair.is_receiving = true;
     }
 
     /// Takes the segment of so many `bytes` that is in the oldest slot, unless it is not authentic.
     fn take<N: Nic>(&mut self, bytes: usize, cx: &mut Context<N>) -> Option<()> {
         let slot = self.queue_pair.slots.pop_front()?;
-        let (header, payload) = Header::read_from_prefix(slot.as_ref().get(..bytes)?).ok()?;
+        let segment = slot.as_ref().get(..bytes)?;
+        // What is checked must be out of the NIC's reach by then.
+        let copy = slot.is_suspect.then(|| {
+            let mut block = cx.arena.allocate_outside(bytes);
+            (*block).as_mut().copy_from_slice(segment);
+            cx.counters.rdma_bytes_copied += bytes as u64;
+            block.freeze(bytes)
+        });
+        let (header, payload) =
+            Header::read_from_prefix(copy.as_deref().unwrap_or(segment)).ok()?;
         if header.tag != cx.tagger.tag(self.queue_pair.name, self.taken, &header, payload) {
             return None;
         }
         let is_whole = !header.is_check() && payload.len() == header.body_bytes.get() as usize;
-        let (body, next) = match is_whole.then(|| cx.arena.take(Priority::Sparing)).flatten() {
+        let spare = (is_whole && copy.is_none()).then(|| cx.arena.take(Priority::Sparing));
+        let (body, next) = match spare.flatten() {
             Some(spare) => (Some(slot.into_bytes(bytes).slice(HEADER_BYTES..)), spare),
+            None if is_whole && copy.is_some() => (copy.map(|it| it.slice(HEADER_BYTES..)), slot),
             None if header.is_check() => (None, slot),
             None => (self.assemble(&header, payload, cx)?, slot),
         };

@@ -251,7 +251,7 @@ impl Outlet {
         if self.settled() == self.posted {
             self.watch.moved_at = now;
         }
-        let QueuePair { id, name, slots, sends } = &mut self.queue_pair;
+        let QueuePair { id, name, slots, sends, .. } = &mut self.queue_pair;
         header.tag = cx.tagger.tag(*name, self.posted, &header, &payload);
         let place = self.posted as usize % DEPTH * HEADER_BYTES;
         slots[0].as_mut()[place..][..HEADER_BYTES].copy_from_slice(header.as_bytes());

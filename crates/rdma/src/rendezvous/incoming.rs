@@ -25,6 +25,13 @@ struct Filling {
     left: u32,
 }
 
+/// A bit for each rail that is in service, and for each of those on which no lane has failed since one last worked.
+#[derive(Clone, Copy)]
+pub(super) struct Health {
+    pub in_service: u64,
+    pub sound: u64,
+}
+
 /// How a segment is to come.
 pub(super) enum Way {
     Rail(usize, Arc<Loan>),
@@ -56,31 +63,30 @@ impl Incoming {
         self.fetched.retain(|(transfer, _)| transfer.0 != stream);
     }
 
-    /// A bit for each rail by which some buffer could be filled.
-    pub fn wanted_rails(&self) -> u64 {
-        self.buffers.values().fold(0, |all, it| all | it.rails())
+    /// A bit for each rail by which some buffer is to be filled.
+    pub fn wanted_rails(&self, health: Health) -> u64 {
+        self.buffers.values().fold(0, |all, it| all | it.rails(health))
     }
 
     /// The next missing segment that has a way to come. `load` counts the requests on each rail's
     /// lane, if that may be used. A segment goes in frames only if no lane could take it.
     pub fn assign(
         &mut self,
-        count: usize,
+        (count, health): (usize, Health),
         load: impl Fn(usize) -> Option<usize>,
     ) -> Option<(Segment, Way)> {
         self.turns.retain(|it| self.buffers.get(it).is_some_and(|it| !it.missing.is_empty()));
         self.turns.iter().find_map(|&transfer| {
             let filling = self.buffers.get_mut(&transfer)?;
-            let (index, rails) = (*filling.missing.front()?, filling.rails());
+            let (index, rails) = (*filling.missing.front()?, filling.rails(health));
             // Ties go round the rails, so that short messages use them all.
             let first = (transfer.1 as usize).wrapping_add(index as usize);
             let order = (0..count).map(|step| first.wrapping_add(step) % count);
             let lanes = order.filter(|rail| rails >> rail & 1 == 1);
             let best = lanes.filter_map(|rail| Some((rail, load(rail)?))).min_by_key(|it| it.1);
-            let may_fetch = filling.announcement.is_host && filling.loan.memory.is_host;
             let way = match best {
                 Some((rail, load)) if load < DEPTH => Way::Rail(rail, filling.loan.clone()),
-                None if may_fetch && self.fetched.len() < MOST_FETCHED => {
+                None if filling.may_fetch() && self.fetched.len() < MOST_FETCHED => {
                     self.fetched.insert((transfer, index));
                     Way::Frames
                 }
@@ -140,7 +146,13 @@ impl Incoming {
 }
 
 impl Filling {
-    fn rails(&self) -> u64 {
-        self.loan.rails() & self.announcement.rails
+    fn may_fetch(&self) -> bool {
+        self.announcement.is_host && self.loan.memory.is_host
+    }
+
+    /// What cannot come in frames has the rails that are out of service for its last resort.
+    fn rails(&self, health: Health) -> u64 {
+        let all = self.loan.rails() & self.announcement.rails;
+        if self.may_fetch() || all & health.sound != 0 { all & health.in_service } else { all }
     }
 }

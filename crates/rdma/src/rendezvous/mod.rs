@@ -76,7 +76,7 @@ impl<N: LendingNic> Rendezvous<N> {
         }
     }
 
-    /// Says whether a rail is out of service toward a peer. No segment is granted to one that is.
+    /// Says whether a rail is out of service toward a peer. One that is gets only what has no other way.
     pub fn set_excluded(&mut self, peer: PeerId, rail: usize, is_excluded: bool) {
         let rail = self.peers.get_mut(&peer).and_then(|it| it.rails.get_mut(rail));
         rail.into_iter().for_each(|it| it.is_excluded = is_excluded);

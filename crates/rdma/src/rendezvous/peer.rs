@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use graywire_wire::Time;
 
-use super::incoming::{Incoming, Way};
+use super::incoming::{Health, Incoming, Way};
 use super::lane::{Lane, Port};
 use super::notes::{Note, Remark, Says, Segment, Transfer};
 use super::{Loan, Output, PeerConfig, PeerId, Shared};
@@ -19,6 +19,8 @@ use crate::{Cause, LendingNic, NicEvent, QueuePairId};
 pub(super) struct Rail {
     lane: Option<Lane>,
     backoff: Backoff,
+    /// Whether its last lane ended in a fault.
+    has_failed: bool,
     pub is_excluded: bool,
 }
 
@@ -121,10 +123,20 @@ impl Peer {
         queries.chain(openings).min().unwrap_or(Time::NEVER)
     }
 
+    fn health(&self) -> Health {
+        let bits = |pick: fn(&Rail) -> bool| {
+            let rails = self.rails.iter().enumerate();
+            rails.map(|(at, it)| u64::from(!it.is_excluded && pick(it)) << at).sum()
+        };
+        let sound = bits(|it| !it.has_failed || it.lane.as_ref().is_some_and(Lane::is_proven));
+        Health { in_service: bits(|_| true), sound }
+    }
+
     /// The rails on which a lane is wanted, and there is none.
     fn lacking_rails(&self) -> impl Iterator<Item = usize> {
-        let (wanted, rails) = (self.incoming.wanted_rails(), self.rails.iter().enumerate());
-        let lacking = rails.filter(|(_, it)| it.lane.is_none() && !it.is_excluded);
+        let (wanted, rails) =
+            (self.incoming.wanted_rails(self.health()), self.rails.iter().enumerate());
+        let lacking = rails.filter(|(_, it)| it.lane.is_none());
         lacking.map(|(rail, _)| rail).filter(move |rail| wanted >> rail & 1 == 1)
     }
 
@@ -141,11 +153,9 @@ impl Peer {
     }
 
     fn grant<N: LendingNic>(&mut self, now: Time, cx: &mut Shared<N>) {
-        let load = |rail: &Rail| {
-            rail.lane.as_ref().filter(|it| it.is_proven() && !rail.is_excluded).map(Lane::load)
-        };
+        let load = |rail: &Rail| rail.lane.as_ref().filter(|it| it.is_proven()).map(Lane::load);
         while let Some((segment, way)) =
-            self.incoming.assign(self.rails.len(), |rail| load(&self.rails[rail]))
+            self.incoming.assign((self.rails.len(), self.health()), |rail| load(&self.rails[rail]))
         {
             match way {
                 Way::Frames => self.remarks.push(Remark::Fetch(segment)),
@@ -215,7 +225,7 @@ impl Peer {
         outcome: Result<Option<Says>, Cause>,
         cx: &mut Shared<N>,
     ) {
-        let Rail { lane, backoff, .. } = &mut self.rails[rail];
+        let Rail { lane, backoff, has_failed, .. } = &mut self.rails[rail];
         if let (Ok(Some(says)), Some(lane)) = (&outcome, &lane) {
             self.remarks.push(Remark::Lane(rail, lane.name, *says));
         } else if let Err(cause) = outcome
@@ -225,6 +235,7 @@ impl Peer {
             if now - lane.opened_at > LONGEST_BACKOFF {
                 *backoff = Backoff::default();
             }
+            *has_failed = cause != Cause::Displaced;
             cx.counters.frames_rejected += u64::from(cause == Cause::Rejected);
             cx.counters.queue_pairs_abandoned +=
                 u64::from(lane.is_proven() && cause != Cause::Displaced);

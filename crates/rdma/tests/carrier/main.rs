@@ -94,6 +94,26 @@ fn a_body_outside_the_arena_is_copied_and_let_go() {
 }
 
 #[test]
+fn a_nic_that_writes_after_its_fences_changes_no_body() {
+    let mut traffic = pair(128);
+    for _ in 0..20 {
+        traffic.network.roce.weather = Weather::losing(1.0);
+        burst(&mut traffic);
+        traffic.network.roce.weather = Weather::default();
+        let before = traffic.counters(0).rdma_bytes_sent;
+        for _ in 0..3 {
+            traffic.run_for(4 * SECOND);
+            burst(&mut traffic);
+            traffic.scribble(1);
+            traffic.network.ends[1].carrier.nic().break_fences();
+            traffic.release_all();
+        }
+        assert!(traffic.counters(0).rdma_bytes_sent > before, "the slots have run out");
+    }
+    assert!(traffic.network.ends[1].carrier.nic().fenced.len() > 2 * 128);
+}
+
+#[test]
 fn a_receiver_that_keeps_all_it_gets_stops_nobody() {
     let mut traffic = pair(32);
     (0..10).for_each(|_| _ = burst(&mut traffic));

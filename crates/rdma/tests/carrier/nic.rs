@@ -93,6 +93,8 @@ pub struct SimulatedNic {
     pub events: VecDeque<NicEvent>,
     outbox: Vec<RocePacket>,
     random: Rng,
+    /// The receives that were posted to queue pairs when those were destroyed.
+    pub fenced: Vec<Range<usize>>,
 }
 
 impl SimulatedNic {
@@ -111,6 +113,7 @@ impl SimulatedNic {
             events,
             outbox,
             random,
+            fenced: Vec::new(),
         }
     }
 
@@ -126,6 +129,14 @@ impl SimulatedNic {
             let mut posted = sends.chain(&it.receives);
             posted.any(|range| !range.is_empty() && range.start / SLOT_BYTES == slot)
         })
+    }
+
+    /// Does what no sound NIC does: changes a bit in each receive that has been fenced.
+    pub fn break_fences(&mut self) {
+        for start in std::collections::BTreeSet::from_iter(self.fenced.iter().map(|it| it.start)) {
+            // SAFETY: it is inside the arena, and the test has one thread.
+            unsafe { *address(&self.arena, start + 100) ^= 1 };
+        }
     }
 
     /// Does what is due, and returns what it sends.
@@ -225,7 +236,8 @@ impl SimulatedNic {
                 NicEvent::Connected(id)
             }
             Command::Destroy => {
-                self.queue_pairs.remove(&id).expect("it was destroyed twice");
+                self.fenced
+                    .extend(self.queue_pairs.remove(&id).expect("it was destroyed twice").receives);
                 NicEvent::Destroyed(id)
             }
         };

@@ -256,6 +256,41 @@ fn with_no_rdma_at_all_frames_serve_and_the_operator_is_told() {
 }
 
 #[test]
+fn a_gpus_messages_take_a_rail_that_is_out_of_service_only_if_no_other_works() {
+    for (excluded, dead) in [(RAILS, None), (RAILS - 1, Some(RAILS - 1)), (RAILS - 1, None)] {
+        let mut pair = Pair::new(1, true, false);
+        pair.pass(20);
+        (0..excluded).for_each(|rail| pair.ends[RECEIVER].machine.set_excluded(0, rail, true));
+        dead.inspect(|&rail| pair.rails[rail].weather = Weather::losing(1.0));
+        let before = pair.rails[0].sent;
+        assert!(pair.pass(100) < TIMEOUT);
+        assert_eq!(pair.rails[0].sent > before, excluded == RAILS || dead.is_some());
+    }
+}
+
+#[test]
+#[should_panic(expected = "it hangs")]
+fn known_issue_a_gpus_message_has_no_way_but_a_queue_pair() {
+    let mut pair = Pair::new(1, true, false);
+    pair.rails.iter_mut().for_each(|it| it.weather = Weather::losing(1.0));
+    pair.pass(1);
+}
+
+#[test]
+#[should_panic(expected = "a buffer changed after its return")]
+fn known_issue_a_nic_that_writes_after_its_fence_reaches_a_lent_buffer() {
+    let mut pair = Pair::warm();
+    pair.rails[1].weather = Weather::losing(1.0);
+    pair.pass(20);
+    let end = &mut pair.ends[RECEIVER];
+    // SAFETY: every buffer has been returned.
+    let read = |end: &End| unsafe { (*end.buffer(0, STREAMS * BUFFER_BYTES)).to_vec() };
+    let before = read(end);
+    end.machine.nics().for_each(SimulatedNic::break_fences);
+    assert!(read(end) == before, "a buffer changed after its return");
+}
+
+#[test]
 fn a_paused_sender_keeps_its_lanes() {
     let mut pair = Pair::warm();
     pair.ends[SENDER].paused_until = pair.now + 5000 * MILLISECOND;
