@@ -12,6 +12,7 @@ mod abi;
 mod imports;
 mod raw;
 mod signing;
+mod tcp;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -22,7 +23,7 @@ use std::time::{Duration, Instant};
 use graywire_transport::{Block, Heap};
 use raw::RawEndpoint;
 use rustc_hash::FxHashMap;
-use signing::Signer;
+use tcp::TcpSockets;
 
 /// The largest datagram.
 pub const MAX_BYTES: usize = 64 << 10;
@@ -40,9 +41,9 @@ const MOST_WAIT: Duration = Duration::from_secs(1);
 
 /// One NIC's endpoint.
 pub struct Endpoint {
-    /// It is dropped first, and only then the buffers that it may be using.
+    tcp: Option<TcpSockets>,
+    /// It is dropped after `tcp`, and before the buffers that it may be using.
     raw: RawEndpoint,
-    signer: Option<Signer>,
     peers: FxHashMap<SocketAddr, Peer>,
     /// The peers that have datagrams waiting.
     backlogged: BTreeSet<SocketAddr>,
@@ -71,9 +72,10 @@ struct Peer {
 impl Endpoint {
     /// Listens on `address`, whose port may be zero.
     pub fn open(provider: &str, address: SocketAddr) -> io::Result<Self> {
+        let raw = RawEndpoint::open(provider, address)?;
         Ok(Self {
-            raw: RawEndpoint::open(provider, address)?,
-            signer: None,
+            tcp: TcpSockets::of(raw.address()?)?,
+            raw,
             peers: FxHashMap::default(),
             backlogged: BTreeSet::new(),
             posted: FxHashMap::default(),
@@ -85,11 +87,8 @@ impl Endpoint {
     /// From now on, talks only to endpoints that have been given the same `secret`. Call it before anything else, and
     /// again to change the secret. `false` if the provider does not use TCP, and so cannot be closed to strangers.
     pub fn require(&mut self, secret: [u8; 16]) -> io::Result<bool> {
-        match &mut self.signer {
-            Some(signer) => signer.set_secret(secret)?,
-            None => self.signer = Signer::guard(self.address()?, secret)?,
-        }
-        Ok(self.signer.is_some())
+        self.tcp.iter_mut().try_for_each(|it| it.require(secret))?;
+        Ok(self.tcp.is_some())
     }
 
     /// Where it listens.
@@ -123,7 +122,7 @@ impl Endpoint {
 
     /// Gives the provider what it will take. It takes nothing for a peer to which it is still connecting.
     pub fn flush(&mut self) {
-        let Self { raw, signer, peers, backlogged, posted, next_context, .. } = self;
+        let Self { raw, tcp, peers, backlogged, posted, next_context, .. } = self;
         backlogged.retain(|to| {
             let Some(peer) = peers.get_mut(to) else { return false };
             while peer.posted < POSTED_SENDS
@@ -131,7 +130,7 @@ impl Endpoint {
             {
                 // SAFETY: if the provider takes it, it is kept in `posted`, untouched, until it completes.
                 let send = |to| unsafe { raw.send(&datagram, to, *next_context) };
-                match Signer::cover(signer.as_ref(), || peer.number.map(send)) {
+                match TcpSockets::cover(tcp, || peer.number.map(send)) {
                     Some(0) => {
                         peer.refused_since = None;
                         posted.insert(*next_context, Posted::Send(*to, datagram));
@@ -171,7 +170,7 @@ impl Endpoint {
             (self.next_context, self.receives) = (self.next_context + 1, self.receives + 1);
         }
         let mut ended = Default::default();
-        let count = Signer::cover(self.signer.as_ref(), || self.raw.poll(&mut ended));
+        let count = TcpSockets::cover(&mut self.tcp, || self.raw.poll(&mut ended));
         for &abi::Completion { context, bytes, .. } in &ended[..count] {
             match self.posted.remove(&context) {
                 Some(Posted::Receive(block)) => {
@@ -206,14 +205,14 @@ impl AsFd for Endpoint {
 
 #[test]
 fn an_error_of_no_operation_frees_no_buffer() {
-    let Ok(mut endpoint) = Endpoint::open("tcp", ([127, 0, 0, 1], 0).into()) else { return };
+    let Ok(mut endpoint) = signing::tests::open() else { return };
     endpoint.receive(&graywire_transport::PrivateHeap, |_, _| {});
     assert!(!endpoint.posted.contains_key(&abi::Failure::default().completion.context));
 }
 
 #[test]
 fn a_peer_that_has_gone_is_not_dialled_for_ever() {
-    let open = || Endpoint::open("tcp", ([127, 0, 0, 1], 0).into());
+    let open = signing::tests::open;
     let (Ok(mut endpoint), Ok(gone)) = (open(), open().and_then(|it| it.address())) else { return };
     endpoint.send(gone, vec![0; 100]);
     let began = Instant::now();
