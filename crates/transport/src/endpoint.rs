@@ -160,12 +160,12 @@ impl Endpoint {
     ///
     /// An endpoint's own salt never changes. Another that it is given for itself is its predecessor's.
     pub fn set_salt(&mut self, receiver: Rank, salt: u64) {
-        let Signer { salts, former_salts, .. } = &mut self.context.signer;
+        let salts = &mut self.context.signer.salts;
         let former = match receiver == self.context.config.rank && salts.contains_key(&receiver) {
             true => salt,
             false => salts.insert(receiver, salt).unwrap_or(0),
         };
-        former_salts.insert(receiver, former);
+        self.context.signer.add_former_salt(receiver, former);
         self.context.digests.salt(&self.context.config.key, salt);
     }
 

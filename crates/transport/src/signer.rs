@@ -7,6 +7,9 @@ use rustc_hash::FxHashMap;
 /// The size of a tag.
 pub(crate) const TAG_BYTES: usize = 8;
 
+/// How many of an endpoint's earlier processes are remembered. A forged frame is tried under each.
+const MOST_FORMER_SALTS: usize = 4;
+
 /// One run of segment numbers from one NIC to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct StreamId {
@@ -46,8 +49,8 @@ pub(crate) struct Signer {
     payload_key: [u64; 4],
     /// Of the endpoints whose processes have one.
     pub salts: FxHashMap<Rank, u64>,
-    /// Of the processes that those have replaced.
-    pub former_salts: FxHashMap<Rank, u64>,
+    /// Of the processes that those have replaced, the latest first.
+    former_salts: FxHashMap<Rank, Vec<u64>>,
 }
 
 impl Signer {
@@ -62,11 +65,20 @@ impl Signer {
         Salted { stream, source: salt(stream.source), destination: salt(stream.destination) }
     }
 
+    pub fn add_former_salt(&mut self, end: Rank, salt: u64) {
+        let salts = self.former_salts.entry(end).or_default();
+        salts.retain(|&it| it != salt);
+        salts.insert(0, salt);
+        salts.truncate(MOST_FORMER_SALTS);
+    }
+
     /// The stream as it was before one of its ends, or the other, was replaced.
     pub fn formerly_salted(&self, stream: StreamId) -> impl Iterator<Item = Salted> {
-        let (present, former) = (self.salted(stream), |end| self.former_salts.get(&end).copied());
-        let to = former(stream.destination).map(|destination| Salted { destination, ..present });
-        to.into_iter().chain(former(stream.source).map(|source| Salted { source, ..present }))
+        let (present, former) =
+            (self.salted(stream), |end| self.former_salts.get(&end).into_iter().flatten());
+        let to =
+            former(stream.destination).map(move |&destination| Salted { destination, ..present });
+        to.chain(former(stream.source).map(move |&source| Salted { source, ..present }))
     }
 
     /// The number of a stream's first segment. It is as good as random, so a segment of any other

@@ -162,7 +162,7 @@ fn replayed_trains_deliver_nothing_twice_and_cost_nothing() {
 /// Either end is replaced while trains are on their way, and those arrive afterwards.
 #[test]
 fn trains_of_a_replaced_process_are_stale_and_only_changed_ones_are_forged() {
-    for replaced in [0, 1] {
+    for (replaced, restarts) in [(0, 1), (1, 1), (0, 4), (1, 4)] {
         let (mut peers, mut late) = (pair(), Vec::new());
         let mut now = Time::ZERO;
         (0..100).for_each(|it| peers[0].endpoint.send(now, 1, it, message(it, PIECE), false));
@@ -177,8 +177,10 @@ fn trains_of_a_replaced_process_are_stale_and_only_changed_ones_are_forged() {
                 }
             }
         }
-        peers[replaced as usize].restart();
-        peers.iter_mut().for_each(|it| it.endpoint.set_salt(replaced, 7));
+        for salt in 7..7 + restarts {
+            peers[replaced as usize].restart();
+            peers.iter_mut().for_each(|it| it.endpoint.set_salt(replaced, salt));
+        }
         let received = peers[1].received.len();
         let mut rejected = |frames: &[Item]| {
             frames.iter().for_each(|it| it.give_to(&mut peers[1], now));
