@@ -62,6 +62,92 @@ fn a_full_heap_keeps_no_replacement_out() {
     });
 }
 
+#[test]
+fn the_workers_sockets_leave_room_for_the_neighbours_rings() {
+    limit_files(2 << 20);
+    Job { adjust: |it| it.workers = Some(8), ..Job::of(&[4]) }
+        .run(|world| step(&world, 0, 1 << 18).unwrap());
+}
+
+#[test]
+fn a_small_heap_outlasts_any_number_of_replacements() {
+    limit_files(256 << 10);
+    Job::of(&[2]).run(|world| {
+        let (_hoard, mut deaths) = (fill_heap(&world), [0_i32]);
+        loop {
+            world.resync_at(0).unwrap();
+            let outcome = world.all_reduce(&mut deaths, graywire::Op::Max);
+            if deaths == [16] {
+                return outcome.unwrap();
+            } else if world.rank() == 1 {
+                job::die();
+            }
+            world.barrier().unwrap_err();
+            deaths[0] += 1;
+        }
+    });
+}
+
+#[test]
+fn neighbours_may_have_unlike_limits_on_their_address_space() {
+    if is_rank() && std::env::var("RANK").unwrap() == "1" {
+        setrlimit(Resource::RLIMIT_AS, 4 << 30, 4 << 30).unwrap();
+    }
+    Job::of(&[2]).run(|world| {
+        step(&world, 0, 1000).unwrap();
+        // Later blocks lie beyond what rank 1 has mapped.
+        let _hoard = (world.rank() == 0).then(|| world.allocate::<u8>(512 << 20));
+        step(&world, 1, 1 << 20).unwrap();
+    });
+}
+
+#[test]
+fn a_program_may_have_used_most_of_its_address_space() {
+    // Nothing is written there.
+    let _used = is_rank().then(|| {
+        setrlimit(Resource::RLIMIT_AS, 64 << 30, 64 << 30).unwrap();
+        std::hint::black_box(Vec::from_iter((0..56).map(|_| Vec::<u8>::with_capacity(1 << 30))))
+    });
+    Job::of(&[2]).run(|world| step(&world, 0, 1 << 20).unwrap());
+}
+
+#[test]
+fn workers_end_with_their_job() {
+    Job { adjust: |it| it.workers = Some(8), ..Job::of(&[1, 1]) }.run(|world| {
+        let workers = || {
+            let tasks = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+            let names = tasks.flat_map(|it| std::fs::read_to_string(it.path().join("comm")));
+            names.filter_map(|it| it.trim().strip_prefix("graywire-")?.parse::<u8>().ok()).count()
+        };
+        step(&world, 0, 1000).unwrap();
+        // Until they are asleep. They next wake by themselves in 15 s.
+        std::thread::sleep(Duration::from_millis(500));
+        assert!(workers() > 0);
+        drop(world);
+        let has_any = |_| {
+            workers() > 0 && {
+                std::thread::sleep(Duration::from_millis(100));
+                true
+            }
+        };
+        assert!(!(0..80).all(has_any), "{} workers are left", workers());
+    });
+}
+
+#[test]
+fn an_average_of_integers_does_not_wrap() {
+    Job::of(&[2, 1, 2]).run(|world| {
+        for elements in [1, 1000, 3 << 20] {
+            let mut bytes = vec![200 + world.rank() as u8; elements];
+            world.all_reduce(&mut bytes, graywire::Op::Avg).unwrap();
+            assert!(bytes.iter().all(|&it| it == 202));
+            let mut words = vec![i64::MIN + i64::from(world.rank() % 2); elements.div_ceil(8)];
+            world.all_reduce(&mut words, graywire::Op::Avg).unwrap();
+            assert!(words.iter().all(|&it| it == i64::MIN + 1));
+        }
+    });
+}
+
 const CAP_IPC_LOCK: u64 = 1 << 14;
 
 fn status_of(field: &str, radix: u32) -> u64 {

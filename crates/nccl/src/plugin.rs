@@ -6,7 +6,7 @@ use std::io::{Error, ErrorKind, Result};
 use std::time::{Duration, Instant};
 
 use graywire::Settings;
-use graywire::connections::{HANDLE_BYTES, Node, Receiver, Sender};
+use graywire::connections::{Candidate, HANDLE_BYTES, Node, Receiver, Sender, candidates};
 use parking_lot::Mutex;
 
 /// What NCCL's own socket transport takes an interface for if the kernel does not say.
@@ -51,7 +51,7 @@ impl Plugin {
         })
         .map_err(Error::other)?;
         if settings.interfaces.is_empty() {
-            settings.interfaces = choose(variable("NCCL_SOCKET_IFNAME"), Node::usable_interfaces());
+            settings.interfaces = choose(variable("NCCL_SOCKET_IFNAME"), candidates());
         }
         if settings.interfaces.is_empty() {
             return Err(Error::other("NCCL_SOCKET_IFNAME names no interface that is up"));
@@ -127,8 +127,12 @@ impl Plugin {
 }
 
 /// Chooses as NCCL's socket transport does, and in the order of the names, which must be that of the rails.
-fn choose(filter: Option<String>, mut names: Vec<String>) -> Vec<String> {
-    names.sort();
+///
+/// Unlike NCCL it keeps a NIC that is down, so that the others keep their places and it can be taken back. A machine also
+/// has idle bridges and unused ports, so the less the filter says of one, the more it must look like a rail.
+fn choose(filter: Option<String>, mut candidates: Vec<Candidate>) -> Vec<String> {
+    candidates.sort_by(|a, b| a.name.cmp(&b.name));
+    let (is_given, is_up) = (filter.is_some(), |it: &Candidate| it.has_address && it.has_carrier);
     let matching = |filter: &str| {
         let (is_excluded, filter) =
             filter.strip_prefix('^').map_or((false, filter), |it| (true, it));
@@ -137,18 +141,26 @@ fn choose(filter: Option<String>, mut names: Vec<String>) -> Vec<String> {
             list.split_terminator(',')
                 .any(|it| if is_exact { name == it } else { name.starts_with(it) })
         };
-        Vec::from_iter(names.iter().filter(|name| is_listed(name) != is_excluded).cloned())
+        let is_rail = |it: &&Candidate| match (it.has_address, it.has_carrier) {
+            (true, true) => true,
+            (true, false) => !is_excluded || it.is_hardware,
+            (false, false) => !is_excluded && is_given,
+            (false, true) => list.split(',').any(|name| name == it.name),
+        };
+        let rails =
+            candidates.iter().filter(|it| is_listed(&it.name) != is_excluded).filter(is_rail);
+        rails.clone().any(is_up).then(|| rails.map(|it| it.name.clone()).collect())
     };
     let filters =
         filter.as_deref().map_or(vec!["ib", "^docker,lo,virbr", "docker", "lo"], |it| vec![it]);
-    filters.into_iter().map(matching).find(|it| !it.is_empty()).unwrap_or_default()
+    filters.into_iter().find_map(matching).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::{Duration, Instant};
 
-    use super::{Plugin, Settings};
+    use super::{Candidate, Plugin, Settings};
 
     #[test]
     fn a_peer_that_is_late_to_connect_is_no_failure() {
@@ -178,12 +190,28 @@ mod tests {
         assert_eq!(owners(), [1]);
     }
 
+    /// After a name, `!` says that it has no carrier, and `?` that it has no address.
+    fn choose(filter: Option<&str>, names: &str) -> String {
+        let candidate = |it: &str| Candidate {
+            name: it.trim_end_matches(['!', '?']).into(),
+            has_address: !it.contains('?'),
+            has_carrier: !it.contains('!'),
+            is_hardware: it.starts_with("eth") || it.starts_with("ib"),
+        };
+        super::choose(filter.map(Into::into), names.split(' ').map(candidate).collect()).join(" ")
+    }
+
+    #[test]
+    fn a_nic_that_is_down_keeps_its_place() {
+        assert_eq!(choose(Some("eth"), "eth0! eth1!? eth2 eth3?"), "eth0 eth1 eth2");
+        assert_eq!(choose(Some("eth2,eth3"), "eth0! eth2 eth3?"), "eth2 eth3");
+        assert_eq!(choose(None, "br0! eth0! eth1 eth2!? veth0?"), "eth0 eth1");
+        assert_eq!(choose(None, "eth0 ib0! ib1 ib2!?"), "ib0 ib1");
+        assert_eq!(choose(Some("eth"), "eth0! lo"), "");
+    }
+
     #[test]
     fn chooses_interfaces_as_nccl_does() {
-        let choose = |filter: Option<&str>, names: &str| {
-            super::choose(filter.map(Into::into), names.split(' ').map(Into::into).collect())
-                .join(" ")
-        };
         assert_eq!(choose(None, "lo eth1 docker0 eth0"), "eth0 eth1");
         assert_eq!(choose(None, "lo eth0 ib0"), "ib0");
         assert_eq!(choose(None, "lo"), "lo");

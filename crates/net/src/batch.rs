@@ -283,7 +283,8 @@ impl Batch {
 
     /// `None` if the next train must be copied after all.
     fn splice_next(&mut self, socket: &DatagramSocket) -> Option<Sent> {
-        let train = Some(&self.trains[self.sent]).filter(|it| self.is_for_splicing(it))?;
+        let train = Some(&self.trains[self.sent])
+            .filter(|it| self.is_for_splicing(it) && socket.is_bound())?;
         let mut slices: SmallVec<[_; 8]> = train.slices(&self.arena).map(IoSlice::new).collect();
         let (trailer, segment_bytes) = match train.has_cargo {
             true => (None, train.segment_bytes),
@@ -305,7 +306,9 @@ impl Batch {
             [.., Span::Payload(payload), Span::Arena(_)] if train.datagrams == 1 => payload,
             _ => return false,
         };
-        Splicer::suits(payload, !train.has_cargo)
+        // A splice takes several calls, between which another thread could send by a further port.
+        train.from == 0
+            && Splicer::suits(payload, !train.has_cargo)
             && self.splicer.as_ref().is_some_and(|it| it.1.mapping().offset_of(payload).is_some())
     }
 

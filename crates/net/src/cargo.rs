@@ -77,7 +77,7 @@ impl LatestTrains {
         let mut latest = self.0.iter().find_map(|it| it.get(&from).copied());
         while let Some(first) = run.chunks(segment_bytes).next() {
             let mut start = 0;
-            if latest.is_none_or(|(head, _)| has_frames(first, &head)) {
+            if latest.is_none() || has_frames(first) {
                 let found = find_head(first);
                 take(Part::Frames(found.map_or(first, |(end, _)| &first[..end])));
                 let Some((end, train)) = found else {
@@ -88,7 +88,7 @@ impl LatestTrains {
                 (start, latest) = (start_after(end).min(first.len()), Some(train));
             }
             let Some((head, train)) = latest else { return };
-            let rest = run.chunks(segment_bytes).skip(1).take_while(|it| !has_frames(it, &head));
+            let rest = run.chunks(segment_bytes).skip(1).take_while(|it| !has_frames(it));
             let end = first.len() + rest.map(<[u8]>::len).sum::<usize>();
             take(Part::Cargo(head.boot, train.sent_from(from), &run[start..end]));
             run = &run[end..];
@@ -103,10 +103,9 @@ impl LatestTrains {
     }
 }
 
-/// Whether `datagram` has an envelope from the socket that sent `head`.
-fn has_frames(datagram: &[u8], head: &Envelope) -> bool {
-    Envelope::open(datagram)
-        .is_some_and(|(it, _)| (it.tag, it.link, it.receipt) == (MARK, head.link, None))
+/// Whether `datagram` has an envelope. It may be anybody's, since an address passes from one process to another.
+fn has_frames(datagram: &[u8]) -> bool {
+    Envelope::open(datagram).is_some_and(|(it, _)| (it.tag, it.receipt) == (MARK, None))
 }
 
 /// Where a train's head ends in `datagram`, if it has one.
@@ -180,6 +179,20 @@ mod tests {
                 }
                 assert!(found == cargo, "{bytes} bytes in datagrams of {datagram_bytes}");
             }
+        }
+    }
+
+    #[test]
+    fn another_rank_is_heard_at_the_address_of_a_train() {
+        let (mut trains, from) = (LatestTrains::default(), Some(([1; 4], 1).into()));
+        for (link, kind) in [(3, FrameKind::Train), (4, FrameKind::Data)] {
+            let (envelope, mut frame) =
+                (Envelope { link, tag: MARK, ..Envelope::default() }, [0; 18]);
+            seal(&mut frame, kind, link, 1, 8);
+            let datagram = [&envelope.to_bytes()[..], &[18, 0], &frame].concat();
+            let mut parts = Vec::new();
+            trains.split(from, (&datagram, 1400), |part| parts.push(part));
+            assert_eq!(parts[0], Part::Frames(&datagram));
         }
     }
 

@@ -1,7 +1,8 @@
 //! Which of the machine's interfaces a rank uses in direct mode.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::Path;
 
 use graywire_os::Error;
 use graywire_os::error::During;
@@ -21,6 +22,36 @@ pub struct Interface {
     pub address: IpAddr,
     pub prefix_bits: u32,
     pub has_carrier: bool,
+    /// Whether IPv6 was chosen only for want of IPv4, which the process's other interfaces have.
+    pub awaits_ipv4: bool,
+}
+
+/// One interface that could be a rail, now or once it is mended.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub name: String,
+    pub has_address: bool,
+    pub has_carrier: bool,
+    /// Whether it is a device, and no bridge or tunnel.
+    pub is_hardware: bool,
+}
+
+/// In the order of their names. One with no address must have been set up, and be no part of a bond.
+pub fn candidates() -> Vec<Candidate> {
+    let (addressed, entries) = (all(), getifaddrs().into_iter().flatten());
+    let flags = BTreeMap::from_iter(entries.map(|it| (it.interface_name, it.flags)));
+    let describe = |(name, flags): (String, InterfaceFlags)| {
+        let has_address = addressed.iter().any(|it| it.name == name);
+        let is_ready =
+            flags.contains(InterfaceFlags::IFF_UP) && !flags.contains(InterfaceFlags::IFF_SLAVE);
+        (has_address || is_ready).then(|| Candidate {
+            has_address,
+            has_carrier: flags.contains(InterfaceFlags::IFF_RUNNING),
+            is_hardware: Path::new("/sys/class/net").join(&name).join("device").exists(),
+            name,
+        })
+    };
+    flags.into_iter().filter_map(describe).collect()
 }
 
 /// All the addresses that can be bound without a scope, IPv4 first.
@@ -37,6 +68,7 @@ pub fn all() -> Vec<Interface> {
             prefix_bits: bits(ip(entry.netmask?)?).count_ones(),
             has_carrier: entry.flags.contains(InterfaceFlags::IFF_RUNNING),
             name: entry.interface_name,
+            awaits_ipv4: false,
         })
     });
     let mut interfaces: Vec<_> = described.collect();
@@ -57,12 +89,17 @@ pub fn choose_with_dead(settings: &Settings) -> Result<(Vec<Interface>, usize), 
     let (names, turn) = list(settings)?;
     let mut turns = (turn..names.len()).chain(0..turn);
     let turn = turns.find(|&it| find(&names[it]).is_ok()).unwrap_or(turn);
-    let address = unspecified(find(&names[turn])?.address);
+    let first = find(&names[turn])?.address;
+    let ipv4 = names.iter().filter_map(|it| Some(find(it).ok()?.address)).find(IpAddr::is_ipv4);
+    let address = unspecified(ipv4.unwrap_or(first));
     let each = names.into_iter().map(|name| match find(&name) {
         Err(_) if if_nametoindex(name.as_str()).is_ok() => {
-            Ok(Interface { name, address, prefix_bits: 0, has_carrier: false })
+            Ok(Interface { name, address, prefix_bits: 0, has_carrier: false, awaits_ipv4: false })
         }
-        found => found,
+        found => found.map(|it| {
+            let awaits_ipv4 = ipv4.is_some() && it.address.is_ipv6() && it.name == name;
+            Interface { awaits_ipv4, ..it }
+        }),
     });
     Ok((each.collect::<Result<_, _>>()?, turn))
 }
@@ -129,13 +166,18 @@ fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
 }
 
 impl Interface {
-    /// If its address is none of those `here`, what it has now in its place.
+    /// If its address is none of those `here`, what it has now in its place. Or the address of IPv4 that it awaited.
     pub fn renumbered<'a>(&self, here: &'a [Self]) -> Option<&'a Self> {
         let is_kept =
             self.address.is_loopback() || here.iter().any(|it| it.address == self.address);
         let is_alike =
             |it: &&Self| it.name == self.name && it.address.is_ipv4() == self.address.is_ipv4();
-        here.iter().find(is_alike).filter(|_| !is_kept)
+        let is_awaited = |it: &&Self| {
+            it.name == self.name && matches!(it.address, IpAddr::V4(it) if !it.is_link_local())
+        };
+        let awaited =
+            here.iter().find(is_awaited).filter(|_| self.awaits_ipv4 && self.address.is_ipv6());
+        awaited.or_else(|| here.iter().find(is_alike).filter(|_| !is_kept))
     }
 
     /// Whether `other` is on this interface's subnet.

@@ -22,7 +22,9 @@ mod splice;
 
 use std::net::SocketAddr;
 
-use graywire_engine::{EndpointId, Engine, FrameCarrier, Outbound, Worker};
+use graywire_engine::{
+    Detection, EndpointId, Engine, FrameCarrier, Outbound, Policy, Striping, Worker,
+};
 use graywire_os::now;
 use graywire_shm::heap::SharedHeap;
 use graywire_wire::datagram::{self, Addressee, CarrierStalls, Envelope, Gaps};
@@ -92,6 +94,16 @@ struct UdpNic {
     batch: Batch,
     cable: Cable,
     overflows: u32,
+}
+
+/// What an engine is given for `policy` if its frames go straight to their peers, and not by the emulated fabric.
+///
+/// Every frame has a keyed tag, since a CRC passes one corruption in four billion. Static striping leaves a NIC only on
+/// a verdict, so it needs a detector.
+pub fn direct_policy(policy: Policy) -> Policy {
+    let striping =
+        if policy.detection == Detection::Off { Striping::Dynamic } else { policy.striping };
+    Policy { authenticate_data: true, striping, ..policy }
 }
 
 /// The largest datagram that needs no fragmenting.

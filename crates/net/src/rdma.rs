@@ -29,8 +29,9 @@ pub fn open(
 
 /// The RDMA port of `interface`, as these `settings` would use it.
 pub fn rail(interface: &Interface, settings: &Settings) -> Rail {
-    let RdmaSettings { traffic_class, service_level, pkey_index, .. } = settings.rdma;
-    let options = Options { traffic_class, service_level, pkey_index, mtu: settings.mtu };
+    let RdmaSettings { traffic_class, service_level, pkey_index, gpu_direct, .. } = settings.rdma;
+    let options =
+        Options { traffic_class, service_level, pkey_index, mtu: settings.mtu, gpu_direct };
     Rail { interface: interface.name.clone(), address: interface.address, options }
 }
 

@@ -53,11 +53,10 @@ impl SharedSockets {
     /// Moves the socket of this `index` to its interface's new address, and returns where it listens.
     pub fn rebind(&mut self, index: usize, ip: IpAddr) -> io::Result<SocketAddr> {
         let socket = &mut self.0[index].socket;
-        let address = SocketAddr::new(ip, socket.address()?.port());
-        if !socket.address()?.ip().is_unspecified() {
-            *socket = socket.moved_to(address)?;
+        if !socket.takes_any_address() {
+            *socket = socket.moved_to(ip)?;
         }
-        Ok(address)
+        Ok((ip, socket.address()?.port()).into())
     }
 
     /// Shows `take` what the socket of this `index` holds, or what there is time for.

@@ -6,15 +6,16 @@
 #![allow(unsafe_code)]
 
 use std::io;
-use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, RawFd};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::ops::RangeInclusive;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::ptr;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
 
 use graywire_engine::{Block, Heap};
 use graywire_os::fork::Unshared;
-use graywire_os::now;
+use graywire_os::{now, ports};
 use graywire_shm::heap::SharedHeap;
 use graywire_wire::Time;
 use nix::errno::Errno;
@@ -45,6 +46,10 @@ pub struct DatagramSocket {
     pin: Mutex<Option<(String, Time)>>,
     /// That interface's index, or zero.
     index: AtomicU32,
+    /// If it is not bound, the port that it will ask for once its interface has an address.
+    awaited: Option<u16>,
+    /// The ports that it may move to, if not all.
+    range: Option<RangeInclusive<u16>>,
 }
 
 /// One message: datagrams of `segment_bytes` each, or a single one if that is zero.
@@ -104,17 +109,42 @@ impl DatagramSocket {
 
     /// The same for an address that was this machine's, and may have gone with its interface's carrier.
     pub fn bind_freely(address: SocketAddr) -> io::Result<Self> {
-        let family = if address.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 };
-        let udp = socket(family, SockType::Datagram, SockFlag::SOCK_CLOEXEC, None)?;
+        let udp = open(address.ip())?;
         // Without it, only an address that has gone cannot be bound.
         let _ = setsockopt(&udp, sockopt::IpFreebind, &true);
         bind(udp.as_raw_fd(), &SockaddrStorage::from(address))?;
         Self::new(udp.into())
     }
 
-    /// A socket like this one, on another address of its interface.
-    pub fn moved_to(&self, address: SocketAddr) -> io::Result<Self> {
-        let socket = Self::bind_freely(address)?;
+    /// A socket on each of these `addresses`, of which a dead rail's is unspecified. To bind that takes a port on every
+    /// interface, which a `range` cannot spare. So it is left unbound, and sends nothing until it has been moved.
+    pub fn bind_each(
+        addresses: impl Iterator<Item = IpAddr>,
+        range: Option<&RangeInclusive<u16>>,
+    ) -> io::Result<Vec<Self>> {
+        let bind = |ip: IpAddr| {
+            let socket = match range.filter(|_| ip.is_unspecified()) {
+                Some(range) => {
+                    Self { awaited: Some(*range.start()), ..Self::new(open(ip)?.into())? }
+                }
+                None => ports::bind_one(ip, range, Self::bind_freely)?,
+            };
+            Ok(Self { range: range.cloned(), ..socket })
+        };
+        let mut sockets = addresses.map(bind).collect::<io::Result<Vec<_>>>()?;
+        // No other process has this one's port on a live NIC, so none will ask for it on the dead one.
+        if let Some(live) = sockets.iter().find(|it| it.is_bound()) {
+            let port = live.address()?.port();
+            sockets.iter_mut().filter_map(|it| it.awaited.as_mut()).for_each(|it| *it = port);
+        }
+        Ok(sockets)
+    }
+
+    /// A socket like this one, on another address of its interface. It keeps its port if that is free there.
+    pub fn moved_to(&self, ip: IpAddr) -> io::Result<Self> {
+        let socket = Self::bind_freely((ip, self.address()?.port()).into())
+            .or_else(|_| ports::bind_one(ip, self.range.as_ref(), Self::bind_freely))?;
+        let socket = Self { range: self.range.clone(), ..socket };
         socket.limit_unsent(getsockopt(&self.udp, sockopt::SndBuf)?)?;
         socket.date_arrivals();
         socket.mark(self.traffic_class());
@@ -145,8 +175,13 @@ impl DatagramSocket {
             setsockopt(&socket, sockopt::RcvBuf, &BUFFER_BYTES)?;
         }
         setsockopt(&socket, sockopt::SndBuf, &BUFFER_BYTES)?;
-        let socket =
-            Self { udp: Unshared::new(socket), pin: Mutex::default(), index: AtomicU32::new(0) };
+        let socket = Self {
+            udp: Unshared::new(socket),
+            pin: Mutex::default(),
+            index: AtomicU32::new(0),
+            awaited: None,
+            range: None,
+        };
         // All is well without these, only slower or less well informed.
         socket.set(libc::SOL_UDP, libc::UDP_GRO, 1);
         socket.set(libc::SOL_SOCKET, libc::SO_RXQ_OVFL, 1);
@@ -230,7 +265,16 @@ impl DatagramSocket {
     }
 
     pub fn address(&self) -> io::Result<SocketAddr> {
-        self.udp.local_addr()
+        self.udp.local_addr().map(|it| self.awaited.map_or(it, |port| (it.ip(), port).into()))
+    }
+
+    pub fn is_bound(&self) -> bool {
+        self.awaited.is_none()
+    }
+
+    /// Whether it need not be moved when its interface gets an address.
+    pub fn takes_any_address(&self) -> bool {
+        self.is_bound() && self.address().is_ok_and(|it| it.ip().is_unspecified())
     }
 
     /// How much payload the socket holds. The kernel reports double, to allow for its own overhead.
@@ -262,6 +306,9 @@ impl DatagramSocket {
         &self,
         messages: impl Iterator<Item = Outgoing<impl Iterator<Item = &'a [u8]>>>,
     ) -> Sent {
+        if !self.is_bound() {
+            return Sent::Refused;
+        }
         let mut pieces = Vec::new();
         let mut parts: Vec<_> = messages
             .map(|message| {
@@ -350,6 +397,11 @@ impl AsFd for DatagramSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.udp.as_fd()
     }
+}
+
+fn open(like: IpAddr) -> nix::Result<OwnedFd> {
+    let family = if like.is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 };
+    socket(family, SockType::Datagram, SockFlag::SOCK_CLOEXEC, None)
 }
 
 fn header(

@@ -72,10 +72,17 @@ impl SocketSet {
     /// Lets each frame leave from the port that stands for its path, wherever plain switches may be on the way.
     pub fn vary_source_ports(&mut self) {
         let is_direct = !self.has_leaf();
-        for nic in &mut self.nics {
-            if is_direct && nic.socket.address().is_ok_and(|it| !it.ip().is_loopback()) {
-                nic.source_ports = SourcePorts::all();
+        for nic in self.nics.iter_mut().filter(|_| is_direct) {
+            if let Some(address) = nic.socket.address().ok().filter(|it| !it.ip().is_loopback()) {
+                nic.source_ports = SourcePorts::on(address.ip());
             }
+        }
+    }
+
+    /// Uses the further source ports of `other`, which is another thread's.
+    pub fn share_source_ports(&mut self, other: &Self) {
+        for (nic, other) in self.nics.iter_mut().zip(&other.nics) {
+            nic.source_ports = other.source_ports.clone();
         }
     }
 
@@ -117,18 +124,16 @@ impl SocketSet {
     /// preferred one, it must be in no poller.
     pub fn rebind(&mut self, index: usize, ip: IpAddr) -> std::io::Result<SocketAddr> {
         let nic = &mut self.nics[index];
-        let old = nic.socket.address()?;
-        let address = SocketAddr::new(ip, old.port());
-        if !old.ip().is_unspecified() {
-            let socket = nic.socket.moved_to(address)?;
+        if !nic.socket.takes_any_address() {
+            let socket = nic.socket.moved_to(ip)?;
             if index != self.preferred {
                 self.others.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;
                 let _ = self.others.delete(&nic.socket);
             }
             (nic.socket, nic.overflows) = (socket, 0);
-            nic.source_ports.close();
+            nic.source_ports.move_to(ip);
         }
-        Ok(address)
+        Ok((ip, nic.socket.address()?.port()).into())
     }
 
     /// Puts `endpoint` in the place of libfabric's of this `index`, and returns where it listens.

@@ -52,6 +52,7 @@ pub struct WeakHeap(ProcessLocal<Weak<Inner>>);
 /// What the heaps of a rank's threads have in common.
 struct Space {
     mapping: Mapping,
+    window_bytes: usize,
     /// Everything from here on is untouched.
     frontier: Mutex<usize>,
     /// Whether blocks are no longer freed.
@@ -93,18 +94,26 @@ impl SharedHeap {
     /// descriptor of its file. A rank that is alone leaves the file unused.
     pub fn create(ranks: usize) -> io::Result<(Self, OwnedFd)> {
         let (address_space, _) = getrlimit(Resource::RLIMIT_AS)?;
+        let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE)?;
+        let page_bytes = page_bytes.map_or(4096, |it| it as usize);
         let (file_size, _) = getrlimit(Resource::RLIMIT_FSIZE)?;
-        let share = address_space.min(1 << 47) / 4 / ranks as u64;
-        let bytes = share.min(1 << 40);
-        let (shared, file) = Mapping::create(bytes.min(file_size) as usize)?;
+        let free_bytes = address_space.saturating_sub(mapped_pages() * page_bytes as u64);
+        let share = free_bytes.min(1 << 47) / 4 / ranks as u64;
+        // Ranks that have about as much left then have heaps of one size, and map each other's whole.
+        let bytes = (share - share % (share / 8).next_power_of_two()).min(1 << 40);
+        let (shared, file) = Mapping::create(file_size.min(bytes) as usize)?;
         let private = (ranks == 1).then(|| Mapping::private(bytes as usize).ok());
         let mapping = private.flatten().unwrap_or(shared);
         if !mapping.covers(0, HEADER_BYTES) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE)?;
-        let space = Space { mapping, frontier: HEADER_BYTES.into(), is_retired: false.into() };
-        Ok((Self::within(Arc::new(space), page_bytes.map_or(4096, |it| it as usize)), file))
+        let space = Space {
+            mapping,
+            window_bytes: bytes as usize,
+            frontier: HEADER_BYTES.into(),
+            is_retired: false.into(),
+        };
+        Ok((Self::within(Arc::new(space), page_bytes), file))
     }
 
     /// A heap for another thread, in the same file. Each reuses only its own blocks, which are in
@@ -120,6 +129,11 @@ impl SharedHeap {
 
     pub fn mapping(&self) -> &Mapping {
         &self.0.space.mapping
+    }
+
+    /// How much of each neighbour's heap this process has the address space for.
+    pub fn window_bytes(&self) -> usize {
+        self.0.space.window_bytes
     }
 
     pub fn downgrade(&self) -> WeakHeap {
@@ -176,6 +190,12 @@ impl SharedHeap {
         free_lists.peak_bytes = free_lists.live_bytes + free_lists.warm_bytes;
         true
     }
+}
+
+/// What counts against `ulimit -v` already.
+fn mapped_pages() -> u64 {
+    let sizes = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    sizes.split(' ').next().and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
 impl Heap for SharedHeap {

@@ -10,6 +10,7 @@
 #![allow(missing_docs, reason = "only the library's other crates use these names")]
 
 pub mod gpu;
+pub mod halves;
 pub mod heap;
 pub mod mapping;
 pub mod peers;

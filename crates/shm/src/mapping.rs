@@ -21,7 +21,7 @@ use nix::sys::mman::{
 /// How much more of a mapping is made accessible at a time, and how much is let go of at a time.
 const STEP_BYTES: usize = 16 << 20;
 
-/// A whole file in memory. Only the pages that have been written cost anything.
+/// A file in memory. Only the pages that have been written cost anything.
 ///
 /// It is accessible only as far as it has been used, since `mlockall` faults in every page that is. A forked child
 /// does not have it, and may have put memory of its own there, so there it must be neither used nor dropped.
@@ -48,18 +48,18 @@ impl Mapping {
         file.set_len(bytes as u64)?;
         // A file that shrank would turn a neighbour's next read into SIGBUS.
         fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_SHRINK))?;
-        let mapping = Self::map(&file, ProtFlags::PROT_READ | ProtFlags::PROT_WRITE)?;
+        let mapping = Self::map(&file, bytes, ProtFlags::PROT_READ | ProtFlags::PROT_WRITE)?;
         let read_only = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()));
         Ok((mapping, read_only.unwrap_or(file).into()))
     }
 
-    /// Maps a neighbour's file for reading.
-    pub fn open(file: OwnedFd) -> io::Result<Self> {
-        Self::map(&file.into(), ProtFlags::PROT_READ)
+    /// Maps a neighbour's file for reading, or its first `most_bytes`.
+    pub fn open(file: &File, most_bytes: usize) -> io::Result<Self> {
+        let bytes = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
+        Self::map(file, bytes.min(most_bytes), ProtFlags::PROT_READ)
     }
 
-    fn map(file: &File, protection: ProtFlags) -> io::Result<Self> {
-        let bytes = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
+    fn map(file: &File, bytes: usize, protection: ProtFlags) -> io::Result<Self> {
         let length = NonZeroUsize::new(bytes).ok_or(io::ErrorKind::InvalidData)?;
         let flags = MapFlags::MAP_SHARED | MapFlags::MAP_NORESERVE;
         // SAFETY: the kernel picks an unused address.

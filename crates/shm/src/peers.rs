@@ -5,6 +5,7 @@
 //! halfway through copying a committed result, so its loans stand.
 //!
 //! A body that the heap has no room for, as under `ulimit -f`, is *spilled*: copied through the ring itself, which is slow.
+//! So is one that lies beyond what the borrower has mapped, under `ulimit -v`.
 
 #![allow(unsafe_code)]
 
@@ -76,6 +77,8 @@ pub struct Link {
     pub eventfd: File,
     pub ring_pair: RingPair,
     pub reach: Option<CmaHandle>,
+    /// How much of this rank's heap the neighbour has mapped.
+    pub window_bytes: usize,
 }
 
 /// The part of a neighbour that lives as long as anything borrowed from it.
@@ -110,6 +113,7 @@ struct Neighbour {
     lender: Arc<Lender>,
     eventfd: File,
     ring_pair: RingPair,
+    window_bytes: usize,
     loans: FxHashMap<u64, Bytes>,
     next_loan: u64,
     /// A message that is being spilled, and those after it.
@@ -227,7 +231,7 @@ impl Peers {
 
     /// Starts talking to a neighbour, beginning with what was waiting for it.
     pub fn connect(&mut self, link: Link) {
-        let Link { process, mapping, eventfd, ring_pair, reach } = link;
+        let Link { process, mapping, eventfd, ring_pair, reach, window_bytes } = link;
         self.expect(process);
         let mapping = DroppedApart::new(mapping, self.unmapping.clone());
         let lender = Arc::new(Lender { mapping, reach, returned: Mutex::default() });
@@ -236,6 +240,7 @@ impl Peers {
             lender,
             eventfd,
             ring_pair,
+            window_bytes,
             loans: FxHashMap::default(),
             next_loan: 0,
             unlent: VecDeque::new(),
@@ -354,7 +359,11 @@ impl Neighbour {
     fn try_lend(&mut self, heap: &SharedHeap, message: &Packet) -> bool {
         let mut place = [0; 3];
         if !message.body.is_empty() {
-            let Some((offset, body)) = in_own_heap(heap, &message.body) else { return false };
+            let is_mapped =
+                |(offset, body): &(usize, Bytes)| offset + body.len() <= self.window_bytes;
+            let Some((offset, body)) = in_own_heap(heap, &message.body).filter(is_mapped) else {
+                return false;
+            };
             place = [self.next_loan, offset as u64, body.len() as u64];
             self.loans.insert(self.next_loan, body);
             self.next_loan += 1;

@@ -54,6 +54,11 @@ fn slot(mapping: &Mapping, half: usize, count: u64) -> &[AtomicU64; WORDS] {
     mapping.words(half + RING + (count % SLOTS) as usize * WORDS * 8)
 }
 
+/// Empties a half that neither end uses any more.
+pub fn clear(own: &Mapping, half: usize) {
+    [POSTED, STALLED, TAKEN].iter().for_each(|at| word(own, half + at).store(0, Relaxed));
+}
+
 impl RingPair {
     /// Takes the offsets of the two halves.
     pub fn new(ours: usize, theirs: usize) -> Self {

@@ -39,7 +39,8 @@ pub const QP_DEST_QPN: c_int = 1 << 20;
 /// The start of `ibv_context`. The header's inline functions call the provider through these.
 #[repr(C)]
 pub struct Context {
-    _before: [usize; 12],
+    pub device: Handle,
+    _before: [usize; 11],
     pub poll_cq: unsafe extern "C" fn(Handle, c_int, *mut Wc) -> c_int,
     pub req_notify_cq: unsafe extern "C" fn(Handle, c_int) -> c_int,
     _between: [usize; 12],
@@ -124,6 +125,7 @@ pub struct SendWr {
 }
 
 #[repr(C)]
+#[derive(Clone, Copy)]
 pub struct QpInitAttr {
     pub qp_context: usize,
     pub send_cq: Handle,
@@ -136,6 +138,28 @@ pub struct QpInitAttr {
     pub max_inline_data: u32,
     pub qp_type: u32,
     pub sq_sig_all: c_int,
+    /// Padding, unless this is the start of an `ibv_qp_init_attr_ex`.
+    pub comp_mask: u32,
+}
+
+impl QpInitAttr {
+    /// With room for `depth` sends and as many receives, which all complete in `queue`.
+    pub fn reliable(queue: Handle, depth: usize) -> Self {
+        Self {
+            qp_context: 0,
+            send_cq: queue,
+            recv_cq: queue,
+            srq: 0,
+            max_send_wr: depth as u32,
+            max_recv_wr: depth as u32,
+            max_send_sge: 2,
+            max_recv_sge: 1,
+            max_inline_data: 0,
+            qp_type: QPT_RC,
+            sq_sig_all: 1,
+            comp_mask: 0,
+        }
+    }
 }
 
 #[repr(C, align(8))]

@@ -11,7 +11,7 @@
 //! | `region` | A caller's memory, registered with every NIC |
 //! | `counters` | The losses that a port has counted |
 //! | `trial` | The doctor's tests of a rail, and of the fence |
-//! | `abi` | The library's functions and structures |
+//! | `abi`, `mlx5` | The libraries' functions and structures |
 
 #![allow(unsafe_code)]
 
@@ -19,6 +19,7 @@ mod abi;
 mod counters;
 mod device;
 mod helper;
+mod mlx5;
 mod nic;
 mod port;
 mod queue_pair;

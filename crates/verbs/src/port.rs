@@ -27,6 +27,8 @@ pub struct Options {
     pub pkey_index: u16,
     /// The largest IP packet, if that is less than the interface's MTU.
     pub mtu: Option<usize>,
+    /// Whether a receive may be into a GPU's memory.
+    pub gpu_direct: bool,
 }
 
 /// A network interface whose RDMA port is to be used.
@@ -53,7 +55,6 @@ pub(crate) struct Port {
 pub(crate) struct Place {
     pub address: Address,
     pub gid_index: u8,
-    pub is_roce: bool,
 }
 
 impl Port {
@@ -118,7 +119,6 @@ impl Port {
         Ok(Place {
             address: Address { gid: entry.gid, lid: port.lid, number: 0, mtu },
             gid_index: entry.gid_index as u8,
-            is_roce: entry.gid_type != abi::GID_TYPE_IB,
         })
     }
 

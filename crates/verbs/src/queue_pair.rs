@@ -8,6 +8,7 @@ use graywire_rdma::Address;
 
 use crate::abi::{self, AhAttr, Owned, Qp, QpAttr, QpInitAttr, RecvWr, SendWr, Sge, check};
 use crate::device::Device;
+use crate::mlx5::Mlx5;
 use crate::port::{Options, Place, Rail};
 
 /// The NIC waits 4.096 us times two to this power, or 1.07 s, before it sends a packet again. The
@@ -40,22 +41,13 @@ impl QueuePair {
     /// With room for `depth` sends and as many receives.
     pub fn create(device: &Arc<Device>, rail: &Rail, depth: usize) -> io::Result<Self> {
         let (mut place, verbs) = (device.port.place_of(rail)?, device.port.functions);
-        let mut shape = QpInitAttr {
-            qp_context: 0,
-            send_cq: device.queue.raw,
-            recv_cq: device.queue.raw,
-            srq: 0,
-            max_send_wr: depth as u32,
-            max_recv_wr: depth as u32,
-            max_send_sge: 2,
-            max_recv_sge: 1,
-            max_inline_data: 0,
-            qp_type: abi::QPT_RC,
-            sq_sig_all: 1,
-        };
+        let mut shape = QpInitAttr::reliable(device.queue.raw, depth);
+        let mlx5 = rail.options.gpu_direct.then(Mlx5::get).flatten();
         // SAFETY: the result keeps the device.
         let qp = unsafe {
-            let raw = (verbs.ibv_create_qp)(device.domain.raw, &mut shape);
+            let raw =
+                mlx5.and_then(|it| it.create(device.port.context.raw, device.domain.raw, shape));
+            let raw = raw.unwrap_or_else(|| (verbs.ibv_create_qp)(device.domain.raw, &mut shape));
             let qp = Owned::new("making a queue pair", raw, verbs.ibv_destroy_qp)?;
             place.address.number = (*raw).qp_num;
             qp
@@ -79,29 +71,16 @@ impl QueuePair {
 
     /// The peer gets no right to read or write memory. It can only send into what is posted.
     pub fn connect(&self, far: Address, psn: u32) -> io::Result<()> {
-        let Options { traffic_class, service_level, pkey_index, .. } = self.options;
         let port_num = self.device.port.number;
         let attributes = |qp_state| QpAttr {
             qp_state,
             port_num,
-            pkey_index,
+            pkey_index: self.options.pkey_index,
             path_mtu: self.place.address.mtu.min(far.mtu).into(),
             rq_psn: psn,
             sq_psn: psn,
             dest_qp_num: far.number,
-            ah_attr: AhAttr {
-                dgid: far.gid,
-                // The UDP source port comes from it, so each queue pair draws its own ECMP path.
-                flow_label: psn & FLOW_LABEL_MASK,
-                sgid_index: self.place.gid_index,
-                hop_limit: HOP_LIMIT,
-                traffic_class,
-                dlid: far.lid,
-                sl: service_level,
-                is_global: self.place.is_roce.into(),
-                port_num,
-                ..AhAttr::default()
-            },
+            ah_attr: route((&self.place, port_num), &self.options, far, psn),
             min_rnr_timer: RNR_TIMER,
             timeout: TIMEOUT,
             retry_cnt: RETRIES,
@@ -128,6 +107,24 @@ impl QueuePair {
     pub fn destroy(&mut self) -> io::Result<()> {
         let destroyed = self.qp.take().map_or(Ok(()), Owned::destroy);
         destroyed.inspect_err(|_| std::mem::forget(self.device.clone()))
+    }
+}
+
+/// Every packet has a global header. RoCE needs one, and so does InfiniBand if either port is a virtual function's
+/// (`IBV_QPF_GRH_REQUIRED`). Any other port takes one too.
+fn route((own, port_num): (&Place, u8), options: &Options, far: Address, psn: u32) -> AhAttr {
+    AhAttr {
+        is_global: 1,
+        dgid: far.gid,
+        // The UDP source port comes from it, so each queue pair draws its own ECMP path.
+        flow_label: psn & FLOW_LABEL_MASK,
+        sgid_index: own.gid_index,
+        hop_limit: HOP_LIMIT,
+        traffic_class: options.traffic_class,
+        dlid: far.lid,
+        sl: options.service_level,
+        port_num,
+        ..AhAttr::default()
     }
 }
 
@@ -158,4 +155,16 @@ impl Poster {
             (device.operations().post_recv)(self.0, &request, &mut null_mut())
         })
     }
+}
+
+#[test]
+fn a_peer_on_infiniband_is_addressed_by_its_gid_as_well_as_its_lid() {
+    let address = |lid: u8| Address { gid: [lid; 16], lid: lid.into(), ..Address::default() };
+    let found = route(
+        (&Place { address: address(1), gid_index: 0 }, 1),
+        &Options::default(),
+        address(2),
+        0,
+    );
+    assert_eq!((found.is_global, found.dgid, found.dlid), (1, [2; 16], 2));
 }

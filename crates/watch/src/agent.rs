@@ -139,6 +139,7 @@ mod tests {
                 address: it.into(),
                 prefix_bits: 8,
                 has_carrier: true,
+                awaits_ipv4: false,
             };
             Agent::of(&Vec::from_iter(addresses.iter().map(interface))).unwrap().search_at.is_some()
         };

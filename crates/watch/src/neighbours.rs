@@ -13,7 +13,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use graywire_engine::MOST_WORKERS;
@@ -23,6 +23,7 @@ use graywire_os::inbox::Inbox;
 use graywire_os::local::{connect_to_own, is_same_user};
 use graywire_os::tuning::{MAX_READS, POLL_INTERVAL};
 use graywire_shm::gpu::GpuMemory;
+use graywire_shm::halves::Halves;
 use graywire_shm::heap::{HEADER_BYTES, SharedHeap};
 use graywire_shm::mapping::Mapping;
 use graywire_shm::peers::Link;
@@ -37,8 +38,9 @@ use super::shortage::Shortage;
 use crate::Sighting;
 
 /// Rank, incarnation, the offset of the sender's half of the ring pair, proof of the key, and the address of
-/// its landmark. Then the two words of its [`GpuMemory`], or zeros. That memory's file is the last.
-type Offer = [u64; 7];
+/// its landmark. Then the two words of its [`GpuMemory`], or zeros. That memory's file is the last. Then how much
+/// of the receiver's heap it will map.
+type Offer = [u64; 8];
 
 /// Where a process takes greetings. It is opened before the process greets anyone.
 pub struct PeerListener {
@@ -52,6 +54,9 @@ pub struct LocalPeers {
     ranks: Vec<Rank>,
     heap: SharedHeap,
     heap_file: Unshared<OwnedFd>,
+    halves: Halves,
+    /// The heaps of those that have been admitted.
+    mappings: BTreeMap<Process, Weak<Mapping>>,
     gpu: Option<Arc<GpuMemory>>,
     /// One for each thread. All of a job's ranks have as many.
     eventfds: Vec<Arc<File>>,
@@ -93,8 +98,10 @@ impl LocalPeers {
         gpu: Option<Arc<GpuMemory>>,
         eventfds: Vec<Arc<File>>,
         reads_in_place: bool,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Self> {
+        Ok(Self {
+            halves: Halves::reserve(heap.clone(), ranks.len().saturating_sub(1), eventfds.len())?,
+            mappings: BTreeMap::new(),
             ranks: ranks.iter().copied().filter(|&rank| rank != listener.own.rank).collect(),
             listener,
             heap,
@@ -106,7 +113,7 @@ impl LocalPeers {
             postponed: BTreeMap::new(),
             callers: Vec::new(),
             shortage: Shortage::default(),
-        }
+        })
     }
 
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
@@ -141,14 +148,15 @@ impl LocalPeers {
             if socket.as_ref().is_err_and(|error| !may_pass(error)) {
                 return Ok(None);
             }
-            let reserve = || self.heap.reserve(HALF_BYTES * self.eventfds.len());
-            let half = postponed.or_else(reserve).ok_or(Errno::ENOMEM)?;
+            let half = postponed.or_else(|| self.halves.take()).ok_or(Errno::ENOMEM)?;
             match socket.and_then(|socket| self.offer(&socket, process, half).map(|()| socket)) {
                 Ok(socket) => drop(self.greeted.insert(process, (socket, half))),
                 Err(error) if may_pass(&error) => {
                     return Ok(Some(*self.postponed.entry(process).or_insert(half)));
                 }
-                Err(_) => {}
+                Err(_) => {
+                    self.halves.give_back(half, self.mappings.remove(&process).unwrap_or_default())
+                }
             }
         }
         Ok(self.greeted.get(&process).map(|&(_, half)| half))
@@ -171,6 +179,7 @@ impl LocalPeers {
             if self.reads_in_place { reach::admit_siblings() } else { 0 },
             gpu_words[0],
             gpu_words[1],
+            self.heap.window_bytes() as u64,
         ];
         let mut files = vec![self.heap_file.as_raw_fd()];
         files.extend(self.eventfds.iter().map(AsRawFd::as_raw_fd));
@@ -219,7 +228,9 @@ impl LocalPeers {
                 caller.is_some()
             }
             (Ok(None) | Err(Errno::ECONNRESET), Some(process)) => {
-                self.greeted.remove(&process);
+                if let Some((_, half)) = self.greeted.remove(&process) {
+                    self.halves.give_back(half, self.mappings.remove(&process).unwrap_or_default());
+                }
                 self.gpu.iter().for_each(|gpu| gpu.remove_neighbour(process));
                 inbox.post(Sighting::NeighbourExit(process));
                 false
@@ -253,10 +264,15 @@ impl LocalPeers {
             let reach = caller
                 .filter(|_| self.reads_in_place)
                 .and_then(|it| CmaHandle::probe(it.pid(), offer[4]));
-            let theirs = offer[2] as usize;
-            inbox.post(match map_heap(heap, theirs, threads).map(Arc::new) {
+            let (heap, theirs) = (File::from(heap), offer[2] as usize);
+            inbox.post(match map_heap(&heap, &self.heap, theirs, threads).map(Arc::new) {
                 Ok(mapping) => {
-                    if let Some((gpu, file)) = self.gpu.as_ref().zip(gpu_file) {
+                    self.mappings.insert(process, Arc::downgrade(&mapping));
+                    // A piece on the GPU is found by its place in the heap, so it cannot be spilled.
+                    let is_whole =
+                        heap.metadata().is_ok_and(|it| it.len() == mapping.bytes() as u64);
+                    if let Some((gpu, file)) = self.gpu.as_ref().zip(gpu_file).filter(|_| is_whole)
+                    {
                         gpu.add_neighbour(process, mapping.clone(), (file, [offer[5], offer[6]]));
                     }
                     let link = |(eventfd, offset): (OwnedFd, usize)| Link {
@@ -265,6 +281,7 @@ impl LocalPeers {
                         eventfd: eventfd.into(),
                         ring_pair: RingPair::new(ours + offset, theirs + offset),
                         reach,
+                        window_bytes: offer[7] as usize,
                     };
                     Sighting::Neighbour(files.zip((0..).step_by(HALF_BYTES)).map(link).collect())
                 }
@@ -277,9 +294,9 @@ impl LocalPeers {
     }
 }
 
-/// Maps a neighbour's heap, in which the halves of its `threads` are said to begin at `half`.
-fn map_heap(file: OwnedFd, half: usize, threads: usize) -> io::Result<Mapping> {
-    let mapping = Mapping::open(file)?;
+/// Maps a neighbour's heap beside this rank's `own`. In it the halves of its `threads` are said to begin at `half`.
+fn map_heap(file: &File, own: &SharedHeap, half: usize, threads: usize) -> io::Result<Mapping> {
+    let mapping = Mapping::open(file, own.window_bytes())?;
     let is_sound = half >= HEADER_BYTES
         && half.is_multiple_of(8)
         && mapping.covers(half, HALF_BYTES * threads);
@@ -323,7 +340,7 @@ pub fn exercise(input: &[u8]) -> io::Result<()> {
     let Some((offer, files)) = peek_offer(&receiver)? else { return Ok(()) };
     let bytes = File::from(file).metadata()?.len();
     for file in files {
-        map_heap(file, offer[2] as usize, 1)?;
+        map_heap(&file.into(), &heap, offer[2] as usize, 1)?;
         assert!(offer[2] + HALF_BYTES as u64 <= bytes);
     }
     Ok(())

@@ -92,3 +92,15 @@ test_the_plugins_queue_pairs_have_the_communicators_class() {
     (($(dropped) == 0))
     mend
 }
+
+test_the_plugin_follows_a_nic_to_another_address() {
+    local old
+    start_ring
+    await_rdma 1
+    old=$(on 1 "ip -4 -o address show rail1" | awk '{ print $4 }')
+    on 1 "ip -4 address flush dev rail1; ip address add ${old%.*}.99/${old#*/} dev rail1"
+    await_calls 6
+    await_rdma 1
+    finish_ring
+    on 1 "ip -4 address flush dev rail1; ip address add $old dev rail1"
+}

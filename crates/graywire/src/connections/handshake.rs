@@ -128,6 +128,8 @@ impl Greeting {
 /// What both sides work out alike from the two greetings.
 pub(super) struct Terms {
     pub config: Config,
+    /// Whether what goes by RDMA has tags. Frames always do.
+    pub authenticate_data: bool,
     pub datagram_bytes: usize,
     /// Each endpoint's.
     pub addresses: Vec<SocketAddr>,
@@ -163,9 +165,9 @@ impl Terms {
         // Probes between two hosts cannot tell whose link is at fault, and every session would spend a NIC's whole budget.
         let (key, policy) = (
             derive(key, &sender.token.to_le_bytes()),
-            Policy { detection: Detection::Off, authenticate_data, ..sender.policy },
+            graywire_net::direct_policy(Policy { detection: Detection::Off, ..sender.policy }),
         );
         let config = Config::first(own.rank(), map, key, policy, network);
-        Self { config, datagram_bytes, addresses }
+        Self { config, authenticate_data, datagram_bytes, addresses }
     }
 }

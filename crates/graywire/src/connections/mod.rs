@@ -43,6 +43,8 @@ use crate::{CarrierKind, Error, RdmaSettings, Settings, fresh_key};
 use commands::{Command, Commands, DriverState};
 use connection::{Connection, INHERITED, LINGER};
 use graywire_net::interface;
+#[doc(hidden)]
+pub use graywire_net::interface::{Candidate, candidates};
 use graywire_net::rdma;
 #[doc(hidden)]
 pub use graywire_os::fork::ProcessLocal;
@@ -113,13 +115,8 @@ impl Node {
 
     /// The names of the interfaces that have an address and a carrier signal.
     pub fn usable_interfaces() -> Vec<String> {
-        let mut names = Vec::new();
-        for interface in interface::all() {
-            if interface.has_carrier && !names.contains(&interface.name) {
-                names.push(interface.name);
-            }
-        }
-        names
+        let usable = candidates().into_iter().filter(|it| it.has_address && it.has_carrier);
+        usable.map(|it| it.name).collect()
     }
 
     /// A connection's receiving end, and a handle by which one process can make the other.

@@ -69,7 +69,7 @@ impl Session {
         let board = PrivateBoard::new(config.rank);
         let route = Route {
             session: number,
-            key: config.policy.authenticate_data.then_some(config.key),
+            key: terms.authenticate_data.then_some(config.key),
             // A GPU may be polling the buffer for flags, so none of its lines is written in two parts.
             piece_bytes: config.network.piece_bytes() / 128 * 128,
             peer: terms.addresses[config.map.homes_of(peer)[0] as usize].ip().to_string().into(),

@@ -42,7 +42,7 @@ enum Letter {
     Neighbour(Link),
     NeighbourExit(Process),
     /// The rank has stopped. Its exit shows once every worker has let go of the monitor.
-    Stop(Arc<Mutex<Monitor>>, Sender<()>),
+    Stop(Option<Arc<Mutex<Monitor>>>),
     /// A rank's interface of this index has a new address.
     Moved(Rank, usize, IpAddr),
     /// So has this rank's.
@@ -53,6 +53,8 @@ struct Mailbox {
     letters: Sender<Letter>,
     bell: Arc<File>,
     is_unrung: bool,
+    /// It is disconnected once the worker has closed its sockets.
+    ended: Receiver<()>,
 }
 
 /// The engine's driver's end. The threads stop when it is dropped.
@@ -99,6 +101,8 @@ impl Crew {
             spin,
         };
         let thread = std::thread::Builder::new().name(format!("graywire-{number}"));
+        // Its poller would lose the last ring if the bell were closed first.
+        let ((running, ended), own_bell) = (channel(), bell.clone());
         thread.spawn(move || {
             if let Err(panic) = with_default_floats(|| panics::catch(|| hand.serve())) {
                 // Neighbours may still be reading what the worker has lent.
@@ -107,8 +111,9 @@ impl Crew {
                 let reason = format!("a worker broke down: {} at {place}", panic.message);
                 hand.inbox.post(DriverInput::Broken(reason));
             }
+            drop((hand.sockets, own_bell, running));
         })?;
-        self.mailboxes.push(Mailbox { letters, bell, is_unrung: false });
+        self.mailboxes.push(Mailbox { letters, bell, is_unrung: false, ended });
         Ok(())
     }
 
@@ -146,15 +151,8 @@ impl Crew {
     /// Ends the threads, and drops `watch`. Neighbours then take back what they had lent, which a
     /// worker in mid-turn may be about to send on. So a worker that is stuck keeps `watch`.
     pub fn stop(mut self, watch: Monitor) {
-        if self.has_neighbours {
-            let (watch, (running, stopped)) = (Arc::new(Mutex::new(watch)), channel());
-            self.mailboxes
-                .iter_mut()
-                .for_each(|it| it.post(Letter::Stop(watch.clone(), running.clone())));
-            drop((self, running));
-            // The process may end next, and the goodbye must go before that.
-            let _ = stopped.recv_timeout(RETRY);
-        }
+        let watch = self.has_neighbours.then(|| Arc::new(Mutex::new(watch)));
+        self.mailboxes.iter_mut().for_each(|it| it.post(Letter::Stop(watch.clone())));
     }
 
     pub fn handle_move(&mut self, rank: Rank, index: usize, ip: IpAddr) {
@@ -168,9 +166,15 @@ impl Crew {
 
 impl Drop for Crew {
     fn drop(&mut self) {
-        for Mailbox { letters, bell, .. } in self.mailboxes.drain(..) {
+        let dismiss = |Mailbox { letters, bell, ended, .. }| {
             drop(letters);
             ring(&bell);
+            ended
+        };
+        // The process may end next, and the goodbye must go before that. Or it may want their ports for another job.
+        let until = now() + RETRY;
+        for ended in Vec::from_iter(self.mailboxes.drain(..).map(dismiss)) {
+            let _ = ended.recv_timeout(until - now());
         }
     }
 }
@@ -252,8 +256,8 @@ impl Hand {
                     let deliver = |rank, packet| self.worker.handle_local(now(), rank, packet);
                     self.peers.disconnect(process, deliver);
                 }
-                Ok(Letter::Stop(watch, running)) => {
-                    drop((watch, running));
+                Ok(Letter::Stop(watch)) => {
+                    drop(watch);
                     return None;
                 }
                 Ok(Letter::Moved(rank, index, ip)) => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -65,10 +65,16 @@ impl Provider {
     }
 
     /// Takes a port that no earlier endpoint had at this address, if there is one. A peer may keep its connection to
-    /// that endpoint for minutes, and until then would refuse the new one's as duplicates.
+    /// that endpoint for seconds, and until then would refuse the new one's as duplicates.
     fn listen(&self, ip: IpAddr) -> io::Result<Endpoint> {
         let (ports, mut used) = (self.ports.as_ref(), self.used.lock());
         let open = |at| Endpoint::open(&self.name, at);
+        if ip.is_unspecified() {
+            // A dead rail has no address. Until it gets one it listens where it takes no port of the range.
+            let loopback: IpAddr =
+                if ip.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
+            return open((loopback, 0).into());
+        }
         let open_unused =
             |at| if used.contains(&at) { Err(io::ErrorKind::AddrInUse.into()) } else { open(at) };
         let endpoint = ports::bind_one(ip, ports, open_unused)

@@ -18,7 +18,6 @@ use graywire_os::Process;
 use graywire_os::error::During;
 use graywire_os::fork::{ProcessLocal, Unshared};
 use graywire_os::inbox::new_eventfd;
-use graywire_os::ports;
 use graywire_os::tuning::{LINGER, PATIENCE};
 use graywire_plan::Layout;
 use graywire_shm::gpu::GpuMemory;
@@ -204,6 +203,7 @@ impl Ports {
             None => interface::choose_with_dead(settings)?,
         };
         let range = settings.ports.as_ref();
+        let bind_each = || DatagramSocket::bind_each(interfaces.iter().map(|it| it.address), range);
         let sockets: std::io::Result<Vec<_>> = match settings.fabric.map(|it| it.socket) {
             Some(graywire_settings::Socket::Inherited(number)) => {
                 DatagramSocket::inherit(number).map(|it| vec![it])
@@ -211,10 +211,7 @@ impl Ports {
             Some(graywire_settings::Socket::Bind(address)) => {
                 DatagramSocket::bind(address).map(|it| vec![it])
             }
-            None => interfaces
-                .iter()
-                .map(|it| ports::bind_one(it.address, range, DatagramSocket::bind))
-                .collect(),
+            None => bind_each(),
         };
         let sockets = sockets.during("opening the NIC's socket")?;
         sockets.iter().for_each(|socket| socket.mark(settings.rdma.traffic_class));
@@ -236,11 +233,9 @@ impl Ports {
             .map(|it| Provider::new(it, range.cloned(), policy.authenticate_data))
             .transpose()?;
         if let Some(provider) = &provider {
-            // A provider needs an address to listen on, so a dead rail borrows one, and tells nobody.
-            let borrowed = nics[preferred].ip();
             for nic in &mut nics {
                 let is_dead = nic.ip().is_unspecified();
-                let endpoint = provider.open(if is_dead { borrowed } else { nic.ip() })?;
+                let endpoint = provider.open(nic.ip())?;
                 let address = endpoint.address().during("opening libfabric")?;
                 *nic = if is_dead { (nic.ip(), address.port()).into() } else { address };
                 ofi.push(endpoint);
@@ -257,8 +252,7 @@ impl Ports {
         let usual = if is_exposed && range.is_none() { USUAL_THREADS } else { 1 };
         let threads = if is_plain { settings.workers.unwrap_or(usual) } else { 1 };
         let open = |_| {
-            let bind = |it: &Interface| ports::bind_one(it.address, range, DatagramSocket::bind);
-            let sockets = interfaces.iter().map(bind).collect::<std::io::Result<Vec<_>>>()?;
+            let sockets = bind_each()?;
             sockets.iter().for_each(|socket| socket.mark(settings.rdma.traffic_class));
             let ports = sockets.iter().map(|it| Ok(it.address()?.port()));
             ports.collect::<std::io::Result<Vec<_>>>().map(|ports| (sockets, ports))
@@ -441,7 +435,8 @@ impl Registration {
                 gpu.clone(),
                 eventfds.clone(),
                 settings.fabric.is_some_and(|it| it.reads_in_place),
-            ),
+            )
+            .during("making shared memory")?,
             liveness_connections: LivenessConnections::new(
                 run_key,
                 own,
@@ -492,7 +487,11 @@ impl Registration {
             retry_in_place: settings.retry_in_place,
             map: nics.clone(),
             key: run_key,
-            policy: settings.policy,
+            policy: if settings.fabric.is_none() {
+                graywire_net::direct_policy(settings.policy)
+            } else {
+                settings.policy
+            },
             network,
         };
         let (mut engine, verbs) = match verbs {
@@ -507,22 +506,14 @@ impl Registration {
             engine.set_compute(gpu.compute(&heap).during("starting the GPU's thread")?);
         }
         let mut crew = Crew::new(local_ranks.len() > 1);
-        for (thread, (sockets, route)) in (1..).zip(ports.workers.into_iter().zip(worker_routes)) {
+        for (thread, (own, route)) in (1..).zip(ports.workers.into_iter().zip(worker_routes)) {
             let heap = heap.sibling();
             let peers = (Peers::new(rank, thread, heap.clone()), eventfds[thread].clone());
-            let mut sockets = SocketSet::new(sockets, nics.clone(), route, wiring, &heap)
+            let mut own = SocketSet::new(own, nics.clone(), route, wiring, &heap)
                 .during("setting up epoll")?;
-            if settings.ports.is_none() {
-                sockets.vary_source_ports();
-            }
-            crew.add(
-                &mut engine,
-                (sockets, heap, gpu.as_ref()),
-                peers,
-                inbox.clone(),
-                !spin.is_zero(),
-            )
-            .during("starting a worker's thread")?;
+            own.share_source_ports(&sockets);
+            crew.add(&mut engine, (own, heap, gpu.as_ref()), peers, inbox.clone(), !spin.is_zero())
+                .during("starting a worker's thread")?;
         }
         if network.has_wires {
             engine.reserve_workers();

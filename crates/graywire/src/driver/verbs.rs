@@ -23,6 +23,7 @@ pub struct VerbsNics {
     nics: Vec<VerbsNic>,
     arena: Arena,
     seed: Key,
+    authenticate_data: bool,
 }
 
 /// The engine's RDMA carriers. By default it has none.
@@ -45,7 +46,12 @@ impl VerbsNics {
         }
         let (nics, arena) =
             rdma::open(settings, interfaces, heap, settings.rdma.registered_bytes())?;
-        Ok(Some(Self { nics, arena, seed: fresh_key()? }))
+        Ok(Some(Self {
+            nics,
+            arena,
+            seed: fresh_key()?,
+            authenticate_data: settings.policy.authenticate_data,
+        }))
     }
 
     /// Lets their events end a sleep.
@@ -55,9 +61,9 @@ impl VerbsNics {
 
     /// An engine that makes its pieces in registered memory, and sends them by these NICs.
     pub fn start(self, config: Config, neighbours: Arc<dyn Neighbours>) -> (Engine, VerbsRails) {
-        let Self { nics, arena, seed } = self;
+        let Self { nics, arena, seed, authenticate_data } = self;
         let rails = VerbsRails { has_told: vec![false; nics.len()] };
-        let (key, authenticate_data) = (config.key, config.policy.authenticate_data);
+        let key = config.key;
         let mut ends = nics.into_iter().zip(config.map.endpoints_of(config.rank).to_vec());
         let heap: Arc<dyn Heap> = Arc::new(arena.clone());
         let engine = Engine::with_carriers(config, heap, neighbours, now(), |_, frames| {

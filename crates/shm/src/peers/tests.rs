@@ -18,10 +18,11 @@ fn connect(a: &mut End, b: &mut End) {
     let halves = [&a, &b].map(|end| end.peers.heap.reserve(HALF_BYTES).unwrap());
     let link = |to: &End, ours, theirs| Link {
         process: to.process,
-        mapping: Mapping::open(to.file.try_clone().unwrap()).unwrap().into(),
+        mapping: Mapping::open(&to.file.try_clone().unwrap().into(), usize::MAX).unwrap().into(),
         eventfd: File::create("/dev/null").unwrap(),
         ring_pair: RingPair::new(ours, theirs),
         reach: None,
+        window_bytes: usize::MAX,
     };
     a.peers.connect(link(b, halves[0], halves[1]));
     b.peers.connect(link(a, halves[1], halves[0]));

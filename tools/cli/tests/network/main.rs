@@ -4,6 +4,7 @@
 mod doctor;
 mod drains;
 mod jobs;
+mod late_nics;
 #[allow(dead_code)]
 #[path = "../agent/machine.rs"]
 mod machine;

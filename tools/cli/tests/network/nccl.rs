@@ -155,6 +155,19 @@ fn a_peer_is_greeted_by_a_nic_that_was_renumbered_before_the_others_died() {
 }
 
 #[test]
+fn a_nic_that_had_no_carrier_at_the_start_is_taken_back() {
+    let Some(ring) = Ring::new() else { return };
+    ring.site.switch.shell("ip link set h1-nic0 down");
+    eventually("it is down", || {
+        !ring.site.hosts[1].shell("ip link show nic0").contains("state UP")
+    });
+    let ranks = ring.start("", 2 << 20);
+    ring.site.switch.shell("ip link set h1-nic0 up");
+    eventually("it is used", || ring.shares(&ranks)[0] > 0.15);
+    ring.finish(ranks);
+}
+
+#[test]
 fn a_dead_nic_is_shown_in_status_and_is_taken_back_when_repaired() {
     let Some(ring) = Ring::new() else { return };
     let ranks = ring.start("", 2 << 20);

@@ -17,18 +17,18 @@ fn node(site: &Site, host: usize, nics: &str, change: fn(Settings) -> Settings) 
     site.hosts[host].within(|| Node::start(&change(settings)).unwrap())
 }
 
-fn nodes(site: &Site, change: fn(Settings) -> Settings) -> [Node; 2] {
+pub fn nodes(site: &Site, change: fn(Settings) -> Settings) -> [Node; 2] {
     [0, 1].map(|host| node(site, host, "nic0,nic1", change))
 }
 
-fn connect([from, to]: &[Node; 2]) -> (Sender, Receiver) {
+pub fn connect([from, to]: &[Node; 2]) -> (Sender, Receiver) {
     let (receiver, handle) = to.listen().unwrap();
     let sender = from.connect(&handle).unwrap();
     eventually("they connect", || sender.is_open().unwrap() && receiver.is_open().unwrap());
     (sender, receiver)
 }
 
-fn pass((sender, receiver): &mut (Sender, Receiver)) {
+pub fn pass((sender, receiver): &mut (Sender, Receiver)) {
     sender.write(b"word", &mut 0).unwrap().unwrap();
     eventually("a message arrives", || receiver.read(&mut [0; 4], &mut 0).unwrap());
 }
@@ -58,7 +58,7 @@ fn renumber(site: &Site, nic: usize) {
 }
 
 /// A test of whether the second host's NIC has since received far more than probes amount to.
-fn watch_for_payload(site: &Site, nic: usize) -> impl Fn() -> bool {
+pub fn watch_for_payload(site: &Site, nic: usize) -> impl Fn() -> bool {
     let counter = format!("awk '/nic{nic}/ {{ print $2 }}' /proc/net/dev");
     let read = move || site.hosts[1].shell(&counter).trim().parse::<u64>().unwrap();
     let before = read();

@@ -26,7 +26,7 @@ pub const ALTER_PAYLOAD: &str = "udp length > 1000 numgen random mod 20 0 \
     @th,4000,32 set @th,4000,32 xor 0xf176ec05 @th,4032,8 set @th,4032,8 xor 1";
 
 #[test]
-fn payload_that_is_altered_on_its_way_changes_no_sum_unless_the_network_is_trusted() {
+fn payload_that_is_altered_on_its_way_changes_no_sum() {
     if !can_run(&["nft"]) {
         return;
     }
@@ -37,7 +37,7 @@ fn payload_that_is_altered_on_its_way_changes_no_sum_unless_the_network_is_trust
         Vec::from_iter(ends(job).into_iter().map(|(status, _)| status))
     };
     assert_eq!(statuses(""), [0, 0]);
-    assert_ne!(statuses("GRAYWIRE_AUTHENTICATE_DATA=false"), [0, 0]);
+    assert_eq!(statuses("GRAYWIRE_AUTHENTICATE_DATA=false"), [0, 0]);
 }
 
 /// The local addresses that `ss` lists with these options.

@@ -149,6 +149,8 @@ impl Driver {
     fn run(mut self, inbox: &mpsc::Receiver<Command>) {
         let (mut busy_at, mut sweep_at, mut agent_at) = (now(), now(), Time::ZERO);
         let mut events = [EpollEvent::empty(); 64];
+        // An address may have changed before there were notices of that.
+        self.read_addresses();
         loop {
             // Timers run by a time before which all that arrived has been read.
             let began = now();
@@ -157,10 +159,7 @@ impl Driver {
                 match event.data() {
                     GREETINGS => self.read_greetings(),
                     COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
-                    ADDRESSES => {
-                        self.carrier.iter_mut().for_each(|it| it.serve(&self.news));
-                        self.read_news();
-                    }
+                    ADDRESSES => self.read_addresses(),
                     NICS => {}
                     token => self.read_socket(token),
                 }
@@ -273,6 +272,11 @@ impl Driver {
         self.peers.values().map(|it| it.wake).min().unwrap_or(Time::NEVER)
     }
 
+    fn read_addresses(&mut self) {
+        self.carrier.iter_mut().for_each(|it| it.serve(&self.news));
+        self.read_news();
+    }
+
     fn read_news(&mut self) {
         while let Some(news) = self.news.pop() {
             match news {
@@ -289,9 +293,12 @@ impl Driver {
         }
     }
 
-    /// Moves the greeter and the sessions' sockets on the interface of this `index` to its new address.
+    /// Moves the greeter, the sessions' sockets and later queue pairs on the interface of this `index` to its new address.
     fn renumber(&mut self, index: usize, ip: IpAddr) {
         self.interfaces[index].address = ip;
+        if let Some(nic) = self.lent.nics().nth(index) {
+            nic.renumber(ip);
+        }
         // If its port is taken at that address, the other NICs must do.
         let _ = self.move_greeter(index);
         self.move_sockets(index);
@@ -317,7 +324,9 @@ impl Driver {
                 }
             }
             Command::Lend(connection, number, loan, announcement) => {
-                let Some(route) = connection.route.get() else { return };
+                // Its transfers have been withdrawn, and a new one would hold the session's lanes for good.
+                let is_open = !connection.is_closed.load(Relaxed);
+                let Some(route) = connection.route.get().filter(|_| is_open) else { return };
                 let transfer = (connection.name().1, number);
                 match announcement {
                     Some(it) => self.lent.receive(route.session, transfer, loan, it),

@@ -8,7 +8,6 @@ use graywire_net::Carriers;
 use graywire_net::interface::{self, Interface};
 use graywire_net::shared::SharedSockets;
 use graywire_net::socket::DatagramSocket;
-use graywire_os::ports;
 use graywire_os::tuning::UNSENT_BYTES;
 
 use super::{Driver, FIRST_SOCKET};
@@ -32,11 +31,12 @@ impl Driver {
         if self.pools.contains_key(&pool) {
             return Ok(pool);
         }
-        let (mut sockets, mut addresses) = (Vec::new(), Vec::new());
+        let (own, mut addresses) = (self.interfaces.iter().map(|it| it.address), Vec::new());
+        let sockets = DatagramSocket::bind_each(own, self.settings.ports.as_ref())?;
         let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, u32::MAX as usize);
-        for (index, Interface { name, address, .. }) in self.interfaces.iter().enumerate() {
-            let range = self.settings.ports.as_ref();
-            let socket = ports::bind_one(*address, range, DatagramSocket::bind_freely)?;
+        for (index, (Interface { name, .. }, socket)) in
+            self.interfaces.iter().zip(&sockets).enumerate()
+        {
             socket.limit_unsent(UNSENT_BYTES)?;
             socket.mark(class);
             socket.leave_by((self.interfaces.len() > 1 && !is_local).then_some(name));
@@ -48,7 +48,6 @@ impl Driver {
             queue_bytes = queue_bytes.min(socket.queue_bytes()?);
             self.watch(socket.as_fd(), self.token_of(pool, index))?;
             addresses.push(socket.address()?);
-            sockets.push(socket);
         }
         let sockets = SharedSockets::new(sockets, datagram_bytes, &self.heap);
         self.pools.insert(pool, Pool { class, sockets, addresses, datagram_bytes, queue_bytes });
