@@ -203,23 +203,5 @@ impl AsFd for Endpoint {
     }
 }
 
-#[test]
-fn an_error_of_no_operation_frees_no_buffer() {
-    let Ok(mut endpoint) = signing::tests::open() else { return };
-    endpoint.receive(&graywire_transport::PrivateHeap, |_, _| {});
-    assert!(!endpoint.posted.contains_key(&abi::Failure::default().completion.context));
-}
-
-#[test]
-fn a_peer_that_has_gone_is_not_dialled_for_ever() {
-    let open = signing::tests::open;
-    let (Ok(mut endpoint), Ok(gone)) = (open(), open().and_then(|it| it.address())) else { return };
-    endpoint.send(gone, vec![0; 100]);
-    let began = Instant::now();
-    while !endpoint.backlogged.is_empty() {
-        assert!(began.elapsed() < 20 * MOST_WAIT);
-        endpoint.flush();
-        endpoint.receive(&graywire_transport::PrivateHeap, |_, _| {});
-        std::thread::sleep(Duration::from_millis(10));
-    }
-}
+#[cfg(test)]
+mod tests;
