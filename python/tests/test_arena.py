@@ -10,6 +10,7 @@ import subprocess
 import time
 from datetime import timedelta
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -135,6 +136,31 @@ def test_a_gpu_that_fails_fails_the_call_on_every_rank(job, start, emulator):
         assert (value == 1).all()
 
     job.run(main)
+
+
+def test_a_gpu_that_fails_after_the_commit_fences_its_rank(job, start):
+    """The library's own tests show that such a GPU claims no result."""
+
+    def main():
+        rank, _ = start()
+        comm, value = graywire.torch.communicator(), torch.ones(50_000, device=DEVICE)
+        graywire.torch.label(7)
+        if rank != 1:
+            all_reduce(value)
+            return set(value.tolist())
+        make = _arena.InArena.__init__
+
+        def make_failing(self, *args):
+            make(self, *args)
+            self._memory = SimpleNamespace(has_gpu_result=lambda: False)
+
+        _arena.InArena.__init__ = make_failing
+        with pytest.raises(graywire.Fenced, match="step 7 committed"):
+            all_reduce(value)
+        assert [(it.step, it.committed) for it in comm.fenced_calls] == [(7, True)]
+        return set(value.tolist())
+
+    assert job.run(main) == [{4}, {1}, {4}, {4}]
 
 
 @pytest.mark.skipif(DEVICE == "cuda", reason="there is a driver")

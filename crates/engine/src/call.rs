@@ -68,6 +68,9 @@ pub trait Buffers: Any + Send {
         true
     }
 
+    /// The engine calls this as it takes buffers that it will write in pieces, by the processor.
+    fn note_loan(&self, _lookout: crate::Lookout) {}
+
     /// A driver calls this once the engine has let go, and before the request is seen to end.
     fn release(&mut self) {}
 

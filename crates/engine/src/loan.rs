@@ -22,6 +22,10 @@ use graywire_sum::copy_past_cache;
 
 use crate::Buffers;
 
+mod halt;
+
+pub use halt::{Halted, Lookout, Repair};
+
 /// Pieces of a result, each with its byte offset in the output. No two overlap.
 pub(crate) type Pieces = Vec<(usize, Bytes)>;
 
@@ -58,6 +62,10 @@ struct State {
     originals: Pieces,
     /// Where each overwrite began and ended, whether or not it has been restored.
     overwritten: BTreeMap<usize, usize>,
+    /// Whether any of the result has been written, or taken by a writer.
+    is_touched: bool,
+    /// While there are any, no more of the result is written, and the buffers stay.
+    halts: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -108,7 +116,7 @@ impl Loan {
     pub fn new(mut buffers: Box<dyn Buffers>) -> Self {
         let (lengths, meaning) = (buffers.lengths(), buffers.meaning().into());
         let state = State {
-            buffers: Some(buffers),
+            buffers: None,
             phase: Phase::Open,
             readers: 0,
             writers: 0,
@@ -119,8 +127,15 @@ impl Loan {
             overwriters: 0,
             originals: Pieces::new(),
             overwritten: BTreeMap::new(),
+            is_touched: false,
+            halts: 0,
         };
-        Self { claim: Claim(Arc::new(Mutex::new(state))), lengths, meaning }
+        let claim = Claim(Arc::new(Mutex::new(state)));
+        if buffers.as_shared().is_none() && buffers.device().is_none() {
+            buffers.note_loan(Lookout::of(&claim));
+        }
+        claim.state().buffers = Some(buffers);
+        Self { claim, lengths, meaning }
     }
 
     /// Those of the input and of the output.
@@ -221,7 +236,7 @@ impl State {
 
     fn end(&mut self, phase: Phase) -> Option<Box<dyn Buffers>> {
         self.phase = phase;
-        self.is_free().then_some(())?;
+        (self.is_free() && self.halts == 0).then_some(())?;
         self.restore(RESTORED_BYTES);
         self.buffers.take_if(|_| self.originals.is_empty())
     }
@@ -253,6 +268,7 @@ impl Claim {
     pub(crate) fn overwrite(&self, offset: usize, piece: &[u8], original: Bytes) -> bool {
         let (mut state, place) = (self.state(), offset..offset + piece.len());
         let is_allowed = state.may_overwrite
+            && state.halts == 0
             && state.phase == Phase::Open
             && original.len() == piece.len()
             && !(place.is_empty() || state.has_overwritten(&place));
@@ -265,6 +281,7 @@ impl Claim {
         state.originals.push((offset, original));
         state.readers += 1;
         state.overwriters += 1;
+        state.is_touched = true;
         drop(state);
         let _reading = Reading(self.clone());
         // SAFETY: the reading keeps the buffers, and each place has one result and no more readers.
@@ -276,7 +293,7 @@ impl Claim {
     /// Takes about `bytes` of the committed result, if any is left and the input is no longer read.
     pub(crate) fn write(&self, bytes: usize) -> Option<Writing> {
         let mut state = self.state();
-        if state.phase != Phase::Committed || state.readers > 0 || bytes == 0 {
+        if state.phase != Phase::Committed || state.readers + state.halts > 0 || bytes == 0 {
             return None;
         }
         let (mut first, mut taken_bytes) = (state.unwritten.len().checked_sub(1)?, 0);
@@ -292,6 +309,7 @@ impl Claim {
             _ => state.unwritten.split_off(first),
         };
         state.writers += 1;
+        state.is_touched = true;
         Some(Writing { claim: self.clone(), pieces })
     }
 

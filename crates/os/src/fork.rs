@@ -12,6 +12,10 @@ use std::sync::Once;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
+mod buffers;
+
+pub use buffers::keep_whole;
+
 static DESCRIPTORS: Marks = Marks::new();
 static DEPTH: AtomicU32 = AtomicU32::new(0);
 

@@ -28,10 +28,8 @@ class InArena(Flat):
         if self._runs:
             self._move([(run, it) for it, run in self._input_runs], to_buffer=True)
 
-    def write_back(self) -> None:
-        if not self._memory.has_gpu_result():
-            raise RuntimeError("the call committed, but the GPU failed while gathering its result")
-        super().write_back()
+    def has_result(self) -> bool:
+        return self._memory.has_gpu_result()
 
     def _allocate(self, like: Tensor, count: int) -> Tensor:
         given, result = (

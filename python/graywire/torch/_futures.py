@@ -1,7 +1,8 @@
 """Counts the error of a failed future when a caller is handed it.
 
 PyTorch keeps only the words of the error, and raises them with no code of Graywire's on the way. That
-matters once there has been a recovery: a loop that an old future stops may repeat its step's calls.
+matters once there has been a recovery: a loop that an old future stops may repeat its step's calls. And a
+stream that has refused a receive must refuse the next ones until its caller knows.
 """
 
 import functools
@@ -23,20 +24,20 @@ _failed: weakref.WeakKeyDictionary[Communicator, dict[str, _native.Handle]] = (
 
 
 def note_failed_future(handle: Handle, error: Exception) -> None:
+    watch_futures()
     calls = _failed.setdefault(handle._communicator, {})
     calls[f"{type(error).__name__}: {error}"] = handle._native
     for words in list(calls)[:-_MOST_ERRORS]:
         calls.pop(words, None)
 
 
-def watch_failed_futures() -> None:
-    """Comes with each recovery. A job in which no future has failed keeps PyTorch's own methods."""
-    if _failed:
-        _wrap("wait")
-        _wrap("value")
-
-
 @functools.cache
+def watch_futures() -> None:
+    """A wait that has begun by then is not watched."""
+    _wrap("wait")
+    _wrap("value")
+
+
 def _wrap(name: str) -> None:
     original: Callable[[Any], Any] = getattr(torch._C.Future, name)
 
@@ -53,5 +54,6 @@ def _wrap(name: str) -> None:
 def _report(text: str) -> None:
     for calls in list(_failed.values()):
         for words, call in list(calls.items()):
-            if words in text and isinstance(error := call.report(), ValueError):
+            error = call.report() if words in text else None
+            if isinstance(error, ValueError) and str(error) not in words:
                 raise error

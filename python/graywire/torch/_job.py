@@ -23,7 +23,6 @@ from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_
 from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import all_threads, join
 from graywire.torch._detours import reroute_fp16_hook, reroute_gather_out, reroute_monitored_barrier
-from graywire.torch._futures import watch_failed_futures
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
 from graywire.torch._timeouts import given, mark_default_timeout
@@ -102,7 +101,6 @@ def recover(step: int | None = None) -> None:
     _live()[0].communicator._native.resync(step, lazy=True)
     try:
         _rejoin(step)
-        watch_failed_futures()
         reset_wrappers()
     except graywire.GraywireError:
         raise

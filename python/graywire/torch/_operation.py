@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import Any, TypeVar
 
-from graywire import Communicator, Handle, TimedOut
+from graywire import Communicator, Fenced, Handle, TimedOut
 from graywire.torch._tensors import Flat, Span
 
 T = TypeVar("T")
@@ -178,6 +178,8 @@ class Operation:
             self._is_read = True
 
     def _land(self) -> None:
+        if (target := self.target) and not target.has_result() and not self.has_failed():
+            self._lose_result()
         has_succeeded = not self.has_failed()
         if has_succeeded and (target := self.target) and target.is_copy:
             target.write_back()
@@ -186,6 +188,13 @@ class Operation:
             on_finish()
         self.source = self.target = self._previous = self._rival = None
         self.uses, self.has_finished, self.has_succeeded = (), True, has_succeeded
+
+    def _lose_result(self) -> None:
+        communicator = self.handle._communicator
+        communicator._native.interrupt([self.handle._native], False)
+        step = next((it.step for it in reversed(communicator.fenced_calls) if it.committed), 0)
+        problem = f"step {step} committed, but this rank's GPU failed while gathering the result"
+        self._give_up(Fenced(problem, step))
 
     def _read(self) -> None:
         if self.source:

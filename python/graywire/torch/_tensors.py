@@ -1,6 +1,9 @@
 """Tensors as buffers. A contiguous CPU tensor is used where it lies; any other goes through a copy."""
 
+import contextlib
 import hashlib
+import os
+import threading
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -39,6 +42,14 @@ _OPS: dict[str, Op] = {
 PLAIN_OPS = {
     hash(ReduceOp(getattr(ReduceOp, name))): op for name, op in _OPS.items() if name != "PREMUL_SUM"
 }
+
+#: Keeps a child from inheriting a tensor that another thread has half written.
+_no_fork: Any = threading.RLock()
+os.register_at_fork(
+    before=_no_fork.acquire,
+    after_in_parent=_no_fork.release,
+    after_in_child=_no_fork._at_fork_reinit,
+)
 
 
 def op_for(options: Any, tensor: Tensor) -> Op:
@@ -148,6 +159,10 @@ class Flat:
         if self._runs:
             self._move([(run, it) for it, run in self._runs], to_buffer=True)
 
+    def has_result(self) -> bool:
+        """Whether the buffer holds the result of a call that has committed."""
+        return True
+
     def write_back(self) -> None:
         """Puts the buffer's values in the tensors, if they are not there already.
 
@@ -155,7 +170,10 @@ class Flat:
         emptied in place, and what the handler has interrupted finds nothing left to write.
         """
         if self._runs:
-            self._move(self._runs, to_buffer=False)
+            # A signal handler must not find it held, since its calls may need another thread's result.
+            is_main = threading.get_ident() == threading.main_thread().ident
+            with contextlib.nullcontext() if is_main or self.is_on_gpu else _no_fork:
+                self._move(self._runs, to_buffer=False)
             self._runs.clear()
 
     def _allocate(self, like: Tensor, count: int) -> Tensor:

@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock, mpsc};
 
 use graywire_engine::compute::DeviceMemory;
-use graywire_engine::{Buffers, Delivery, Done, Request, SharedBuffer, Ticket};
+use graywire_engine::{Buffers, Delivery, Done, Lookout, Request, SharedBuffer, Ticket};
 use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
 
@@ -143,6 +143,9 @@ impl Drop for Promise {
 impl Buffers for LentBuffers {
     fn is_private(&self) -> bool {
         graywire_shm::mapping::is_private(self.input())
+    }
+    fn note_loan(&self, lookout: Lookout) {
+        graywire_os::fork::keep_whole(lookout);
     }
     fn input(&self) -> &[u8] {
         self.buffers.as_ref().map_or(&[], |buffers| buffers.input())

@@ -1,0 +1,81 @@
+//! Gives a forked child each open call's output as it was or with the whole result, and never a mixture.
+//!
+//! The fork waits for no other rank. It halts the writing, and the child finishes or undoes it in its own copy.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::{Mutex, MutexGuard, Once, PoisonError};
+
+use graywire_engine::{Halted, Lookout, Repair};
+
+static LOANS: Mutex<Vec<Lookout>> = Mutex::new(Vec::new());
+
+thread_local! {
+    static FORK: Cell<Option<Fork>> = const { Cell::new(None) };
+}
+
+struct Fork {
+    /// No call begins while this is held.
+    loans: MutexGuard<'static, Vec<Lookout>>,
+    halted: Vec<Halted>,
+    repairs: Vec<Repair>,
+}
+
+/// Covers this loan's output for as long as it lasts.
+pub fn keep_whole(lookout: Lookout) {
+    static HANDLERS: Once = Once::new();
+    // SAFETY: the child's handler only copies and frees memory, and releases a lock that its thread holds.
+    HANDLERS.call_once(|| unsafe {
+        libc::pthread_atfork(Some(prepare), Some(in_parent), Some(in_child));
+    });
+    let mut loans = LOANS.lock().unwrap_or_else(PoisonError::into_inner);
+    if loans.len() == loans.capacity() {
+        loans.retain(Lookout::is_live);
+        let live = loans.len();
+        loans.reserve(live);
+    }
+    loans.push(lookout);
+}
+
+extern "C" fn prepare() {
+    let loans = LOANS.lock().unwrap_or_else(PoisonError::into_inner);
+    let halted = Vec::from_iter(loans.iter().filter_map(Lookout::halt));
+    let mut repairs = Vec::from_iter(halted.iter().filter_map(Halted::repair));
+    if !repairs.is_empty() {
+        let areas = std::fs::read("/proc/self/smaps").unwrap_or_default();
+        let areas = copied_areas(&String::from_utf8_lossy(&areas));
+        repairs.retain(|it| is_within(it.addresses(), &areas));
+    }
+    FORK.set(Some(Fork { loans, halted, repairs }));
+}
+
+extern "C" fn in_parent() {
+    FORK.take();
+}
+
+extern "C" fn in_child() {
+    let Some(Fork { mut loans, halted, repairs }) = FORK.take() else { return };
+    for repair in &repairs {
+        // SAFETY: this is such a copy, and the output lies in memory that it has its own copy of.
+        unsafe { repair.apply() };
+    }
+    // Threads that the child lacks may have held the loans' locks.
+    std::mem::forget((halted, std::mem::take(&mut *loans)));
+}
+
+/// The mappings of which a child gets a copy, in order. It shares the others, or lacks them.
+fn copied_areas(smaps: &str) -> Vec<Range<usize>> {
+    let addresses = |line: &str| {
+        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+    };
+    let flags = smaps.lines().filter_map(|line| line.strip_prefix("VmFlags:"));
+    let areas = smaps.lines().filter_map(addresses).zip(flags);
+    let is_copied = |flags: &str| !flags.split(' ').any(|it| matches!(it, "ms" | "dc" | "wf"));
+    areas.filter(|(_, flags)| is_copied(flags)).map(|(area, _)| area).collect()
+}
+
+fn is_within(addresses: Range<usize>, areas: &[Range<usize>]) -> bool {
+    let reach = |at, area: &Range<usize>| if area.contains(&at) { area.end } else { at };
+    areas.iter().fold(addresses.start, reach) >= addresses.end
+}

@@ -1,0 +1,79 @@
+"""A child that is forked during a call inherits the input or the result."""
+
+import os
+
+import pytest
+import torch
+import torch.distributed as dist
+from test_torch_extras import init
+
+import graywire
+
+COUNT = 8 << 20
+
+
+def seen_by_a_child(tensor):
+    values = tensor.numpy()[::512]
+    if not (child := os.fork()):
+        os._exit(int(values[0]) if values.min() == values.max() else 99)
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+
+def start(kind, rank):
+    """A call that turns a tensor of ones into one of twos."""
+    tensor = torch.ones(2 * COUNT)[::2] if kind == "strided" else torch.ones(COUNT)
+    if kind == "gathered":
+        part = torch.full((COUNT // 2,), 2.0)
+        return tensor, [dist.group.WORLD._allgather_base(tensor, part)]
+    if kind == "received":
+        return tensor, [dist.isend(tensor + 1, 1 - rank), dist.irecv(tensor, 1 - rank)]
+    if kind == "shared":
+        tensor.share_memory_()
+    return tensor, [dist.all_reduce(tensor, async_op=True)]
+
+
+@pytest.mark.parametrize("kind", ["in place", "strided", "gathered", "received"])
+def test_no_child_inherits_a_mixture(job, kind):
+    def main():
+        rank, seen = init(), set()
+        for _ in range(12):
+            tensor, works = start(kind, rank)
+            futures = [it.get_future() for it in works]
+            while not all(it.done() for it in futures):
+                seen.add(seen_by_a_child(tensor))
+            assert seen_by_a_child(tensor) == 2 and (tensor == 2).all()
+        return seen - {1, 2}
+
+    job.size = 2
+    assert job.run(main) == [set()] * 2
+
+
+def test_a_child_never_writes_to_memory_that_it_shares(job):
+    def main():
+        rank = init()
+        for _ in range(12):
+            tensor, (work,) = start("shared", rank)
+            children = []
+            while not work.is_completed():
+                children.append(os.fork() or os._exit(0))
+            tensor.zero_()
+            assert all(os.waitpid(it, 0)[1] == 0 for it in children) and not tensor.any()
+
+    job.size = 2
+    job.run(main)
+
+
+def test_a_fork_waits_for_no_other_rank(job):
+    def main():
+        comm, values = graywire.init(), torch.ones(COUNT)
+        if comm.rank == 1:
+            comm.receive(bytearray(1), 0)
+        handle = comm.start.all_reduce(values.numpy())
+        if comm.rank == 0:
+            assert seen_by_a_child(values) == 1
+            comm.send(b"1", 1)
+        handle.wait()
+        return seen_by_a_child(values)
+
+    job.size = 2
+    assert job.run(main) == [2, 2]
