@@ -34,15 +34,16 @@ ISSUES = [
     Issue("X3", link("with loss of large frames", "hosts"), "direct-large", lambda facts: "min_bytes" in facts["fault"], 4),
     Issue("X2201", link("with loss of large frames", "agents"), "agent-large", lambda facts: "rate=0.02 " in facts["fault"], 3),
     Issue("R3", link("with loss in runs of 8", "switches"), "fabric-odd-loss", lambda facts: facts["left"], 4),
-    Issue("X1406", FENCED, "*", lambda facts: facts["struck"] >= 2 and (facts["servers"] <= 4 or 2 * facts["struck"] > facts["servers"]), 20),
+    Issue("X1406", FENCED, "etcd-chaos groups-grid loans-midway types-direct types-libfabric", lambda facts: facts["struck"] >= 2 and (facts["servers"] <= 4 or 2 * facts["struck"] > facts["servers"]), 20),
     Issue("X1408", HEADLESS, "two-servers-head", lambda facts: facts["servers"] == 2, 16),
     Issue("X1405", CAUSES, "fabric-chaos fabric-unruly rooted-fabric", lambda facts: any(" split " in kind for kind in facts["faults"]), 16),
     Issue("X1405", CAUSES, "shrinks-forgotten", lambda facts: any(" split " in kind for kind in facts["faults"]) and facts["store"], 8),
-    Issue("Z1001", NEEDLESS, "*", lambda facts: facts["outcome"] == "StepFailed" and 0.3 < facts["open"] < 0.72 and facts["stalls"] > 0.1, 100),
+    Issue("Z1001", NEEDLESS, "types-ordered", lambda facts: "ended the step" in facts["reason"] and 0.3 < facts["open"] < 0.72 and facts["stalls"] > 0.1, 40),
     Issue("K8", NEEDLESS, "direct-skippers direct-unruly", lambda facts: facts["outcome"] == "StepFailed" and facts["open"] > 0.72 and facts["last"] < 0.15, 20),
-    Issue("Z3302", NEEDLESS, "types-ordered", lambda facts: "every rank answering" in facts["reason"] and facts["crowding"] > 0.6, 40),
+    Issue("Z3302", NEEDLESS, "types-ordered", lambda facts: "for a core during the step" in facts["reason"] and facts["crowding"] > 0.6, 40),
     Issue("H2", LATE_CALL, "starved", lambda facts: facts["outcome"] and facts["late"] < 2.5, 2),
 ]
+assert all(issue.trials != "*" for issue in ISSUES)
 assert all(issue.rule.startswith((LATE_LINK, FENCED, HEADLESS, CAUSES, NEEDLESS, LATE_CALL)) for issue in ISSUES)
 
 

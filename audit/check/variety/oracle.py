@@ -57,7 +57,7 @@ def combine(column, dtype, op):
     width = 8 * np.dtype(VIEWS[dtype]).itemsize
     signed = lambda n: n % 2 ** width - (n >> width - 1 & dtype.startswith("i")) * 2 ** width
     fold = {"sum": operator.add, "avg": operator.add, "product": operator.mul, "min": min, "max": max, "and": operator.and_, "or": operator.or_, "xor": operator.xor}[op]
-    total = signed(functools.reduce(fold, map(signed, column)))
+    total = functools.reduce(fold, map(signed, column))
     return int(Fraction(total, len(column) if op == "avg" else 1)) % 2 ** width
 
 
