@@ -493,6 +493,15 @@ pub enum Cause {
          call `resync(step)` on this communicator too"
     )]
     Adrift,
+    /// A rank waited so long for a core during the call, and no rank had stalled for as long.
+    #[error(
+        "{0} waited {1:.0?} for a core during the step, and every rank is running; give the job more \
+         cores or a longer deadline"
+    )]
+    Crowded(FailedRank, Duration),
+    /// Every rank answered, but several servers' data was long on its way to this one alone.
+    #[error("{0} took in its data too slowly; check its links")]
+    Slow(FailedRank),
 }
 
 impl Cause {
@@ -504,6 +513,7 @@ impl Cause {
             | Self::Silent(who)
             | Self::Partitioned(who, _)
             | Self::Late(who)
+            | Self::Slow(who)
             | Self::SizeMismatch(who)
             | Self::Abandoned(who)
             | Self::OutOfStep(who)
@@ -516,6 +526,7 @@ impl Cause {
             | Self::Unlike(..)
             | Self::Waiting
             | Self::Shortened(..)
+            | Self::Crowded(..)
             | Self::Adrift => None,
         }
     }

@@ -66,6 +66,10 @@ pub(crate) struct Effects {
     pub overdue: Option<Duration>,
     /// Who had long owed an acknowledgement, when a call was last overdue.
     pub unacknowledged: Option<Rank>,
+    /// The same, with when that was, if no rank of a third server had.
+    pub sole_debtor: Option<(Rank, Time)>,
+    /// How long the driver has waited for a core with requests open, in all.
+    pub core_waits: Duration,
 }
 
 impl Effects {

@@ -261,6 +261,11 @@ impl Engine {
         self.effects.settling_delay = delay;
     }
 
+    /// Learns how long the driver has waited for a core so far, so that an error can say so.
+    pub fn handle_core_waits(&mut self, total: Duration) {
+        self.effects.core_waits = total;
+    }
+
     /// Has the collectives that are called from now on end so long before their deadlines, with
     /// their margins whole.
     pub fn handle_shortening(&mut self, by: Duration) {
@@ -345,6 +350,12 @@ impl Engine {
         if let Some(deadline) = effects.overdue.take() {
             let oldest = links.multipath.oldest_unacknowledged();
             effects.unacknowledged = oldest.filter(|it| now - it.1 > tick(deadline)).map(|it| it.0);
+            let server = |rank| self.config.layout().server_of(rank);
+            effects.sole_debtor =
+                effects.unacknowledged.map(|it| (it, now)).filter(|&(first, _)| {
+                    let mut debtors = links.multipath.debtors(now - tick(deadline));
+                    debtors.all(|it| server(it) == server(first))
+                });
             self_test.start(deadline, running, effects);
         }
         self.advance_views();

@@ -138,9 +138,18 @@ pub(crate) enum StallKind {
     Behind,
     /// It has brought its deadline forward by so long, and its alarm is about to come.
     Shortened,
+    /// It was ready to run and had no core, by its scheduler's count.
+    Crowded,
+    /// It answered, but was the only one whose data from the reporter had not arrived.
+    Slow,
 }
 
 impl StallKind {
+    /// Whether it matters only if no other stall explains the failure.
+    pub fn is_hint(self) -> bool {
+        matches!(self, Self::Shortened | Self::Crowded | Self::Slow)
+    }
+
     /// Whether it is seen from within the rank's own server.
     pub fn is_local(self) -> bool {
         matches!(self, Self::Stopped | Self::Unreachable | Self::Lossy)

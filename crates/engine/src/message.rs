@@ -10,7 +10,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::GroupId;
 use crate::entry::encode;
-use crate::group::Hurry;
 use crate::outcome::{CallDigest, CommitMessage, Instance};
 
 /// One rank's message to another, by whatever route.
@@ -103,6 +102,15 @@ pub(crate) enum Purpose {
     Nominate,
     /// It is a close, which takes effect if the receiver seconds it.
     Propose,
+}
+
+/// By when the sender must settle a call. The receiver's clock differs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Hurry {
+    /// The deadline from which its timers follow.
+    pub pace: Duration,
+    /// Until its fence.
+    pub left: Duration,
 }
 
 /// Names a piece.

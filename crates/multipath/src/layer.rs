@@ -268,6 +268,11 @@ impl<C: Carrier> Multipath<C> {
         self.router.oldest_unacknowledged()
     }
 
+    /// The receiver of each message that was sent `before`, and has not been delivered.
+    pub fn debtors(&self, before: Time) -> impl Iterator<Item = Rank> {
+        self.router.unacknowledged().filter(move |it| it.0 < before).map(|it| it.1)
+    }
+
     /// The longest that any of this rank's NICs has lately waited for its answers.
     pub fn round_trip(&self, now: Time) -> std::time::Duration {
         self.router.round_trip(now)

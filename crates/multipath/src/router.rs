@@ -359,12 +359,15 @@ impl<C: Carrier> Router<C> {
     }
 
     pub fn oldest_unacknowledged(&self) -> Option<(Rank, Time)> {
+        self.unacknowledged().min().map(|(at, to)| (to, at))
+    }
+
+    /// When each of this rank's undelivered messages was sent, and to whom.
+    pub fn unacknowledged(&self) -> impl Iterator<Item = (Time, Rank)> {
         let own =
             self.outstanding.iter().filter(|(_, it)| !it.is_for_another() && !it.is_delivered);
         let sent = own.filter(|(_, it)| it.class.stream().is_some());
         sent.map(|(id, it)| (it.copies.first().map_or(it.since, |it| it.1), id.to))
-            .min()
-            .map(|(at, to)| (to, at))
     }
 
     /// Whether more than `bytes` of any stream are undelivered.

@@ -5,8 +5,8 @@ use graywire_wire::{Audience, Rank, Time};
 
 use super::Engine;
 use crate::entry::{LogEntry, LogRecord};
-use crate::group::{Group, Hurry, store_patience};
-use crate::message::Purpose;
+use crate::group::{Group, store_patience};
+use crate::message::{Hurry, Purpose};
 use crate::outcome::Instance;
 use crate::relays::Relays;
 use crate::{Append, GroupId};

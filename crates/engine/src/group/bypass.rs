@@ -19,11 +19,11 @@ use graywire_wire::{Rank, Time};
 
 use super::Group;
 use super::diagnosis::NO_ROUND;
-use super::timing::{Hurry, Timetable};
+use super::timing::Timetable;
 use crate::Cause;
 use crate::effects::Effects;
 use crate::entry::{Close, LogEntry, LogRecord, Report};
-use crate::message::Purpose;
+use crate::message::{Hurry, Purpose};
 
 /// How often a member asks the deciders again, each time after twice as long.
 const MOST_QUESTIONS: u32 = 6;

@@ -73,7 +73,7 @@ use self::point_to_point::PointToPoint;
 use self::replan::Replan;
 pub(crate) use self::run::{Run, Terms};
 use self::termination::Termination;
-pub(crate) use self::timing::{Hurry, store_patience};
+pub(crate) use self::timing::store_patience;
 pub use self::timing::{alarm_after, settling_margin};
 use crate::effects::Effects;
 use crate::entry::{FaultReport, LogEntry};

@@ -156,6 +156,7 @@ impl Group {
             shortening: effects.shortening,
             settling_delay: effects.settling_delay,
             relaying_time: self.relaying_time(effects.round_trip),
+            core_waits: effects.core_waits,
             workers: Default::default(),
             unfinished_shares: 0,
             result: Vec::new(),

@@ -22,6 +22,7 @@ use graywire_plan::Member;
 use graywire_wire::Time;
 
 use super::executor::PendingCall;
+use crate::message::Hurry;
 
 /// About one write to the store, seen by all.
 const SLOT: Duration = Duration::from_millis(5);
@@ -117,14 +118,6 @@ pub(super) struct Timetable {
     pub pace: Duration,
     pub alarm_at: Time,
     pub fence_at: Time,
-}
-
-/// A [`Timetable`] as one member tells another, whose clock differs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Hurry {
-    pub pace: Duration,
-    /// Until the fence.
-    pub left: Duration,
 }
 
 impl Timetable {

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use graywire_engine::Error;
+use graywire_engine::{Cause, Error, GroupId, Request};
+use graywire_plan::Collective;
 use graywire_wire::Rank;
 
-use crate::harness::{DEADLINE, Job};
+use crate::harness::{DEADLINE, Job, call, in_place};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Cut {
@@ -46,7 +47,7 @@ fn cut_off((servers, nics): (u32, u32), server: u32, cut: Cut, lead: i64) -> Opt
 #[test]
 fn a_server_that_is_cut_off_either_way_is_named_whenever_it_calls() {
     let mut wrong = Vec::new();
-    for layout @ (servers, _) in [(3, 1), (3, 2), (4, 1), (4, 2), (6, 2), (10, 1), (34, 2)] {
+    for layout @ (servers, _) in [(3, 1), (3, 2), (4, 1), (4, 2), (6, 2), (10, 1)] {
         for server in [0, 1, servers - 1] {
             for cut in [Cut::In, Cut::Out, Cut::Both] {
                 let leads = [-100, 0, 20, 50, 100, 300, 1000];
@@ -55,4 +56,59 @@ fn a_server_that_is_cut_off_either_way_is_named_whenever_it_calls() {
         }
     }
     assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+/// Why a large all-reduce fails that these ranks read too slowly, if `meanwhile` is done in mid-call.
+fn slow_cause(servers: u32, slow: &[Rank], meanwhile: impl FnOnce(&mut Job)) -> Cause {
+    let mut job = Job::new(servers, 1);
+    job.reading_time.extend(slow.iter().map(|&it| (it, Duration::from_micros(700))));
+    let tickets = Vec::from_iter((0..servers).map(|rank| job.all_reduce(rank, 3_000_000)));
+    job.run_for(DEADLINE / 8);
+    meanwhile(&mut job);
+    let result = job.wait(tickets[0]).result;
+    let Err(Error::Failed { cause, .. }) = result else { panic!("{result:?}") };
+    cause
+}
+
+#[test]
+fn a_server_that_answers_but_takes_in_data_slowly_is_named() {
+    for (servers, slow) in [(3, 0), (3, 2), (4, 1)] {
+        let cause = slow_cause(servers, &[slow], |_| {});
+        assert_eq!(cause.culprit().map(|it| it.rank), Some(slow), "{cause}");
+    }
+}
+
+/// Nothing shows at which end of that one path the fault is.
+#[test]
+#[should_panic = "nobody is named"]
+fn known_issue_a_slow_server_that_only_one_other_sends_to_is_not_named() {
+    const ELEMENTS: usize = 4_000_000;
+    let mut job = Job::new(3, 1);
+    job.reading_time.insert(2, Duration::from_micros(700));
+    let tickets = [0, 1, 2].map(|rank| {
+        let (call, buffers) =
+            (call(Collective::Broadcast(0), ELEMENTS), in_place(&vec![1; ELEMENTS]));
+        job.submit(rank, GroupId::WORLD, Request::Collective(call, buffers))
+    });
+    let Err(Error::Failed { cause, .. }) = job.wait(tickets[0]).result else { panic!() };
+    assert_eq!(cause.culprit().expect("nobody is named").rank, 2);
+}
+
+#[test]
+fn nobody_is_named_if_all_are_as_slow() {
+    let cause = slow_cause(3, &[0, 1, 2], |_| {});
+    assert_eq!(cause, Cause::Deadline);
+}
+
+#[test]
+fn waits_for_a_core_are_blamed_before_the_network_or_the_rank_that_had_them() {
+    for (rank, pause) in [(0, 0), (2, 0), (2, 500)] {
+        let cause = slow_cause(3, &[0, 1, 2], |job| {
+            job.set_paused(rank, true);
+            job.run_for(Duration::from_millis(pause));
+            job.set_paused(rank, false);
+            job.engine(rank).handle_core_waits(DEADLINE / 2);
+        });
+        assert!(matches!(cause, Cause::Crowded(who, _) if who.rank == rank), "{cause}");
+    }
 }

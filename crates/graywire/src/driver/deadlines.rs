@@ -165,6 +165,10 @@ impl Deadlines {
         self.starvation.remembered_for(now, given / 20)
     }
 
+    pub fn core_waits(&self) -> Duration {
+        self.starvation.total
+    }
+
     pub fn allowed_wait(&self) -> Duration {
         self.allowed_wait
     }

@@ -76,6 +76,8 @@ pub struct Starvation {
     samples: u64,
     /// The waits that the open requests' deadlines all allow for.
     allowed: Waits,
+    /// All that has been found with a request open.
+    pub total: Duration,
 }
 
 impl Starvation {
@@ -107,6 +109,7 @@ impl Starvation {
         // A thread that has run for long, as in its caller's own code, has had many waits and not one.
         let intervals = after.ran.saturating_sub(before.ran).div_duration_f64(SAMPLE_INTERVAL);
         let wait = after.waited.saturating_sub(before.waited).div_f64(intervals.max(1.0));
+        self.total += wait;
         self.handle_wait(now, wait.min(self.longest_gap))
     }
 

@@ -142,7 +142,9 @@ impl SeedRun {
                 })
             }
             // Callers act on the first of two names, so that is held to the same standard.
-            Cause::Silent(who) | Cause::Partitioned(who, _) => is_out_of_reach(who),
+            Cause::Silent(who) | Cause::Partitioned(who, _) | Cause::Slow(who) => {
+                is_out_of_reach(who)
+            }
             Cause::Late(who) => facts.stragglers.contains(&who.rank) || is_out_of_reach(who),
             Cause::Waiting => self.passes_messages(failure) && (is_network || facts.is_struck()),
             Cause::Deadline => is_network,
@@ -160,6 +162,7 @@ impl SeedRun {
                 false
             }
             Cause::Unacknowledged(_)
+            | Cause::Crowded(..)
             | Cause::Invalid(..)
             | Cause::Resync(_)
             | Cause::Withdrew(_) => false,

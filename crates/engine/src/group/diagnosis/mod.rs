@@ -4,13 +4,14 @@
 //! *before* its alarm, members write the worst that they have seen in the last deadline to the log, where
 //! [`reports`] weighs it. A report ends nothing, and a close names whom its writer has read of.
 //! It waits for no report, unless all that it has are from one server that reached nobody.
-//! The deciders of a large communicator have also had [`warnings`] by then.
+//! The deciders of a large communicator have also had [`warnings`] by then. If nobody stalled, [`hints`] decide.
 //!
 //! The member that is found may only have been kept away by another communicator. It has then given
 //! one of its [`excuses`], which names the rank at the end of its [`holdup`], or an earlier failure.
 //! The [`message_probe`] finds that rank for a member that waits in a send or a receive.
 
 mod excuses;
+mod hints;
 mod holdup;
 mod intervals;
 mod message_probe;
@@ -27,6 +28,7 @@ use std::time::Duration;
 use graywire_wire::{Rank, Time};
 
 use self::excuses::Excuses;
+use self::hints::Backlog;
 pub(crate) use self::intervals::{Intervals, OVERDUE_FRACTION, tick};
 pub(crate) use self::message_probe::{MessageProbe, Wait};
 use self::mismatch::Mismatch;
@@ -76,6 +78,7 @@ pub(super) struct Diagnosis {
     review_at: Option<Time>,
     /// Who has held up its oldest call, as of the last question or answer.
     holdup: Option<Holdup>,
+    backlog: Backlog,
     pub excuses: Excuses,
     pub quota: Quota,
     pub warnings: Warnings,
@@ -253,6 +256,7 @@ impl Diagnosis {
         let least = deadline / OVERDUE_FRACTION;
         self.excuses.deaf = own.is_cut_off(now).then(|| membership.culprit(me));
         self.follow_holdup(deadline, calls, own, context);
+        self.backlog.follow(calls, membership, context.effects);
         let slightest = || worst(&mut own.stalls(&window, deadline), Duration::ZERO);
         if !self.probe.askers.is_empty() {
             // A member that still waits for an earlier call, or for its join, is not idle.
@@ -298,13 +302,16 @@ impl Diagnosis {
             let round = self.round + u32::from(opens);
             let Report { local, peer, .. } = look();
             // Its own stall matters only to explain its silence, and its reply will tell of that.
-            let lasted = calls.pressing().map_or(Duration::ZERO, |it| it.earliness());
-            let is_own =
-                |it: Stall| (it.rank, it.kind) == (me, StallKind::Stopped) && it.lasted < lasted;
-            let local = match opens && lasted > least && local.is_none_or(is_own) {
-                true => Some(Stall { rank: me, kind: StallKind::Shortened, lasted }),
+            let shortage = hints::shortage(me, calls, opens, context.effects);
+            let is_own = |it: Stall| {
+                (it.rank, it.kind) == (me, StallKind::Stopped) && it.lasted < shortage.lasted
+            };
+            let wants_hint = opens || !self.reports.hints.is_full();
+            let local = match wants_hint && shortage.lasted > least && local.is_none_or(is_own) {
+                true => Some(shortage),
                 false => local,
             };
+            let peer = peer.or(self.backlog.hint(now, deadline).filter(|_| wants_hint));
             if opens || local.or(peer).is_some() {
                 self.reported = round;
                 context.append(LogRecord::Report(Report { round, is_reply: false, local, peer }));

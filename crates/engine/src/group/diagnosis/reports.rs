@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use graywire_wire::Rank;
 
+use super::hints::Hints;
 use crate::Cause;
 use crate::entry::{Report, Stall, StallKind};
 use crate::group::membership::Membership;
@@ -23,8 +24,7 @@ const MOST_CROSS_CHECKS: usize = 8;
 pub(super) struct Reports {
     /// Each with the rank that reported it.
     stalls: Vec<(Rank, Stall)>,
-    /// The most that any rank has taken off its deadline, and that rank.
-    shortened: Option<(Duration, Rank)>,
+    pub hints: Hints,
     /// The ranks that have written anything, or are otherwise known to run.
     writers: BTreeSet<Rank>,
     /// Those of them that have reached the store.
@@ -51,8 +51,7 @@ pub(super) fn weight(&Stall { rank, kind, lasted }: &Stall, membership: &Members
         StallKind::Behind => lasted / 4,
         // Most such links do little harm, and a verdict outlasts its fault.
         StallKind::Lossy => lasted / 16,
-        // It held nobody up.
-        StallKind::Shortened => Duration::ZERO,
+        StallKind::Shortened | StallKind::Crowded | StallKind::Slow => Duration::ZERO,
     };
     // A rank outside the communicator is at most a relay.
     if membership.member_of(rank).is_some() { weight } else { weight / 2 }
@@ -86,8 +85,8 @@ impl Reports {
         } else {
             // A report may come both from its writer and from the store.
             for stall in report.local.into_iter().chain(report.peer).map(|it| (by, it)) {
-                if stall.1.kind == StallKind::Shortened {
-                    self.shortened = self.shortened.max(Some((stall.1.lasted, by)));
+                if stall.1.kind.is_hint() {
+                    self.hints.add(stall);
                 } else if !self.is_full() && !self.stalls.contains(&stall) {
                     self.stalls.push(stall);
                 }
@@ -118,7 +117,7 @@ impl Reports {
         !self.replies.contains_key(&rank) && silences.any(|ends| ends.contains(&rank))
     }
 
-    /// The heaviest stall decides, unless it is over, and a shortened deadline has cost more time.
+    /// The heaviest stall decides, unless it is over, and a want of cores or a shortened deadline has cost more time.
     pub fn cause(&self, membership: &Membership) -> Option<Cause> {
         let heaviest = self.heaviest(membership);
         let is_nic =
@@ -129,11 +128,14 @@ impl Reports {
             }
             _ => *cause == Cause::Deadline,
         };
-        match self.shortened {
-            Some((by, rank)) if heaviest.iter().all(|(weight, it)| *weight < by && is_over(it)) => {
-                Some(Cause::Shortened(membership.culprit(rank), by))
+        match self.hints.shortage(membership) {
+            Some((by, cause))
+                if heaviest.iter().all(|(weight, it)| *weight < by && is_over(it)) =>
+            {
+                Some(cause)
             }
-            _ => heaviest.map(|(_, cause)| cause),
+            _ => (heaviest.map(|(_, cause)| cause).filter(|it| *it != Cause::Deadline))
+                .or_else(|| self.hints.bottleneck(membership)),
         }
     }
 

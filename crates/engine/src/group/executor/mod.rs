@@ -38,6 +38,8 @@ pub(super) struct PendingCall {
     pub settling_delay: Duration,
     /// Likewise, for the relays of a large communicator.
     pub relaying_time: Duration,
+    /// How long the driver had waited for a core before it.
+    pub core_waits: Duration,
     pub buffers: Loan,
     /// Those that have shares of it.
     pub workers: SmallVec<[usize; 2]>,
