@@ -468,6 +468,7 @@ pub enum Cause {
     #[error("{0} has asked to resync, and no call runs until every rank has")]
     Resync(FailedRank),
     /// A rank took back its vote for a join, which may have committed at that very moment.
+    /// It runs, and may only have waited for another that was cut off, so it is no culprit.
     #[error("{0} had stopped waiting for the others to join")]
     Withdrew(FailedRank),
     /// Two ranks made different calls, and there was no time to find out which was the odd one.
@@ -519,7 +520,6 @@ impl Cause {
             | Self::OutOfStep(who)
             | Self::Unacknowledged(who)
             | Self::Resync(who)
-            | Self::Withdrew(who)
             | Self::Invalid(who, _)
             | Self::Mismatch { odd: who, .. } => Some(who),
             Self::Deadline
@@ -527,6 +527,7 @@ impl Cause {
             | Self::Waiting
             | Self::Shortened(..)
             | Self::Crowded(..)
+            | Self::Withdrew(_)
             | Self::Adrift => None,
         }
     }

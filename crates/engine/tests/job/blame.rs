@@ -112,3 +112,19 @@ fn waits_for_a_core_are_blamed_before_the_network_or_the_rank_that_had_them() {
         assert!(matches!(cause, Cause::Crowded(who, _) if who.rank == rank), "{cause}");
     }
 }
+
+/// Both ends see the same whichever link is dead, so one of the two names is wrong.
+#[test]
+#[should_panic = "a healthy server was named"]
+fn known_issue_of_two_servers_the_healthy_one_may_be_named() {
+    for dead in 0..2 {
+        let mut job = Job::new(2, 1);
+        job.dead_links.insert(dead);
+        let tickets = [0, 1].map(|rank| job.all_reduce(rank, 100));
+        let Err(Error::Failed { cause, .. }) = job.wait(tickets[0]).result else { panic!() };
+        assert!(
+            cause.culprit().is_none_or(|it| it.server == dead),
+            "a healthy server was named: {cause}"
+        );
+    }
+}

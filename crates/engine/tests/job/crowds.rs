@@ -104,6 +104,16 @@ fn five_servers_that_reach_only_one_other_are_told_in_time_without_the_store() {
     fail(&mut job);
 }
 
+/// Its relays' searches try only a few third servers in a round.
+#[test]
+#[should_panic = "Fenced"]
+fn known_issue_a_server_that_reaches_only_one_of_hundreds_is_fenced_without_the_store() {
+    let mut job = Job::new(260, 2);
+    let others = Vec::from_iter((0..520).filter(|it| ![145, 243].contains(&(it / 2))));
+    cut_apart(&mut job, &[290, 291], &others);
+    fail(&mut job);
+}
+
 /// Few ranks that read very slowly stand for many that read quickly. With no pause it takes about 0.3 s.
 #[test]
 fn an_all_to_all_ends_soon_after_a_server_was_paused() {

@@ -166,7 +166,17 @@ fn but_not_after_one_that_has_waited_in_vain_for_a_rank_that_has_exited() {
 
 /// The close then has the join, and looks as if the last rank had come to it a moment too late.
 #[test]
-#[should_panic(expected = "stopped waiting")]
-fn known_issue_a_cut_that_heals_as_the_others_recovery_times_out_names_one_of_them() {
+fn a_cut_that_heals_as_the_others_recovery_times_out_blames_none_of_them() {
+    for ends_at in (1649..1900).step_by(7) {
+        let cut = Cut::until(ends_at, DEADLINE);
+        for cause in [cut, cut.with_a_slow_store(100)].into_iter().flat_map(Cut::causes) {
+            assert!(cause.culprit().is_none_or(|it| it.server == 0), "{cause}, after {cut:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: None")]
+fn known_issue_a_cut_that_heals_as_the_others_recovery_times_out_blames_nobody() {
     Cut::until(1649, DEADLINE).with_a_slow_store(100).assert_the_first_server_is_named();
 }

@@ -88,3 +88,13 @@ fn slow_answers_do_not_keep_a_waiting_rank_awake() {
     let [turns, frames] = [job.turns, job.frames_to].map(|it| it.into_values().sum::<usize>());
     assert!(turns < 3 * frames, "{turns} turns for {frames} frames");
 }
+
+/// A rank that is waiting for its core at the alarm is as silent as the lost server.
+#[test]
+#[should_panic = "a healthy rank was named"]
+fn known_issue_ranks_that_are_too_starved_may_name_a_healthy_one() {
+    for (seed, store_is_down) in (80..400).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let named = starve(seed, 80, store_is_down).culprit();
+        assert!(named.is_none_or(|it| it.server == 7), "a healthy rank was named");
+    }
+}
