@@ -5,32 +5,45 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeSet;
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Once};
 
+use nix::errno::Errno;
 use nix::sys::socket::sockopt::{PeerCredentials, PeerPidfd};
 use nix::sys::socket::{self, AddressFamily, SockFlag, SockType, UnixAddr, getsockopt};
 use nix::unistd::geteuid;
 
 use crate::holder;
 
+const CANNOT_TELL: &str = "a process of this machine was not trusted, since nothing here tells \
+    `nobody` in a user namespace from other users; if it is this job's, run the job as another user";
 /// The flags of a listener in `/proc/net/unix`.
 const LISTENING: &str = "00010000";
 
 /// Whether the kernel vouches that the other end belongs to this user.
 pub fn is_same_user(stream: &impl AsFd) -> bool {
     let own = geteuid().as_raw();
-    // A right to send signals goes by the true ids.
-    let may_signal = || {
-        let peer = getsockopt(stream, PeerPidfd).ok()?;
-        pidfd_send_nothing(&peer).then_some(())
-    };
     getsockopt(stream, PeerCredentials).is_ok_and(|peer| peer.uid() == own)
-        && (!stands_for_many(own) || may_signal().is_some())
+        && (!stands_for_many(own) || has_rights_over(stream))
+}
+
+/// Rights over a process go by the true ids. No signal can be sent into another container, so
+/// there it is the right to take its files, which Yama or seccomp may withhold.
+fn has_rights_over(stream: &impl AsFd) -> bool {
+    static WARNING: Once = Once::new();
+    let peer = getsockopt(stream, PeerPidfd);
+    match peer.as_ref().map(|it| (it, pidfd_send_nothing(it))) {
+        Ok((peer, Err(Errno::EINVAL))) if pidfd_take_nothing(peer) => true,
+        Ok((_, Err(Errno::EINVAL))) | Err(Errno::ENOPROTOOPT) => {
+            WARNING.call_once(|| _ = writeln!(io::stderr(), "graywire: {CANNOT_TELL}"));
+            false
+        }
+        answer => matches!(answer, Ok((_, Ok(())))),
+    }
 }
 
 /// Whether this is the id under which a user namespace shows every user whom it does not map.
@@ -45,12 +58,20 @@ fn stands_for_many(user: u32) -> bool {
 }
 
 #[allow(unsafe_code)]
-fn pidfd_send_nothing(process: &OwnedFd) -> bool {
+fn pidfd_send_nothing(process: &OwnedFd) -> nix::Result<()> {
     let no_details = std::ptr::null::<libc::siginfo_t>();
     // SAFETY: the call takes a null pointer, and signal 0 only checks the right to send one.
-    unsafe {
-        libc::syscall(libc::SYS_pidfd_send_signal, process.as_raw_fd(), 0, no_details, 0) == 0
-    }
+    let result = unsafe {
+        libc::syscall(libc::SYS_pidfd_send_signal, process.as_raw_fd(), 0, no_details, 0)
+    };
+    Errno::result(result).map(drop)
+}
+
+#[allow(unsafe_code)]
+fn pidfd_take_nothing(process: &OwnedFd) -> bool {
+    // SAFETY: the call takes no memory. It checks the right first, and then finds no such file.
+    let result = unsafe { libc::syscall(libc::SYS_pidfd_getfd, process.as_raw_fd(), -1, 0) };
+    Errno::result(result) == Err(Errno::EBADF)
 }
 
 /// Connects to an abstract socket. Neither that nor the connection blocks: a full queue is `WouldBlock`.
