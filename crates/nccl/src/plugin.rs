@@ -44,6 +44,7 @@ impl Plugin {
         let mut settings = Settings::from_lookup(|name| match name {
             "RANK" => Some("0".into()),
             "WORLD_SIZE" => Some("1".into()),
+            "GRAYWIRE_LAUNCHER" => None,
             "MASTER_PORT" | "SLURM_JOB_ID" | "NCCL_IB_TC" | "NCCL_IB_SL" | "NCCL_IB_PKEY" => {
                 variable(name)
             }

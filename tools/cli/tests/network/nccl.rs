@@ -250,3 +250,9 @@ fn payload_that_is_altered_on_its_way_is_not_delivered() {
     ring.filter(crate::strangers::ALTER_PAYLOAD);
     step(&ring.start("", 256 << 10), 3);
 }
+
+#[test]
+fn a_launcher_that_is_named_for_the_job_does_not_stop_the_plugin() {
+    let Some(ring) = Ring::new() else { return };
+    ring.finish(ring.start("GRAYWIRE_LAUNCHER=slurm SLURM_PROCID=0 SLURM_NTASKS=1", 1 << 16));
+}
