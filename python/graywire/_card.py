@@ -16,9 +16,8 @@ _ONE_JOB = "if they are one job, give all ranks one GRAYWIRE_LAUNCH"
 class Card(NamedTuple):
     #: Its program and its place in the launcher's task, if it has a launcher.
     origin: str = ""
-    #: How many jobs it has had here: with no error, and in all.
-    finished: int = 0
-    joined: int = 0
+    #: Where it is in its program: how many jobs it has had here, and how many starts have failed.
+    turn: str = ""
     #: Its static torchrun's agent, if nothing else tells that from another run's.
     agent: str = ""
     script: str = ""
@@ -48,7 +47,7 @@ class Card(NamedTuple):
             return f"{both}{how}, and each program of a wrapper is a job of its own; {_ONE_JOB}"
         if self.agent and self.agent != other.agent and self._is_another_script(other):
             return f"{both}, under static torchruns that may be of two runs; {_ONE_JOB}"
-        return _native.compare_turns(rank, self._turn(), others_rank, other._turn())
+        return _native.compare_turns(rank, self.turn, others_rank, other.turn)
 
     def problem_after(self, rank: int, first: "Card") -> str | None:
         """Why this process cannot take the ``rank`` with which the ``first`` began a job."""
@@ -58,20 +57,17 @@ class Card(NamedTuple):
             return f"another torchrun's agent started its rank {rank}; {_ONE_JOB}"
         if self.origin and first.origin and not _native.may_replace(self.origin, first.origin):
             return f"its rank {rank} had another command, which ran {first.script}; {_ONE_JOB}"
-        return _native.compare_turns(rank, self._turn(), None, first._turn())
+        return _native.compare_turns(rank, self.turn, None, first.turn)
 
     def _is_another_script(self, other: "Card") -> bool:
         return self.role == other.role and self.script != other.script
-
-    def _turn(self) -> tuple[int, int, str]:
-        return self.finished, self.joined, self.origin
 
 
 def problem_among(cards: Sequence[Card]) -> str | None:
     """Why the ranks that have these cards are not one job, if they are not."""
     ranks = range(len(cards))
     # Whoever fits the first, the one that is furthest on and a wrapped one fits all the rest.
-    furthest = max(ranks, key=lambda it: cards[it].finished)
+    furthest = max(ranks, key=lambda it: _native.finished_jobs(cards[it].turn))
     wrapped = max(ranks, key=lambda it: cards[it].is_wrapped)
     pairs = itertools.product(sorted({0, furthest, wrapped}), ranks)
     return next(filter(None, (cards[a].problem_beside(a, cards[b], b) for a, b in pairs)), None)

@@ -4,30 +4,73 @@ import contextlib
 import hashlib
 import inspect
 import os
+import re
 import sys
-from types import CodeType
+import sysconfig
+import threading
+import traceback
+from types import CodeType, FrameType
 from typing import Any
 
 from graywire import _native
 
+#: ``-m`` or ``-c``, which may follow other options in one word, and have its value there too.
+_MODULE_OR_CODE = re.compile(r"-[bBdEiIOPqRsSuvx]*[mc](.*)", re.DOTALL)
+
 
 def describe_command() -> None:
     whole, words = sys.orig_argv[1:], sys.argv or [""]
-    script, directory = words[0], None
+    script, directory, is_sure = words[0], None, False
     # A program may change ``argv``, so the interpreter's own is better if the script is found there.
     if script in whole:
         words = whole[whole.index(script) :]
-    elif "-m" in whole:
-        words = whole[whole.index("-m") + 1 :]
+    elif option := next(filter(None, map(_MODULE_OR_CODE.fullmatch, whole)), None):
+        words = [*filter(None, [option[1]]), *whole[whole.index(option[0]) + 1 :]]
     if script in ("", "-"):
         words = [*words, hashlib.sha256(repr(_outline(_outermost_code())).encode()).hexdigest()]
-    if "--multiprocessing-fork" in whole:
-        words = [*sys.argv, "in a child"]
+    if is_spawned := "--multiprocessing-fork" in whole:
+        words = sys.argv
     file = getattr(sys.modules.get("__main__"), "__file__", None) or ""
     with contextlib.suppress(OSError):
-        is_relative = script and file.endswith(os.sep + script)
-        directory = os.path.realpath(file.removesuffix(script) if is_relative else ".")
-    _native.set_command([os.fsencode(it).decode(errors="replace") for it in words], directory)
+        directory = os.path.realpath(".")
+        # Python has made the script's path whole, or has put where it began first for a module.
+        if script and file.endswith(os.sep + script):
+            directory, is_sure = os.path.realpath(file.removesuffix(script)), True
+        elif script not in whole and not is_spawned:
+            is_sure = sys.path[:1] == [directory]
+    words = [os.fsencode(it).decode(errors="replace") for it in words]
+    _native.set_command(words, directory, is_sure, is_spawned)
+
+
+def caller() -> tuple[int, int, int]:
+    """This thread's place in the program, the process's number as a child, and its restarts."""
+    frames = traceback.walk_stack(inspect.currentframe())
+    lines = [
+        (os.path.basename(frame.f_code.co_filename), line)
+        for frame, line in frames
+        if frame.f_globals.get("__package__") != __package__
+    ]
+    site = int.from_bytes(hashlib.sha256(ascii(lines).encode()).digest()[:8], "little")
+    module = sys.modules.get("multiprocessing")
+    numbers = module.current_process()._identity if module else ()
+    restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "")
+    return site, numbers[-1] if numbers else 0, int(restarts) if restarts.isdecimal() else 0
+
+
+def is_one_of_several_threads() -> bool:
+    """Whether another thread is doing the same work as this one, as in a pool that runs trials."""
+    library = sysconfig.get_path("stdlib")
+    plumbing = tuple(
+        os.path.join(library, it) for it in ("threading", "concurrent", "multiprocessing")
+    )
+
+    def work(frame: FrameType) -> CodeType | None:
+        codes = [it.f_code for it, _ in traceback.walk_stack(frame)]
+        return next((it for it in reversed(codes) if not it.co_filename.startswith(plumbing)), None)
+
+    works = {thread: work(frame) for thread, frame in sys._current_frames().items()}
+    own = works.pop(threading.get_ident(), None)
+    return own is not None and any(it is own for it in works.values())
 
 
 def _outermost_code() -> CodeType | None:

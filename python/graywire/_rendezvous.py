@@ -92,6 +92,10 @@ class Job(NamedTuple):
     port: int
 
 
+#: Stands for no job, in a refusal that is only for the present try.
+_TOO_LATE = Job("", _LOOPBACK, 0)
+
+
 class Rendezvous:
     """Waits until all ranks have come to start a job, or until the members of one wait for this rank."""
 
@@ -136,7 +140,11 @@ class Rendezvous:
             store, _native.read_key(key) if key else None, f"{scope.name} {size} {port} {names}"
         )
         with self._records.within(began + timeout.total_seconds() - time.monotonic()):
-            self._job = self._meet(timeout.total_seconds(), began)
+            try:
+                self._job = self._meet(timeout.total_seconds(), began)
+            except dist.DistError:
+                _native.lose_count_of_tries(self.venue or "")
+                raise
         _joined.add(self._job.name)
 
     def variables(self) -> dict[str, str]:
@@ -201,15 +209,16 @@ class Rendezvous:
     def _look_around(self, store: dist.Store, scope: Scope, venue: str, ask: Ask) -> dist.Store:
         """Finds this process's card and its torchrun's round. Returns the store at which to meet."""
         env, given = self._env, self._server
-        origin, script, is_wrapped, task = _native.origin(readable(env)) or ("", "", False, 0)
-        self._card = Card(
-            origin, *_native.turn(venue), "", script, env.get("ROLE_NAME", ""), is_wrapped
-        )
+        found_origin = _native.origin(readable(env), self._size)
+        origin, script, is_wrapped, task = found_origin or ("", "", False, 0)
+        turn = _native.turn(venue, origin)
+        self._card = Card(origin, turn, "", script, env.get("ROLE_NAME", ""), is_wrapped)
         if not is_torchruns(env):
             return store
         agent, is_named = Agent(task or os.getpid(), env), bool(env.get("GRAYWIRE_LAUNCH"))
         if self._size > int(agent.variables.get("WORLD_SIZE") or self._size):
-            # The caller has brought several launchers' ranks together.
+            # The caller has brought several launchers' ranks together, so the agent vouches.
+            self._round = Round("", agent=None if is_named else agent, is_open=True)
             return store
         lent = env.get("MASTER_ADDR"), int(agent.variables.get("MASTER_PORT") or 0)
         is_lent = given is not None and (given.host, given.port) == lent
@@ -278,6 +287,8 @@ class Rendezvous:
                 if not missing:
                     missing, answers = self._gather(nonce, range(self._size))
                 if not missing:
+                    missing = self._turn_away_latecomers(answers)
+                if not missing:
                     return self._start(nonce, answers)
             crowd = 0 if has_knocked or rank == 0 else self._size * _TURN * _chance.uniform(0.5, 1)
             time.sleep(min(max(min(0.001 + waited / 10, _PERIOD), crowd), timeout - waited))
@@ -305,7 +316,10 @@ class Rendezvous:
                 "GRAYWIRE_LAUNCH, new for each start"
             )
         elif first and first[0] == name:
-            why = self._card.problem_after(self._rank, Card.read(first[1]))
+            card = Card.read(first[1])
+            why = self._card.problem_after(self._rank, card)
+            if not why and 0 in _native.latecomers({0: self._card.turn, 1: card.turn}):
+                raise TimedOut("this start came too late: the job there began after it had failed")
         else:
             why = "a later one has begun"
         return why and f"a job there is waiting for a replacement, but {why}"
@@ -319,6 +333,15 @@ class Rendezvous:
             if not (it and it[0] == offer and self._site.matches(it[4]))
         ]
         return missing, answers
+
+    def _turn_away_latecomers(self, answers: list[Any]) -> list[int]:
+        """Fails the start of each rank that has come to one which has already failed on another."""
+        late = _native.latecomers({rank: Card.read(it[5]).turn for rank, it in enumerate(answers)})
+        if 0 in late:
+            raise TimedOut(late[0])
+        for why in set(late.values()):
+            self._welcome({f"job/{it}": answers[it][1] for it in late}, _TOO_LATE, why)
+        return list(late)
 
     def _start(self, name: str, answers: list[Any]) -> Job:
         job, own_host = Job(name, _LOOPBACK, 0), answers[0][2]
@@ -356,6 +379,8 @@ class Rendezvous:
         raise ValueError(why)
 
     def _accept(self, name: str, host: str, port: int, refusal: str) -> Job:
+        if name == _TOO_LATE.name:
+            raise TimedOut(refusal)
         if refusal or not (self._has_key or host == _LOOPBACK):
             with contextlib.suppress(dist.DistError):
                 self._records.write_all({f"answer/{self._rank}": None})

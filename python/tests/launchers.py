@@ -134,6 +134,11 @@ class Site(contextlib.ExitStack):
 
     torchrun = TORCHRUN
 
+    def serve_store(self):
+        address = f"127.0.0.1:{free_port()}"
+        self.spawn(sys.executable, "-m", "graywire", "store", "--listen", address, "--log", "log")
+        return address
+
     def say(self, name):
         (self.folder / "said" / name).touch()
 

@@ -1,6 +1,7 @@
 """The names that a user gives to a start, and the jobs that nothing tells apart."""
 
 import os
+import secrets
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
@@ -25,9 +26,10 @@ def known(reason):
 
 def meet(*variables, seconds):
     store, timeout, scope = dist.HashStore(), timedelta(seconds=seconds), Scope("", True)
+    launch = {"GRAYWIRE_LAUNCH": secrets.token_hex(8)}
     with ThreadPoolExecutor() as pool:
         ranks = [
-            pool.submit(Rendezvous, store, rank, 2, timeout, scope, {"GRAYWIRE_LAUNCH": "one"} | it)
+            pool.submit(Rendezvous, store, rank, 2, timeout, scope, launch | it)
             for rank, it in enumerate(variables)
         ]
     return [it.exception() for it in ranks]
@@ -49,6 +51,52 @@ def test_nor_do_two_steps_that_were_given_one_launch():
     assert all("of another" in str(it) for it in meet(step(0, 0), step(1, 1), seconds=60))
 
 
+def test_but_one_group_may_have_a_step_for_each_node():
+    alone = {"SLURM_NTASKS": "1"}
+    assert meet(step(0, 0) | alone, step(1, 0) | alone, seconds=60) == [None, None]
+
+
+def test_a_rank_that_has_given_up_lets_no_other_of_its_step_into_a_running_job(site):
+    site.program(
+        "script.py",
+        """
+        import graywire
+        if sys.argv[1] == "1":
+            comm = graywire.init()
+            comm.barrier(), say(f"began-{RANK}"), wait("second-0")
+            while RANK == 0:
+                comm.resync(0)
+            signal.pause()
+        job("second", 1000, variables={"GRAYWIRE_JOIN_TIMEOUT": "3"})
+        """,
+    )
+
+    def start(number, rank):
+        command = site.variables["PYTHON"], "script.py", str(number)
+        site.spawn(*command, TASKS=2, GRAYWIRE_LAUNCH="one", **step(number, rank))
+
+    start(1, 0), start(1, 1), site.hear("began-0", "began-1")
+    for rank in (0, 1):
+        start(2, rank)
+        assert "of another" in site.hear(f"second-{rank}")[0]
+
+
+@pytest.mark.parametrize(
+    "task",
+    [
+        "$PYTHON script.py --rank $R; true",
+        "[ $R = 1 ] && exec $PYTHON script.py; $PYTHON script.py | cat",
+    ],
+)
+def test_the_backend_at_a_given_store_excuses_what_init_does(site, task):
+    site.program(
+        "script.py",
+        'import graywire.torch; graywire.torch.init_process_group(), say(f"met-{RANK}")',
+    )
+    site.launch("srun", task, GRAYWIRE_STORE=site.serve_store())
+    assert site.hear("met-0", "met-1") == ["", ""]
+
+
 def test_a_step_waits_for_its_own_rank_though_another_has_its_launch(site):
     site.program("script.py", 'say(f"{sys.argv[1]}-has-come"), job(sys.argv[1], int(sys.argv[1]))')
 
@@ -62,9 +110,7 @@ def test_a_step_waits_for_its_own_rank_though_another_has_its_launch(site):
     assert site.hear("1-0") != ["1001"]
 
 
-@pytest.mark.parametrize(
-    "launcher", ["srun", pytest.param("hand", marks=known("SA1: it has been given the launch"))]
-)
+@pytest.mark.parametrize("launcher", ["srun", "hand"])
 def test_a_rank_that_leaves_a_trial_does_not_come_back_to_it_with_the_next(site, launcher):
     site.program(
         "script.py",
@@ -108,44 +154,6 @@ def test_a_directory_counts_though_the_wrapper_is_no_shell(site):
     )
     site.launch("srun", "exec $PYTHON sweep.py")
     assert site.hear("1-0", "1-1", "1000-0", "1000-1") == ["2", "2", "2000", "2000"]
-
-
-@known("BU3: one command that is run twice is taken for a restart")
-def test_known_issue_trials_that_differ_only_in_a_variable_are_two_jobs(site):
-    site.program(
-        "script.py", 'value = int(os.environ["VALUE"]); value == 1000**RANK and job("sum", value)'
-    )
-    site.launch("srun", "for it in 1 1000; do VALUE=$it $PYTHON script.py; done")
-    assert "1001" not in site.hear("sum-0", "sum-1")
-
-
-@known("SA8: each child is a new process, with the same command")
-def test_known_issue_a_child_for_each_trial_is_counted(site):
-    site.program(
-        "script.py",
-        """
-        import multiprocessing
-        for trial in [("again", 1)] if was_said(f"first-{RANK}") else [("first", 1), ("next", 1000)]:
-            (child := multiprocessing.get_context("fork").Process(target=job, args=trial)).start()
-            child.join()
-            RANK and os._exit(1)
-        """,
-    )
-    site.launch("srun", "$PYTHON script.py || $PYTHON script.py; true")
-    assert "1001" not in site.hear("next-0", "again-1")
-
-
-@known("ST7: an init that follows one that failed is taken for a retry")
-def test_known_issue_a_rank_that_skips_a_trial_after_a_timeout_does_not_meet_a_late_one(site):
-    site.program(
-        "script.py",
-        """
-        wait("first-0") if RANK else job("first", 1, variables={"GRAYWIRE_JOIN_TIMEOUT": "1"})
-        job("first", 1) if RANK else job("second", 1000)
-        """,
-    )
-    site.launch("srun", "exec $PYTHON script.py")
-    assert "1001" not in site.hear("second-0", "first-1")
 
 
 @pytest.mark.skipif(

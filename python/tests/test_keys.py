@@ -33,6 +33,8 @@ def as_new_processes(monkeypatch):
             pass
 
     monkeypatch.setattr(_rendezvous, "_joined", Forgetful())
+    turn = _native.turn
+    monkeypatch.setattr(_native, "turn", lambda _, origin: turn(secrets.token_hex(8), origin))
     for name in ("GRAYWIRE_KEY", "MASTER_ADDR", "LOCAL_WORLD_SIZE"):
         monkeypatch.delenv(name, raising=False)
     monkeypatch.setenv("GRAYWIRE_LAUNCH", "test")

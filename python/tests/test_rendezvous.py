@@ -94,10 +94,7 @@ def test_a_restart_by_torchrun_is_a_new_job_though_the_store_and_the_key_are_giv
     assert job.results(*range(size)) == [(False, size)] * size
 
 
-X9405 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="X9405: it replaces itself")
-
-
-@pytest.mark.parametrize("attempts", ["ab", pytest.param(["", ""], marks=X9405)])
+@pytest.mark.parametrize("attempts", ["ab", ["", ""]])
 def test_a_second_default_group_is_a_new_job_though_the_store_is_given(job, attempts):
     job.size = 1
 

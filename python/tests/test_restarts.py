@@ -205,8 +205,9 @@ def test_a_process_of_torchruns_that_starts_again_stays_in_its_attempt(job):
     job.variables |= {"TORCHELASTIC_ERROR_FILE": "/t/attempt_0/0/e", "LOCAL_WORLD_SIZE": "1"}
 
     def main():
-        graywire.init().close()
-        return graywire.init().is_replacement
+        with graywire.init() as first:
+            launch = first.launch
+        return graywire.init().launch == f"{launch}+part=1"
 
     assert job.run(main) == [True]
 

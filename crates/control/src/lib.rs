@@ -28,7 +28,7 @@ pub use client::{Job, Reply};
 pub use endpoint::{ControlEndpoint, ControlSocket};
 pub use graywire_os::local;
 #[doc(hidden)]
-pub use listener::describe_store;
+pub use listener::{describe_store, stores_here};
 
 /// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
 pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";

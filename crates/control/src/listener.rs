@@ -128,6 +128,13 @@ pub fn describe_store(address: &str, access: Access) -> String {
     credentials.to_env().fold(address, |text, (name, value)| format!("{text}\0{name}={value}"))
 }
 
+/// The stores of this machine's ranks that have this `key`. Each is given `patience` to answer.
+pub fn stores_here(key: Key, patience: impl Fn() -> Duration) -> impl Iterator<Item = String> {
+    let welcome = move |it: ControlListener| welcome(&it.connect().ok()?, patience());
+    let welcomes = ControlListener::all().into_iter().flatten().filter_map(welcome);
+    welcomes.filter(move |it| it.0.key == key).map(|it| it.1)
+}
+
 /// The store's address and what lets one in, from a listener that has been connected to. The operator's own credentials come first.
 pub fn welcome(mut stream: &UnixStream, patience: Duration) -> Option<(Access, String)> {
     let mut bytes = [0; 4096];

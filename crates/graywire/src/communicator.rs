@@ -72,9 +72,7 @@ impl Communicator {
     /// survivors have called [`recover`](Self::recover) or [`resync_at`](Self::resync_at). No
     /// collective then runs until every member, this one included, has called `resync_at`.
     pub fn init(settings: Settings) -> Result<Self, Error> {
-        let world = Self::connect(settings)?;
-        world.recover().inspect_err(|_| world.give_up())?;
-        Ok(world)
+        Self::connect_and_join(settings)
     }
 
     /// Takes this rank's place in the job and starts its engine, but leaves the first

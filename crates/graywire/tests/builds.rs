@@ -87,13 +87,26 @@ fn a_process_that_was_refused_does_not_hide_its_rank_from_an_operator() {
     let _world = Communicator::init(settings.clone()).unwrap();
     let before = Job::at(&store, KEY).unwrap().ranks;
 
-    let refused = Communicator::connect(Settings { size: 2, ..settings.clone() });
+    let refused = Communicator::connect(launch::anew(Settings { size: 2, ..settings.clone() }));
     assert!(matches!(refused, Err(Error::Settings(_))));
     client.claim("member/2/0", &foreign_entry(), PATIENCE).unwrap();
     let beyond = Communicator::connect(Settings { rank: 1, size: 2, ..settings });
     assert!(matches!(beyond, Err(Error::Settings(_))));
     client.claim("member/0/2", &foreign_entry(), PATIENCE).unwrap();
     assert_eq!(Job::at(&store, KEY).unwrap().ranks, before);
+}
+
+#[test]
+fn ranks_of_a_release_that_had_no_launches_are_named_when_the_start_fails() {
+    let (server, _) = store();
+    let (key, store) = (Some(KEY), server.address().to_string());
+    let old = Client::connect(&store, KEY, Box::new(drop)).unwrap();
+    old.claim("member/0/1", &foreign_entry(), PATIENCE).unwrap();
+    let (store, join_timeout) = (Some(store), Duration::from_secs(1));
+    let settings = Settings { key, store, join_timeout, ..launch::rank_of(0, 2) };
+    // Each failure has only a moment in which to look.
+    let mut errors = (0..20).filter_map(|_| Communicator::connect(settings.clone()).err());
+    assert!(errors.any(|it| it.to_string().contains("older release")));
 }
 
 #[test]

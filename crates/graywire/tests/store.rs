@@ -244,7 +244,7 @@ fn a_process_that_joins_again_and_again_keeps_no_thread_of_the_last_time() {
                 world.barrier().unwrap_err();
             } else {
                 drop(world);
-                world = Communicator::from_env().unwrap();
+                world = Communicator::init(launch::anew(Settings::from_env().unwrap())).unwrap();
             }
             world.resync_at(0).unwrap();
             // The other has then returned from that too.
@@ -396,7 +396,7 @@ fn a_first_host_that_returns_with_nothing_joins_the_old_job() {
             join_timeout: patience,
             ..launch::rank_of(rank, 2)
         };
-        let world = Communicator::connect(settings).unwrap();
+        let world = Communicator::connect(launch::anew(settings)).unwrap();
         world.recover().unwrap();
         world
     };
@@ -433,7 +433,11 @@ fn a_replacement_does_not_take_a_gap_below_the_latest_incarnation() {
     let address = server.address();
     let connect = |size| {
         let store = Some(address.to_string());
-        Communicator::connect(Settings { key: Some(key), store, ..launch::rank_of(0, size) })
+        Communicator::connect(launch::anew(Settings {
+            key: Some(key),
+            store,
+            ..launch::rank_of(0, size)
+        }))
     };
     drop(connect(1).unwrap());
     assert!(connect(2).is_err());
@@ -487,7 +491,8 @@ impl Restorable {
     fn start_rank(&self) -> Communicator {
         let (key, store) = (Some(self.key), Some(self.address.to_string()));
         let world =
-            Communicator::connect(Settings { key, store, ..launch::rank_of(0, 1) }).unwrap();
+            Communicator::connect(launch::anew(Settings { key, store, ..launch::rank_of(0, 1) }))
+                .unwrap();
         world.recover().unwrap();
         world
     }

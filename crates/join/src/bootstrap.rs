@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use graywire_os::Process;
 use graywire_os::error::During;
 use graywire_os::host::digest;
-use graywire_os::tuning::{LINGER, PATIENCE, POLL_INTERVAL};
+use graywire_os::tuning::LINGER;
 use graywire_os::{Error, ports};
 use graywire_settings::{PROGRAM, Settings, without_word};
 use graywire_store::{Access, Client, Credentials, Error as StoreError, Server};
@@ -20,12 +20,10 @@ use graywire_wire::{Key, Rank};
 use crate::lease::{Lease, Terms};
 use crate::site::Site;
 use crate::store_daemon::DaemonArgs;
-use crate::{Countdown, Turn, launches};
+use crate::{Countdown, Turn, launches, parts};
 
 const NO_KEY: &str = "a job that spans machines needs a secret in GRAYWIRE_KEY; give every rank the \
     same, as by `export GRAYWIRE_KEY=$(openssl rand -hex 16)`";
-/// The master's ranks say under this which port their store would like, and which it has.
-const PORTS: &str = "ports/";
 const SETTING_UP: &str = "setting up the embedded store";
 
 /// A job's key and store, however they came about.
@@ -34,8 +32,8 @@ pub struct Bootstrap {
     pub store: String,
     /// Where the store is instead, if another program has its port.
     spare_store: Option<String>,
-    /// The port that the store would like, and the one that it has here or may have instead.
-    ports: (u16, u16),
+    /// The port that the store would have liked, if it is on this machine and has another.
+    missed_port: Option<u16>,
     /// Whether ranks on other machines rely on a store on the master.
     is_spread: bool,
     lease: Option<Lease>,
@@ -53,14 +51,13 @@ pub struct Reservation {
 
 /// Which store the ranks on the master's machine share. One that spans machines serves every launch
 /// of its key and address, since ranks of the last may linger at its port.
-fn terms(settings: &Settings, launch: &str, turn: Turn, site: &Site) -> Terms {
+fn terms(settings: &Settings, launch: &str, site: &Site) -> Terms {
     let Settings { size, master_port, .. } = *settings;
-    let (is_spread, launch) = (site.is_spread(), without_word(launch, PROGRAM));
+    let (is_spread, launch) = (site.is_spread(), without_word(&parts::whole(launch), PROGRAM));
     let name = if is_spread { site.address(site.port) } else { format!("{launch} {master_port}") };
     let name = match settings.key {
         Some(key) => key.tag("home", &[name.as_bytes()]),
-        // To join again is to start a new job, even while the last one's other ranks are leaving.
-        None => digest(format!("{name} {}", turn.joined).as_bytes()),
+        None => digest(name.as_bytes()),
     };
     let daemon = DaemonArgs { is_spread, rails: site.rails.clone(), size, is_back: false };
     Terms { port: site.port, name, daemon }
@@ -68,12 +65,12 @@ fn terms(settings: &Settings, launch: &str, turn: Turn, site: &Site) -> Terms {
 
 /// A launcher that has all its ranks here keeps its job on the loopback, whatever `MASTER_ADDR`
 /// says. This has a replacement, which has no launcher to tell it so, go there too.
-pub fn follow_to_loopback(settings: &mut Settings, turn: Turn) {
+pub fn follow_to_loopback(settings: &mut Settings) {
     let local = Settings { master: Ipv4Addr::LOCALHOST.to_string(), ..settings.clone() };
     if settings.master != local.master
         && let (Ok(launch), Ok(site)) = (local.identity(), Site::of(&local))
         && settings.origin.is_none()
-        && terms(&local, &launch, turn, &site).are_met()
+        && terms(&local, &launch, &site).are_met()
     {
         *settings = local;
     }
@@ -100,7 +97,7 @@ impl Reservation {
             .during(SETTING_UP)?;
         let port = listener.local_addr().during(SETTING_UP)?.port();
         let site = Site { port, ..site };
-        let terms = terms(settings, "", Turn::default(), &site);
+        let terms = terms(settings, "", &site);
         let lease = Lease::take(settings, terms, || Ok(listener), countdown);
         Ok(Self { address: (site.host, port).into(), _lease: lease.during(SETTING_UP)? })
     }
@@ -117,13 +114,15 @@ impl Bootstrap {
         settings: &Settings,
         countdown: Countdown,
     ) -> Result<Self, Error> {
-        let launch = settings.identity()?;
+        // The emulated fabric's switches know one job's processes.
+        let part = if settings.fabric.is_some() { 0 } else { turn.part };
+        let launch = parts::at_least(&settings.identity()?, part);
         if let (Some(key), Some(store)) = (settings.key, settings.store.clone()) {
             return Ok(Self {
                 key,
                 store,
                 spare_store: None,
-                ports: (0, 0),
+                missed_port: None,
                 is_spread: false,
                 lease: None,
                 launch,
@@ -136,9 +135,7 @@ impl Bootstrap {
         }
         let listen = || site.listen(settings.key, countdown);
         let lease = (!is_spread || site.is_here())
-            .then(|| {
-                Lease::take(settings, terms(settings, &launch, turn, &site), listen, countdown)
-            })
+            .then(|| Lease::take(settings, terms(settings, &launch, &site), listen, countdown))
             .filter(|it| !it.as_ref().is_err_and(|it| it.kind() == ErrorKind::AlreadyExists))
             .transpose()
             .during(SETTING_UP)?;
@@ -151,32 +148,14 @@ impl Bootstrap {
             if is_named { format!("{}:{port}", settings.master) } else { site.address(port) }
         };
         let store = settings.store.clone().unwrap_or_else(|| address(port));
-        let spare_port = site.spare_port.filter(|_| lease.is_none());
-        let (spare_store, ports) =
-            (spare_port.map(|it| site.address(it)), (site.port, spare_port.unwrap_or(port)));
-        Ok(Self { key, store, spare_store, ports, is_spread, lease, launch })
+        let spare_store = site.spare_port.filter(|_| lease.is_none()).map(address);
+        let missed_port = Some(site.port).filter(|&it| is_spread && it != port);
+        Ok(Self { key, store, spare_store, missed_port, is_spread, lease, launch })
     }
 
-    /// Whether the `store` is this job's. At the spare port there may be that of another job with
-    /// the same key, whose `MASTER_PORT` is one less. That port is then given up.
-    pub fn recognise(&mut self, store: &Client, countdown: Countdown) -> Result<bool, StoreError> {
-        let (wanted, port) = self.ports;
-        let own = format!("{PORTS}{wanted}/{port}");
-        if self.is_spread && self.lease.is_some() {
-            store.claim_common(&own, &[], countdown.rest())?;
-        }
-        if self.spare_store.is_none() {
-            return Ok(true);
-        }
-        let (mut said, since) = (store.read_common(PORTS, countdown.rest())?, Instant::now());
-        while said.is_empty() && since.elapsed() < PATIENCE.min(countdown.rest() / 2) {
-            std::thread::sleep(POLL_INTERVAL / 4);
-            said = store.read_common(PORTS, countdown.rest())?;
-        }
-        let is_said = |name: &str| said.iter().any(|it| it.0 == name);
-        let is_anothers = is_said(&format!("{PORTS}{port}/{port}")) && !is_said(&own);
-        self.spare_store.take_if(|_| is_anothers);
-        Ok(!is_anothers)
+    /// Lets the ranks on other machines know the `store`, if it is at its spare port.
+    pub fn sign(&self, store: &Client, countdown: Countdown) -> Result<(), StoreError> {
+        self.missed_port.map_or(Ok(()), |it| store.stand_in_for(it, countdown.rest()))
     }
 
     pub fn access(&self, settings: &Settings) -> Access {
@@ -223,7 +202,7 @@ impl Bootstrap {
             // Every rank has left at some time, but may have been replaced since.
             && wait_for_latest_processes(store, linger(countdown)).is_some()
             // Another launch may have ranks elsewhere. The store then ends when it has no clients.
-            && launches::listed(store, linger(countdown)).is_ok_and(|all| all.iter().all(|it| *it == self.launch))
+            && launches::listed(store, linger(countdown)).is_ok_and(|all| all.iter().all(|it| parts::whole(it) == parts::whole(&self.launch)))
         {
             lease.end(linger(countdown));
         }

@@ -4,6 +4,7 @@
 //! operator, who wants the latest, and for errors. Every rank claims its launch's entry, so whoever
 //! is left gives that back to a store that has lost it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -11,7 +12,7 @@ use graywire_os::host::digest;
 use graywire_settings::{MEETING, Origin, PROGRAM, has_word, without_word};
 use graywire_store::{Access, Client, Error};
 
-use crate::Countdown;
+use crate::{Countdown, parts};
 
 /// The names go on with a number that only rises, and then with the launch.
 const LIST: &str = "launch/";
@@ -30,19 +31,30 @@ pub fn agree(
     let Some(origin) = origin.filter(|_| !has_word(launch, MEETING)) else {
         return Ok(launch.into());
     };
-    let prefix = format!(
-        "{PROGRAMS}{}/{:x}",
-        without_word(launch, PROGRAM),
-        digest(origin.script.as_bytes())
-    );
-    let (own, mut number) = (postcard::to_allocvec(&(origin, launch)).unwrap_or_default(), 0);
-    loop {
-        let first = client.claim_common(&format!("{prefix}/{number}"), &own, countdown.rest())?;
+    let (part, launch) = (parts::number(launch), parts::whole(launch));
+    let bare = without_word(&launch, PROGRAM);
+    let prefix = format!("{PROGRAMS}{bare}/{:x}", digest(origin.script.as_bytes()));
+    let (mut own, mut number) = (launch, 0);
+    let name = loop {
+        let offer = postcard::to_allocvec(&(origin, &own)).unwrap_or_default();
+        let first = client.claim_common(&format!("{prefix}/{number}"), &offer, countdown.rest())?;
+        number += 1;
         match postcard::from_bytes::<(Origin, String)>(&first) {
-            Ok((theirs, name)) if origin.agrees_with(&theirs) => return Ok(name),
-            _ => number += 1,
+            Ok((theirs, name)) if origin.agrees_with(&theirs) => break name,
+            // It is the same command, in another trial.
+            Ok((_, name)) if name == own => {
+                own = format!("{bare}+{PROGRAM}={:016x}.{number}", origin.program());
+            }
+            _ => {}
         }
-    }
+    };
+    // A process that its wrapper has started again is out of step with all but its predecessor.
+    let entry = format!("{prefix}/of/{:x}", origin.exactly());
+    let name = match origin.is_wrapped {
+        true => client.claim_common(&entry, name.as_bytes(), countdown.rest())?,
+        false => name.into(),
+    };
+    Ok(parts::at_least(&String::from_utf8_lossy(&name), part))
 }
 
 /// Lists the `launch`, and returns the latest other one. A straggler does not move its launch up.
@@ -54,12 +66,16 @@ pub fn list(client: &Client, launch: &str, countdown: Countdown) -> Result<Optio
     let next = entries.last().map_or(0, |it| it.0.saturating_add(1)).max(now);
     let name = format!("{LIST}{:020}/{launch}", own.unwrap_or(next));
     client.claim_common(&name, &[], countdown.rest())?;
-    Ok(entries.into_iter().map(|it| it.1).rfind(|it| it != launch))
+    Ok(entries.into_iter().map(|it| it.1).rfind(|it| parts::whole(it) != parts::whole(launch)))
 }
 
 /// The launches' names, of which the latest is last.
 pub fn listed(client: &Client, patience: Duration) -> Result<Vec<String>, Error> {
-    Ok(entries(client, patience)?.into_iter().map(|it| it.1).collect())
+    let mut entries = entries(client, patience)?;
+    // A newcomer may have listed its launch's first part after a later one.
+    let places = BTreeMap::from_iter(entries.iter().map(|it| (parts::whole(&it.1), it.0)));
+    entries.sort_by_cached_key(|it| (places[&parts::whole(&it.1)], parts::number(&it.1)));
+    Ok(entries.into_iter().map(|it| it.1).collect())
 }
 
 fn entries(client: &Client, patience: Duration) -> Result<Vec<(u64, String)>, Error> {

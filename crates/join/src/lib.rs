@@ -14,13 +14,16 @@
 pub mod absence;
 pub mod bootstrap;
 mod build;
+pub mod closing;
 pub mod cores;
 mod countdown;
 mod kit;
 pub mod launches;
 mod lease;
 pub mod membership;
+pub mod parts;
 pub mod presence;
+mod roll_call;
 mod site;
 pub mod spawn;
 pub mod store_daemon;
@@ -40,7 +43,8 @@ pub use build::{OWN as BUILD, decode, decode_answer, encode};
 pub use countdown::Countdown;
 pub use membership::Contact;
 use membership::RankInfo;
-pub use turn::{Firsts, Turn};
+pub use roll_call::Firsts;
+pub use turn::{Child, Jobs, Tries, Turn};
 
 /// What the names of the log's announcements of replacements begin with.
 pub const ARRIVALS: &str = "arrival/";

@@ -81,6 +81,11 @@ impl Task {
             || other.network == self.network && (is_refused() || is_usurped())
     }
 
+    pub fn is_same_process(self, other: Self) -> bool {
+        (self.namespace, self.pid, self.start_ticks)
+            == (other.namespace, other.pid, other.start_ticks)
+    }
+
     fn address(self) -> io::Result<SocketAddr> {
         SocketAddr::from_abstract_name(self.name())
     }

@@ -4,156 +4,117 @@
 //! and would meet the others in a later one. So each process counts, and ranks that have not had
 //! as many jobs are not let in together. Nor are those of two `srun`s that were given one launch.
 //!
-//! Each process but a launch's very first ones gives its count in the directory. It then waits
-//! until the latest process of every rank fits, and only then tells the job that it has come. Of
-//! two that do not fit, the later always sees the earlier.
+//! A start that has failed may be tried again, or skipped, and the calls are the same. So it fails
+//! on the ranks that come to it late too, and each program then does on all ranks what it did on one.
 
-use std::collections::BTreeMap;
 use std::fmt;
-use std::io::Write;
-use std::time::Duration;
 
-use graywire_os::error::During;
-use graywire_os::{Error, Process};
-use graywire_store::Client;
+use graywire_settings::{Caller, Origin, Progress};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::Countdown;
-
-const TURNS: &str = "turn/";
-const PAUSE_FOR_EACH_RANK: Duration = Duration::from_micros(250);
-const DOING: &str = "comparing the ranks' earlier jobs";
+/// Where a process is in its program, as it starts a job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    pub jobs: Jobs,
+    /// The first [part](crate::parts) of its launch that it may go to.
+    pub part: u32,
+    /// The call's [site](Caller::site), and those of the jobs that were started from there.
+    pub here: Option<(u64, Jobs)>,
+    pub tries: Option<Tries>,
+    pub child: Option<Child>,
+    /// Its launcher's [start](Origin::start), if it has one.
+    pub start: Option<u64>,
+}
 
 /// How many jobs a process has had at one place. After an error its caller may repeat the job or
 /// go on to the next, so it may be anywhere between these two.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Turn {
+pub struct Jobs {
     /// Those that it left with no error.
     pub finished: u32,
     pub joined: u32,
-    /// Its launcher's [start](graywire_settings::Origin::start), if it has one.
-    pub start: Option<u64>,
 }
 
-/// What a launch's first processes had in common.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Firsts {
-    /// They were new, and of this start, and so they give no counts.
-    New(Option<u64>),
-    Unlike,
+/// A process's starts since its last job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tries {
+    /// Ranks that began at one site have the same code around it, and so treat a failure alike.
+    pub first_site: u64,
+    pub failed: u32,
 }
 
-impl Firsts {
-    pub fn of(turns: impl Iterator<Item = Turn> + Clone) -> Self {
-        let start = turns.clone().find_map(|it| it.start);
-        let is_new = |it: Turn| it.joined == 0 && it.start.or(start) == start;
-        if turns.into_iter().all(is_new) { Self::New(start) } else { Self::Unlike }
+/// A child that a program has made of itself, perhaps for each of its jobs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Child {
+    pub(crate) number: u32,
+    /// These show whether the program has been started again, by its launcher or by a wrapper.
+    restarts: u32,
+    progress: Progress,
+}
+
+impl Child {
+    pub fn of(Caller { child: number, restarts, .. }: Caller, origin: &Origin) -> Option<Self> {
+        (origin.is_child && number > 0).then_some(Self {
+            number,
+            restarts,
+            progress: origin.progress,
+        })
+    }
+
+    /// A parent that has run as long as the other may have made a helper, or replaced a child.
+    fn fits(self, other: Self) -> bool {
+        self.number == other.number
+            || self.restarts == other.restarts && self.progress.is_in_step_with(other.progress)
     }
 }
 
-#[derive(Serialize, Deserialize)]
-enum Word {
-    /// This process has had so many jobs.
-    Had(Process, Turn),
-    /// The first process is starting, with this turn, and has seen that the second does not fit.
-    Clash(Process, Turn, Process),
+impl Jobs {
+    fn fits(self, other: Self) -> bool {
+        self.finished <= other.joined && other.finished <= self.joined
+    }
 }
 
 impl Turn {
     /// Why `rank`, which has this turn, cannot join an `other` rank or a running job, if it cannot.
     pub fn problem(self, rank: Rank, other: Option<Rank>, theirs: Self) -> Option<String> {
-        let other = || other.map_or("the others are".into(), |it| format!("rank {it} is"));
+        const REMEDY: &str =
+            "start all ranks again, or give each job a GRAYWIRE_ATTEMPT of its own";
+        let other = other.map_or("the others are".into(), |it| format!("rank {it} is"));
         if self.start.zip(theirs.start).is_some_and(|(own, theirs)| own != theirs) {
             return Some(format!(
-                "rank {rank} is of one srun or mpirun, but {} of another; give each start a new \
-                 GRAYWIRE_LAUNCH",
-                other()
+                "rank {rank} is of one srun or mpirun, but {other} of another; give each job a new \
+                 GRAYWIRE_LAUNCH, the same on all its ranks"
             ));
         }
-        (self.finished > theirs.joined || theirs.finished > self.joined).then(|| {
-            let other = other();
+        if let Some((own, theirs)) = self.child.zip(theirs.child).filter(|it| !it.0.fits(it.1)) {
+            return Some(format!(
+                "rank {rank} is in its program's child number {}, but {other} in number {}; {REMEDY}",
+                own.number, theirs.number
+            ));
+        }
+        // A replacement may have skipped the jobs that the program makes elsewhere.
+        let is_same_call =
+            self.here.zip(theirs.here).is_some_and(|(a, b)| a.0 == b.0 && a.1.fits(b.1));
+        (!is_same_call && !self.jobs.fits(theirs.jobs)).then(|| {
             format!(
-                "rank {rank} is at its program's job number {self}, but {other} at number {theirs}; \
-                 start all ranks again, or give each job a GRAYWIRE_ATTEMPT of its own"
+                "rank {rank} is at its program's job number {}, but {other} at number {}; {REMEDY}",
+                self.jobs, theirs.jobs
             )
         })
     }
 
-    /// Returns once the latest process of each rank may be in one job with this one.
-    ///
-    /// One that `may_go_back` may also join first processes that have not left, as a replacement.
-    pub fn wait_for_all(
-        self,
-        store: &Client,
-        own: Process,
-        (size, firsts): (u32, Firsts),
-        may_go_back: bool,
-        countdown: Countdown,
-    ) -> Result<(), Error> {
-        let say = |word: Word| {
-            let bytes = postcard::to_allocvec(&word).during(DOING)?;
-            let name = format!("{TURNS}{}", hex::encode(bytes));
-            store.claim(&name, &[], countdown.rest()).during(DOING)
-        };
-        // A store may have lost a dead rank's count, which must not keep a mere replacement out.
-        let is_wary = own.incarnation == 0 || self.finished > 0;
-        let first = if may_go_back { self } else { Self::default() };
-        say(Word::Had(own, self))?;
-        let (mut count, mut why) = (0, None);
-        loop {
-            let entries = match (store.wait_all(TURNS, count, countdown.rest()), why) {
-                (Err(_), Some(why)) => return Err(Error::Start(why)),
-                (entries, _) => entries.during(DOING)?,
-            };
-            let mut latest = BTreeMap::new();
-            for word in entries.iter().filter_map(|(name, _)| Word::read(name)) {
-                match word {
-                    Word::Had(it, turn) => {
-                        let known = latest.entry(it.rank).or_insert((it, turn));
-                        *known = if it > known.0 { (it, turn) } else { *known };
-                    }
-                    // Both are starting, so neither has yet to come or to be replaced.
-                    Word::Clash(from, turn, to) if to == own => {
-                        let _ = say(Word::Clash(own, self, from));
-                        let why = self.problem(own.rank, Some(from.rank), turn);
-                        return Err(Error::Start(why.unwrap_or_default()));
-                    }
-                    Word::Clash(..) => {}
-                }
-            }
-            let problem = |rank| match (latest.get(&rank), firsts) {
-                (Some(&(_, turn)), _) => self.problem(own.rank, Some(rank), turn),
-                (_, Firsts::New(start)) => {
-                    self.problem(own.rank, Some(rank), Self { start, ..first })
-                }
-                (_, Firsts::Unlike) => is_wary.then(|| format!("rank {rank} did not arrive")),
-            };
-            let Some((rank, problem)) = (0..size).find_map(|it| Some((it, problem(it)?))) else {
-                return Ok(());
-            };
-            // One that is behind may still be in the last job. One that is ahead is in none with this rank.
-            if let Some(&(ahead, _)) = latest.get(&rank).filter(|it| it.1.finished > self.joined) {
-                say(Word::Clash(own, self, ahead))?;
-                if count == 0 {
-                    // Not through `tracing`, which a program without a subscriber would never show.
-                    let _ = writeln!(std::io::stderr(), "graywire: {problem}");
-                }
-            }
-            (count, why) = (entries.len() + 1, Some(problem));
-            // Each answer has every rank's word, so a large job does not ask at each arrival.
-            std::thread::sleep((PAUSE_FOR_EACH_RANK * size).min(countdown.rest()));
-        }
+    /// Why this start must fail, if it has already failed on the `other` rank.
+    pub fn lateness(self, other: Rank, theirs: Self) -> Option<String> {
+        let (own, others) = self.tries.zip(theirs.tries)?;
+        let is_same = (own.first_site, self.jobs.joined) == (others.first_site, theirs.jobs.joined);
+        (is_same && own.failed < others.failed).then(|| {
+            format!("this start came too late: it has failed on rank {other}, which has gone on")
+        })
     }
 }
 
-impl Word {
-    fn read(name: &str) -> Option<Self> {
-        postcard::from_bytes(&hex::decode(name.strip_prefix(TURNS)?).ok()?).ok()
-    }
-}
-
-impl fmt::Display for Turn {
+impl fmt::Display for Jobs {
     /// The number of the job that is to begin, from 1.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match [self.finished, self.joined].map(|it| u64::from(it) + 1) {

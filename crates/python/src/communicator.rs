@@ -49,6 +49,7 @@ impl Communicator {
         share: Option<(Duration, Duration)>,
     ) -> PyResult<Self> {
         let settings = Settings::from_variables(&variables).map_err(raise)?;
+        let settings = Settings { caller: Some(crate::launch::caller(py)?), ..settings };
         let (whole, (timeout, spent)) = (settings.join_timeout, share.unwrap_or_default());
         let rest = whole.max(timeout).saturating_sub(spent).min(whole);
         interruptibly(py, move || graywire::Communicator::connect_within(settings, rest))?
@@ -361,6 +362,10 @@ impl Communicator {
                 None => py.check_signals().inspect_err(|_| self.0.note_error())?,
             }
         }
+    }
+
+    fn must_start_again(&self, py: Python<'_>) -> bool {
+        py.detach(|| self.0.time_to_start_again().is_some())
     }
 
     fn give_up(&self, py: Python<'_>) {

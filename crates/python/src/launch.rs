@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use graywire::{Command, Origin, Rank, Settings, Turn, Venue};
+use graywire::{Caller, Command, Origin, Rank, Settings, Turn, Venue};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use serde::de::DeserializeOwned;
 
 use crate::error::raise;
 
@@ -32,18 +33,38 @@ pub fn identity(variables: BTreeMap<String, String>) -> PyResult<(String, u32)> 
 
 /// Says which script this interpreter runs.
 #[pyfunction]
-pub fn set_command(words: Vec<String>, directory: Option<PathBuf>) {
-    graywire::set_command(Command { words, directory });
+pub fn set_command(
+    words: Vec<String>,
+    directory: Option<PathBuf>,
+    is_directory_sure: bool,
+    is_spawned: bool,
+) {
+    graywire::set_command(Command { words, directory, is_directory_sure, is_spawned });
+}
+
+/// Where in its program this thread is.
+pub fn caller(py: Python<'_>) -> PyResult<Caller> {
+    let (site, child, restarts) =
+        py.import("graywire._command")?.call_method0("caller")?.extract()?;
+    Ok(Caller { site, child, restarts })
 }
 
 /// This process's origin as text, its script, whether it is wrapped, and its task.
 #[pyfunction]
-pub fn origin(variables: BTreeMap<String, String>) -> Option<(String, String, bool, u32)> {
-    let origin = naming(&variables).ok()?.origin?;
+pub fn origin(
+    variables: BTreeMap<String, String>,
+    size: u32,
+) -> Option<(String, String, bool, u32)> {
+    let settings = naming(&variables).ok()?;
+    let mut origin = settings.origin?;
+    // A task that has several ranks may be one of them, and its children are not one for each job.
+    origin.is_child &= size <= settings.size;
+    // Its ranks may have been started in several steps, such as one for each node.
+    origin.start.take_if(|_| size > settings.size && (origin.is_named || settings.size == 1));
     Some((serde_json::to_string(&origin).ok()?, origin.script, origin.is_wrapped, origin.task))
 }
 
-fn read_origin(text: &str) -> PyResult<Origin> {
+fn read<T: DeserializeOwned>(text: &str) -> PyResult<T> {
     serde_json::from_str(text).map_err(|error| {
         PyValueError::new_err(format!("a rank's record in PyTorch's store makes no sense: {error}"))
     })
@@ -52,37 +73,57 @@ fn read_origin(text: &str) -> PyResult<Origin> {
 /// Whether processes of these origins, which have come to one store, may be ranks of one job.
 #[pyfunction]
 pub fn are_one_program(own: &str, other: &str) -> PyResult<bool> {
-    let (own, other) = (read_origin(own)?, read_origin(other)?);
+    let (own, other) = (read::<Origin>(own)?, read(other)?);
     Ok(own.agrees_with(&other) || own.shares_a_task_with(&other))
 }
 
 /// Whether they may hold one rank in turn.
 #[pyfunction]
 pub fn may_replace(own: &str, other: &str) -> PyResult<bool> {
-    Ok(read_origin(own)?.may_replace(&read_origin(other)?))
+    Ok(read::<Origin>(own)?.may_replace(&read(other)?))
 }
 
-/// How many jobs this process has had at the `venue`: with no error, and in all.
+/// Begins a start at the `venue`, and gives its turn as text. The `origin` may be empty.
 #[pyfunction]
-pub fn turn(venue: &str) -> (u32, u32) {
-    let Turn { finished, joined, .. } = Venue::named(venue).turn();
-    (finished, joined)
+pub fn turn(py: Python<'_>, venue: &str, origin: &str) -> PyResult<String> {
+    let venue = Venue::named(venue).for_caller(Some(caller(py)?), read(origin).ok().as_ref());
+    Ok(serde_json::to_string(&venue.turn()).unwrap_or_default())
 }
 
-/// Why processes that have had so many jobs, and are of these origins, cannot be in one job.
+/// Says that the store of the `venue` has gone during a start.
+#[pyfunction]
+pub fn lose_count_of_tries(venue: &str) {
+    Venue::named(venue).lose_count_of_tries();
+}
+
+fn read_turn(text: &str) -> PyResult<Turn> {
+    if text.is_empty() { Ok(Turn::default()) } else { read(text) }
+}
+
+#[pyfunction]
+pub fn finished_jobs(turn: &str) -> PyResult<u32> {
+    Ok(read_turn(turn)?.jobs.finished)
+}
+
+/// Why processes that have these turns cannot be in one job.
 #[pyfunction]
 pub fn compare_turns(
     rank: Rank,
-    own: (u32, u32, String),
+    own: &str,
     other: Option<Rank>,
-    theirs: (u32, u32, String),
-) -> Option<String> {
-    let [own, theirs] = [own, theirs].map(|(finished, joined, origin)| Turn {
-        finished,
-        joined,
-        start: read_origin(&origin).ok().and_then(|it| it.start),
-    });
-    own.problem(rank, other, theirs)
+    theirs: &str,
+) -> PyResult<Option<String>> {
+    Ok(read_turn(own)?.problem(rank, other, read_turn(theirs)?))
+}
+
+/// Which of the ranks that have these turns have come to a start that has already failed, and why.
+#[pyfunction]
+pub fn latecomers(turns: BTreeMap<Rank, String>) -> PyResult<BTreeMap<Rank, String>> {
+    let turns = turns.iter().map(|(&rank, it)| Ok((rank, read_turn(it)?)));
+    let turns = turns.collect::<PyResult<Vec<_>>>()?;
+    let furthest = turns.iter().max_by_key(|it| it.1.tries.map(|it| it.failed));
+    let why = |turn: Turn| furthest.and_then(|&(rank, theirs)| turn.lateness(rank, theirs));
+    Ok(turns.iter().filter_map(|&(rank, turn)| Some((rank, why(turn)?))).collect())
 }
 
 /// The rank, the size and the join timeout that these variables give.

@@ -22,6 +22,10 @@ pub const PROGRAM: &str = "program";
 const START: &str = "start";
 /// One that the ranks have agreed on at PyTorch's store.
 pub const MEETING: &str = "meeting";
+/// One for `GRAYWIRE_ATTEMPT`.
+pub const ATTEMPT: &str = "attempt";
+/// One that numbers a later job's part of the store.
+pub const PART: &str = "part";
 
 /// A launcher, by the variables that it sets. These are the values of `GRAYWIRE_LAUNCHER`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -242,7 +246,7 @@ impl Variables<'_> {
             (given, found) => given.or(found),
         };
         let program = origin.filter(|it| it.is_wrapped && !it.is_named);
-        let program = program.map(|it| format!("{:016x}", it.program));
+        let program = program.map(|it| format!("{:016x}", it.program()));
         // A job that Slurm has requeued keeps its id, and numbers its steps afresh.
         let requeues = self.text("SLURM_RESTART_COUNT");
         let requeues = requeues.filter(|it| launcher == Some(Launcher::Slurm) && it != "0");

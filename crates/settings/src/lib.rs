@@ -3,7 +3,9 @@
 //! `docs/library.md` lists the variables.
 
 mod launcher;
+mod likeness;
 mod origin;
+mod progress;
 mod rdma;
 mod variables;
 
@@ -25,11 +27,13 @@ use graywire_wire::{Key, MAX_RANKS, Rank};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use launcher::{ATTEMPT, Placement, qualify};
 #[doc(hidden)]
-pub use launcher::{MEETING, PROGRAM, has_word, without_word};
-use launcher::{Placement, qualify};
+pub use launcher::{MEETING, PART, PROGRAM, has_word, without_word};
 #[doc(hidden)]
-pub use origin::{Command, Origin, set_command};
+pub use origin::{Caller, Command, Origin, set_command};
+#[doc(hidden)]
+pub use progress::Progress;
 pub use rdma::RdmaSettings;
 use variables::Variables;
 
@@ -69,6 +73,8 @@ pub struct Settings {
     /// What was found out about this process's program, if a launcher started it.
     #[doc(hidden)]
     pub origin: Option<Origin>,
+    #[doc(hidden)]
+    pub caller: Option<Caller>,
     /// Added to the `launch`, by a launcher that counts its restarts of all ranks.
     pub attempt: Option<String>,
     /// The job's secret. A job on one machine makes its own if it has none.
@@ -118,12 +124,11 @@ pub struct Settings {
     pub sum: SumMode,
     /// The choices that all ranks make alike. With no switches to ask, hosts do the detecting.
     pub policy: Policy,
-    /// Whether payload may leave loopback with only a checksum. If not, the default, it is then authenticated,
-    /// whatever the policy says. On the emulated fabric the policy alone decides.
+    /// Whether payload may go by RDMA with only the NIC's checksum, and TCP unsigned. Frames have a keyed tag in any
+    /// case, but on the emulated fabric, where the policy alone decides.
     ///
-    /// It gains processor time: two ranks on loopback moved 1.08 GB/s without the tag, and 0.90 with it. It is off
-    /// because anyone on the path could then change a sum. Turn it on only where the processor is the limit and no
-    /// stranger can reach the network. See `journal/bugs/K1-payload-altered-in-transit.md`.
+    /// It spares RDMA's payload a pass at each end. It is off because anyone on the path could then change a sum. Turn it
+    /// on only where the processor is the limit and no stranger can reach the network. See `journal/bugs/KN10-crc32c-alone.md`.
     pub trusts_network: bool,
     /// The launcher's word that every process that has held this rank has ended, though nobody may have seen it.
     ///
@@ -184,6 +189,7 @@ impl Settings {
             job: None,
             launch: None,
             origin: None,
+            caller: None,
             attempt: None,
             key: None,
             store: None,
@@ -220,7 +226,10 @@ impl Settings {
         let lookup = |name: &str| variables.get(name).cloned();
         let env = Variables::new(&lookup);
         let settings = Self::read(&env)?;
-        let set = variables.iter().filter(|(_, value)| !value.is_empty());
+        // Kubernetes gives each service's address in NAME_PORT.
+        let is_service =
+            |it: &str| ["tcp://", "udp://", "sctp://"].iter().any(|kind| it.starts_with(kind));
+        let set = variables.iter().filter(|(_, value)| !value.is_empty() && !is_service(value));
         for warning in env.check_names(set.map(|(name, _)| name.as_str()))? {
             if settings.rank == 0 {
                 let _ = writeln!(std::io::stderr(), "graywire: {warning}");
@@ -329,7 +338,14 @@ impl Settings {
                 "GRAYWIRE_ATTEMPT={word} could join another start's ranks; unset it, and give a \
                  replacement the GRAYWIRE_LAUNCH of its job"
             ),
-            (Some(launch), attempt) => return Ok(qualify(launch, "attempt", attempt)),
+            (Some(launch), attempt) if qualify(launch.clone(), ATTEMPT, attempt) == launch => {
+                return Ok(launch);
+            }
+            // A replacement that was given a whole launch has gone on to its program's next attempt.
+            (Some(launch), attempt) => {
+                let launch = without_word(&without_word(&launch, ATTEMPT), PART);
+                return Ok(qualify(launch, ATTEMPT, attempt));
+            }
             (None, _) if self.size == 1 => return Ok(hex::encode(&fresh_key()?.0[..8])),
             (None, _) => NO_LAUNCH.into(),
         };
@@ -396,7 +412,9 @@ pub fn fresh_key() -> Result<Key, Error> {
 }
 
 /// Like [`derive_key`], for a secret that a person has chosen, which is refused if it is plainly weak.
+/// What a file adds around it, such as a final newline, is no part of it.
 pub fn read_key(text: &str) -> Result<Key, Error> {
+    let text = text.trim_start_matches('\u{feff}').trim();
     let is_whole_key = hex::decode(text).is_ok_and(|bytes| bytes.len() == size_of::<Key>());
     let different: BTreeSet<char> = text.chars().collect();
     let is_long = text.chars().count() >= KEY_CHARACTERS;
@@ -513,6 +531,32 @@ mod tests {
             assert_eq!(policy.authenticate_data, is_on);
         }
         assert_eq!(with("GRAYWIRE_SERVICE_HOST", "10.0.0.1"), Ok(Settings::new(1, 2)));
+    }
+
+    #[test]
+    fn a_key_is_the_same_however_its_file_was_saved() {
+        for key in ["000102030405060708090a0b0c0d0e0f", "correct horse battery staple"] {
+            for saved in [format!("{key}\n"), format!(" {key} \r\n"), format!("\u{feff}{key}")] {
+                assert_eq!(with("GRAYWIRE_KEY", &saved).unwrap().key, Some(derive_key(key)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_kubernetes_service_named_graywire_is_no_slip() {
+        assert_eq!(with("GRAYWIRE_PORT", "tcp://10.96.0.7:29500"), Ok(Settings::new(1, 2)));
+        assert!(with("GRAYWIRE_PORT", "40000-40099").is_err());
+    }
+
+    #[test]
+    fn the_next_attempt_takes_the_place_of_the_one_in_a_given_launch() {
+        let launch = Some("one+attempt=0+part=1".to_string());
+        let identity = |it: &str| {
+            Settings { launch: launch.clone(), attempt: Some(it.into()), ..Settings::new(0, 2) }
+                .identity()
+                .ok()
+        };
+        assert_eq!([identity("0"), identity("1")], [launch.clone(), Some("one+attempt=1".into())]);
     }
 
     #[test]

@@ -4,36 +4,53 @@
 //! name. Those are different jobs. A task that runs only one program needs no telling apart, so
 //! its ranks may have any commands. See `journal/who-is-in-a-job.md`.
 //!
-//! Arguments may hold secrets, and PyTorch's store has no readers' check. So an origin has only
-//! the script's name, digests, and the small numbers among the arguments.
+//! Some differences are found both between one job's ranks and between a sweep's trials. They
+//! count only if one wrapper has come further than the other.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
-use graywire_os::host::{Ancestor, ancestors, digest, stat};
+use graywire_os::host::{Ancestor, ancestors, digest};
 use serde::{Deserialize, Serialize};
 
-/// Places in [`stat`].
-const PARENT: usize = 1;
-const CHILDRENS_FAULTS: usize = 8;
-/// More page faults than a shell's `mkdir` or `hostname` takes, and fewer than Python's start.
-const A_PROGRAMS_FAULTS: u64 = 400;
+use crate::likeness::{Likeness, OwnNumbers};
+use crate::progress::{PARENT, Progress, field};
+
+/// A variable or an option with one of these in its name says where a rank runs, and not what.
+const PLACING: [&str; 8] = ["RANK", "LOCAL", "NODE", "DEVICE", "GPU", "CUDA", "IFNAME", "HCA"];
+/// Nor do these variables, which are Graywire's and the shell's.
+const INCIDENTAL: [&str; 4] = ["GRAYWIRE_", "PWD", "SHLVL", "TMP"];
 
 static COMMAND: Mutex<Option<Command>> = Mutex::new(None);
 
 /// What a process runs.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Command {
     /// The program or the script, and its arguments.
     pub words: Vec<String>,
     /// Where it began, as far as that is known.
     pub directory: Option<PathBuf>,
+    /// Whether the program itself cannot have gone there.
+    pub is_directory_sure: bool,
+    /// Whether it is a child that the program has made of itself, by another command.
+    pub is_spawned: bool,
 }
 
 /// Says which script an interpreter runs, in place of the interpreter's own command line.
 pub fn set_command(command: Command) {
     *COMMAND.lock().unwrap_or_else(PoisonError::into_inner) = Some(command);
+}
+
+/// What an interpreter knows of a call that starts a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    /// Stands for every line of the program that the call is within.
+    pub site: u64,
+    /// This process's number among the children that its parent has made of itself, or 0.
+    pub child: u32,
+    /// How often its launcher has started the task again.
+    pub restarts: u32,
 }
 
 /// A process's place in its launcher's task.
@@ -47,136 +64,157 @@ pub struct Origin {
     pub start: Option<u64>,
     /// Whether the task may run other programs.
     pub is_wrapped: bool,
+    /// Whether its program has made it, as `multiprocessing` does, and may have a job of its own.
+    pub is_child: bool,
     /// The script's name, without its directory.
     pub script: String,
-    /// Stands for the command, and for its directory if the wrapper chose that.
-    pub program: u64,
-    /// The same, with the directory in any case. A wrapper that has used `exec` leaves no trace.
+    /// How far its wrappers had come.
+    pub progress: Progress,
+    /// With its directory, if the wrapper chose that.
+    command: Likeness,
+    /// The command with the directory in any case. A wrapper that has used `exec` leaves no trace.
     placed: u64,
-    /// The `program`, without the host's name and the `numbers`.
-    shape: u64,
-    numbers: Vec<u16>,
-    /// The launcher's rank, local rank and number of the node.
-    seat: [Option<u32>; 3],
-    /// The page faults of what the wrappers have run to its end, which is all the trace it leaves.
-    earlier_faults: u64,
+    /// The variables that the wrappers have set, and a directory that the program may have chosen.
+    setting: Likeness,
+    seat: OwnNumbers,
 }
 
 impl Origin {
     /// The task is the line of ancestors of which `is_inside` holds.
     pub(crate) fn find(
         is_inside: impl Fn(&Ancestor) -> bool,
-        seat: [Option<u32>; 3],
+        seat: OwnNumbers,
         is_named: bool,
     ) -> Self {
-        let mut line = ancestors();
-        let own = line.next().unwrap_or_default();
-        let wrappers = Vec::from_iter(line.take_while(is_inside));
-        let task = wrappers.last().unwrap_or(&own);
+        let mut all = ancestors();
+        let mut line = vec![all.next().unwrap_or_default()];
+        line.extend(all.take_while(is_inside));
+        let (own, task) = (&line[0], &line[line.len() - 1]);
         // In a container, whatever is between the launcher and its first process is hidden.
         let launcher = field(task.pid, PARENT).unwrap_or(1);
         let own_words = command_line(own.pid);
         let given = COMMAND.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        let Command { mut words, directory } = given.unwrap_or_else(|| Command {
+        let command = given.unwrap_or_else(|| Command {
             words: own_words.clone(),
             directory: std::env::current_dir().ok(),
+            ..Command::default()
         });
+        let words = &command.words;
         let script = words.first().and_then(|it| Path::new(it).file_name()).unwrap_or_default();
-        let script = script.to_string_lossy().into_owned();
 
-        // A shell says in `PWD` where it runs a command, whatever the program has done since.
-        let is_shell =
-            |it: &Ancestor| command_line(it.pid).first().is_some_and(|it| it.ends_with("sh"));
-        let is_given = command_line(task.pid).ends_with(&words);
-        let parent = wrappers.first().filter(|it| !is_given && !is_shell(it));
-        let parents = parent.and_then(|it| working_directory(it.pid.into()));
-        let shells = own.environment.get("PWD").filter(|&it| {
-            let is_launchers = fs::canonicalize(it).ok() == working_directory(launcher);
-            launcher == 0 || Some(it) != task.environment.get("PWD") && !is_launchers
-        });
-        let directory = directory.filter(|it| parents.as_ref().is_some_and(|other| it != other));
-        let directory = directory.or_else(|| fs::canonicalize(shells?).ok());
-        let place =
-            directory.clone().or_else(|| fs::canonicalize(own.environment.get("PWD")?).ok());
-        let is_fork = wrappers.iter().any(|it| command_line(it.pid) == own_words);
-        let placed = digest(format!("{words:?} {place:?} {is_fork}").as_bytes());
-        words.extend(directory.map(|it| format!("in {}", it.display())));
-        if is_fork {
-            words.push("in a fork".into());
-        }
+        let commands = Vec::from_iter(line.iter().map(|it| command_line(it.pid)));
+        let is_child = command.is_spawned || commands[1..].contains(&own_words);
         // A profiler, `numactl` or `time` is given the command, and runs nothing else.
-        let is_only = wrappers.is_empty() || command_line(task.pid).ends_with(&words);
-        let faults = wrappers.iter().filter_map(|it| field(it.pid, CHILDRENS_FAULTS));
+        let outermost = commands.iter().rposition(|it| it.ends_with(words) || *it == own_words);
+        let outermost = outermost.unwrap_or(0).max(command.is_spawned.into()).min(line.len() - 1);
+        let is_given = outermost == line.len() - 1;
+        let directory = wrappers_directory(&command, &line, launcher, is_given);
+        let place = directory.clone().or_else(|| shells_directory(own));
+        let moved = command.directory.as_ref().filter(|&it| Some(it) != place.as_ref());
+        let moved = moved.map(|it| digest(it.as_os_str().as_encoded_bytes()));
+
+        let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let text = format!("{}\0{directory:?}", words.join("\0"));
+        let setting = format!("{}{moved:?}", wrappers_variables(own, task));
         Self {
             task: task.pid,
             is_named,
-            is_wrapped: launcher == 0 || !is_only,
-            script,
-            placed,
+            start: None,
+            is_wrapped: launcher == 0
+                || line.len() > 1 && (is_child || directory.is_some())
+                || !is_given,
+            is_child,
+            script: script.to_string_lossy().into_owned(),
+            progress: Progress::of(&line[outermost..]),
+            // With the wrappers hidden, only its name can show that a number is the rank's own.
+            command: Likeness::of(&text, host.trim(), |name| launcher != 0 || is_placing(name)),
+            placed: digest(format!("{words:?} {place:?}").as_bytes()),
+            setting: Likeness::of(&setting, host.trim(), |_| true),
             seat,
-            earlier_faults: faults.sum(),
-            ..Self::of(&words.join("\0"))
         }
     }
 
-    fn of(command: &str) -> Self {
-        let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
-        let (text, mut shape, mut numbers) = (command.replace(host.trim(), ""), vec![], vec![]);
-        for word in text.split(|it: char| !it.is_alphanumeric()) {
-            let stem = word.trim_end_matches(|it: char| it.is_ascii_digit());
-            let number = word[stem.len()..].parse::<u16>().ok();
-            shape.push(if number.is_some() { stem } else { word });
-            numbers.extend(number);
-        }
-        let marks = text.replace(char::is_alphanumeric, "");
-        Self {
-            task: 0,
-            is_named: false,
-            start: None,
-            is_wrapped: true,
-            script: String::new(),
-            program: digest(command.as_bytes()),
-            placed: digest(command.as_bytes()),
-            shape: digest(format!("{shape:?} {marks} {}", numbers.len()).as_bytes()),
-            numbers,
-            seat: [None; 3],
-            earlier_faults: 0,
-        }
+    /// Stands for the command, and for its directory if the wrapper chose that.
+    pub fn program(&self) -> u64 {
+        self.command.exact ^ u64::from(self.is_child)
+    }
+
+    /// Stands for all that a restart of this very process would have too.
+    pub fn exactly(&self) -> u64 {
+        digest(format!("{} {} {:?}", self.program(), self.setting.exact, self.seat).as_bytes())
     }
 
     /// Whether this process and the `other` may be two ranks of one job.
     pub fn agrees_with(&self, other: &Self) -> bool {
-        self.may_replace(other) || self.differs_by_seat(other) && self.is_in_step_with(other)
+        // A sweep's `--seed 1` on rank 1 looks like a rank, but its wrapper has started one program more.
+        self.may_replace(other)
+            || (self.is_wrapped, self.is_child) == (other.is_wrapped, other.is_child)
+                && self.command.is_like(self.seat, &other.command, other.seat)
+                && self.progress.is_in_step_with(other.progress)
     }
 
     /// Whether it may hold the same rank as the `other`.
     pub fn may_replace(&self, other: &Self) -> bool {
-        let is_same = self.program == other.program || self.placed == other.placed;
-        let is_in_doubt = self.is_wrapped || other.is_wrapped;
-        self.is_named || other.is_named || !is_in_doubt || is_same
+        let is_same = self.command.exact == other.command.exact || self.placed == other.placed;
+        let is_one_trial = !(self.is_wrapped && other.is_wrapped)
+            || self.setting.is_like(self.seat, &other.setting, other.seat)
+            || self.progress.is_in_step_with(other.progress);
+        let is_in_doubt =
+            (self.is_wrapped || other.is_wrapped) && !self.is_named && !other.is_named;
+        !is_in_doubt || is_same && self.is_child == other.is_child && is_one_trial
     }
 
     /// Whether both come from one task, and so have been made ranks of a job by that task itself.
     pub fn shares_a_task_with(&self, other: &Self) -> bool {
         (self.task, self.seat[0]) == (other.task, other.seat[0])
     }
-
-    /// Whether the commands differ only in each one's own numbers, as with `--rank $RANK`.
-    fn differs_by_seat(&self, other: &Self) -> bool {
-        let is_seat = |pair| self.seat.into_iter().zip(other.seat).any(|it| it == pair);
-        let mut pairs = self.numbers.iter().zip(&other.numbers);
-        (self.shape, self.is_wrapped) == (other.shape, other.is_wrapped)
-            && pairs.all(|(&a, &b)| a == b || is_seat((Some(a.into()), Some(b.into()))))
-    }
-
-    /// A sweep's `--seed 1` on rank 1 looks like a rank, but its wrapper has run one program more.
-    fn is_in_step_with(&self, other: &Self) -> bool {
-        self.earlier_faults.abs_diff(other.earlier_faults) < A_PROGRAMS_FAULTS
-    }
 }
 
-fn field(pid: u32, place: usize) -> Option<u64> {
-    stat(pid)?.get(place)?.parse().ok()
+/// The directory of the first of a `line`, if it is known that a wrapper chose that.
+fn wrappers_directory(
+    command: &Command,
+    line: &[Ancestor],
+    launcher: u64,
+    is_given: bool,
+) -> Option<PathBuf> {
+    let (own, task) = (line.first()?, line.last()?);
+    let is_shell =
+        |it: &Ancestor| command_line(it.pid).first().is_some_and(|it| it.ends_with("sh"));
+    let parent = line.get(1).filter(|it| !is_given && !is_shell(it));
+    let parents = parent.and_then(|it| working_directory(it.pid.into()));
+    let is_new = |it: &PathBuf| {
+        let first = [working_directory(launcher), shells_directory(task)];
+        launcher == 0 || !first.contains(&Some(it.clone()))
+    };
+    let is_chosen = |it: &PathBuf| {
+        let is_profilers = is_given && working_directory(task.pid.into()).as_ref() == Some(it);
+        parents.as_ref().is_some_and(|other| it != other)
+            || command.is_directory_sure && is_new(it) && !is_profilers
+    };
+    command.directory.clone().filter(is_chosen).or_else(|| shells_directory(own).filter(is_new))
+}
+
+/// A shell says in `PWD` where it runs a command, whatever the program has done since.
+fn shells_directory(process: &Ancestor) -> Option<PathBuf> {
+    fs::canonicalize(process.environment.get("PWD")?).ok()
+}
+
+/// The variables with which this process began, and its `task` did not.
+fn wrappers_variables(own: &Ancestor, task: &Ancestor) -> String {
+    let counts = |&(name, value): &(&String, &String)| {
+        let is_incidental = name == "_" || INCIDENTAL.iter().any(|it| name.contains(it));
+        task.environment.get(name) != Some(value) && !is_incidental && !is_placing(name)
+    };
+    // A letter after it keeps a bare number, as in `SEED=1`, from passing for the rank's own.
+    let show = |(name, value): (&String, &String)| match value.parse::<u16>() {
+        Ok(_) => format!("{name}={value}x\0"),
+        Err(_) => format!("{name}={value}\0"),
+    };
+    own.environment.iter().filter(counts).map(show).collect()
+}
+
+fn is_placing(name: &str) -> bool {
+    PLACING.iter().any(|it| name.to_ascii_uppercase().contains(it))
 }
 
 fn working_directory(pid: u64) -> Option<PathBuf> {
@@ -193,7 +231,20 @@ mod tests {
     use super::*;
 
     fn wrapped(rank: u32, command: &str) -> Origin {
-        Origin { seat: [Some(rank), Some(rank % 8), Some(rank / 8)], ..Origin::of(command) }
+        let command = Likeness::of(command, "host", |_| true);
+        Origin {
+            task: 0,
+            is_named: false,
+            start: None,
+            is_wrapped: true,
+            is_child: false,
+            script: String::new(),
+            progress: Progress::default(),
+            placed: command.exact,
+            command,
+            setting: Likeness::of("", "host", |_| true),
+            seat: [Some(rank), Some(rank % 8), Some(rank / 8)],
+        }
     }
 
     #[test]
@@ -214,11 +265,14 @@ mod tests {
 
     #[test]
     fn the_next_trial_of_a_sweep_does_not_pass_for_a_rank() {
-        for earlier_faults in [0, 60_000] {
-            let behind = Origin { earlier_faults, ..wrapped(0, "a.py --seed 0") };
-            let ahead =
-                Origin { earlier_faults: earlier_faults + 900, ..wrapped(1, "a.py --seed 1") };
-            assert!(!behind.agrees_with(&ahead));
+        for faults in [0, 60_000] {
+            let behind =
+                Origin { progress: Progress { faults, elders: 0 }, ..wrapped(0, "a.py --seed 0") };
+            for progress in
+                [Progress { faults: faults + 900, elders: 0 }, Progress { faults, elders: 1 }]
+            {
+                assert!(!behind.agrees_with(&Origin { progress, ..wrapped(1, "a.py --seed 1") }));
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::backend::Backend;
 use crate::backoff::Crowd;
 use crate::command::{Answer, Command, Entries, Question, obey};
-use crate::dial::Dialer;
+use crate::dial::{Dialer, Spare};
 use crate::embedded::Caller;
 use crate::history::Notice;
 use crate::relay::Relay;
@@ -41,7 +41,7 @@ pub struct Access {
     pub key: Key,
     /// Clients that differ in this see nothing of each other's but the [common](Client::claim_common) directory.
     pub attempt: Option<String>,
-    /// Where an embedded store is, if it is not at its address.
+    /// Where an embedded store is, if it is not at its address. It must have been [told](Client::stand_in_for) so.
     pub spare_address: Option<String>,
     /// For etcd.
     pub credentials: Credentials,
@@ -148,9 +148,11 @@ impl Client {
                 )
             }
             Address::Embedded(one) => {
+                let sign = keys.1.key(&sign(one.rsplit(':').next().unwrap_or_default()));
+                let spare = spare_address.map(|address| Spare { address, sign });
                 let caller = Caller { key, is_visitor };
                 Self::start::<embedded::EmbeddedConnection>(
-                    (vec![one], spare_address),
+                    (vec![one], spare),
                     (crowd, plan),
                     keys,
                     caller,
@@ -164,7 +166,7 @@ impl Client {
     /// Outside a tree, a store of several servers is followed at two, so
     /// that one may fall silent at no cost.
     fn start<B: Backend<Context: Send>>(
-        (endpoints, spare): (Vec<String>, Option<String>),
+        (endpoints, spare): (Vec<String>, Option<Spare>),
         (crowd, plan): (Crowd, Option<Plan>),
         (key, common): (Key, Keyspace),
         context: B::Context,
@@ -175,7 +177,9 @@ impl Client {
         let is_head = plan.as_ref().map(|it| it.is_head.clone());
         let followed = endpoints.iter().take(if plan.is_some() { 1 } else { 2 });
         let silences = Vec::from_iter(followed.map(|_| Arc::new(IdleTimer::new())));
-        let (noted, resolver) = (silences.clone(), Resolver::start(&endpoints, sources)?);
+        let names =
+            Vec::from_iter(endpoints.iter().chain(spare.as_ref().map(|it| &it.address)).cloned());
+        let (noted, resolver) = (silences.clone(), Resolver::start(&names, sources)?);
         let worker = Worker::start("graywire-store", async move |_| {
             let replica = Rc::new(Replica::new(key, on_entry));
             let _epitaph = Epitaph(&replica);
@@ -266,6 +270,11 @@ impl Client {
         timeout: Duration,
     ) -> Result<Vec<u8>, Error> {
         self.claim_in(self.common, name, value, timeout)
+    }
+
+    /// Lets clients take this store, at their spare address, for the one that they seek at `port`.
+    pub fn stand_in_for(&self, port: u16, timeout: Duration) -> Result<(), Error> {
+        self.claim_common(&sign(port), &[], timeout).map(drop)
     }
 
     /// The common directory's entries that begin with `prefix`, by name.
@@ -360,6 +369,10 @@ impl Client {
         let _ = self.commands.send(command(answer));
         answered
     }
+}
+
+fn sign(port: impl std::fmt::Display) -> String {
+    format!("stands-in-for/{port}")
 }
 
 fn hear(answered: Answered, patience: Duration) -> Result<Entries, Error> {

@@ -281,7 +281,9 @@ def start_job(
     rendezvous, began = None, time.monotonic()
     has_store = is_default and bool(os.environ.get("GRAYWIRE_STORE"))
     if has_store and (launch := _own_launch(rank, size)) and not must_meet(store, rank, size):
-        variables["GRAYWIRE_LAUNCH"] = launch
+        # A launch that is given would keep the library from comparing the ranks' programs.
+        if identity({**os.environ, **variables}, rank, size) != launch:
+            variables["GRAYWIRE_LAUNCH"] = launch
     else:
         store = dist.PrefixStore("graywire", _meeting_place or store)
         patience = max(timeout, join_timeout({**os.environ, **variables}))

@@ -40,6 +40,10 @@ pub enum DriverInput {
     /// The network namespace that a replacement runs in.
     Namespace(Process, u64),
     GaveUp(GaveUp),
+    /// A rank has gone on to the launch's next job, which this process `fits` or not.
+    PartClosed {
+        fits: bool,
+    },
     Store(Notice),
     /// One for each thread, the engine's first.
     Neighbour(Vec<Link>),

@@ -12,17 +12,18 @@ use std::time::{Duration, Instant};
 
 use graywire_join::bootstrap::Bootstrap;
 use graywire_join::membership::{JobMembership, ROSTER, RankInfo};
-use graywire_join::{ARRIVALS, Countdown, Firsts, check_build, decode, encode, launches};
+use graywire_join::{
+    ARRIVALS, Countdown, Firsts, Turn, check_build, closing, decode, encode, launches, parts,
+};
 use graywire_net::interface::Interface;
 use graywire_os::Process;
 use graywire_os::error::During;
 use graywire_os::ports;
 use graywire_os::tuning::SHORT_PATIENCE;
-use graywire_settings::{PROGRAM, has_word};
 use graywire_store::{Access, Branch, Client, Notice, Server};
 use graywire_wire::{Rank, Time};
 
-use super::{DriverInbox, DriverInput, GaveUp};
+use super::{DriverInbox, DriverInput, GaveUp, hints};
 use crate::{Error, Settings};
 
 /// Sets the driver's entries apart from the engine's.
@@ -53,7 +54,7 @@ pub struct Ended {
 impl Place {
     /// If the store loses anything meanwhile, it may have been the last job's, so this begins again.
     ///
-    /// It gives `None` if the program's other ranks have another launch, which is then the `bootstrap`'s.
+    /// It gives `None` if the job has another launch, or another part of it, which is then the `bootstrap`'s.
     pub fn take(
         settings: &Settings,
         bootstrap: &mut Bootstrap,
@@ -67,7 +68,7 @@ impl Place {
         loop {
             countdown.check().during("coming to the store")?;
             let inbox = Arc::new(DriverInbox::new().during("making an eventfd")?);
-            let on_entry = sorter(inbox.clone());
+            let on_entry = sorter(inbox.clone(), rank_info.turn);
             let store = Client::connect_from(
                 &bootstrap.store,
                 Access { branch: branch(settings, rank_info), ..bootstrap.access(settings) },
@@ -75,13 +76,10 @@ impl Place {
                 Box::new(on_entry),
             );
             let store = Arc::new(store.map_err(|error| Error::Settings(error.to_string()))?);
-            let is_own = bootstrap.recognise(&store, countdown);
-            if matches!(is_own, Ok(false)) {
-                continue;
-            }
             let origin = settings.origin.as_ref().filter(|it| !it.is_named);
-            let name =
-                is_own.and_then(|_| launches::agree(&store, &bootstrap.launch, origin, countdown));
+            let name = bootstrap
+                .sign(&store, countdown)
+                .and_then(|_| launches::agree(&store, &bootstrap.launch, origin, countdown));
             if let Some(name) = name.as_ref().ok().filter(|it| **it != bootstrap.launch) {
                 bootstrap.launch.clone_from(name);
                 return Ok(None);
@@ -91,13 +89,38 @@ impl Place {
                 .during("claiming a rank")
                 .map_err(|error| bootstrap.explain(error));
             let place = other.and_then(|other| {
-                let place = Self::enter(&store, settings, rank_info, inbox, countdown);
-                place.map_err(|error| mention(error, &bootstrap.launch, other))
+                let place =
+                    Self::enter_latest(&store, settings, bootstrap, rank_info, inbox, countdown);
+                place.map_err(|error| hints::add(error, &store, bootstrap, other))
             });
             if place.is_ok() || !store.has_lapsed() {
-                return place.map(Some);
+                return place;
             }
         }
+    }
+
+    fn enter_latest(
+        store: &Arc<Client>,
+        settings: &Settings,
+        bootstrap: &mut Bootstrap,
+        rank_info: &RankInfo,
+        inbox: Arc<DriverInbox>,
+        countdown: Countdown,
+    ) -> Result<Option<Self>, Error> {
+        let own = parts::number(&bootstrap.launch);
+        let mut listed = closing::listed(store, &bootstrap.launch, countdown)?;
+        let latest = listed.last().map_or(own, |it| parts::number(it));
+        if latest == own {
+            listed.retain(|it| parts::number(it) < own);
+            let access = (&bootstrap.store[..], bootstrap.access(settings));
+            closing::close(store, access, &listed, (settings.rank, rank_info.turn), countdown)?;
+            match Self::enter(store, settings, rank_info, inbox, countdown) {
+                Err(error) if error == parts::closed() => {}
+                place => return place.map(Some),
+            }
+        }
+        bootstrap.launch = parts::at_least(&bootstrap.launch, latest.max(own.saturating_add(1)));
+        Ok(None)
     }
 
     fn enter(
@@ -149,14 +172,19 @@ impl Place {
                     .extend((holder.is_some() && incarnation > 0).then_some(incarnation));
                 known.extend(holder.map(|it| (incarnation, it)));
             }
+            // The job has not begun, then. In a new part this process passes for no replacement.
+            if membership.is_some()
+                && known.len() == own.incarnation as usize
+                && known.iter().all(|it| is_failed_try(&it.1, rank_info))
+            {
+                return Err(parts::closed());
+            }
             ended.first = first_ended(&known, own.incarnation, rank_info);
             ended.unannounced.retain(|&it| it >= ended.first);
         }
-        let firsts = membership.as_ref().map_or(Firsts::New(None), |it| it.firsts);
+        let firsts = membership.as_ref().map_or(Firsts::New(Turn::default()), |it| it.firsts);
         if own.incarnation > 0 || firsts == Firsts::Unlike {
-            // With no launcher it has been given the launch, which is how a rank is asked for.
-            let may_go_back = settings.origin.is_none();
-            rank_info.turn.wait_for_all(store, own, (size, firsts), may_go_back, countdown)?;
+            rank_info.turn.wait_for_all(store, own, (size, firsts), countdown)?;
         }
         let charter = Vec::from_iter(roster.as_deref().map(|it| (ROSTER, it)));
         let notices = inbox.clone();
@@ -169,6 +197,11 @@ impl Place {
         store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
         Ok(Self { own, ended, membership, store: store.clone(), inbox })
     }
+}
+
+/// Whether that claim is of an earlier try at this process's `own` start.
+fn is_failed_try(claim: &RankInfo, own: &RankInfo) -> bool {
+    claim.task.is_same_process(own.task) && claim.turn.lateness(0, own.turn).is_some()
 }
 
 /// This rank's part in the store's tree. The emulated fabric's store is apart from its network.
@@ -192,23 +225,6 @@ fn is_dropped_history(entries: &[Vec<u8>], own: Process, info: &RankInfo) -> boo
     let is_past =
         |it: &RankInfo| it.task.arrived_at < info.task.arrived_at && info.task.succeeds(it.task);
     rivals.peek().is_some() && rivals.all(|it| is_past(&it.1))
-}
-
-/// Adds to a start's failure why this process may be of another launch than was meant.
-fn mention(error: Error, own: &str, other: Option<String>) -> Error {
-    let Error::Start(mut what) = error else { return error };
-    if has_word(own, PROGRAM) {
-        what += "; a wrapper started this process, so its ranks must all have the same command \
-                 line and directory, unless the wrapper uses `exec` or they are given one \
-                 GRAYWIRE_LAUNCH";
-    }
-    if let Some(other) = other {
-        what += &format!(
-            "; this process is of the launch {own}, and a replacement for a rank of the store's \
-             other launch needs GRAYWIRE_LAUNCH={other}"
-        );
-    }
-    Error::Start(what)
 }
 
 /// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.
@@ -266,8 +282,12 @@ fn claims_after(
 }
 
 /// Posts the log's entries.
-fn sorter(inbox: Arc<DriverInbox>) -> impl FnMut(Vec<u8>) {
+fn sorter(inbox: Arc<DriverInbox>, turn: Turn) -> impl FnMut(Vec<u8>) {
     move |entry| {
+        if let Some(next) = closing::read(&entry) {
+            return inbox
+                .post(DriverInput::PartClosed { fits: turn.problem(0, None, next).is_none() });
+        }
         let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
         inbox.post(match (arrival(&entry), moved, gave_up) {

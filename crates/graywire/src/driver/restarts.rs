@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use graywire_engine::{Error, Ticket};
+use graywire_join::parts;
 use graywire_os::Process;
 use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
@@ -42,6 +43,10 @@ pub struct Restarts {
     /// When it is to leave, if rank 0 is still away.
     leave_at: Time,
     stage: Stage,
+    /// Whether its job is in a later [part](graywire_join::parts) of the store.
+    is_closed: bool,
+    /// Whether the log has announced another process with its incarnation.
+    has_double: bool,
 }
 
 /// What happened between the end of this rank's last process and the arrival of this one.
@@ -58,6 +63,9 @@ enum Stage {
     Joining(Ticket),
     Following(Ticket, Rank),
     Ended(Option<GaveUp>),
+    /// These two are ends of the first join too.
+    Moving,
+    Superseded,
 }
 
 impl Restarts {
@@ -74,6 +82,24 @@ impl Restarts {
             is_first_rank_away,
             leave_at,
             stage,
+            is_closed: false,
+            has_double: false,
+        }
+    }
+
+    /// A first process that does not fit the next job is only slow to hear that this one has begun.
+    pub fn handle_closing(&mut self, fits: bool) {
+        self.is_closed |= fits || self.own.incarnation > 0;
+    }
+
+    /// Whether the start must begin again. `None` if the log may yet show that it must.
+    ///
+    /// Two processes have one incarnation only if the store had gone back, and nobody had refilled
+    /// it yet. What this one took for its successor may then be its predecessor.
+    pub fn must_start_again(&self) -> Option<bool> {
+        match self.stage {
+            Stage::Superseded => self.has_double.then_some(true),
+            stage => Some(matches!(stage, Stage::Moving)),
         }
     }
 
@@ -81,6 +107,7 @@ impl Restarts {
     pub fn handle_arrival(&mut self, process: Process) {
         self.is_first_rank_away &= process.rank != 0;
         if process.rank == self.own.rank {
+            self.has_double |= self.has_arrived && process == self.own;
             self.has_arrived |= process == self.own;
             self.is_retry &= self.has_arrived;
             if !self.has_arrived {
@@ -115,7 +142,7 @@ impl Restarts {
 
     /// Says, once, that the first join is to be abandoned.
     pub fn poll_abandon(&mut self, now: Time) -> bool {
-        let leader = self.leader.or((self.next_wake() <= now).then_some(0));
+        let leader = self.leader.or((self.is_closed || self.next_wake() <= now).then_some(0));
         let (Stage::Joining(ticket), Some(leader)) = (self.stage, leader) else { return false };
         self.stage = Stage::Following(ticket, leader);
         true
@@ -132,10 +159,13 @@ impl Restarts {
 
     /// Takes the end of any request, and gives the reason if it was abandoned here.
     pub fn handle_completion<T>(&mut self, ended: Ticket, result: &mut Result<T, Error>) {
-        let gave_up = |timeout| Some(GaveUp { process: self.own, timeout });
-        self.stage = Stage::Ended(match (self.stage, &result) {
-            (Stage::Joining(it) | Stage::Following(it, _), _) if it != ended => return,
-            (Stage::Starting | Stage::Ended(_), _) => return,
+        let gave_up = |timeout| Stage::Ended(Some(GaveUp { process: self.own, timeout }));
+        if !matches!(self.stage, Stage::Joining(it) | Stage::Following(it, _) if it == ended) {
+            return;
+        }
+        self.stage = match (self.stage, &result) {
+            (_, Err(Error::Superseded)) => Stage::Superseded,
+            (_, Err(Error::Fenced { .. })) if self.is_closed => Stage::Moving,
             (Stage::Following(_, leader), Err(Error::Fenced { .. })) => {
                 *result = Err(Error::NotJoined(format!(
                     "timed out with rank {leader}, so that both are started again together"
@@ -143,8 +173,11 @@ impl Restarts {
                 gave_up(None)
             }
             (_, Err(Error::TimedOut(_))) => gave_up(self.is_retry.then_some(self.timeout)),
-            _ => None,
-        });
+            _ => Stage::Ended(None),
+        };
+        if let Stage::Moving = self.stage {
+            *result = Err(Error::NotJoined(format!("{}; connect again", parts::closed())));
+        }
     }
 
     /// What to tell the job, if this process now leaves.

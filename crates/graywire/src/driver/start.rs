@@ -10,7 +10,7 @@ use graywire_join::bootstrap::{Bootstrap, follow_to_loopback};
 use graywire_join::cores::{Cores, USUAL_THREADS};
 use graywire_join::membership::{self, JobMembership, RankInfo};
 use graywire_join::presence::{Presence, Task};
-use graywire_join::{Contact, Countdown, Turn};
+use graywire_join::{Contact, Countdown, Turn, parts};
 use graywire_net::interface::{self, Interface};
 use graywire_net::socket::DatagramSocket;
 use graywire_net::{Destination, NicConfig, SocketSet};
@@ -43,6 +43,7 @@ use super::restarts::Restarts;
 use super::ring::{self, Ring};
 use super::slot::Completions;
 use super::store_work::look_up_in;
+use super::turns::Venue;
 use super::verbs::{VerbsNics, VerbsRails};
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
 use crate::driver::place::{self, Ended, Place};
@@ -101,7 +102,13 @@ impl Driver {
     /// The library's threads inherit the default floating-point mode, and not the caller's traps.
     pub fn start(settings: Settings, turn: Turn, timeout: Duration) -> Result<Arc<Self>, Error> {
         panics::install_hook();
-        with_default_floats(|| Self::join_job(settings, turn, Countdown::start(timeout)))
+        let (venue, has_key) = (Venue::of(&settings), settings.key.is_some());
+        let driver =
+            with_default_floats(|| Self::join_job(settings, turn, Countdown::start(timeout)))?;
+        if let (Some(venue), Some(launch)) = (venue, &driver.identity.settings.launch) {
+            driver.venue.get_or_init(|| venue).enter(parts::number(launch), has_key);
+        }
+        Ok(driver)
     }
 
     fn join_job(
@@ -113,7 +120,7 @@ impl Driver {
             settings.policy.detection = Detection::Host;
         }
         let turn = Turn { start: settings.origin.as_ref().and_then(|it| it.start), ..turn };
-        follow_to_loopback(&mut settings, turn);
+        follow_to_loopback(&mut settings);
         let (wanted, mut given) = (settings.clone(), settings.clone());
         let (mut ports, control_socket) =
             countdown
@@ -581,6 +588,7 @@ impl Registration {
             spin,
             start: countdown,
             first_join_timeout: Mutex::new(None),
+            venue: OnceLock::new(),
             flush_until: OnceLock::new(),
         })
     }

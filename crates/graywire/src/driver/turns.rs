@@ -1,57 +1,155 @@
 //! Counts the jobs that this process has had at each place, which is its [`Turn`] there.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use graywire_join::Turn;
+use graywire_join::{Child, Jobs, Tries, Turn, parts};
 use graywire_os::host::digest;
-use graywire_settings::{MEETING, has_word};
+use graywire_settings::{Caller, MEETING, Origin, has_word};
 use parking_lot::Mutex;
 
-use super::record::Record;
 use crate::Settings;
 
 /// A program may give each of any number of jobs a place of its own. The latest are kept.
 const MOST_PLACES: usize = 256;
 
-/// Each place's latest job, and the turn with which that began.
-static PLACES: Mutex<VecDeque<(Venue, Turn, Arc<Record>)>> = Mutex::new(VecDeque::new());
+static PLACES: Mutex<VecDeque<(u64, Past)>> = Mutex::new(VecDeque::new());
 
 /// Stands for all that a caller gives in order to meet the others, as one rank.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Venue(u64);
+#[derive(Clone, Copy)]
+pub struct Venue {
+    name: u64,
+    site: Option<u64>,
+    child: Option<Child>,
+    start: Option<u64>,
+}
+
+/// What is known of a job that was started.
+pub(crate) trait Job: Send + Sync {
+    /// `None` if it was never joined.
+    fn ends_in_error(&self) -> Option<bool>;
+}
+
+/// What this process has done at one place.
+#[derive(Default)]
+struct Past {
+    jobs: Jobs,
+    by_site: BTreeMap<Option<u64>, Jobs>,
+    /// The first part that the next start may go to, and the latest start's.
+    part: u32,
+    latest_part: u32,
+    /// Whether it never goes back to a job, even after an error.
+    goes_on: bool,
+    /// Whether the next start is the latest one, begun again.
+    is_repeating: bool,
+    /// Since the last job.
+    tries: Option<Tries>,
+    has_lost_count: bool,
+    /// The site of the latest start, which is not counted yet, and its job if it came so far.
+    latest: Option<(Option<u64>, Option<Arc<dyn Job>>)>,
+}
 
 impl Venue {
     /// A forked child has had none of its parent's jobs.
     pub fn named(name: &str) -> Self {
-        Self(digest(format!("{} {name}", std::process::id()).as_bytes()))
+        let name = digest(format!("{} {name}", std::process::id()).as_bytes());
+        Self { name, site: None, child: None, start: None }
+    }
+
+    /// The same, as this `caller` comes to it.
+    pub fn for_caller(self, caller: Option<Caller>, origin: Option<&Origin>) -> Self {
+        let child = caller.zip(origin).and_then(|(caller, origin)| Child::of(caller, origin));
+        Self {
+            site: caller.map(|it| it.site),
+            child,
+            start: origin.and_then(|it| it.start),
+            ..self
+        }
     }
 
     /// `None` if the launch is new for each job, since the ranks have met elsewhere.
     pub(crate) fn of(settings: &Settings) -> Option<Self> {
-        let launch = settings.identity().ok().filter(|it| !has_word(it, MEETING))?;
+        let launch = parts::whole(&settings.identity().ok().filter(|it| !has_word(it, MEETING))?);
         let Settings { rank, key, store, master, master_port, store_port, .. } = settings;
-        let place = (key.map(|it| it.0), store, master, master_port, store_port);
-        settings.launch.is_some().then(|| Self::named(&format!("{launch} {rank} {place:?}")))
+        let master = store.is_none().then(|| (master, store_port.ok_or(master_port)));
+        let venue =
+            Self::named(&format!("{launch} {rank} {:?}", (key.map(|it| it.0), store, master)));
+        settings
+            .launch
+            .as_ref()
+            .map(|_| venue.for_caller(settings.caller, settings.origin.as_ref()))
     }
 
-    /// The turn of the next job here. A start that has failed is no job, and may be tried again.
+    /// Lets this process stand for a new one in the job of these `settings`, as a test's may.
+    pub fn forget(settings: &Settings) {
+        Self::of(settings).into_iter().for_each(|it| it.change(|past| *past = Past::default()));
+    }
+
+    /// Begins a start here, and gives its turn.
     pub fn turn(self) -> Turn {
-        let last = PLACES.lock().iter().find(|it| it.0 == self).cloned();
-        match last {
-            Some((_, Turn { finished, joined, start }, job)) if job.has_joined() => Turn {
-                finished: finished + u32::from(!job.has_errors()),
-                joined: joined + 1,
+        let Self { site, child, start, .. } = self;
+        self.change(|past| {
+            if !std::mem::take(&mut past.is_repeating) {
+                past.count_latest();
+            }
+            past.latest = Some((site, None));
+            past.tries = past.tries.or(site.map(|first_site| Tries { first_site, failed: 0 }));
+            let here = past.by_site.get(&site).copied().unwrap_or_default();
+            let tries = past.tries.filter(|_| !past.has_lost_count);
+            Turn {
+                jobs: past.jobs,
+                part: past.part,
+                here: site.map(|it| (it, here)),
+                tries,
+                child,
                 start,
-            },
-            last => last.map(|it| it.1).unwrap_or_default(),
-        }
+            }
+        })
     }
 
-    pub(crate) fn begin(self, job: Arc<Record>) {
-        let (turn, mut places) = (self.turn(), PLACES.lock());
-        places.retain(|it| it.0 != self);
+    /// Says that the place itself has gone, as it may with the rank that serves it. To fail that
+    /// rank's start would then fail this one's again, and it would never catch up.
+    pub fn lose_count_of_tries(self) {
+        self.change(|past| past.has_lost_count = true);
+    }
+
+    /// The latest start has come as far as this `job`.
+    pub(crate) fn begin(self, job: Arc<dyn Job>) {
+        self.change(|past| past.latest.get_or_insert_default().1 = Some(job));
+    }
+
+    /// The latest start is in this `part`. With no key, to start again is always to make a new job.
+    pub(crate) fn enter(self, part: u32, has_key: bool) {
+        self.change(|past| (past.latest_part, past.goes_on) = (part, !has_key));
+    }
+
+    /// The latest start has not failed, though it is to begin again.
+    pub(crate) fn repeat(self) {
+        self.change(|past| past.is_repeating = true);
+    }
+
+    fn change<T>(self, change: impl FnOnce(&mut Past) -> T) -> T {
+        let mut places = PLACES.lock();
+        let known = places.iter().position(|it| it.0 == self.name).and_then(|it| places.remove(it));
         places.truncate(MOST_PLACES - 1);
-        places.push_front((self, turn, job));
+        places.push_front(known.unwrap_or((self.name, Past::default())));
+        change(&mut places[0].1)
+    }
+}
+
+impl Past {
+    fn count_latest(&mut self) {
+        match self.latest.take().map(|(site, job)| (site, job.and_then(|it| it.ends_in_error()))) {
+            Some((site, Some(has_errors))) => {
+                for jobs in [&mut self.jobs, self.by_site.entry(site).or_default()] {
+                    jobs.finished += u32::from(!has_errors);
+                    jobs.joined += 1;
+                }
+                self.part = self.latest_part.saturating_add((self.goes_on || !has_errors).into());
+                (self.tries, self.has_lost_count) = (None, false);
+            }
+            Some(_) => self.tries.iter_mut().for_each(|it| it.failed += 1),
+            None => {}
+        }
     }
 }

@@ -13,6 +13,12 @@ pub fn rank_of(rank: u32, size: u32) -> Settings {
     Settings { launch: Some(LAUNCH.into()), ..Settings::new(rank, size) }
 }
 
+/// The same settings, for a process that stands for a new one and not for its own next job.
+pub fn anew(settings: Settings) -> Settings {
+    graywire::Venue::forget(&settings);
+    settings
+}
+
 pub fn follow(
     store: impl ToString,
     key: Key,

@@ -18,8 +18,11 @@ use tokio::task::{JoinHandle, spawn_local};
 use super::channel::{self, ChannelReader, Stream};
 use super::invalid;
 use super::messages::{VISIT, WireReply, WireRequest, one_message};
-use crate::audience::Readers;
+use crate::audience::{EVERYONE, Readers};
 use crate::backend::{Backend, Batch, Cursor, Purpose, Status, StoreEntry};
+
+const TOO_OLD: &str = "the store hung up at the first request, as one of an older release does; run \
+    the same build for the store and for every rank";
 
 /// Where the replies to each open request go. It is emptied when the connection fails.
 type Waiting = RefCell<BTreeMap<u64, UnboundedSender<WireReply>>>;
@@ -104,6 +107,10 @@ impl Backend for EmbeddedConnection {
         let connection = Self::greet(stream, caller.key).await?;
         if caller.is_visitor {
             let _ = connection.requests.send((VISIT, WireRequest::Cancel));
+        } else {
+            // This is the latest kind of request, and a store hangs up at one that it does not know.
+            connection.narrow(EVERYONE);
+            connection.ping().await.map_err(|_| io::Error::other(TOO_OLD))?;
         }
         Ok(connection)
     }
@@ -179,4 +186,22 @@ async fn read(
             }
         }
     }
+}
+
+#[test]
+fn a_store_that_hangs_up_at_the_latest_kind_of_request_is_called_too_old() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    tokio::task::LocalSet::new().block_on(&runtime, async {
+        let (key, listener) =
+            (Key([1; 16]), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        spawn_local(async move {
+            let stream = listener.accept().await.unwrap().0;
+            let (mut reader, _writer) = channel::admit(stream, key).await.unwrap();
+            reader.fill().await
+        });
+        let opened =
+            EmbeddedConnection::open(stream, "", Rc::new(Caller { key, is_visitor: false }));
+        assert_eq!(opened.await.err().map(|it| it.to_string()), Some(TOO_OLD.into()));
+    });
 }

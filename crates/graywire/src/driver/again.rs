@@ -1,0 +1,47 @@
+//! Begins a start again whose first join has shown that it took the wrong place.
+//!
+//! Either its job is in a later part of the store, or the store had gone back and gave it an
+//! incarnation that was not free. Its caller has been given nothing yet, so it need not know.
+
+use graywire_join::Countdown;
+use graywire_os::tuning::{PATIENCE, POLL_INTERVAL};
+
+use super::record::Record;
+use super::turns::Job;
+use crate::{Communicator, Error, Settings};
+
+impl Job for Record {
+    fn ends_in_error(&self) -> Option<bool> {
+        self.has_joined().then(|| self.has_errors())
+    }
+}
+
+impl Communicator {
+    /// Connects and joins, within one join timeout.
+    pub(crate) fn connect_and_join(settings: Settings) -> Result<Self, Error> {
+        let mut timeout = settings.join_timeout;
+        loop {
+            let world = Self::connect_within(settings.clone(), timeout)?;
+            let Err(error) = world.recover() else { return Ok(world) };
+            let rest = world.time_to_start_again();
+            world.give_up();
+            timeout = rest.ok_or(error)?.rest();
+        }
+    }
+
+    /// For bindings, after a first join that has failed: the start's timeout, if it must begin again.
+    #[doc(hidden)]
+    pub fn time_to_start_again(&self) -> Option<Countdown> {
+        let driver = self.driver();
+        let patience = Countdown::start(PATIENCE.min(driver.start.rest() / 2));
+        loop {
+            match driver.with_core(|core| core.must_start_again()).ok()? {
+                None if patience.check().is_ok() => std::thread::sleep(POLL_INTERVAL),
+                Some(true) => break,
+                _ => return None,
+            }
+        }
+        driver.venue.get().into_iter().for_each(|it| it.repeat());
+        Some(driver.start)
+    }
+}

@@ -1,0 +1,173 @@
+"""Sweeps whose trials look alike, beside the healthy jobs that look like sweeps."""
+
+import subprocess
+
+import pytest
+from launchers import Site
+from test_identity_names import known
+
+CONTAINER = "unshare --user --map-root-user --pid --fork --mount-proc"
+
+
+@pytest.fixture
+def site(tmp_path):
+    with Site(tmp_path, "init") as site:
+        yield site
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        "SEED=$it $PYTHON script.py",
+        "export SEED=$it; timeout 300 $PYTHON script.py",
+        f"{CONTAINER} $PYTHON script.py --seed $it",
+    ],
+    ids=["a variable", "and a profiler", "containers"],
+)
+def test_a_trial_that_fails_on_one_rank_is_not_summed_with_the_next(site, way):
+    if way.startswith("unshare") and subprocess.call(f"{CONTAINER} true", shell=True):
+        pytest.skip("needs to make namespaces")
+    site.program(
+        "script.py",
+        'seed = int(os.environ.get("SEED") or sys.argv[2]); seed == RANK and job("sum", 1000**seed)',
+    )
+    site.launch("srun", f"for it in 0 1; do {way}; done", GRAYWIRE_JOIN_TIMEOUT=3)
+    assert all("wrapper" in it for it in site.hear("sum-0", "sum-1"))
+
+
+@pytest.mark.parametrize(
+    "way",
+    [
+        "SEED=$it $PYTHON script.py",
+        "$PYTHON script.py --seed $it",
+        "env -C $it $PYTHON script.py",
+        "env -C $it $PYTHON $PWD/script.py",
+    ],
+    ids=["a variable", "a seed that looks like a rank", "a script", "a directory"],
+)
+def test_trials_that_run_side_by_side_have_their_own_sums(site, way):
+    for name in ("script.py", "0/script.py", "1/script.py"):
+        site.program(
+            name,
+            """
+            seed = int([os.environ.get("SEED") or os.getcwd()[-1], *sys.argv[1:]][-1])
+            time.sleep(seed != RANK), job(seed, 1000**seed)
+            """,
+        )
+    site.launch("srun", f"for it in 0 1; do {way} & done; wait")
+    assert site.hear("0-0", "0-1", "1-0", "1-1") == ["2", "2", "2000", "2000"]
+
+
+def test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one(site):
+    site.program(
+        "script.py",
+        """
+        import graywire
+        comm = graywire.init()
+        if not comm.is_replacement:
+            comm.barrier(), say(f"began-{RANK}"), wait("began-0"), wait("began-1"), wait("began-2")
+        for step in range(1 + comm.is_replacement * (RANK - 1), 3):
+            RANK == step and not comm.is_replacement and os._exit(1)
+            comm.resync(step), say(f"{step}-{RANK}"), [wait(f"{step}-{it}") for it in range(3)]
+        """,
+    )
+    task = "export SCRATCH=$(mktemp -d); $PYTHON script.py || $PYTHON script.py; true"
+    site.launch("srun", task, size=3)
+    assert site.hear("2-0", "2-1", "2-2") == [""] * 3
+
+
+def test_or_it_may_place_each_rank_and_run_a_program_first_on_one(site):
+    site.program("script.py", 'job("sum", 1)')
+    places = "CUDA_VISIBLE_DEVICES=$((3 - R)) CACHE=/tmp/cache$R"
+    site.launch("srun", f"[ $R = 0 ] && $PYTHON -c 1; {places} $PYTHON script.py; true")
+    assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
+@pytest.mark.parametrize("way", ["fork", "spawn"])
+def test_a_child_for_each_trial_is_counted(site, way):
+    site.program(
+        "script.py",
+        f"""
+        import multiprocessing
+        trials = [("again", 1)] if was_said(f"first-{{RANK}}") else [("first", 1), ("next", 1000)]
+        for trial in trials * (__name__ == "__main__"):
+            (child := multiprocessing.get_context("{way}").Process(target=job, args=trial)).start()
+            child.join()
+            RANK and os._exit(1)
+            os.environ["GRAYWIRE_JOIN_TIMEOUT"] = "3"
+        """,
+    )
+    site.launch("srun", "$PYTHON script.py || GRAYWIRE_JOIN_TIMEOUT=3 $PYTHON script.py; true")
+    assert site.hear("first-0", "first-1") == ["2", "2"]
+    assert not any(it.isdecimal() for it in site.hear("next-0", "again-1"))
+
+
+def test_each_task_may_be_a_rank_and_spawn_another(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        site.program(
+            "script.py",
+            """
+            import multiprocessing
+            def work(local):
+                place = dict(rank=2 * RANK + local, world_size=4)
+                job(local, 1, init_method=f"file://{os.getcwd()}/store", **place)
+            if __name__ == "__main__":
+                multiprocessing.get_context("spawn").Process(target=work, args=[1]).start(), work(0)
+            """,
+        )
+        site.launch("srun", "exec $PYTHON script.py")
+        assert site.hear("0-0", "0-1", "1-0", "1-1") == ["4"] * 4
+
+
+@pytest.mark.parametrize("option", ["-um ", "-m"])
+def test_two_modules_of_one_package_are_two_programs(site, option):
+    site.program("package/__init__.py", "import graywire")
+    for seed in (0, 1):
+        site.program(
+            f"package/{'ab'[seed]}.py", f"time.sleep({seed} != RANK), job({seed}, 1000**{seed})"
+        )
+    site.launch("srun", f"for it in a b; do $PYTHON {option}package.$it & done; wait")
+    assert site.hear("0-0", "0-1", "1-0", "1-1") == ["2", "2", "2000", "2000"]
+
+
+def test_trials_on_threads_must_be_named(site):
+    site.program(
+        "script.py",
+        """
+        import concurrent.futures, graywire, threading
+        both = threading.Barrier(2)
+        def trial(seed):
+            both.wait(), time.sleep(0.5 * (seed != RANK)), job(seed, 1000**seed), both.wait()
+            job(f"named-{seed}", 1000**seed, variables={"GRAYWIRE_ATTEMPT": str(seed)})
+        list(concurrent.futures.ThreadPoolExecutor(2).map(trial, [0, 1]))
+        """,
+    )
+    site.launch("srun", "exec $PYTHON script.py")
+    assert all("GRAYWIRE_ATTEMPT" in it for it in site.hear("0-0", "0-1", "1-0", "1-1"))
+    assert site.hear("named-0-0", "named-1-1") == ["2", "2000"]
+
+
+def test_an_orphan_of_torchruns_joins_no_group_that_is_larger_than_its_own(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        site.program(
+            "script.py",
+            """
+            say(f"loading-{RANK}"), wait("killed")
+            job("sum", 1, init_method=f"file://{os.getcwd()}/store", rank=RANK, world_size=2)
+            """,
+        )
+        (agent,) = site.launch("standalone", "exec $PYTHON script.py", size=1)
+        site.spawn(site.variables["PYTHON"], "script.py", RANK=1)
+        site.hear("loading-0")
+        agent.kill(), agent.wait(), site.say("killed")
+        assert "agent has ended" in site.hear("sum-0")[0]
+
+
+@known("BU3: these are the very processes of a job whose rank 1 is started again")
+def test_known_issue_trials_that_differ_only_in_a_file_are_two_jobs(site):
+    site.program(
+        "script.py",
+        'value = int(open(f"value{RANK}").read()); value == 1000**RANK and job("sum", value)',
+    )
+    site.launch("srun", "for it in 1 1000; do echo $it > value$R; $PYTHON script.py; done")
+    assert "1001" not in site.hear("sum-0", "sum-1")
