@@ -15,11 +15,14 @@ const MOST_PLACES: usize = 256;
 
 static PLACES: Mutex<VecDeque<(u64, Past)>> = Mutex::new(VecDeque::new());
 
+/// A [`Caller::site`], if the caller has one.
+type Site = Option<u64>;
+
 /// Stands for all that a caller gives in order to meet the others, as one rank.
 #[derive(Clone, Copy)]
 pub struct Venue {
     name: u64,
-    site: Option<u64>,
+    site: Site,
     child: Option<Child>,
     start: Option<u64>,
 }
@@ -34,7 +37,7 @@ pub(crate) trait Job: Send + Sync {
 #[derive(Default)]
 struct Past {
     jobs: Jobs,
-    by_site: BTreeMap<Option<u64>, Jobs>,
+    by_site: BTreeMap<Site, Jobs>,
     /// The first part that the next start may go to, and the latest start's.
     part: u32,
     latest_part: u32,
@@ -46,7 +49,7 @@ struct Past {
     tries: Option<Tries>,
     has_lost_count: bool,
     /// The site of the latest start, which is not counted yet, and its job if it came so far.
-    latest: Option<(Option<u64>, Option<Arc<dyn Job>>)>,
+    latest: Option<(Site, Option<Arc<dyn Job>>)>,
 }
 
 impl Venue {
