@@ -15,7 +15,14 @@ Ten new scripts ended with other weights and no error, and six of those had no f
 | Load into a deep copy | No second build | A copy shares its closures with the living object | No |
 | **Build twice, and load into the build that does not train** | No step runs twice, and nothing is loaded into what trains | It cannot find a step that is not deterministic, and it needs room | Yes |
 
-A wrong answer is worse than a late refusal, so no step runs twice. On a GPU, `train` logs a warning if kernels may be nondeterministic and `compare` is on.
+A wrong answer is worse than a late refusal, so at first no step ran twice.
+
+## When the twin runs a step
+
+That left a step which reads a clock to end its run at the first fault ([BU6](bugs/BU6-refused-only-at-the-first-fault.md)). To run every script's third step on the twin would again spoil those that count in a file.
+To refuse on the source's word alone would refuse sound scripts. So [the source](reading-the-script.md) only raises the doubt, as does a GPU outside deterministic mode, and the twin's step decides.
+It runs before the living step, so that the living one's files stay. It is left out if a fresh walk from it reaches the living state, or if anything is compiled, since both builds would share Dynamo's few kernels.
+A script that both is doubted and counts in a file can still differ from a plain loop with no fault.
 
 ## Which build trains
 

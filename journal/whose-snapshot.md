@@ -31,8 +31,7 @@ Only then must everything match. A first call that was cut short is presumed to 
 - **Entropy.** On a mismatch `build` runs once more, and entries that differ between the two builds are dropped.
 - **Unwritten memory.** The guess was that the second build would cover `torch.empty` too. It did not: with 112 tensors on a used heap, 3 of 3 restarts lost their snapshot, since some block came back with the same stale bytes. The second build now runs in PyTorch's deterministic mode, which fills new tensors.
 
-## What is left
+## What was left
 
-A script that is killed in its first call, and whose restart makes another call, is given the snapshot if `build`, the loops and the replayed step are all the same. An example is a queue of trials that differ only in a warm-up's length or a seed.
-So is one that catches a trial's error and exits in good order before the next. To refuse these would refuse every script whose steps can reach a log's name or a process's id.
-The next thing to try is to record which of the outer values any step has really read on the way to a tensor.
+A script that was killed in its first call, and whose restart made another call, was given the snapshot if `build`, the loops and the replayed step were all the same. A drawn seed disowned a call that had returned.
+[Reading the script](reading-the-script.md) took those up. It also numbers a call only among those that are alike, which lets a sweep skip trials and still keeps an ensemble's members apart.

@@ -4,12 +4,12 @@
 
 **Found by.** A reading of the known issues and the manual, at `7c2265bb`.
 
-**How it showed.** An optimizer or a `state_dict` that first lost something after the third step passed every healthy run.
+**How it showed.** An optimizer or a `state_dict` that first lost something after the third step passed every healthy run. The first fix added a case: a step that reads a clock, which `7c2265bb` had refused at the third step.
 
-**Cause.** Only one load was rehearsed.
+**Cause.** Only one load was rehearsed. Then no step was.
 
-**Fix.** Optimizers are tried on a copy at each snapshot. Other objects are tried on the twin whenever another value has begun to change.
+**Fix.** Optimizers are tried on a copy at each snapshot. Other objects are tried on the twin whenever another value has begun to change. The twin also [runs the third step](../the-twin.md#when-the-twin-runs-a-step), if the source or a GPU gives reason to doubt it. Left for the first fault, though `7c2265bb` refused them early: a step that varies by a file or inside a library, and one that has no twin or is compiled. The last two get a warning.
 
-**Test.** The two `test_bu6_` tests in `test_train_sound.py`. `test_known_issue_a_step_that_is_not_deterministic_is_refused_with_no_fault` is expected to fail.
+**Test.** The `test_bu6_` tests in `test_train_sound.py` and `test_snapshot_trials.py`, and `a_clock` in `test_train_scripts.py`. `test_known_issue_bu6_a_step_that_varies_by_a_file_is_refused_with_no_fault` is expected to fail. Nothing here has run on a GPU.
 
-**Cost.** A step that is not deterministic used to be refused at the third step, and is now refused at the first fault. So is a wrong load where no twin can be kept. See [the twin](../the-twin.md).
+**Cost.** A doubted script's third step writes its logs and files twice.

@@ -1,15 +1,15 @@
 # J1, Q15: A restarted sweep's next trial ends with the last one's weights
 
-**State:** mended.
+**State:** partly mended.
 
 **Found by.** The testing of `train`, and of the launcher.
 
-**How it showed.** A script skipped the trials whose results it had saved. A rank was killed between two calls of `train`. After the restart the second trial loaded the first one's snapshot, learning rate included, and exited with 0.
+**How it showed.** A script skipped the trials whose results it had saved. A rank was killed between two calls of `train`. After the restart the second trial loaded the first one's snapshot, learning rate included, and exited with 0. After the first fix, that still happened if the kill came *in* the first trial, and the next differed only in a warm-up's length or a seed.
 
 **Cause.** A call was known by its number, its steps and the command line. Skipping changes which call is the first.
 
-**Fix.** Each snapshot has a label: what `build` made, the chosen seed, the loops' variables, and all other values that `build` can reach. A call that has returned or raised marks its folders, and all of its label must then match. [The design](../whose-snapshot.md) has the reasons, and the one case that is left: a script that is killed *in* its first call, and whose restart makes another call that neither `build`, a loop nor the replayed step tells apart.
+**Fix.** Each snapshot has a label: what `build` made, the chosen seed, the loops' variables, and all other values that `build` can reach. Once a call has returned or raised, [all of it must match](../whose-snapshot.md). For a call that was killed, a chosen seed and the values that the steps compute with must match. [Reading the script](../reading-the-script.md) says how those are told from a log's name, and why no such rule can be complete. Left: trials that differ only in Python's or NumPy's seed, in a function, or in a value that no source names.
 
-**Test.** `python/tests/test_snapshot_calls.py`: `test_a_trial_that_is_built_otherwise_never_resumes_the_last` and the two that follow it. The case that is left is the test there that is expected to fail.
+**Test.** `test_snapshot_calls.py`, from `test_a_trial_that_is_built_otherwise_never_resumes_the_last` on, and the `test_j1_` tests in `test_snapshot_trials.py`, whose case `known_issue` is expected to fail.
 
-**Cost.** A snapshot that does not match costs two more builds. A script that is restarted after `train` has returned trains again, with a warning, if its steps can reach a value that differs between starts, such as a process's id.
+**Cost.** A snapshot that does not match costs two more builds. A value that differs and only seems to be computed with sends the run back to `start` with a warning, or has a named run refused, until it is named in `ignore`.

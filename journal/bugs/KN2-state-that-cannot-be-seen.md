@@ -10,6 +10,8 @@
 
 **Fix.** With no fault no step runs twice. A loader's workers get their generators back, and a value that a script keeps in a library's module is sealed. A recovery still cannot roll back a file or another process: it cannot tell a log, which may repeat, from a count, which may not.
 
-**Test.** The `kn2_` tests in `test_train_internals.py`, and `test_bu1_a_count_that_a_step_keeps_in_a_librarys_module_is_sealed`. `test_known_issue_a_recovery_brings_back_a_file` is expected to fail.
+That part cannot be mended from inside a rank. Two scripts may run the same command in each step, and get the same answer until long after the last replay. If the command counts, the replayed steps have spoilt the count; if it logs, they have not. Nothing that the rank can see before then differs, and it can undo neither. To refuse both would refuse every script that writes a log.
+
+**Test.** The `kn2_` tests in `test_train_internals.py`, and `test_bu1_a_count_that_a_step_keeps_in_a_librarys_module_is_sealed`. `test_known_issue_a_recovery_brings_back_a_file` and `test_known_issue_a_recovery_brings_back_a_count`, for another process and a library's global, are expected to fail.
 
 **Cost.** See [the twin](../the-twin.md).

@@ -4,12 +4,14 @@
 
 **Found by.** The following-up of other tests' leads, on `7c2265bb`.
 
-**How it showed.** Compiled code met batches of several lengths. After a restart the last bits differed.
+**How it showed.** Compiled code met batches of several lengths. After a restart the last bits differed. After the first fix they still did on a host with an empty cache, as a spare has.
 
-**Cause.** The new process compiled for its first size, where the old one had gone on to a general kernel.
+**Cause.** The new process compiled for its first size, where the old one had gone on to a general kernel. And Inductor tunes a general kernel for the first size that it meets: a sum is shared among threads only if that is large. Its caches hid this on the same host, since their keys leave sizes out.
 
-**Fix.** A snapshot holds what each compilation assumed of each input, and in which mode. A recovery assumes the same. Turning automatic sizes off would differ from a plain loop. Restoring only Dynamo's merged table would make the training kernel general where only validation's was. What is left: a general kernel is still tuned for the first size that its process meets. No script has shown other bits by that.
+**Fix.** A snapshot holds what each compilation assumed of each input, and in which mode. A recovery assumes the same. Turning automatic sizes off would differ from a plain loop. Restoring only Dynamo's merged table would make the training kernel general where only validation's was.
 
-**Test.** The two `ld21_` scripts in `test_train_internals.py`.
+A snapshot also holds the entries of Inductor's caches that the rank has used, and a recovery finds those first. Restoring the tuning sizes was not built: they are unknown if the first compilation was itself a hit. Nor was `load_cache_artifacts`, which would put the entries beside another rank's under the same key. Left: graphs that Inductor does not cache.
 
-**Cost.** Survivors compile again too. One function of Dynamo's is wrapped.
+**Test.** The two `ld21_` scripts in `test_train_internals.py`, and `test_train_kernels.py`, whose case with the caches off is expected to fail.
+
+**Cost.** Survivors trace again too. One function of Dynamo's and two of each cache's are wrapped. Snapshots grow by the entries.

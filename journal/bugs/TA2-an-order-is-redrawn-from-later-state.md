@@ -1,6 +1,6 @@
 # TA2: An order is drawn again from later state
 
-**State:** partly mended.
+**State:** mended.
 
 **Found by.** The testing of the mended `train`.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A load drew the order from the present length, and the comparison did not see a `range`.
 
-**Fix.** All of a sampler's variables are compared, so the script is refused. That may be only in a recovery, and the order is not brought back.
+**Fix.** All of a sampler's variables are compared. The declared containers that a loader can reach are noted when its iterator is made and before its first batch, and a load puts those values back while it draws the order. A sampler that remembers what it read later in an epoch is refused, and needs a `state_dict`.
 
-**Test.** `test_ta2_an_order_that_was_drawn_from_values_which_have_changed_is_refused` in `test_train_sound.py`.
+**Test.** `ta2_` in `test_train_loaders.py`.
 
-**Cost.** Such a sampler needs a `state_dict`.
+**Cost.** Those containers are copied twice in each epoch, and the copies are in each snapshot.

@@ -206,7 +206,6 @@ def test_a_named_run_is_resumed_on_the_hosts_that_have_its_newest_copies():
     assert len({2, 3, 4} & set(network.places())) >= 2
 
 
-@pytest.mark.xfail(strict=True, reason="QA4: nothing tells empty hosts that the run has snapshots")
 def test_a_named_run_is_resumed_though_a_quorum_of_empty_spares_comes_first():
     network = Network(0, 2, 3)
     network.kept_at = {3: 1000, 4: 1000}

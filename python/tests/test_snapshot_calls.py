@@ -251,7 +251,8 @@ def test_a_launcher_can_tell_that_its_host_has_a_named_runs_copies(attempt, tmp_
     attempt(lambda: trial(tmp_path, fails=KeyboardInterrupt), GRAYWIRE_RUN="a")
     for name in "a", "b", "":
         monkeypatch.setenv("GRAYWIRE_RUN", name)
-        assert bool(last_kept(tmp_path)) == (name == "a")
+        assert bool(last_kept(tmp_path).at) == (name == "a")
+        assert last_kept(tmp_path).step == 6 * (name == "a")
 
 
 def test_under_torchrun_one_ranks_good_exit_does_not_erase_a_named_run(tmp_path):
@@ -261,6 +262,16 @@ def test_under_torchrun_one_ranks_good_exit_does_not_erase_a_named_run(tmp_path)
     done = subprocess.run([sys.executable, *command.split()], capture_output=True, **options)
     assert (done.returncode, done.stdout.count(b"started")) == (0, 2), done.stderr
     await_empty(tmp_path / "memory")
+
+
+def test_under_torchrun_a_script_that_catches_its_error_keeps_its_named_run(tmp_path):
+    (tmp_path / "program.py").write_text(SAVER.replace("OSError", "SystemExit"))
+    command = "-m torch.distributed.run --standalone --nproc-per-node=2 program.py"
+    options = dict(cwd=tmp_path, env=os.environ | {"GRAYWIRE_RUN": "a"}, timeout=PATIENCE_S)
+    assert subprocess.run([sys.executable, *command.split()], **options).returncode == 1
+    # A watcher that took that for a good end would have erased them by now.
+    time.sleep(1)
+    assert list(tmp_path.glob("memory/*/*/record-*"))
 
 
 def test_a_ranks_orphans_keep_nothing_in_memory(attempt, tmp_path):

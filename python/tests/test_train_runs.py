@@ -1,5 +1,6 @@
 """Snapshots belong to one run: they span its starts, no other run takes them, and they end with it."""
 
+import contextlib
 import os
 import signal
 import stat
@@ -155,7 +156,7 @@ def test_snapshots_that_do_not_fit_are_refused_before_the_first_step(tmp_path, m
     assert "snapshots cannot be kept in" in start(tmp_path / "file", 1)
 
 
-def test_a_replacement_that_is_in_an_earlier_call_is_refused_by_all(job, tmp_path):
+def replace_in_a_second_call(job, tmp_path, outcome):
     def die_once(n):
         if dist.get_rank() == 1 and not (tmp_path / "died").exists():
             (tmp_path / "died").touch()
@@ -163,7 +164,7 @@ def test_a_replacement_that_is_in_an_earlier_call_is_refused_by_all(job, tmp_pat
 
     def main():
         init()
-        with pytest.raises(Refused, match="only a script's first call"):
+        with outcome:
             train(lambda: Run(lambda n: None, {}), 1)
             train(lambda: Run(die_once, {}), 1)
 
@@ -171,6 +172,16 @@ def test_a_replacement_that_is_in_an_earlier_call_is_refused_by_all(job, tmp_pat
     job.await_death(1)
     job.start(main, 1)
     job.results()
+
+
+def test_a_replacement_that_is_in_an_earlier_call_is_refused_by_all(job, tmp_path):
+    refusal = pytest.raises(Refused, match="only a script's first call")
+    replace_in_a_second_call(job, tmp_path, refusal)
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot repeat the first call alone")
+def test_known_issue_kn28_a_replacement_joins_a_second_call(job, tmp_path):
+    replace_in_a_second_call(job, tmp_path, contextlib.nullcontext())
 
 
 def test_torchruns_restart_resumes_and_its_exit_erases(tmp_path):

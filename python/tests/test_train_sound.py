@@ -8,7 +8,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from plain_loop import Trial
-from test_train_internals import feeding, fitting, layers
+from test_train_internals import fitting, layers
 from torch import nn
 
 from graywire.torch import Run
@@ -145,39 +145,6 @@ def test_ta1_a_build_that_fills_a_cache_is_trained_as_it_first_ran(tmp_path):
         return fitting(layers(), lambda n: rows + torch.rand(8))
 
     Trial(tmp_path, script).check([8])
-
-
-def growing(_):
-    class Curriculum(torch.utils.data.Sampler):
-        def __iter__(self):
-            yield from range(20 + len(stages))
-
-    return feeding({"stages": (stages := [])}, stages.append, sampler=Curriculum())
-
-
-def test_ta2_an_order_that_was_drawn_from_values_which_have_changed_is_refused(tmp_path):
-    pytest.importorskip("torchdata")
-    assert "<order>` is not brought back" in refusal(tmp_path, growing)
-
-
-@pytest.mark.xfail(strict=True, reason="a load draws the order from the present values")
-def test_known_issue_ta2_such_an_order_is_brought_back(tmp_path):
-    assert refusal(tmp_path, growing) == "None"
-
-
-@pytest.mark.xfail(strict=True, reason="torchdata counts its rows twice in a load")
-def test_known_issue_ta3_a_loader_of_a_stream_that_has_no_state_dict_is_taken(tmp_path):
-    loaders = pytest.importorskip("torchdata.stateful_dataloader")
-
-    class Stream(torch.utils.data.IterableDataset):
-        def __iter__(self):
-            yield from range(99)
-
-    def script(_):
-        batches = iter(loader := loaders.StatefulDataLoader(Stream()))
-        return Run(lambda n: next(batches), {"loader": loader})
-
-    assert refusal(tmp_path, script) == "None"
 
 
 def counter():

@@ -15,6 +15,7 @@ from graywire.run.agreement import Agreement
 from graywire.run.host import Host
 from graywire.run.launcher import Launcher
 from graywire.run.plan import Plan, Report, Rules, from_json
+from graywire.torch._train.copies import Kept
 
 TICK, SNAPSHOT_S = 0.05, 1
 
@@ -30,11 +31,14 @@ class Machine:
         self.rank, self.copies = None, (0, set())
         #: How long the rank takes to end when it is asked to, and when it will have.
         self.network, self.saving_s, self.saved_at = network, 0, None
-        report = Report(f"h{index}", 2, kept_at=network.kept_at.get(index, 0))
+        report = Report(f"h{index}", 2)
+        kept = Kept(network.kept_at.get(index, 0), network.kept_at.get(index, 0))
         contact = [1, *(f"10.{way}.{index}" for way in range(network.ways))]
-        self.agreement = Agreement(self.id, contact, network.rules, report, network.now)
+        self.host = Host(
+            self.id, report, 1, False, self, lambda plan, _: {"job": plan.job}, lambda _: kept
+        )
+        self.agreement = Agreement(self.id, contact, network.rules, self.host.report, network.now)
         self.agreement.endpoints = [[1, f"10.0.{it}"] for it in network.endpoints]
-        self.host = Host(self.id, report, 1, False, self, lambda plan, _: {"job": plan.job})
         self.launcher = Launcher(self.agreement, self.host)
 
     def grant(self, *terms):
@@ -226,7 +230,11 @@ class Network:
             it.tell("joining", False)
         if not self.is_training:
             return
-        if not self._has_snapshot(members):
+        old = [it for it in members if self.kept_at.pop(it.index, 0)]
+        if old and len(old) >= self.rules.hosts - 1:
+            # They have an earlier start's snapshot, which is further.
+            self.snapshot += 1
+        elif not self._has_snapshot(members):
             self.returns_to_start += 1
             staying = [it for it in self.machines.values() if not it.launcher.ending]
             is_patient = self.rules.join_timeout >= 600

@@ -6,6 +6,7 @@
 mod claims;
 mod communicator;
 mod error;
+mod exit_status;
 mod handle;
 mod hooks;
 mod keys;
@@ -36,7 +37,7 @@ mod native {
     };
 
     #[pymodule_export]
-    use crate::{memory::digest, walk::Walk};
+    use crate::{exit_status::create_at_success, memory::digest, walk::Walk};
 
     #[pymodule_export]
     use crate::keys::read_key;

@@ -23,7 +23,6 @@ from graywire.run.link import Link
 from graywire.run.options import parse
 from graywire.run.peers import PERIOD
 from graywire.run.plan import Plan, Report, Rules
-from graywire.torch._train.copies import last_kept
 
 _log = logging.getLogger("graywire.run")
 
@@ -62,10 +61,10 @@ def main() -> int:
 def _assemble(options: argparse.Namespace, forker: Forker, link: Link, port: int) -> Launcher:
     name, size = secrets.token_hex(6), determine_local_world_size(options.nproc_per_node)
     rules = Rules(*(getattr(options, it) for it in Rules._fields))
-    report = Report(socket.gethostname(), port, options.node_rank, last_kept())
+    report = Report(socket.gethostname(), port, options.node_rank)
     variables = functools.partial(_variables, options, size, secrets.token_hex(6))
     host = Host(name, report, size, rules.max_restarts != 0, forker, variables)
-    return Launcher(Agreement(name, link.contact, rules, report, time.monotonic()), host)
+    return Launcher(Agreement(name, link.contact, rules, host.report, time.monotonic()), host)
 
 
 def _drive(options: argparse.Namespace, launcher: Launcher, link: Link) -> Exit:

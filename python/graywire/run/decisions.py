@@ -44,7 +44,17 @@ def decide(plan: Plan, view: View, rules: Rules) -> Plan:
     if any(it.is_parked for it in members.values()):
         _log.info("a host is being drained: starting a new job")
         return _stop(plan, members, is_urgent=True)
-    return _judge(plan, members, hosts) or hosts.drain(plan)
+    return _judge(plan, members, hosts) or _recall(plan, members, hosts) or hosts.drain(plan)
+
+
+def _recall(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:
+    """Ends a job that began without the hosts that have a further snapshot, once those have come."""
+    call, step = max((it.progress for it in members.values()), default=()) or (0, 0)
+    has_returned = plan.has_returned or any(it.has_returned for it in members.values())
+    if call != 1 or has_returned or not (recalled := hosts.further_than(step, plan)):
+        return None
+    _log.warning("a spare has a further snapshot than step %d's: starting a new job", step)
+    return _stop(plan._replace(recalled=recalled), members, is_urgent=True)
 
 
 def _take_note(plan: Plan, members: dict[str, Report]) -> Plan:
@@ -58,7 +68,9 @@ def _take_note(plan: Plan, members: dict[str, Report]) -> Plan:
     plan = _note_keepers(plan, members)
     # A script that always fails after `train` may take the same snapshots in each job.
     progress = max((it.progress for it in reports), default=())
-    if progress > (plan.progress if plan.has_returned else ()):
+    is_new = progress > (plan.progress if plan.has_returned else ())
+    # A restart that skips finished calls counts the next from 1.
+    if is_new or any(it.has_advanced for it in reports):
         # A drain would try a bad spare again at every snapshot.
         keeps_bench = any(it.wants_drain for it in reports)
         benched = tuple(it for it in plan.benched if keeps_bench and it not in plan.places)
@@ -161,6 +173,8 @@ def _stop(plan: Plan, members: dict[str, Report], is_urgent: bool) -> Plan:
         job="",
         restarts=plan.restarts + 1,
         is_urgent=is_urgent,
+        # The next job may skip a call that has returned, and would then never fetch its snapshot.
+        call=0 if members and all(it.is_between_calls for it in members.values()) else plan.call,
         progress=max([plan.progress, *(it.progress for it in members.values())]),
         has_returned=plan.has_returned or any(it.has_returned for it in members.values()),
     )

@@ -10,7 +10,7 @@ from typing import Any
 
 from graywire.run.forker import STORE, Forker
 from graywire.run.plan import Plan, Report
-from graywire.torch._train.copies import Copies
+from graywire.torch._train.copies import Copies, Kept, last_kept
 
 _log = logging.getLogger("graywire.run")
 
@@ -31,6 +31,8 @@ class _Job:
     joining: set[int] = field(default_factory=set)
     recovering: set[int] = field(default_factory=set)
     replacing: set[int] = field(default_factory=set)
+    #: The ranks whose present call has loaded a snapshot.
+    resuming: set[int] = field(default_factory=set)
     #: The ranks that are in groups of another backend.
     irreplaceable: set[int] = field(default_factory=set)
     may_replace: bool = True
@@ -46,6 +48,7 @@ class Host:
         may_restart: bool,
         forker: Forker,
         variables: Callable[[Plan, int], dict[str, str]],
+        kept: Callable[[str], Kept] = lambda run: last_kept(run=run),
     ) -> None:
         """``variables`` gives those that all ``size`` ranks of a place have."""
         self.launcher, self.report, self.size = launcher, report, size
@@ -56,6 +59,8 @@ class Host:
         #: While the ranks have been asked to end: when their time is up.
         self.kill_at: float | None = None
         self._job, self._jobs = _Job(), set[str]()
+        self._kept = kept
+        self._take_stock("")
 
     @property
     def has_ranks(self) -> bool:
@@ -75,6 +80,8 @@ class Host:
             self.forker.stop(self.start, number)
 
     def follow(self, plan: Plan, kill_at: float) -> None:
+        if plan.run != self._run:
+            self._take_stock(plan.run)
         report = self.report
         if (plan.restarts, plan.job) == (report.restarts, report.job):
             return
@@ -93,6 +100,7 @@ class Host:
             self.note(failure=f"{report.name} has left the job")
             return
         self._jobs.add(plan.job)
+        self.note(has_served=True)
         self._job, place = _Job(plan.places), plan.places.index(self.launcher)
         _log.info("%s takes place %d, after %d restarts", report.name, place, plan.restarts)
         common = self._variables(plan, place)
@@ -126,6 +134,11 @@ class Host:
             is_replacing=bool(self._job.replacing),
         )
 
+    def _take_stock(self, run: str) -> None:
+        """A run that the user has not named gets its name from the plan."""
+        self._run, kept = run, self._kept(run)
+        self.note(kept_at=kept.at, kept_step=kept.step)
+
     def _kill(self) -> None:
         self.forker.kill()
         self.start, self._job, self.kill_at = self.start + 1, _Job(), None
@@ -140,7 +153,10 @@ class Host:
                 job.joining.add(rank) if detail else job.joining.discard(rank)
             case "entered":
                 job.calls[rank] += rank not in job.replacing
-                self.note(is_training=True)
+                job.resuming.discard(rank)
+                self.note(is_training=True, is_between_calls=False)
+            case "resumed":
+                job.resuming.add(rank)
             case "recovering":
                 job.recovering.add(rank)
             case "shares":
@@ -153,9 +169,10 @@ class Host:
             case "committed":
                 # A replacement can join only the first call of `train`.
                 job.may_replace = detail[0] == 1
-                self.note(progress=tuple(detail))
+                has_advanced = self.report.has_advanced or rank in job.resuming
+                self.note(progress=tuple(detail), has_advanced=has_advanced)
             case "returned":
-                self.note(has_returned=True)
+                self.note(has_returned=True, is_between_calls=True)
             case "drained":
                 self.note(is_parked=True)
 

@@ -50,6 +50,14 @@ class Hosts:
         is_needed = any(it in plan.keepers and _needs(plan, it, {*out, *hosts}) for it in hosts)
         return hosts[0] if hosts and not is_needed else ""
 
+    def further_than(self, step: int, plan: Plan) -> tuple[str, ...]:
+        """The hosts that may have all of a further snapshot, if no job has searched some of them."""
+        found = [it for it, report in self.staying.items() if report.kept_step > step]
+        found = [it for it in found if not any(self._dislike(plan, it))]
+        found = sorted(found, key=lambda it: (-self.staying[it].kept_step, it))[: self.rules.hosts]
+        is_new = any(it in self.spares and not self.staying[it].has_served for it in found)
+        return tuple(sorted(found)) if is_new and len(found) >= self.rules.hosts - 1 else ()
+
     def drain(self, plan: Plan) -> Plan:
         """Grants one drain at a time, and releases hosts that the job and the quorum can spare."""
         wishes = [it for it, report in self.staying.items() if report.wants_drain]
@@ -76,7 +84,8 @@ class Hosts:
             for launcher, it in view.reports.items()
             if (it.restarts, it.job) == (plan.restarts, "")
         }
-        if {*plan.places, *plan.keepers} - stopped - view.silent:
+        unsearched = (k for k, it in self.staying.items() if it.kept_at and not it.has_served)
+        if {*plan.places, *plan.keepers, *unsearched} - stopped - view.silent:
             return plan
         if plan.verdict and view.silent.isdisjoint(plan.places):
             return plan._replace(end=(1, plan.verdict))
@@ -100,6 +109,9 @@ class Hosts:
                 )
             return plan._replace(awaited=("",))
         if any(_needs(plan, it, missing) for it in missing):
+            if len(free) < len(self.staying):
+                # A launcher that has just come has yet to say what its host has.
+                return plan
             plan = plan._replace(call=0)
         places = self._seat(plan, self._choose(plan, free, missing))
         if len(free) < len(self.staying) and any(any(self._dislike(plan, it)) for it in places):
@@ -108,7 +120,14 @@ class Hosts:
         way = self.way_among(places) or 0
         master = view.contacts[places[0]][1 + way], view.reports[places[0]].port
         return plan._replace(
-            job=job, places=places, master=master, way=way, done=(), awaited=(), verdict=""
+            recalled=(),
+            job=job,
+            places=places,
+            master=master,
+            way=way,
+            done=(),
+            awaited=(),
+            verdict="",
         )
 
     def _lacks_old_hosts(self, free: list[str]) -> bool:
@@ -134,11 +153,12 @@ class Hosts:
                 else:
                     out.add(it)
         order = sorted(free, key=lambda it: self.staying[it].wish not in range(self.rules.hosts))
-        order.sort(key=lambda it: -self.staying[it].kept_at)
         # A launcher that is started again finds its host's copies.
         addresses = {self.view.contacts[it][1] for it in plan.keepers}
         order.sort(key=lambda it: (self.view.contacts[it][1] not in addresses, it not in placed))
-        order.sort(key=lambda it: (dislikes[it], it not in plan.keepers))
+        order.sort(key=lambda it: (it not in plan.keepers, -self.staying[it].kept_at))
+        steps = {it: self.staying[it].kept_step for it in plan.recalled if it in dislikes}
+        order.sort(key=lambda it: (dislikes[it], -steps.get(it, 0)))
         return order[: self.rules.hosts]
 
     def _seat(self, plan: Plan, chosen: list[str]) -> tuple[str, ...]:

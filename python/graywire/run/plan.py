@@ -15,8 +15,12 @@ class Report(NamedTuple):
     #: Where the host would serve PyTorch's store, and the place that it would like.
     port: int
     wish: int | None = None
-    #: When an earlier start of this named run last kept a snapshot here, by the wall clock, or 0.
+    #: When an earlier launcher last kept a snapshot of this run here, by the wall clock, and the
+    #: furthest step of a first call's. Both are 0 if it kept none.
     kept_at: float = 0.0
+    kept_step: int = 0
+    #: Whether it has had a place, so that ranks have searched its memory.
+    has_served: bool = False
     #: Whether it has been told to drain, or to end.
     wants_drain: bool = False
     is_leaving: bool = False
@@ -46,6 +50,10 @@ class Report(NamedTuple):
     #: In which of their calls of ``train`` ranks have last loaded, and whether ever from a snapshot.
     call: int = 0
     has_resumed: bool = False
+    #: Whether a call has committed a snapshot beyond one that it loaded.
+    has_advanced: bool = False
+    #: Whether the last call that a rank has entered has returned.
+    is_between_calls: bool = False
     #: The launchers whose hosts keep the other copies of this one's pieces, or none if any may. It
     #: is among them itself while some piece has no second copy.
     partners: tuple[str, ...] | None = None
@@ -86,6 +94,8 @@ class Plan(NamedTuple):
     #: The silent ones that the next job waits for, as their copies are the last. A host of an
     #: earlier start has an empty name.
     awaited: tuple[str, ...] = ()
+    #: Those that have a further snapshot than the last job had, and so are seated first.
+    recalled: tuple[str, ...] = ()
     #: Whose failure has ended a job since the last new snapshot, and who gives way to a spare.
     blamed: tuple[str, ...] = ()
     benched: tuple[str, ...] = ()

@@ -170,6 +170,13 @@ def is_foreign(it: Any, ignored: Container[str] = ()) -> bool:
     return _is_foreign(module) and not (is_trusted(module, ignored) or issubclass(type(it), _ENDS))
 
 
+@functools.lru_cache(4096)
+def words_in(code: types.CodeType) -> frozenset[str]:
+    """The names of the globals and attributes that this code uses."""
+    inner = (words_in(it) for it in code.co_consts if isinstance(it, types.CodeType))
+    return frozenset(code.co_names).union(*inner)
+
+
 def module_of(it: Any) -> str:
     """That of the code which this object runs."""
     kind = type(it)

@@ -63,15 +63,33 @@ def put(generator: Any, state: Any) -> None:
 
 def note(holders: list[Any]) -> bytes:
     """The states of the host's global generators and of these objects' own, quick to compare."""
-    states = map(state_of, _held(holders))
-    return pickle.dumps([it.numpy() if isinstance(it, torch.Tensor) else it for it in states])
+    return pickle.dumps([*map(_plain, _held(holders))])
 
 
 def impose(holders: list[Any], noted: bytes) -> None:
-    for generator, state in zip(_held(holders), pickle.loads(noted), strict=False):
-        put(generator, torch.from_numpy(state) if isinstance(generator, torch.Generator) else state)
+    for pair in zip(_held(holders), pickle.loads(noted), strict=False):
+        _put_plain(*pair)
+
+
+def note_each(holders: list[Any]) -> dict[int, bytes]:
+    return {at: pickle.dumps(_plain(it)) for at, it in enumerate(_held(holders))}
+
+
+def impose_some(holders: list[Any], noted: dict[int, bytes]) -> None:
+    held = _held(holders)
+    for at, state in noted.items():
+        _put_plain(held[at], pickle.loads(state))
+
+
+def _plain(generator: Any) -> Any:
+    return it.numpy() if isinstance(it := state_of(generator), torch.Tensor) else it
+
+
+def _put_plain(generator: Any, state: Any) -> None:
+    put(generator, torch.from_numpy(state) if isinstance(generator, torch.Generator) else state)
 
 
 def _held(holders: list[Any]) -> list[Any]:
-    held = (it for holder in holders for it in getattr(holder, "__dict__", {}).values())
+    """A generator counts as its own holder."""
+    held = (it for holder in holders for it in (holder, *getattr(holder, "__dict__", {}).values()))
     return [*GLOBAL, *(it for it in held if type(it) in GENERATORS)]

@@ -11,6 +11,10 @@ from typing import Any, NamedTuple
 import torch
 from torch._dynamo import pgo
 
+from graywire.torch._train import kernels
+
+_KERNELS = "kernels"
+
 
 class _Choice(NamedTuple):
     """What one compilation made of one input."""
@@ -35,24 +39,28 @@ def _present() -> _History | None:
     return _history if _history and _history.table is pgo._CODE_STATE else None
 
 
-def save() -> dict[Any, list[Any]]:
-    history = _present()
-    return {key: [*map(tuple, it)] for key, it in history.choices.items()} if history else {}
+def save() -> dict[Any, Any]:
+    if not (history := _present()):
+        return {}
+    choices = {key: [*map(tuple, it)] for key, it in history.choices.items()}
+    return {**choices, _KERNELS: kernels.save()}
 
 
-def load(saved: dict[Any, list[Any]]) -> None:
+def load(saved: dict[Any, Any]) -> None:
     """A survivor drops its kernels. Some may be of later steps, and Dynamo keeps only a few."""
     global _history
     if _present():
         torch.compiler.reset()
-    if saved:
-        _history = _History({key: [*map(_Choice._make, it)] for key, it in saved.items()})
+    kernels.load(saved.get(_KERNELS, {}))
+    if choices := {key: it for key, it in saved.items() if key != _KERNELS}:
+        _history = _History({key: [*map(_Choice._make, it)] for key, it in choices.items()})
 
 
 def _choose(
     frame: Any, name: str, met: Any, update: Any = pgo.update_automatic_dynamic, **options: Any
 ) -> Any:
     global _history
+    kernels.watch()
     _history, code = _present() or _History({}), frame.f_code
     key = os.path.basename(code.co_filename), code.co_firstlineno, code.co_name, name
     modes = torch.is_grad_enabled(), *map(torch.is_autocast_enabled, ("cpu", "cuda"))

@@ -1,6 +1,9 @@
 """Lists every value in the state that saves itself, so that one which a load loses shows."""
 
 import collections
+import enum
+import types
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -8,18 +11,33 @@ import torch
 from torch.distributed.tensor import DTensor
 from torch.nn import Module
 
+from graywire.torch._train.callbacks import is_foreign
 from graywire.torch._train.packing import local, pack, unpack
 from graywire.torch._train.parts import OPAQUE, Inspector, is_value
-from graywire.torch._train.paths import Views, by_path, path_of, unseen, values, walk
+from graywire.torch._train.paths import (
+    Views,
+    by_path,
+    digest,
+    last_name,
+    path_of,
+    text_of,
+    unseen,
+    values,
+    walk,
+)
 from graywire.torch._train.pieces import Stream
 from graywire.torch._train.seal import Seal
 
-_TENSORS, _GRADIENTS = "<the tensors' memory>", "<the gradients' memory>"
+MEMORIES = _TENSORS, _GRADIENTS = "<the tensors' memory>", "<the gradients' memory>"
+_SET = "<the order of its members>"
 
 
 class Contents:
-    def __init__(self, seal: Seal) -> None:
-        self.seal, self.state = seal, seal.state
+    def __init__(self, seal: Seal, iterates: Callable[[str], bool]) -> None:
+        """``iterates`` says whether steps may go through the set that has a name."""
+        self.seal, self.state, self.iterates = seal, seal.state, iterates
+        made = (seal.outer.made if seal.outer else []) + seal.made
+        self.sealed = {id(it): path for path, it, _ in made}
         self.arrays = list(filter(_address, seal.seen.values()))
         self.sharing = self._sharing()
 
@@ -98,12 +116,42 @@ class Contents:
                 ]
             if isinstance(it, torch.Tensor) and it.requires_grad:
                 found.append((f"{path}.requires_grad", ""))
+            if isinstance(it, collections.deque):
+                found.append((f"{path}.maxlen", repr(it.maxlen)))
+            if _has_an_order(it) and self.iterates(last_name(path)):
+                found.append((f"{path}.{_SET}", repr(list(it))))
             for key, part in parts.items():
                 if not is_value(part) and not isinstance(part, tuple | frozenset):
                     found.append((path_of(path, key), paths.get(id(part), "")))
+                    if name := self._name(part):
+                        found.append((f"{path_of(path, key)}.<identity>", name))
                 if id(part) in places:
                     found.append((f"{path_of(path, key)}.<which>", str(places[id(part)])))
         return by_path(found, seal.names)
+
+    def _name(self, it: Any) -> str:
+        """Of code or a sealed object, alike in any process. Their contents are not listed."""
+        kind = type(it)
+        if kind is types.CodeType:
+            return digest(text_of(it))
+        if kind is types.FunctionType and not (it.__closure__ and is_foreign(it)):
+            return digest(text_of(it.__code__)) if is_foreign(it) else str(it.__qualname__)
+        if issubclass(kind, type | types.BuiltinFunctionType):
+            return str(it.__name__)
+        if issubclass(kind, enum.Enum):
+            return str(it.name)
+        is_own = issubclass(kind, Module) or not self.seal.inspector.is_a_librarys(it)
+        is_known = issubclass(kind, torch.Tensor) and id(it) in self.state.saved
+        return (
+            self.sealed.get(id(it), "")
+            if is_own and not is_known and kind is not types.ModuleType
+            else ""
+        )
+
+
+def _has_an_order(it: Any) -> bool:
+    """A set of words has another in each process, so no script can rely on that."""
+    return isinstance(it, set) and len(it) > 1 and set(map(type, it)) <= {int, float}
 
 
 def lost(had: dict[str, str], has: dict[str, str]) -> str:
@@ -113,6 +161,8 @@ def lost(had: dict[str, str], has: dict[str, str]) -> str:
             f"`{path}` is not brought back by a load. Give the loader's sampler or its "
             "`IterableDataset` a `state_dict` and a `load_state_dict`"
         )
+    if path.endswith(_SET):
+        return f"`{path}` is not brought back by a load: use a dictionary's keys, or `sorted`"
     return path and (
         f"`{path}` is not brought back by a load, or is shared with another object. Of a tensor, "
         "keep `detach().clone()`, and of an array, `copy()`"
@@ -137,7 +187,7 @@ def _address(it: Any) -> int:
     """Where the memory begins of which a tensor or an array may be a view."""
     while isinstance(it, np.ndarray) and isinstance(it.base, np.ndarray | torch.Tensor):
         it = it.base
-    if isinstance(it, torch.Tensor) and not it.is_sparse and it.numel():
+    if isinstance(it, torch.Tensor) and not it.is_sparse and local(it).numel():
         return local(it).untyped_storage().data_ptr()
     return it.ctypes.data if isinstance(it, np.ndarray) and it.size else 0
 

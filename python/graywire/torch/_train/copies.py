@@ -3,13 +3,26 @@
 import contextlib
 import os
 import shutil
+import zlib
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 from graywire.torch._train import runs, watcher
 from graywire.torch._train.directory import NAMED, folders_in, how_to_resume, stem_of
 from graywire.torch._train.folder import entries, marks
-from graywire.torch._train.lineages import RETURNED
+from graywire.torch._train.lineages import RETURNED, records_in
 from graywire.torch._train.records import PREFIX
+
+_USUAL = Path("/dev/shm")
+#: A launcher cannot know a script's `memory`, so each leaves the next one a link to the directory.
+_LINK = "graywire-at-"
+
+
+class Kept(NamedTuple):
+    #: When a record was last written, and the furthest step of a first call's. Both are 0 if none.
+    at: float = 0.0
+    step: int = 0
 
 
 class Copies:
@@ -20,7 +33,10 @@ class Copies:
 
     def note(self, detail: str) -> None:
         """Takes what a rank has sent with the word ``keeps``."""
-        self._roots.add(Path(detail))
+        self._roots.add(root := Path(detail))
+        if root.parent != _USUAL:
+            with contextlib.suppress(OSError):
+                (_USUAL / f"{_LINK}{root.name}-{zlib.crc32(bytes(root)):x}").symlink_to(root)
 
     def end(self, *, is_over: bool, is_well: bool) -> str:
         """Call this once the ranks are dead. Returns what the user should be told, if anything.
@@ -39,17 +55,41 @@ class Copies:
                 with contextlib.suppress(OSError):
                     (root / watcher.user(os.getpid())).unlink()
                 watcher.erase_if_unused(str(root), is_over=True)
+        _remove_dead_links()
         return "; ".join(words)
 
 
-def last_kept(memory: Path = Path("/dev/shm")) -> float:
-    """When this host last wrote a record of the run that ``GRAYWIRE_RUN`` names, or else 0."""
-    times = [0.0]
-    for name in entries(memory) if runs.name() else ():
+def last_kept(memory: Path | None = None, run: str = "") -> Kept:
+    """What this host has of the run that ``GRAYWIRE_RUN`` names, or else of the launchers' ``run``."""
+    memory, at, step = memory or _USUAL, 0.0, 0
+    for name in entries(memory) if runs.name() or run else ():
         with contextlib.suppress(OSError):
-            if name.startswith(stem_of("")) and (memory / name).lstat().st_uid == os.getuid():
-                times += [it.stat().st_mtime for it in (memory / name).glob(f"*/{PREFIX}*")]
-    return max(times)
+            is_wanted = name.removeprefix(_LINK).startswith(stem_of(run))
+            for folder in _private_folders(memory / name) if is_wanted else ():
+                at = max([at, *(it.stat().st_mtime for it in folder.glob(f"{PREFIX}*"))])
+                step = max([step, *(it.step for it in records_in(folder) if it.is_first)])
+    return Kept(at, step)
+
+
+def _private_folders(path: Path) -> Iterator[Path]:
+    """Records are pickles, so they are read through the descriptor that was found to be private."""
+    descriptor = os.open(path, os.O_PATH)
+    try:
+        found = os.fstat(descriptor)
+        if path.lstat().st_uid == found.st_uid == os.getuid() and not found.st_mode & 0o077:
+            folders = [it for _, _, it in folders_in(Path(f"/proc/self/fd/{descriptor}"))]
+            users = (x for it in folders for x in marks(it) if x.startswith(watcher.USER))
+            # Several launchers may share a machine, and its living ranks search all of it.
+            yield from () if any(map(watcher.is_running, users)) else folders
+    finally:
+        os.close(descriptor)
+
+
+def _remove_dead_links() -> None:
+    for path in (_USUAL / it for it in entries(_USUAL) if it.startswith(_LINK)):
+        with contextlib.suppress(OSError):
+            if path.lstat().st_uid == os.getuid() and not path.exists():
+                path.unlink()
 
 
 def _erase_finished(root: Path) -> None:

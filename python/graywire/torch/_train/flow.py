@@ -20,6 +20,7 @@ from graywire.torch._train.sources import Body, bindings, is_beside, is_fresh, l
 _OUTPUTS = "save", "async_save", "write", "print", "barrier", "synchronize"
 #: These are of Python's own library, and do change state.
 _CHANGERS = {"setattr", "delattr", "next", "exec", "random", "heapq", "bisect", "operator"}
+_ORDERLESS = {"len", "sorted", "min", "max", "sum", "bool", "set", "frozenset", "print"}
 _OUTSIDE = str, os.PathLike, io.IOBase, logging.Logger, logging.LoggerAdapter
 
 
@@ -41,6 +42,17 @@ class Flow:
             self._carries(body, it)
             for body, it in self._uses(name, self._bodies.values())
             if not is_text or _chooses(it, body.parents[it])
+        )
+
+    def iterates(self, name: str) -> bool:
+        """Whether the order of the set that has this name may show."""
+        bodies = (it for it in self._bodies.values() if not it.code.co_name.endswith("state_dict"))
+        users = (body.parents[it] for body, it in self._uses(name, bodies))
+        return any(
+            isinstance(it, ast.For | ast.comprehension | ast.Starred)
+            or word(it) == "pop"
+            or (isinstance(it, ast.Call) and word(it.func) not in _ORDERLESS)
+            for it in users
         )
 
     def chance(self) -> str:

@@ -20,8 +20,7 @@ import torch
 from graywire import Communicator, _native
 from graywire._launch import readable
 from graywire.torch._train import runs
-from graywire.torch._train.flow import Flow
-from graywire.torch._train.paths import path_of
+from graywire.torch._train.paths import last_name, path_of
 from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.sources import Origins
 
@@ -30,6 +29,8 @@ if TYPE_CHECKING:
 
 _SEED, _DRAWN = "PyTorch's seed", "PyTorch's seeded generator"
 _HOST, _NUMBER = "the host's name", "the call's number"
+#: Labels that lack this entry lack others too.
+_FORM = "the label's form"
 #: PyTorch draws 64 bits for a process that has chosen no seed.
 _CHOSEN_SEEDS = 2**32
 #: Each clock's reading at this import, and how much earlier a script may have read it.
@@ -50,6 +51,8 @@ class Label(NamedTuple):
         made = {it for it in self.made.keys() & other.made if self.made[it] != other.made[it]}
         # A seed that only one has was left by an earlier call, which the other's script has skipped.
         unset = {_SEED, _DRAWN} - (self.given.keys() & other.given)
+        if _FORM not in other.given:
+            unset |= self.given.keys() - other.given
         return made, _unequal(self.given, other.given) - unset - {_HOST}
 
     def has_moved(self, other: "Label") -> bool:
@@ -75,7 +78,9 @@ class Judge:
 
     def choices(self, paths: set[str]) -> set[str]:
         """All but those that each process draws for its logs, such as its id."""
-        return {it for it in paths if not self.origins.is_drawn(_name(it)) or self._is_setting(it)}
+        return {
+            it for it in paths if not self.origins.is_drawn(last_name(it)) or self._is_setting(it)
+        }
 
     def numbered(self, label: Label, earlier: list[Label]) -> Label:
         """Adds which call this is, of those that nothing else tells from it.
@@ -94,25 +99,18 @@ class Judge:
             return False
         holder, it = value
         is_data = isinstance(holder, torch.Tensor | np.ndarray)
-        if isinstance(it, torch.device) or (not is_data and self.origins.is_a_place(_name(path))):
+        if isinstance(it, torch.device) or (
+            not is_data and self.origins.is_a_place(last_name(path))
+        ):
             return False
         is_text = isinstance(it, str | os.PathLike) and not is_data
-        return self._flow.computes_with(_name(path), is_text)
+        return self.session.flow.computes_with(last_name(path), is_text)
 
     @functools.cached_property
     def _values(self) -> dict[str, tuple[Any, Any]]:
         """Those that a step can reach, each with its holder."""
-        views = self.session.reached()
+        views = self.session.reached
         return {path_of(path, k): (it, v) for path, it, parts in views for k, v in parts.items()}
-
-    @functools.cached_property
-    def _flow(self) -> Flow:
-        return self.session.flow()
-
-
-def _name(path: str) -> str:
-    """The last name in a path, which may end in indices."""
-    return next((it for it in reversed(path.split(".")) if it.isidentifier()), path)
 
 
 def decode(stream: Stream) -> Label:
@@ -121,23 +119,22 @@ def decode(stream: Stream) -> Label:
 
 def surroundings(caller: FrameType, origins: Origins) -> Label:
     """The part of a label that ``build`` and ``step`` need not reach."""
-    made, lines = {}, []
+    made, given, lines = {}, {}, []
     frame: FrameType | None = caller
     while frame and frame.f_code.co_filename == caller.f_code.co_filename:
         lines.append(frame.f_lineno)
         for name in _loop_variables(frame):
-            made[f"{name}, of the loop in {frame.f_code.co_name}"] = _digest(
-                frame.f_locals.get(name)
-            )
+            path, value = f"{name}, of the loop in {frame.f_code.co_name}", frame.f_locals.get(name)
+            made[path], given[path] = _digest(value), _digest(getattr(value, "__dict__", None))
         frame = frame.f_back
     own = runs.variables(os.getpid())
     wrappers = runs.variables(runs.launch().worker or os.getpid())
-    given = {f"${it}": _digest(own.get(it)) for it in _unequal(own, wrappers)}
+    given |= {f"${it}": _digest(own.get(it)) for it in _unequal(own, wrappers)}
     if torch.initial_seed() < _CHOSEN_SEEDS and not origins.is_seed_drawn():
         given[_SEED] = str(torch.initial_seed())
         given[_DRAWN] = name_of([torch.get_rng_state().numpy()])
     given["the line that calls train"] = str(lines)
-    return Label(made, given | {_HOST: socket.gethostname()})
+    return Label(made, given | {_HOST: socket.gethostname(), _FORM: "2"})
 
 
 def is_incidental(text: str) -> bool:

@@ -2,13 +2,17 @@
 
 import functools
 import json
+import types
 from typing import Any
 
 import torch
+from torch.nn.utils.spectral_norm import SpectralNorm
+from torch.nn.utils.weight_norm import WeightNorm
 
 #: Transformers notes things in these as it runs, such as the class of a model that it has saved.
 _NOTEBOOKS = {"PretrainedConfig", "PreTrainedConfig", "GenerationConfig"}
 _NOTEBOOKS |= {"PreTrainedTokenizerBase", "DataCollatorMixin"}
+_RECORDERS = "transformers.utils.output_capturing"
 #: A larger table, such as a vocabulary, is no note.
 _MOST_NOTES = 64
 #: Transformers sets these in its native tokenizer.
@@ -49,6 +53,17 @@ def save_compressor(compressor: Any) -> dict[str, Any]:
     return {it: getattr(compressor, it) for it in compressor.__slots__ if it != "process_group"}
 
 
+def derived(layer: torch.nn.Module) -> list[str]:
+    """The weights that the old `weight_norm` and `spectral_norm` compute before each pass."""
+    hooks = layer._forward_pre_hooks.values()
+    return [it.name for it in hooks if isinstance(it, WeightNorm | SpectralNorm)]
+
+
+def is_a_recorder(hook: Any) -> bool:
+    """Transformers adds these to layers when their outputs are first asked for."""
+    return type(hook) is types.FunctionType and hook.__module__ == _RECORDERS
+
+
 def is_notebook(it: object) -> bool:
     kind: Any = type(it)
     return _keeps_notes(kind) or _is_tokenizer(it)
@@ -67,6 +82,11 @@ def notes_of(notebook: Any) -> dict[str, Any]:
     if _is_tokenizer(notebook):
         return {it: getattr(notebook, it) for it in _FOR_EACH_CALL}
     return {key: it for key, it in vars(notebook).items() if _is_note(it)}
+
+
+def steady_notes(notebook: Any) -> str:
+    """Alike in any process, which Python's hash of a string is not."""
+    return repr(sorted(it for it in notes_of(notebook).items() if it[0] != "_original_object_hash"))
 
 
 def put_notes(notebook: Any, saved: dict[str, Any]) -> None:

@@ -54,12 +54,13 @@ class _Sighting(NamedTuple):
 
 class Lineages:
     def __init__(
-        self, directory: Directory, script: str, members: tuple[int, ...], is_first: bool
+        self, directory: Directory, script: str, members: tuple[int, ...], call: int
     ) -> None:
         self.directory, self.script, self.members = directory, script, members
         #: The mark of every call that the launcher's present worker has made.
         self.attempt = watcher.user(directory.launch.worker or os.getpid())
-        self.is_first = is_first
+        #: A later call's record of version 1 has the second.
+        self.is_first, self.scripts = call == 1, (script, f"call {call} of {script}")
         self.standings: dict[str, Standing] = {}
         #: The furthest record of each lineage that has been seen.
         self.furthest: dict[str, Record] = {}
@@ -111,11 +112,10 @@ class Lineages:
         heads = self.furthest.items()
         return {it: head for it, head in heads if self._concerns(head) and head.step > head.first}
 
-    def mark_held(self, word: str) -> None:
-        """Marks only this rank's folders."""
-        for lineage, maker, path in self.directory.all_folders():
-            if lineage in self.own() and maker == self.directory.rank:
-                mark(path, [word])
+    def held(self) -> list[Path]:
+        """This rank's folders of its own lineages."""
+        folders, rank = self.directory.all_folders(), self.directory.rank
+        return [path for lineage, maker, path in folders if lineage in self.own() and maker == rank]
 
     def mark_own(self, word: str) -> None:
         for path in self._folders_of(self.own()):
@@ -149,7 +149,7 @@ class Lineages:
             except FileNotFoundError:
                 continue
             paths[key := f"{boot} {found.st_dev} {found.st_ino} {path.name}"] = path
-            own |= (its := {(lineage, it.step): it for it in _records_in(path)})
+            own |= (its := {(lineage, it.step): it for it in records_in(path)})
             words, heads = marks(path), [it.head() for it in its.values()]
             seen[key] = _Sighting(lineage, maker, path in mine, words, self.attempt in words, heads)
         return paths, own, seen
@@ -182,7 +182,7 @@ class Lineages:
             # One attempt makes no call again that has returned.
             if lineage in earlier and RETURNED in words:
                 self.past.add(lineage)
-            elif (head.script, head.members) == (self.script, self.members):
+            elif head.script in self.scripts and head.members == self.members:
                 is_presumed = lineage in self.unfinished and not _have_all_raised(seen)
                 self.standings[lineage] = Standing.PRESUMED if is_presumed else Standing.DOUBTED
 
@@ -221,7 +221,7 @@ def _have_all_raised(folders: list[_Sighting]) -> bool:
     return all(RAISED in it.marks for it in folders if it.heads)
 
 
-def _records_in(folder: Path) -> Iterator[Record]:
+def records_in(folder: Path) -> Iterator[Record]:
     for name in entries(folder):
         data = read(folder / name) if name.startswith(records.PREFIX) else None
         if data is not None and is_sound(name, data):

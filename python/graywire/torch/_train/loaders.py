@@ -17,17 +17,14 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.utils.data import Sampler
 
-from graywire.torch._train import chance, workers
+from graywire.torch._train import chance, conditions, streams, workers
 from graywire.torch._train.packing import pack
 from graywire.torch._train.pieces import name_of
 
 _MODULE = "torchdata.stateful_dataloader.stateful_dataloader"
 #: Attributes of an iterator's, and of a loader's during a load.
 _DRAW, _REDRAW = "<draw>", "<redraw>"
-#: Each takes about 10 kB. Past this, a redraw may end elsewhere, which `order_of` then shows.
-_MOST_NOTES = 1024
 
 
 @dataclass
@@ -40,6 +37,8 @@ class _Draw:
     #: The conditions before the first batch and the latest that drew something, by their numbers.
     batches: dict[int, Any] = field(default_factory=dict)
     first: int = 0
+    #: The declared values when it was made, under -1, and before the first batch.
+    inputs: dict[int, Any] = field(default_factory=dict)
 
 
 def is_loader(it: Any) -> bool:
@@ -54,31 +53,6 @@ def _is_a(it: Any, kind: str) -> bool:
     return any(base.__name__ == kind for base in type(it).__mro__)
 
 
-def samplers(it: Any) -> list[Any]:
-    """Those of a loader or an iterator, and those that they are made of."""
-    found = {id(x): x for x in _chain(it)}
-    for sampler in (queue := list(found.values())):
-        for held in getattr(sampler, "__dict__", {}).values():
-            parts = (
-                held.values()
-                if type(held) is dict
-                else held
-                if type(held) in (list, tuple)
-                else [held]
-            )
-            for part in itertools.takewhile(lambda x: isinstance(x, Sampler), parts):
-                queue += [found.setdefault(id(part), part)] if id(part) not in found else []
-    return queue
-
-
-def _chain(it: Any) -> list[Any]:
-    """The samplers that torchdata knows of, from the outermost in."""
-    found = [it._index_sampler]
-    while (inner := getattr(found[-1], "sampler", None)) is not None and len(found) < 8:
-        found.append(inner)
-    return found
-
-
 def save(loader: Any) -> Any:
     # Asked for its state, a loader that has no iterator would make one.
     position = loader.next_iter_state if loader._iterator is None else loader.state_dict()
@@ -86,22 +60,37 @@ def save(loader: Any) -> Any:
     return loader._iterator is not None, position, generator, getattr(loader.sampler, "epoch", None)
 
 
+def feed(loader: Any, inputs: conditions.Inputs) -> None:
+    """What `build` has made of the loader is taken to have read the inputs as `build` left them."""
+    vars(loader)[conditions.INPUTS] = inputs
+    if (iterator := loader._iterator) is not None and not vars(iterator).get(conditions.INPUTS):
+        noted = inputs.note()
+        vars(iterator).update({conditions.INPUTS: inputs, workers.INHERITED: noted})
+        if draw := vars(iterator).get(_DRAW):
+            draw.inputs = dict.fromkeys([-1, *draw.batches], noted)
+
+
 def save_order(loader: Any) -> Any:
-    draw, states = (getattr(loader._iterator, it, None) for it in (_DRAW, workers.GENERATORS))
-    return _conditions(loader), draw and vars(draw), states, loader._initial_iter_for_state_dict
+    names = _DRAW, workers.GENERATORS, workers.INHERITED
+    draw, states, inherited = (getattr(loader._iterator, it, None) for it in names)
+    more = {workers.INHERITED: inherited, streams.PASSES: streams.save(loader._iterator)}
+    is_unused = loader._initial_iter_for_state_dict
+    return conditions.note(loader), draw and vars(draw), states, is_unused, more
 
 
 @contextlib.contextmanager
 def ordered(loader: Any, order: Any) -> Iterator[None]:
     """The iterator that a load makes in here, be it the script's load, gets the saved one's order."""
-    conditions, draw, states, is_unused = order
-    vars(loader).update({_REDRAW: draw and _Draw(**draw), workers.GENERATORS: states})
+    noted, draw, states, is_unused, *more = order
+    wanted = {_REDRAW: draw and _Draw(**draw), workers.GENERATORS: states} | dict(*more)
+    vars(loader).update(wanted)
     yield
-    vars(loader).pop(_REDRAW, None), vars(loader).pop(workers.GENERATORS, None)
+    for name in wanted:
+        vars(loader).pop(name, None)
     if loader._iterator is not None:
         _redraw(loader._iterator)
         loader._initial_iter_for_state_dict = is_unused
-    _impose(loader, conditions)
+    conditions.impose(loader, noted)
 
 
 def load(loader: Any, has_iterator: bool, position: Any, generator: Any, epoch: Any) -> None:
@@ -135,11 +124,17 @@ def order_of(iterator: Any) -> dict[str, str]:
     if draw and not is_spent:
         order = getattr(iterator._sampler_iter, "sampler_iter", iterator._sampler_iter)
         # Under another name, the load is rehearsed again.
-        key = "<order>" if len(draw.batches) < _MOST_NOTES else "<long order>"
+        key = "<order>" if len(draw.batches) < conditions.MOST_NOTES else "<long order>"
         parts[key] = name_of(pack(_variables(order, is_whole=True)))
     rows = getattr(getattr(iterator, "_dataset_fetcher", None), "dataset_iter", None)
-    if not (iterator._finished or _saves_itself(rows) or _saves_itself(iterator._dataset)):
+    if not (
+        iterator._finished
+        or conditions.saves_itself(rows)
+        or conditions.saves_itself(iterator._dataset)
+    ):
         parts["<stream>"] = name_of(pack(_variables(rows, is_whole=False)))
+        if streams.is_long(iterator):
+            parts["<long order>"] = name_of(pack(_variables(rows, is_whole=True)))
     return parts
 
 
@@ -164,50 +159,30 @@ def _variables(it: Any, is_whole: bool, depth: int = 12) -> list[Any]:
     return left + [found for part in parts for found in _variables(part, is_whole, depth - 1)]
 
 
-def _saves_itself(it: Any) -> bool:
-    return hasattr(it, "state_dict") and hasattr(it, "load_state_dict")
-
-
-def counts(sampler: Any) -> list[str]:
-    """The attributes of a sampler's that are saved with its loader."""
-    names = ("epoch", "yielded", "next_yielded") if hasattr(sampler, "set_epoch") else ()
-    return [it for it in names if it in getattr(sampler, "__dict__", ())]
-
-
-def _conditions(it: Any) -> Any:
-    return chance.note(samplers(it)), [{k: vars(x)[k] for k in counts(x)} for x in samplers(it)]
-
-
-def _impose(it: Any, conditions: Any) -> None:
-    chance.impose(samplers(it), conditions[0])
-    for sampler, its in zip(samplers(it), conditions[1], strict=True):
-        if its:
-            vars(sampler).update(its)
-
-
 def _is_drawn_anew(it: Any) -> bool:
     """A sampler of the script's that saves itself is left to do so."""
-    own = (x for x in _chain(it) if not _is_a(x, "StatefulDistributedSampler"))
-    last = type(_chain(it)[-1])
+    own = (x for x in conditions.chain(it) if not _is_a(x, "StatefulDistributedSampler"))
+    last = type(conditions.chain(it)[-1])
     is_torchdatas = last.__name__ == "RandomSampler" and last.__module__.startswith("torchdata.")
-    return not (it._dataset_kind or is_torchdatas or any(map(_saves_itself, own)))
+    return not (it._dataset_kind or is_torchdatas or any(map(conditions.saves_itself, own)))
 
 
 def _redraw(iterator: Any) -> None:
     """In a load, draws the order that the saved iterator had, and goes to its place in that."""
     if not (draw := vars(iterator).pop(_REDRAW, None)):
         return
-    _impose(iterator, draw.made)
-    order = iter(iterator._index_sampler)
-    skipped = draw.first
-    if draw.checkpoint is not None:
-        order.load_state_dict(draw.checkpoint)
-        skipped = 0
+    conditions.impose(iterator, draw.made)
+    with conditions.earlier_inputs(iterator, draw.inputs.get(-1)):
+        order, skipped = iter(iterator._index_sampler), draw.first
+        if draw.checkpoint is not None:
+            order.load_state_dict(draw.checkpoint)
+            skipped = 0
     order = itertools.islice(order, skipped, None) if skipped else order
     for number in range(draw.first, iterator._sampler_iter_yielded):
         if number in draw.batches:
-            _impose(iterator, draw.batches[number])
-        next(order)
+            conditions.impose(iterator, draw.batches[number])
+        with conditions.earlier_inputs(iterator, draw.inputs.get(number)):
+            next(order)
     iterator._sampler_iter, vars(iterator)[_DRAW] = order, draw
 
 
@@ -215,6 +190,7 @@ def _redraw(iterator: Any) -> None:
 def _watch(module: Any) -> None:
     base = module._StatefulBaseDataLoaderIter
     workers.watch(module)
+    streams.watch(module)
     workers.around(base, "__init__", _begin)
     workers.around(base, "_reset", _begin)
     workers.around(base, "_next_index", _next_index)
@@ -231,15 +207,18 @@ def watch() -> None:
 def _begin(iterator: Any, begin: Any, loader: Any, *arguments: Any, **options: Any) -> None:
     if redraw := vars(loader).pop(_REDRAW, None):
         vars(iterator)[_REDRAW] = redraw
+    vars(iterator)[conditions.INPUTS] = vars(loader).get(conditions.INPUTS)
     if _is_drawn_anew(loader):
-        vars(iterator)[_DRAW] = _Draw(_conditions(loader))
+        inputs = {-1: conditions.note_inputs(loader)}
+        vars(iterator)[_DRAW] = _Draw(conditions.note(loader), inputs=inputs)
     begin(iterator, loader, *arguments, **options)
 
 
 def _resume(iterator: Any, resume: Any, state_dict: Any) -> None:
     if _DRAW in vars(iterator):
         checkpoint, first = state_dict["_sampler_iter_state"], state_dict["_sampler_iter_yielded"]
-        vars(iterator)[_DRAW] = _Draw(_conditions(iterator), checkpoint, first=first)
+        inputs = {-1: conditions.note_inputs(iterator)}
+        vars(iterator)[_DRAW] = _Draw(conditions.note(iterator), checkpoint, {}, first, inputs)
     resume(iterator, state_dict)
 
 
@@ -249,11 +228,12 @@ def _next_index(iterator: Any, next_index: Any) -> Any:
         return next_index(iterator)
     if (number := iterator._sampler_iter_yielded) in draw.batches:
         # A load is drawing again what the saved iterator had drawn ahead for its workers.
-        _impose(iterator, draw.batches[number])
-    before = _conditions(iterator)
+        conditions.impose(iterator, draw.batches[number])
+    if number == draw.first and number not in draw.inputs:
+        draw.inputs[number] = conditions.note_inputs(iterator)
+    before = conditions.note(iterator)
     index = next_index(iterator)
-    if number == draw.first or before[0] != _conditions(iterator)[0]:
+    if number == draw.first or before[0] != conditions.note(iterator)[0]:
         draw.batches[number] = before
-        if len(draw.batches) > _MOST_NOTES:
-            del draw.batches[list(draw.batches)[1]]
+        conditions.thin(draw.batches)
     return index

@@ -25,8 +25,8 @@ from torch.nn import Module
 from torch.optim import Optimizer
 
 from graywire import Communicator
-from graywire.torch._train import libraries, loaders, wrappers
-from graywire.torch._train.callbacks import Operators, is_foreign, kernels
+from graywire.torch._train import conditions, libraries, loaders, wrappers
+from graywire.torch._train.callbacks import Operators, is_foreign, kernels, words_in
 from graywire.torch._train.chance import numpys_state
 from graywire.torch._train.packing import local, pack
 from graywire.torch._train.pieces import name_of
@@ -65,7 +65,11 @@ _NOISE = {"_abc_impl", "__slotnames__", "__annotations__", "_opt_called", "_has_
 _NOISE |= {"_lazy_init_ran", "_state_dict_pre_hooks", "_load_state_dict_pre_hooks"}
 _NOISE |= {"modules_buffers", "named_module_buffers", "_static_graph_delay_allreduce_enqueued"}
 _NOISE |= {"_module_parameters", "_dynamo_static_input_type", "_numel_cache"}
-_NOISE |= {"_flat_weights", "_flat_weight_refs"}
+_NOISE |= {"_flat_weights", "_flat_weight_refs", "_output_capturing_hooks_installed"}
+_NOISE |= {conditions.INPUTS, "_original_object_hash"}
+#: PyTorch's contexts note in these what to put back at their exits.
+_CONTEXTS = torch.autocast, torch.no_grad, torch.inference_mode
+_PREVIOUS = "prev", "prev_cache_enabled", "prev_fastdtype", "_inference_mode_context"
 _DYNAMOS = "_torchdynamo", "get_compiler_config", "aot_compile"
 _LOGGING = {*vars(logging.Logger("")), "manager"}
 
@@ -75,6 +79,7 @@ class Inspector:
         """One that ``is_inside`` looks at objects that save themselves."""
         self.ignored = ignored
         self.saved, self.is_inside = state.saved, is_inside
+        self.resizable = state.resizable
         #: By an object's id, what it counts as wherever it is held.
         self.aliases: dict[int, Any] = {}
         #: By an object's id, another that is looked into in its place.
@@ -97,6 +102,8 @@ class Inspector:
 
     def _parts(self, it: Any) -> dict[Any, Any]:
         kind: Any = type(it)
+        if kind is collections.OrderedDict and it:
+            return _members({k: v for k, v in it.items() if not libraries.is_a_recorder(v)})
         if kind in (dict, collections.OrderedDict, list, tuple, set):
             return _members(it) if it else {}
         if kind is Settings:
@@ -140,6 +147,8 @@ class Inspector:
         saved = _LOGGING if issubclass(kind, logging.Logger) else self.saved.get(id(it), ())
         if self.is_inside and issubclass(kind, DTensor):
             saved = ("_local_tensor",)
+        if issubclass(kind, _CONTEXTS):
+            saved = _PREVIOUS
         attributes = dict(vars(it)) if _shows_attributes(kind) else {}
         for name, slot in _slots(kind):
             with contextlib.suppress(AttributeError):
@@ -157,6 +166,8 @@ class Inspector:
                 "late_hooks": it._post_accumulate_grad_hooks or None,
             }
             hooks["grad_fn"] = not it.is_leaf
+            if id(it) in self.resizable and it.is_contiguous() and not self.is_inside:
+                return hooks | {"dtype": it.dtype}
             if id(it) in self.saved:
                 strides = it.layout == torch.strided and not self.is_inside and repr(it.stride())
                 return hooks | {"shape": it.shape, "dtype": it.dtype, "stride()": strides}
@@ -236,7 +247,12 @@ def _members(it: Any) -> dict[Any, Any]:
         it = [part for item in it.items() for part in item]
     if len(it) > 64 and _VALUES.issuperset(map(type, it)):
         return _digest(it)
-    return dict(enumerate(sorted(it, key=repr) if isinstance(it, set | frozenset) else it))
+    return dict(enumerate(sorted(it, key=_text) if isinstance(it, set | frozenset) else it))
+
+
+def _text(member: Any) -> str:
+    """A parameter's would change as it learns."""
+    return "" if isinstance(member, torch.nn.Parameter) else repr(member)
 
 
 def _globals(namespace: dict[str, Any], names: frozenset[str] | None) -> dict[Any, Any]:
@@ -258,13 +274,6 @@ def _own_modules() -> list[str]:
         name for name, file in files.items() if file.endswith(".py") and "-packages/" not in file
     )
     return [name for name in own if not name.startswith("__")]
-
-
-@functools.lru_cache(4096)
-def words_in(code: types.CodeType) -> frozenset[str]:
-    """The names of the globals and attributes that this code uses."""
-    inner = (words_in(it) for it in code.co_consts if isinstance(it, types.CodeType))
-    return frozenset(code.co_names).union(*inner)
 
 
 @functools.lru_cache(4096)

@@ -2,6 +2,7 @@
 
 import collections
 import hashlib
+import types
 from collections.abc import Container, Iterable
 from typing import Any
 
@@ -53,6 +54,17 @@ def path_of(path: str, key: Any) -> str:
         return key[1:]
     is_silent = key is OPAQUE or key in ("_modules", "_parameters", "_buffers", "<data>")
     return path if is_silent else f"{path}.{key}"
+
+
+def last_name(path: str) -> str:
+    """A path may end in indices."""
+    return next((it for it in reversed(path.split(".")) if it.isidentifier()), path)
+
+
+def text_of(code: Any) -> str:
+    if isinstance(code, types.CodeType):
+        return repr((code.co_code, code.co_names, [*map(text_of, code.co_consts)]))
+    return repr(sorted(map(repr, code)) if isinstance(code, frozenset) else code)
 
 
 def values(views: Views) -> list[tuple[str, str]]:

@@ -57,7 +57,9 @@ def decode(data: Bytes) -> Record:
     if isinstance(fields := pickle.loads(data.data), dict):
         return Record(**fields)
     _, script, step, first, due, table, after, _ = fields
-    call = script.removeprefix("call 1 of "), tuple(range(len(table))), True
+    # Its script begins with the call's number, which a later call's keeps.
+    is_first = script.startswith("call 1 of ")
+    call = script.removeprefix("call 1 of "), tuple(range(len(table))), is_first
     return Record(*call, step, first, due, table, [[] for _ in table], after, 1)
 
 

@@ -17,8 +17,8 @@ from typing import Any
 from torch.nn import Module
 
 from graywire.torch._train import chance
-from graywire.torch._train.callbacks import is_foreign, module_of
-from graywire.torch._train.parts import OPAQUE, Inspector, is_value, words_in
+from graywire.torch._train.callbacks import is_foreign, module_of, words_in
+from graywire.torch._train.parts import OPAQUE, Inspector, is_value
 from graywire.torch._train.paths import (
     REMEDY,
     Views,
@@ -31,10 +31,12 @@ from graywire.torch._train.paths import (
     walk,
 )
 from graywire.torch._train.settings import Settings
+from graywire.torch._train.slots import slot_of
 from graywire.torch._train.state import State
 from graywire.torch._train.trust import is_trusted
 
 _ABSENT = object()
+_RECORDS = "argparse", "types", "collections", "torch.nn.modules.", "torch.utils.data."
 _CODE = type, types.ModuleType, types.FunctionType, types.BuiltinFunctionType, logging.Logger
 
 
@@ -198,6 +200,7 @@ class Seal:
                 path_of(path, key)
                 for key in then | now
                 if not _is_same(then.get(key, _ABSENT), now.get(key, _ABSENT))
+                if not (then.get(key, _ABSENT) is None and self._is_filled(it, key, now.get(key)))
             ]
             if now.keys() == then.keys() and list(now) != list(then):
                 paths.append(path)
@@ -208,13 +211,36 @@ class Seal:
                 )
         return ""
 
+    def _is_filled(self, it: Any, key: Any, part: Any) -> bool:
+        """Whether this is a slot that has been given a declared loader's iterator."""
+        is_iterator = type(part) is str and any(part is x for x in self.inspector.aliases.values())
+        return bool(self.outer and is_iterator and slot_of(it, key))
+
+    def options(self) -> dict[str, str]:
+        """Which code the script's variables hold, and its values in libraries' records and layers."""
+        records = [
+            (path, it, {key: part for key, part in parts.items() if str(key)[:1] != "_"})
+            for path, it, parts in self.made
+            if str(type(it).__module__).startswith(_RECORDS)
+        ]
+        chosen = [
+            (path_of(path, key), str(part.__name__))
+            for path, _, parts in self._own() + records
+            for key, part in parts.items()
+            if issubclass(type(part), type | types.FunctionType | types.BuiltinFunctionType)
+        ]
+        return by_path(values(records) + chosen, self.names)
+
     def constants(self) -> dict[str, str]:
         """The undeclared values as the seal found them, but for those that the outer one has."""
+        return by_path(values(self._own()), self.names)
+
+    def _own(self) -> Views:
         own = [it for it in self.made if not self.inspector.is_a_librarys(it[1])]
         if self.outer:
             given = {id(cell) for _, it, _ in self.outer.made for cell in _cells(it).values()}
             own = [(path, it, _own_parts(it, parts, given)) for path, it, parts in own]
-        return by_path(values(own), self.names)
+        return own
 
     def shuffles(self) -> dict[tuple[str, str], str]:
         """How each list and table of words is arranged, by its path and what it holds.

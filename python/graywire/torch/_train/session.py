@@ -6,23 +6,38 @@ form, four more follow. They say how to load the others, and a replay need not g
 """
 
 import contextlib
+import functools
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from graywire.torch._train import callbacks, chance, compiling, libraries, wrappers
-from graywire.torch._train.contents import Contents, lost
+import numpy as np
+import torch
+
+from graywire.torch._train import (
+    callbacks,
+    chance,
+    compiling,
+    conditions,
+    containers,
+    libraries,
+    loaders,
+    wrappers,
+)
+from graywire.torch._train.contents import MEMORIES, Contents, lost
 from graywire.torch._train.flow import Flow
+from graywire.torch._train.guard import Guard
 from graywire.torch._train.identity import is_incidental
 from graywire.torch._train.packing import local, pack, unpack
-from graywire.torch._train.paths import REMEDY, Views, by_path, digest, reach, values
+from graywire.torch._train.paths import REMEDY, Views, by_path, digest, reach, text_of, values
 from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.seal import Seal
+from graywire.torch._train.slots import Slots
 from graywire.torch._train.state import State, Unsaved, naming
 
 if TYPE_CHECKING:
     from graywire.torch._train.loop import Run
 
-_FORM, _ADDED = 2, 4
+_FORM, _ADDED = 3, 4
 
 
 class Survey(NamedTuple):
@@ -70,7 +85,7 @@ class Session:
         roots = {"step": run.step, "": callbacks.Operators(survey.unseen)}
         # The seal comes first, since neither `start` nor a load may change what is not declared.
         self.seal = Seal(roots, run.ignore, self.state, outer, patches)
-        self.contents = Contents(self.seal)
+        self.contents = Contents(self.seal, functools.cache(lambda it: self.flow.iterates(it)))
         #: What is in the objects that save themselves. If that cannot be listed, `fingerprint` says so.
         self.inside: Views = []
         with contextlib.suppress(Unsaved), naming("the state cannot be saved"), chance.undone():
@@ -78,6 +93,14 @@ class Session:
         self.state.complete(
             [it[:2] for it in outer.made + self.seal.made], [it[:2] for it in self.inside]
         )
+        views = outer.views + self.seal.views + self.inside
+        #: What a step can reach. Some of it `build` can reach too, so the outer seal has that.
+        self.reached = reach([run.step, *(it[1] for it in self.seal.views + self.inside)], views)
+        objects = (it for _, it, _ in self.reached)
+        self.flow = Flow(run.step, objects, self.seal.names, self.seal.unwatched())
+        declared = {k: it for k, it in self.state.selves.items() if loaders.is_loader(it)}
+        self.slots, self.guard = Slots(self.seal.made, declared), Guard(self.state)
+        self._feed_loaders(views)
         self.built = Built(
             self.seal.constants(), self.seal.orders(), self.state.names(), outer.shuffles()
         )
@@ -93,8 +116,15 @@ class Session:
         named, layout = self.state.named, [*self.state.objects]
         with naming("the state cannot be saved"), chance.undone():
             self.fresh = self.contents.living()
-            made = {k: v for k, v in self.fresh.items() if not k.endswith(("memory>", "<which>"))}
-            made = {path: digest(it) for path, it in (made | self.built.constants).items()}
+            made = {
+                k: v
+                for k, v in self.fresh.items()
+                if not k.endswith(("memory>", "<which>", "<identity>"))
+            }
+            made = {
+                path: digest(it)
+                for path, it in (made | self.seal.options() | self.built.constants).items()
+            }
             for name, it in (named["shared"] | named["own"]).items():
                 layout.append(f"{name} {it.dtype} {list(it.shape)}")
                 stream = pack(local(it).detach())
@@ -102,18 +132,20 @@ class Session:
                 if any(part.any() for part in stream[1:]):
                     made[f"{name} (tensor)"] = name_of(stream)
             for name, it in named["notebooks"].items():
-                made[f"{name} (notes)"] = digest(repr(sorted(libraries.notes_of(it).items())))
+                made[f"{name} (notes)"] = digest(libraries.steady_notes(it))
         return made | {"the declared names": digest(repr(sorted(layout)))}
 
-    def reached(self) -> Views:
-        """What a step can reach. Some of it `build` can reach too, so the outer seal has that."""
+    def _feed_loaders(self, views: Views) -> None:
+        """Tells each loader which of this build's declared containers it can reach."""
         assert self.seal.outer
-        views = self.seal.outer.views + self.seal.views + self.inside
-        return reach([self.run.step, *(it[1] for it in self.seal.views + self.inside)], views)
-
-    def flow(self) -> Flow:
-        reached = (it for _, it, _ in self.reached())
-        return Flow(self.run.step, reached, self.seal.names, self.seal.unwatched())
+        declared = [it for _, it in sorted(self.state.objects.items())]
+        tensors = self.state.named["shared"] | self.state.named["own"]
+        known = declared + [tensors[it] for it in sorted(tensors)]
+        for loader in self.state.named["loaders"].values():
+            held = {id(it) for _, _, parts in reach([loader], views) for it in parts.values()}
+            held -= self.seal.outer.seen.keys()
+            if inputs := [it for it in declared if id(it) in held and _is_plain(it)]:
+                loaders.feed(loader, conditions.Inputs(inputs, known))
 
     def adopt(self, built: Built | None) -> str:
         """Says what `build` has made otherwise than the first time. Only orders may differ."""
@@ -134,7 +166,7 @@ class Session:
                 self.state.arrange(built.names)
             except Unsaved as error:
                 return str(error)
-        self._built, self.inside = pack(tuple(built or self.built)), []
+        self._built, self.inside, self.reached = pack(tuple(built or self.built)), [], []
         # A failed step may have left a global changed, which its replay would change back.
         return self.seal.broken()
 
@@ -143,12 +175,15 @@ class Session:
         drawn = pack(chance.generators())
         with naming("the state cannot be saved"):
             before = self.contents.living() if self.state.has_own_loads() else None
-        selves = self.state.save_selves()
+        with self.guard.around_saves():
+            selves = self.state.save_selves()
         with naming("the state cannot be saved"):
             self.had = had = self.contents.living()
             complaint = lost(had, self.contents.copied(selves))
-            tensors, internals = self.state.save(had), self.state.save_internals()
-        if before and (path := next((k for k in before if had.get(k) != before[k]), "")):
+            tensors, internals = self.state.save(had), self.state.save_internals(self.slots.save())
+        if before is not None and (
+            path := next((k for k in before | had if had.get(k) != before.get(k)), "")
+        ):
             raise Unsaved(f"a `state_dict` changes `{path}`, so a snapshot would change the run")
         if complaint:
             raise Unsaved(complaint)
@@ -164,15 +199,23 @@ class Session:
             with naming("the state cannot be loaded into what `build` has made"):
                 if saved.internals:
                     internals, wholes = (unpack(it, self.state.known) for it in saved.internals)
-                    wrappers.load(self.state.layers, internals["wrappers"], wholes)
+                    outer = internals.get("outer wrappers", {})
+                    layers = [
+                        *self.state.layers,
+                        *map(self.state.named["wrappers"].__getitem__, outer),
+                    ]
+                    its = [*internals["wrappers"], *outer.values()]
+                    wrappers.load(layers, its, wholes + [[]] * len(outer))
             had = self.state.load(saved.state, internals)
             with naming("the state cannot be loaded"):
+                self.slots.load(internals.get("slots", {}))
                 has = self.contents.living()
         except Unsaved as error:
             return str(error)
-        if self.form == 1:
+        if self.form < _FORM:
             # It listed other parts of some objects.
-            had = {path: it for path, it in had.items() if path in has and "hooks" not in path}
+            alike = has.keys() - MEMORIES
+            had = {path: it for path, it in had.items() if path in alike and "hooks" not in path}
             has = {path: has[path] for path in had}
         return lost(had, has)
 
@@ -181,7 +224,16 @@ class Session:
         rows = zip(table, recorded, strict=True)
         if self.form == 1:
             return [[*then[:2], now[2], then[3], *now[4:-_ADDED]] for now, then in rows]
+        if self.form == 2:
+            return [[*a[:2], b[2], a[3], *b[4:-_ADDED], *a[-_ADDED:]] for b, a in rows]
         return [now[:-_ADDED] + then[-_ADDED:] for now, then in rows]
+
+
+def _is_plain(it: Any) -> bool:
+    if type(it) is torch.Tensor:
+        # Workers see shared memory as it is now.
+        return it.is_cuda or not it.is_shared()
+    return isinstance(it, np.ndarray) or containers.is_container(it)
 
 
 def digests(streams: list[Stream]) -> list[str]:
@@ -193,14 +245,8 @@ def given(outer: Seal) -> dict[str, str]:
     """Digests of the values and the script's code that were there before `build`."""
     functions = (it for it in outer.made if type(it[1]) is types.FunctionType)
     codes = [
-        (f"{k} (code)", _code(it.__code__)) for k, it, _ in functions if callbacks.is_foreign(it)
+        (f"{k} (code)", text_of(it.__code__)) for k, it, _ in functions if callbacks.is_foreign(it)
     ]
     clocks = {path for path, text in values(outer.made) if is_incidental(text)}
-    found = outer.constants() | by_path(codes, ())
+    found = outer.options() | outer.constants() | by_path(codes, ())
     return {path: digest(it) for path, it in found.items() if path not in clocks}
-
-
-def _code(it: Any) -> str:
-    if isinstance(it, types.CodeType):
-        return repr((it.co_code, it.co_names, [*map(_code, it.co_consts)]))
-    return repr(sorted(map(repr, it)) if isinstance(it, frozenset) else it)

@@ -12,11 +12,12 @@ from typing import Any
 
 import torch.distributed as dist
 
-from graywire import GraywireError, _lease
+from graywire import GraywireError, _lease, _native
 from graywire.torch import _job
 from graywire.torch._train import identity, runs
 from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
 from graywire.torch._train.directory import Directory, how_to_resume
+from graywire.torch._train.folder import mark
 from graywire.torch._train.identity import Judge, Label
 from graywire.torch._train.keeper import Keeper
 from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, Standing
@@ -141,6 +142,7 @@ class Snapshots:
         if record:
             self.reached, self.is_untroubled = max(self.reached, record.step), False
             self.lineages.erase_spent(up_to=record.step)
+            _lease.tell("resumed")
         return True
 
     def meet(
@@ -216,8 +218,8 @@ class Snapshots:
             # Every rank has left, and nothing but their job knew of the snapshots.
             self._erase()
         elif self.reached >= 0:
-            if isinstance(error, Exception):
-                self.lineages.mark_held(RAISED)
+            for path in self.lineages.held() if isinstance(error, Exception) else ():
+                mark(path, [RAISED])
             if runs.name():
                 _log.warning("%s", how_to_resume(self.directory.root))
         self.directory.close()
@@ -229,8 +231,9 @@ class Snapshots:
         if not has_returned:
             # The script has gone on to nothing else, so a restart will make the same call.
             self.lineages.unmark_own(RAISED)
-        elif not hasattr(sys, "last_value"):
-            self.lineages.mark_held(EXITED)
+        else:
+            for path in self.lineages.held():
+                _native.create_at_success(f"{path.resolve()}/mark.{EXITED}")
         self.directory.close()
 
     def _erase(self) -> None:
@@ -259,7 +262,7 @@ class Snapshots:
         self.job, self.reached, self.is_untroubled = min(rows)[1], max(reached), all(are_new + calm)
         if not self.is_open:
             self.directory = Directory(self.memory, self.job, self.world)
-            self.lineages = Lineages(self.directory, scripts[0], members, is_first=self.call == 1)
+            self.lineages = Lineages(self.directory, scripts[0], members, self.call)
             for lineage in self.previous.lineages.own() if self.previous else ():
                 self.lineages.standings[lineage] = Standing.FOREIGN
                 self.lineages.past.add(lineage)

@@ -3,12 +3,9 @@
 import collections
 import contextlib
 import copy
-import dataclasses
-import types
 from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
-import numpy as np
 import torch
 from torch.distributed.tensor import DTensor
 from torch.nn import Module
@@ -16,7 +13,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from graywire.torch import _job
-from graywire.torch._train import chance, libraries, loaders, wrappers
+from graywire.torch._train import chance, conditions, containers, libraries, loaders, wrappers
 from graywire.torch._train.packing import local, pack, unpack
 from graywire.torch._train.pieces import Stream
 
@@ -34,7 +31,7 @@ class Unsaved(Exception):
 
 class State:
     def __init__(self, objects: dict[str, Any]) -> None:
-        self.objects = objects
+        self.objects = objects = _flattened(objects)
         #: Each kind of thing that is saved, by name.
         self.named: dict[str, dict[str, Any]] = {"objects": dict(objects)}
         self.named |= {it: {} for it in ("shared", "own", "layers", "optimizers", "selves")}
@@ -53,8 +50,8 @@ class State:
                 self.named["own"][name] = it
             else:
                 self.named["selves"][name] = it
-                for sampler in loaders.samplers(it) if loaders.is_loader(it) else ():
-                    self.saved[id(sampler)] = loaders.counts(sampler)
+                for holder in conditions.holders(it) if loaders.is_loader(it) else ():
+                    self.saved[id(holder)] = conditions.counts(holder)
         self._list()
         aliases = wrappers.aliases(self.layers)
         for kind in "shared", "own":
@@ -63,6 +60,8 @@ class State:
             )
         self._list()
         self.saved |= dict.fromkeys(map(id, self.tensors), ("_local_tensor",))
+        #: The ids of the buffers that a step may resize, as an observer for quantization does.
+        self.resizable = {id(it) for it in self.own if _is_resizable(it)}
 
     def _add_optimizer(self, name: str, optimizer: Optimizer) -> None:
         held = (it for group in optimizer.param_groups for it in group["params"])
@@ -81,12 +80,14 @@ class State:
     def _add_module(self, name: str, module: Module) -> None:
         for path, layer in module.named_modules(prefix=name):
             self.named["layers"][path] = layer
-            self.saved[id(layer)] = set(_FLAGS)
+            self.saved[id(layer)] = {*_FLAGS, *libraries.derived(layer)}
             if isinstance(layer, DistributedDataParallel) and layer.find_unused_parameters:
                 vars(layer)[_UNREDUCED] = False
                 layer.register_forward_pre_hook(_note_unreduced)
             if type(layer).get_extra_state is not Module.get_extra_state:
-                self.saved[id(layer)] |= set(vars(layer)) - _USUAL
+                # FSDP2's attributes have other names in each process.
+                own = (it for it in vars(layer) if not it.startswith("__composable_api"))
+                self.saved[id(layer)] |= set(own) - _USUAL
                 self.named["selves"][path] = layer
         self.named["shared"] |= module.named_parameters(name, remove_duplicate=False)
         self.named["own"] |= module.named_buffers(name, remove_duplicate=False)
@@ -105,6 +106,8 @@ class State:
     def complete(self, sealed: list[tuple[str, Any]], inside: list[tuple[str, Any]]) -> None:
         """Takes what the seal has reached, and what is in the objects that save themselves."""
         self.named["loaders"] = _numbered(it for it in inside if loaders.is_loader(it[1]))
+        inner = (x for x in inside if issubclass(type(x[1]), Optimizer) and "state" in vars(x[1]))
+        self.named["inner optimizers"] = _numbered(inner)
         paths = {id(it): path for path, it in sealed}
         self.named["shared"] = _numbered(
             (paths.get(id(it), name) if name.startswith(_NAMELESS) else name, it)
@@ -115,6 +118,11 @@ class State:
             (paths[id(x)], x) for x in self.settings() if id(x) in paths
         )
         self.named["notebooks"] = _numbered(x for x in sealed if libraries.is_notebook(x[1]))
+        # A script may declare a module, and not the DDP around it.
+        wrapped = (it for it in sealed if issubclass(type(it[1]), DistributedDataParallel))
+        self.named["wrappers"] = _numbered(
+            (k, it) for k, it in wrapped if id(it) not in self.saved and id(it.module) in self.saved
+        )
         self._list()
 
     def names(self) -> dict[str, list[str]]:
@@ -155,11 +163,20 @@ class State:
         flags = [{k: vars(it)[k] for k in _FLAGS if k in vars(it)} for it in self.layers]
         return [shared, pack((_values(self.own), flags, had), self.known)]
 
-    def save_internals(self) -> list[Stream]:
+    def save_internals(self, slots: Any) -> list[Stream]:
         """What libraries keep beside their `state_dict`. The second is alike on many ranks."""
         selves = self.selves.items()
         internals = {
             "wrappers": [wrappers.save(it) for it in self.layers],
+            "outer wrappers": {k: wrappers.save(it) for k, it in self.named["wrappers"].items()},
+            "derived": [
+                {k: vars(it)[k].detach() for k in libraries.derived(it)} for it in self.layers
+            ],
+            "attributes": {k: containers.attributes(it) for k, it in selves},
+            "slots": slots,
+            "unused optimizers": [
+                k for k, it in self.named["inner optimizers"].items() if not it.state
+            ],
             "defaults": self._defaults(),
             "orders": [loaders.save_order(it) for it in self.named["loaders"].values()],
             "scalers": {
@@ -175,12 +192,15 @@ class State:
         """By each container's id, another into which its stream has been loaded."""
         copies = {}
         for it, stream in zip(self.selves.values(), selves, strict=True):
-            if _is_container(it):
+            if containers.is_container(it):
                 copies[id(it)] = other = copy.copy(it)
                 if getattr(it, "__dict__", None) is it:
                     other.__dict__ = other
                 _put(other, unpack(stream, self.known))
         return copies
+
+    def _has_a_loader(self, name: str) -> bool:
+        return any(f"{it}.".startswith(f"{name}.") for it in self.named["loaders"])
 
     def has_own_loads(self) -> bool:
         """Whether some object is loaded by code that is not Graywire's."""
@@ -197,16 +217,12 @@ class State:
             in_buckets = wrappers.in_buckets(self.layers)
             for tensor, saved in zip(self.tensors, values + own_values, strict=True):
                 if id(tensor) not in spared:
+                    if id(tensor) in self.resizable and tensor.shape != saved[0].shape:
+                        tensor.resize_(saved[0].shape)
                     _put_tensor(tensor, id(tensor) in in_buckets, *saved)
-            for optimizer, (items, groups) in zip(self.optimizers, optimizers, strict=True):
-                if id(optimizer) in spared:
-                    continue
-                # `load_state_dict` would cast the state to the parameters' type.
-                _put(optimizer.state, items)
-                for group, saved in zip(optimizer.param_groups, groups, strict=True):
-                    _put(group, saved)
-            for layer, saved in zip(self.layers, flags, strict=True):
-                vars(layer).update(saved)
+            self._put_settings(optimizers, flags, spared)
+            for layer, saved in zip(self.layers, internals.get("derived", ()), strict=False):
+                vars(layer).update({} if id(layer) in spared else saved)
             for pair in zip(
                 self.named["notebooks"].values(), internals.get("notes", ()), strict=False
             ):
@@ -217,17 +233,56 @@ class State:
             ):
                 if id(pair[0]) not in spared:
                     orders.enter_context(loaders.ordered(*pair))
-            for (name, it), stream in zip(self.selves.items(), selves, strict=True):
+            pairs = zip(self.selves.items(), selves, strict=True)
+            # A loader's samplers and workers read the other objects as they start.
+            for (name, it), stream in sorted(pairs, key=lambda it: self._has_a_loader(it[0][0])):
                 if id(it) not in spared:
                     with naming(f"`{name}` cannot be loaded"):
                         _put(it, unpack(stream, self.known))
+                        if attributes := internals.get("attributes", {}).get(name):
+                            vars(it).update(attributes)
                         if name in internals.get("scalers", ()):
                             libraries.load_scaler(it, *internals["scalers"][name])
+        # Another object's load may have loaded these too, and less exactly.
+        self._put_settings(optimizers, flags, spared)
+        for name in internals.get("unused optimizers", ()):
+            self.named["inner optimizers"][name].state.clear()
         for defaults, saved in zip(self._defaults(), internals.get("defaults", ()), strict=False):
             if id(defaults) not in spared and repr(defaults) != repr(saved):
                 _put(defaults, saved)
         chance.set_generators(unpack(drawn))
         return had  # type: ignore[no-any-return]
+
+    def _put_settings(self, optimizers: Any, flags: Any, spared: Container[int]) -> None:
+        for optimizer, (items, groups) in zip(self.optimizers, optimizers, strict=True):
+            if id(optimizer) in spared:
+                continue
+            # `load_state_dict` would cast the state to the parameters' type.
+            _put(optimizer.state, items)
+            for group, saved in zip(optimizer.param_groups, groups, strict=True):
+                _put(group, saved)
+        for layer, saved in zip(self.layers, flags, strict=True):
+            vars(layer).update(saved)
+
+
+def _flattened(objects: dict[str, Any]) -> dict[str, Any]:
+    """A list or a dictionary of optimizers stands for its members, and must itself stay as it is."""
+    found, declared = {}, set(map(id, objects.values()))
+    for name, it in objects.items():
+        members = (
+            dict(enumerate(it)) if type(it) in (list, tuple) else it if type(it) is dict else {}
+        )
+        if not any(isinstance(x, Optimizer) and id(x) not in declared for x in members.values()):
+            found[name] = it
+            continue
+        for at, (key, member) in enumerate(members.items()):
+            found[f"{name}.{key if isinstance(key, str) else at}"] = member
+    return found
+
+
+def _is_resizable(it: torch.Tensor) -> bool:
+    is_plain = type(it) is torch.Tensor and it.layout == torch.strided and not it.requires_grad
+    return is_plain and it.dim() <= 1 and it.is_contiguous() and not it._is_view()
 
 
 def _once(pairs: Iterable[tuple[str, Any]]) -> dict[str, Any]:
@@ -252,15 +307,16 @@ def _put_tensor(
 ) -> None:
     if (value.shape, value.dtype) != (local(tensor).shape, tensor.dtype):
         raise ValueError(f"a tensor of {tensor.shape} was of {value.shape}")
-    local(tensor).copy_(value)
+    # An expanded tensor has each of its values only once.
+    strides = local(tensor).stride() if tensor.layout == torch.strided else ()
+    if all(strides):
+        local(tensor).copy_(value)
+    else:
+        once = tuple(slice(None if it else 1) for it in strides)
+        local(tensor)[once].copy_(value[once])
     if is_in_bucket and gradient is not None and tensor.grad is not None:
         gradient = tensor.grad.copy_(gradient)
     tensor.requires_grad, tensor.grad = learns, gradient
-
-
-def _is_container(it: Any) -> bool:
-    is_plain = isinstance(it, dict | list | types.SimpleNamespace) or dataclasses.is_dataclass(it)
-    return is_plain and not hasattr(it, "load_state_dict")
 
 
 def _note_unreduced(wrapper: Module, _inputs: Any) -> None:
@@ -282,18 +338,7 @@ def _state_of(it: Any) -> Any:
         return libraries.save_compressor(it)
     if hasattr(it, "state_dict") and hasattr(it, "load_state_dict"):
         return it.state_dict()
-    match it:
-        case dict():
-            return list(it.items())
-        case list():
-            return list(it)
-        case np.ndarray():
-            return it.copy()
-        case _ if isinstance(it, chance.GENERATORS):
-            return chance.state_of(it)
-        case _ if dataclasses.is_dataclass(it) or isinstance(it, types.SimpleNamespace):
-            return vars(it)
-    raise TypeError(f"a {type(it).__name__} has no `state_dict` and `load_state_dict`")
+    return chance.state_of(it) if isinstance(it, chance.GENERATORS) else containers.state_of(it)
 
 
 def _put(it: Any, saved: Any) -> None:
@@ -306,15 +351,10 @@ def _put(it: Any, saved: Any) -> None:
             setattr(it, name, value)
     elif hasattr(it, "load_state_dict"):
         it.load_state_dict(saved)
-    elif isinstance(it, dict):
-        it.clear()
-        it.update(dict(saved))
-    elif isinstance(it, list | np.ndarray):
-        it[:] = saved
-    elif dataclasses.is_dataclass(it) or isinstance(it, types.SimpleNamespace):
-        _put(vars(it), saved)
-    else:
+    elif isinstance(it, chance.GENERATORS):
         chance.put(it, saved)
+    else:
+        containers.put(it, saved)
 
 
 @contextlib.contextmanager

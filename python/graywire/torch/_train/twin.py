@@ -156,7 +156,7 @@ class Twin:
 
 def doubt_of(session: Session) -> str:
     """What may make some rank's step give other bits each time. All ranks do this together."""
-    doubt = session.flow().chance()
+    doubt = session.flow.chance()
     is_on_a_gpu = any(it.is_cuda for it in session.state.tensors)
     if is_on_a_gpu and not torch.are_deterministic_algorithms_enabled():
         doubt = doubt or "a GPU's kernels, without `torch.use_deterministic_algorithms(True)`"

@@ -17,8 +17,8 @@ import time
 _GRACE_S = 60
 #: How long another container's directory must have been idle, if its watchers have been killed.
 _IDLE_S = 600
-_USER = "user."
-#: A folder's mark: its process has exited with no uncaught error, after its call had returned.
+USER = "user."
+#: A folder's mark: its process has exited with status 0, after its call had returned.
 EXITED = "exited"
 
 
@@ -27,7 +27,7 @@ def user(pid: int) -> str:
     with contextlib.suppress(OSError), open(f"/proc/{pid}/stat", "rb") as file:
         fields = file.read().rpartition(b")")[2].decode().split()
         if fields[0] != "Z":
-            return f"{_USER}{pid}.{fields[19]}.{_namespace()}"
+            return f"{USER}{pid}.{fields[19]}.{_namespace()}"
     return ""
 
 
@@ -39,13 +39,13 @@ def erase_if_unused(root: str, is_over: bool = False) -> None:
         if not (names := os.listdir(root)):
             # This fails if a user has come meanwhile.
             os.rmdir(root)
-        elif not any(_may_need(root, it, is_over) for it in names if it.startswith(_USER)):
+        elif not any(_may_need(root, it, is_over) for it in names if it.startswith(USER)):
             shutil.rmtree(root, ignore_errors=True)
 
 
 def _may_need(root: str, name: str, is_over: bool) -> bool:
     if name.endswith(f".{_namespace()}"):
-        return _is_running(name) or (not is_over and _is_locked(f"{root}/{name}"))
+        return is_running(name) or (not is_over and _is_locked(f"{root}/{name}"))
     changed = max(os.stat(f"{root}/{it}").st_mtime for it in os.listdir(root))
     return _is_locked(f"{root}/{name}") or time.time() < changed + _IDLE_S
 
@@ -54,7 +54,7 @@ def _namespace() -> int:
     return os.stat("/proc/self/ns/pid").st_ino
 
 
-def _is_running(name: str) -> bool:
+def is_running(name: str) -> bool:
     return user(int(name.split(".")[1])) == name
 
 
@@ -82,7 +82,7 @@ def _watch(root: str, size: int, rank: str, launcher: str) -> None:
             fcntl.flock(turn, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             # If that one is about to end, it may have found this rank still there.
-            if _is_running(launcher):
+            if is_running(launcher):
                 return
             fcntl.flock(turn, fcntl.LOCK_EX)
             size = 0
@@ -96,7 +96,7 @@ def _await_end(root: str, name: str, size: int) -> None:
     """Raises if the user's file is removed, since nothing is then left to watch."""
     ends_at = time.monotonic() + _GRACE_S
     while os.stat(f"{root}/{name}"):
-        if _is_running(name):
+        if is_running(name):
             ends_at = time.monotonic() + _GRACE_S
         # If every rank of the job was on this host, nobody elsewhere can be waiting.
         elif time.monotonic() > ends_at or _count_ranks(root) >= size:
@@ -114,7 +114,7 @@ def _await_exits(root: str, launcher: str, lineage: str) -> None:
     def folders() -> list[str]:
         return [f"{root}/{it}" for it in os.listdir(root) if it.startswith(f"call.{lineage}.")]
 
-    while folders() and _is_running(launcher):
+    while folders() and is_running(launcher):
         time.sleep(0.1)
     if all(os.path.exists(f"{it}/mark.{EXITED}") for it in folders()):
         for folder in folders():

@@ -5,15 +5,25 @@ loader's own `state_dict`, so that the script's checkpoints stay as a plain loop
 """
 
 import functools
+import gc
+import itertools
+import logging
 import sys
+import types
 from typing import Any
 
 import torch
 
-from graywire.torch._train import chance
+from graywire.torch._train import chance, conditions
+from graywire.torch._train.callbacks import is_foreign, words_in
 
 #: A key of a worker's messages, and an attribute of the objects that take them.
 GENERATORS = "<workers' generators>"
+#: An iterator's attribute, and a loader's during a load: the declared values that workers inherited.
+INHERITED = "<inherited>"
+#: A longer container holds rows, and is not searched for generators beyond this.
+_MOST_PARTS = 1024
+_MOST_OBJECTS = 20_000
 _WORKER = "torchdata.stateful_dataloader.worker"
 
 
@@ -34,9 +44,11 @@ def _start_all(iterator: Any, start: Any, loader: Any, checkpoint: Any) -> None:
     # The workers of a stream that has no state go through it again from its start.
     if not checkpoint or (loader._dataset_kind and not hasattr(loader.dataset, "state_dict")):
         states = None
-    loader.worker_init_fn = functools.partial(_start, prepare, states)
+    loader.worker_init_fn = functools.partial(_start, prepare, loader.collate_fn, states)
     try:
-        start(iterator, loader, checkpoint)
+        with conditions.earlier_inputs(loader, vars(loader).pop(INHERITED, None)):
+            vars(iterator)[INHERITED] = conditions.note_inputs(loader)
+            start(iterator, loader, checkpoint)
     finally:
         loader.worker_init_fn = prepare
 
@@ -53,19 +65,48 @@ def _gather(iterator: Any, update: Any, *arguments: Any, **options: Any) -> None
     ]
 
 
-def _start(prepare: Any, states: list[bytes] | None, number: int) -> None:
+def _start(prepare: Any, collate: Any, states: list[bytes] | None, number: int) -> None:
     """Runs in the worker's process."""
     if prepare:
         prepare(number)
     module: Any = sys.modules[_WORKER]
     worker: Any = torch.utils.data.get_worker_info()
     describe = module._make_state_dict
+    holders = [worker.dataset, *_generators_in([worker.dataset, collate])]
     if states and states[number]:
-        chance.impose([worker.dataset], states[number])
-    module._make_state_dict = lambda *it: (
-        describe(*it) | {GENERATORS: chance.note([worker.dataset])}
-    )
+        chance.impose(holders, states[number])
+    module._make_state_dict = lambda *it: describe(*it) | {GENERATORS: chance.note(holders)}
     around(module._IncrementalWorkerState, "generate_delta", _pass_on)
+
+
+def _generators_in(queue: list[Any]) -> list[Any]:
+    """Those of inner data sets and of transforms too, and the globals that their code names."""
+    seen, found = set(map(id, chance.GLOBAL)), []
+    for it in itertools.islice(queue, _MOST_OBJECTS):
+        if id(it) not in seen:
+            seen.add(id(it))
+            if type(it) in chance.GENERATORS:
+                found.append(it)
+            elif len(queue) < _MOST_OBJECTS:
+                queue += (
+                    x for x in _parts(it) if not isinstance(x, int | float | str | torch.Tensor)
+                )
+    return found
+
+
+def _parts(it: Any) -> list[Any]:
+    kind = type(it)
+    if issubclass(kind, dict | list | tuple):
+        return [*itertools.islice(it.values() if issubclass(kind, dict) else it, _MOST_PARTS)]
+    if issubclass(kind, type):
+        return [*vars(it).values(), *it.__bases__] if is_foreign(it) else []
+    if kind is types.FunctionType:
+        names = sorted(words_in(it.__code__)) if is_foreign(it) else ()
+        return [*gc.get_referents(*it.__closure__ or ()), *map(it.__globals__.get, names)]
+    if kind in (functools.partial, types.MethodType):
+        return gc.get_referents(it)
+    is_open = kind.__dictoffset__ and not issubclass(kind, types.ModuleType | logging.Logger)
+    return [*getattr(it, "__dict__", {}).values(), kind] if is_open else []
 
 
 def _pass_on(holder: Any, shorten: Any, message: dict[str, Any]) -> Any:

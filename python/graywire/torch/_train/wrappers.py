@@ -82,7 +82,8 @@ def load(layers: list[Module], saved: list[Any], wholes: list[Any]) -> None:
         if isinstance(layer, FSDPModule):
             _load_fsdp(layer, its[1], its[2], whole)
         elif its[1] or (has_views and layer.gradient_as_bucket_view):
-            _fill_buckets(layer, *its)
+            with _thawed(layer):
+                _fill_buckets(layer, *its)
 
 
 def in_buckets(layers: list[Module]) -> set[int]:
@@ -200,6 +201,19 @@ def _fill_buckets(ddp: Any, views: list[str], order: list[str]) -> None:
             it.grad = None
     if lost := wanted - set(_views(ddp)):
         raise ValueError(f"the gradient of `{min(lost)}` cannot be put back in DDP's bucket")
+
+
+@contextlib.contextmanager
+def _thawed(ddp: Any) -> Iterator[None]:
+    """DDP has buckets for what was frozen only after it was made."""
+    frozen = [it for it in ddp.module.parameters() if not it.requires_grad]
+    buckets = ddp.reducer._get_zeros_like_grad_buckets() if frozen and not _sparse(ddp) else ()
+    frozen = [it for bucket in buckets for it in bucket.parameters() if not it.requires_grad]
+    for it in frozen:
+        it.requires_grad_(True)
+    yield
+    for it in frozen:
+        it.requires_grad_(False)
 
 
 @contextlib.contextmanager

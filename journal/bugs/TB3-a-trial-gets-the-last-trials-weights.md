@@ -1,0 +1,15 @@
+# TB3: A trial whose options are a `Namespace` gets the last trial's weights
+
+**State:** mended.
+
+**Found by.** The testing of `train` with a fresh batch of scripts, on `4c32678a`.
+
+**How it showed.** A sweep skipped finished trials, and was killed between two. The second loaded the first one's snapshot.
+
+**Cause.** Labels left out every object of a library's, since some hold handles.
+
+**Fix.** They have the public values of `argparse`'s, `types`' and `collections`' objects, of layers and of loaders, and the attributes of a loop's variable.
+
+**Test.** `test_tb3_` in `test_snapshot_trials.py`.
+
+**Cost.** None.

@@ -1,0 +1,33 @@
+# Reading the script
+
+## The problem
+
+After a restart, some value from before `build` differs from the snapshot's. If it is a warm-up's length, to resume is [a wrong answer](bugs/J1-a-restarted-sweep-resumes-the-finished-trial.md).
+If it is a log's name, or the step of the checkpoint that `start` would read, to begin again loses the run's work. A seed may be either: the next trial's, or [drawn](bugs/Q5-a-named-run-is-trained-twice.md).
+
+No rule can be exact. Whether a value has changed the weights by step *N* shows, in general, only by running the *N* steps again.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Every value must match | [Ran earlier](whose-snapshot.md): four tests lost their snapshots |
+| Every number must match, and no string | Not built. A count of restarts and a checkpoint's step are numbers |
+| Run `start` and the first steps again, and compare | Not built. It misses a later milestone, and an early step may overwrite a checkpoint. `start` is promised to run only if there is no snapshot |
+| Record which values the steps read | Not built. They read the log's name too |
+| Wrap the clocks and generators, to see what is drawn | Not built. A script may draw before it imports `train` |
+| **Read the source: where the value comes from, and where the steps carry it** | Kept |
+
+The analysis goes by names, through assignments, conditions and the script's own functions. A value is harmless if it ends only in Python's own library, a formatted string, a call that saves or prints, an ignored object,
+or the condition of a block that does no more than that. Any use that is not understood counts as a setting, since a wrong answer is worse than a return to `start`.
+It is asked only about values that are known to differ, so a script that keeps the documented premise never depends on it.
+
+## Wrong guesses
+
+- Any drawn call with "seed" in its name was taken to make the seed drawn. A `torch.seed()` before `manual_seed(trial)` then hid the trial. Now every call that seeds PyTorch must have a drawn argument.
+- A value that ended in a statement's result was taken to be dropped. `(weight * rate).sum().backward()` is such a statement.
+- The call's number was thought to be needed whole. It is needed only among calls that nothing else tells apart.
+
+## What it cannot see
+
+A value that is fetched by a computed name, or that only a library's code reads; a script with no source; which of two functions was chosen; and the seeds of Python's and NumPy's generators, which do not show whether they were chosen.

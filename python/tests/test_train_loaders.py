@@ -1,0 +1,91 @@
+"""A load brings back what samplers, streams and workers have drawn and read."""
+
+import functools
+import random
+
+import numpy as np
+import pytest
+import torch
+from plain_loop import Trial
+from test_train_internals import feeding, fitting, layers
+from torch.utils import data
+
+Loader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+
+def epochs(loader, **state):
+    """Its first iterator is taken in a step. A replayed step reads nothing, so it can show nothing."""
+    batches = None
+
+    def take(n):
+        nonlocal batches
+        if n % 4 == 0 and n:
+            return None
+        if batches is None or (rows := next(batches, None)) is None:
+            if hasattr(loader.dataset, "set_epoch"):
+                loader.dataset.set_epoch(n)
+            rows = next(batches := iter(loader))
+        return rows
+
+    return fitting(layers(), take, loader=loader, **state)
+
+
+def ta2_a_sampler_has_read_a_value_that_has_since_changed(_):
+    class Curriculum(data.Sampler):
+        def __iter__(self):
+            yield from reversed(range(20 + len(stages)))
+
+    return feeding({"stages": (stages := [])}, stages.append, sampler=Curriculum())
+
+
+class Shuffled(data.IterableDataset):
+    def __init__(self):
+        self.epoch = 0
+
+    def set_epoch(self, epoch):
+        self.epoch = epoch
+
+    def __iter__(self):
+        buffer = []
+        for it in range(24):
+            buffer.append(torch.rand(8) + it + self.epoch)
+            if len(buffer) > 4:
+                yield buffer.pop(random.randrange(5))
+
+
+def ta3_a_stream_has_a_shuffle_buffer_and_no_state_dict(_):
+    return epochs(Loader(Shuffled(), 4))
+
+
+def ta3_persistent_workers_read_it(_):
+    return epochs(Loader(Shuffled(), 4, num_workers=1, persistent_workers=True))
+
+
+class Rows(data.Dataset):
+    def __init__(self, factor):
+        self.factor = factor
+
+    def __len__(self):
+        return 64
+
+    def __getitem__(self, at):
+        return torch.ones(8) * at * self.factor()
+
+
+def tb6_workers_have_inherited_a_value_that_has_since_changed(_):
+    run = epochs(Loader(Rows(lambda: len(notes)), 4, num_workers=1), notes=(notes := []))
+    run.step = functools.partial(lambda step, n: notes.append(n) or step(n), run.step)
+    return run
+
+
+def tb7_an_inner_data_sets_transform_has_a_generator(_):
+    generator = np.random.default_rng(0)
+    rows = data.Subset(Rows(lambda: generator.random()), range(64))
+    batches = iter(loader := Loader(rows, 4, num_workers=1))
+    return fitting(layers(), lambda n: next(batches) if n % 2 else None, loader=loader)
+
+
+@pytest.mark.parametrize("name", [it for it in dir() if it.startswith(("ta", "tb"))])
+def test_every_step_has_a_plain_loops_bits(tmp_path, name):
+    Trial(tmp_path, globals()[name]).check([8])
