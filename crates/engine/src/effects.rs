@@ -41,8 +41,8 @@ pub(crate) struct Effects {
     /// For the collective that is being submitted: a digest of the errors from before the last resync
     /// that its caller has heard since. It matches only the calls of those who have heard the same.
     pub preface: Option<u64>,
-    /// The open resyncs that repeat the highest step of the mismatch before them, each with whether
-    /// its caller had been behind, so that it is an [echo](crate::views::Standing::has_echo).
+    /// The open resyncs that are second tries after a mismatch, each with whether it is an
+    /// [echo](crate::views::Standing::has_echo).
     pub repeats: BTreeMap<Ticket, bool>,
     /// The communicators whose joins wait for the messages of those that they would end.
     pub delivering: BTreeSet<GroupId>,

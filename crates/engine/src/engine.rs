@@ -3,6 +3,7 @@
 mod log;
 mod requests;
 mod shrinks;
+mod unheard;
 mod usage;
 mod views;
 mod workers;
@@ -399,8 +400,8 @@ impl Engine {
 
     /// The next request that has ended, for a driver that tells its caller at once.
     pub fn poll_completion(&mut self) -> Option<Completion> {
-        let (completion, group) = self.next_completion()?;
-        if let (Some(group), Err(error)) = (group, &completion.result) {
+        let (completion, target) = self.next_completion()?;
+        if let (Some((group, _)), Err(error)) = (target, &completion.result) {
             self.handle_heard(Heard::of(group, Some(completion.ticket), error));
         }
         Some(completion)
@@ -408,18 +409,22 @@ impl Engine {
 
     /// The same for a driver whose caller may hear later or never, and that [says when](Self::handle_heard).
     pub fn poll_unheard(&mut self) -> Option<Completion> {
-        self.next_completion().map(|it| it.0).inspect(|it| self.usage.note_unheard(it))
+        let (completion, target) = self.next_completion()?;
+        if let Err(error) = &completion.result {
+            self.usage.unheard.add(completion.ticket, target, error);
+        }
+        Some(completion)
     }
 
-    fn next_completion(&mut self) -> Option<(Completion, Option<GroupId>)> {
+    fn next_completion(&mut self) -> Option<(Completion, Option<unheard::Target>)> {
         let completion = self.effects.completions.pop_front()?;
-        let group = self.note_completion(&completion);
+        let target = self.note_completion(&completion);
         self.links
             .multipath
             .carriers_mut()
             .iter_mut()
             .for_each(|it| it.frames_mut().handle_completion(self.effects.now));
-        Some((completion, group))
+        Some((completion, target))
     }
 
     /// The next thing that observers may care about.

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use graywire_plan::Member;
 use graywire_wire::Rank;
 
 use crate::GroupId;
@@ -66,6 +67,12 @@ impl Groups {
     pub fn fetch(&mut self, id: GroupId, effects: &mut Effects) -> Option<&mut Group> {
         let Some((read, dormant)) = self.dormant.remove(&id) else { return self.get_mut(id) };
         Some(self.replay(id, dormant.wake(&self.active[&GroupId::WORLD]), read, effects))
+    }
+
+    /// A member's rank, even if its communicator is dormant.
+    pub fn rank_of(&self, id: GroupId, member: Member) -> Option<Rank> {
+        let awake = self.get(id).and_then(|it| it.ranks().nth(member as usize));
+        awake.or_else(|| Some(self.dormant.get(&id)?.1.rank_of(member)))
     }
 
     /// Makes all active that are held, for news that concerns them all.

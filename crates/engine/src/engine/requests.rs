@@ -38,6 +38,16 @@ impl Engine {
             for message in self.unopened.extract_if(.., |message| message.group == id) {
                 group.handle_message(message, &mut self.effects);
             }
+            if self.processes.replacements() > 0
+                && ranks.iter().all(|&it| self.is_member(GroupId::WORLD, it))
+                && let Some(group) = self.groups.get_mut(id)
+                && let Some(close) = group.skip_past_replacements(&mut self.effects)
+            {
+                match ranks[0] == self.config.rank {
+                    true => self.effects.entries.push_back(close),
+                    false => self.unconfirmed.hold(&close),
+                }
+            }
         }
         self.groups.hold(id);
         self.has_opened = true;
@@ -285,7 +295,9 @@ impl Engine {
 
     /// How far the messages that this rank has sent have got. One that has no deadline has until `latest`.
     pub fn delivery(&self, now: Time, latest: Time) -> Delivery {
-        let mut delivery = Delivery::Complete;
+        let mut refused = self.usage.unheard.receivers();
+        let refused = refused.find_map(|(id, member)| self.groups.rank_of(id, member));
+        let mut delivery = refused.map_or(Delivery::Complete, Delivery::Failed);
         for (rank, deadline) in self.groups.active.values().flat_map(|it| it.undelivered()) {
             let has_time = now < if deadline == Time::NEVER { latest } else { deadline };
             if has_time && !self.has_exited(rank) && !self.is_superseded() {

@@ -7,6 +7,7 @@
 
 mod deliveries;
 mod detours;
+mod retirements;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,6 +23,10 @@ use crate::{Done, Error, GroupId, Ticket};
 const NO_MEMBER: &str = "timed out: only a running member can let a replacement into a shrunk job, and none has \
     answered; if none is left, stop all of the job's processes, and start it anew from its last checkpoint";
 
+/// How long a shrink waits for the end of the epochs that it leaves, unless its deadline is short.
+/// Their own deciders may be lost, though the job's are not.
+const LEAVING: Duration = Duration::from_secs(2);
+
 /// The name under which [`Engine::open`] finds the communicator that a shrink has made.
 pub fn shrunk_name(origin: GroupId, generation: u32) -> String {
     format!("{:x} shrunk {generation}", origin.0)
@@ -36,6 +41,10 @@ pub(super) struct Shrinks {
     origins: BTreeMap<GroupId, GroupId>,
     /// The origins whose stays may have fresh counts.
     with_fresh: BTreeSet<GroupId>,
+    /// The communicators that failed shrinks have joined, and have kept for a retry.
+    kept: BTreeSet<GroupId>,
+    /// Those that have ended for good.
+    retired: BTreeSet<GroupId>,
 }
 
 /// A request that has not been answered.
@@ -51,6 +60,8 @@ pub(super) struct Shrink {
     child: Option<(u32, Petition)>,
     /// The communicator that these ranks would be in each generation. Naming one hashes them all.
     children: BTreeMap<u32, GroupId>,
+    /// Until when it waits for the epochs that it leaves to end, if it still does.
+    leaves_by: Option<Time>,
 }
 
 impl Shrink {
@@ -62,7 +73,8 @@ impl Shrink {
         deadline: Duration,
     ) -> Self {
         let (child, children) = Default::default();
-        Self { ticket, parent, origin, ranks, called_at, deadline, child, children }
+        let leaves_by = Some(called_at + LEAVING.min(deadline / 2));
+        Self { ticket, parent, origin, ranks, called_at, deadline, child, children, leaves_by }
     }
 }
 
@@ -79,23 +91,16 @@ impl Shrinks {
         let wake = |it: &Shrink| {
             it.child.as_ref().map_or(it.called_at + it.deadline, |it| it.1.next_wake())
         };
-        self.requests.iter().map(wake).min().unwrap_or(Time::NEVER)
+        self.requests
+            .iter()
+            .flat_map(|it| [Some(wake(it)), it.leaves_by])
+            .flatten()
+            .min()
+            .unwrap_or(Time::NEVER)
     }
 }
 
 impl Engine {
-    /// Whether a recovery of this communicator would leave out members of the one that has its
-    /// place. Only a shrink may, unless the caller is in that one and has had no part in a call there.
-    pub(super) fn is_retired(&mut self, id: GroupId) -> bool {
-        let origin = self.shrinks.origin_of(id);
-        let roster = self.views.view().roster(origin).filter(|it| id != origin && id != it.group);
-        let Some((roster, group)) = roster.zip(self.groups.get(id)) else { return false };
-        let ranks = BTreeSet::from_iter(group.ranks());
-        let present = self.groups.fetch(roster.group, &mut self.effects);
-        roster.members().any(|it| !ranks.contains(&it.0))
-            && present.is_none_or(|it| it.may_be_used_since(roster.epoch))
-    }
-
     pub(super) fn advance_shrinks(&mut self) {
         for mut shrink in std::mem::take(&mut self.shrinks.requests) {
             match self.pursue(&mut shrink).transpose() {
@@ -116,6 +121,7 @@ impl Engine {
     fn pursue(&mut self, shrink: &mut Shrink) -> Result<Option<Done>, Error> {
         let &mut Shrink { origin, called_at, deadline, .. } = shrink;
         let (rank, is_new) = (self.config.rank, self.told_in(origin).is_none());
+        shrink.leaves_by.take_if(|it| *it <= self.effects.now);
         if self.is_superseded() {
             return Err(Error::Superseded);
         }
@@ -174,8 +180,10 @@ impl Engine {
         let (origin, id) = (shrink.origin, self.child_of(shrink, generation));
         let present = self.views.view().group(origin);
         let parent = Some(present).filter(|&it| it != id);
+        let is_late = shrink.leaves_by.is_none();
+        let mut leave = |it| self.leave(it) || is_late && self.forsake(it);
         let has_left = match parent {
-            Some(_) => [origin, shrink.parent, present].map(|it| self.leave(it)) == [true; 3],
+            Some(_) => [origin, shrink.parent, present].map(&mut leave) == [true; 3],
             // A join that has answered one request proves nothing of the members' next.
             None => !self.has_told_of_present_join(id) || self.leave(id),
         };
@@ -201,9 +209,15 @@ impl Engine {
         self.groups.fetch(id, &mut self.effects).is_none_or(|it| it.leave(&mut self.effects))
     }
 
+    fn forsake(&mut self, id: GroupId) -> bool {
+        self.groups.get_mut(id).is_some_and(|it| it.forsake(&mut self.effects))
+    }
+
     fn end_shrink(&mut self, mut shrink: Shrink, result: Result<Done, Error>) {
         self.end_petition(shrink.origin);
         if let (Some((_, petition)), Ok(_)) = (&shrink.child, &result) {
+            self.shrinks.retired.remove(&petition.group);
+            self.withdraw_from_shrinks(petition.group);
             self.arrive(petition.group, false);
             self.note_join(petition.group, false);
         }
@@ -221,6 +235,8 @@ impl Engine {
         let may_be_used = has_failed && roster.is_some_and(|it| generation <= it.generation);
         if let Some(child) = self.groups.get_mut(id).filter(|it| it.is_joining() || may_be_used) {
             child.leave(&mut self.effects);
+        } else if has_failed {
+            self.shrinks.kept.insert(id);
         }
         self.groups.release(id);
     }

@@ -12,6 +12,7 @@ use graywire_wire::Time;
 use rustc_hash::FxHashMap;
 
 use super::Engine;
+use super::unheard::{Target, Unheard};
 use crate::entry::encode;
 use crate::group::Group;
 use crate::views::Standing;
@@ -20,7 +21,6 @@ use crate::{Completion, Done, Error, GroupId, Request, Ticket};
 /// For how long the first messages after a resync stay here, if the caller may be about to hear an
 /// older error. A peer that took one would start calls which the next resync fails, and so on.
 const HOLD: Duration = Duration::from_millis(100);
-const MOST_UNHEARD: usize = 64;
 
 /// An error or an interruption that a caller has been handed.
 #[derive(Clone, Copy, Debug)]
@@ -59,8 +59,8 @@ impl Heard {
 pub(super) struct Usage {
     /// What the caller has used since the job's ranks were last shown to be at one place.
     used: Used,
-    /// The communicator of each request that has not ended.
-    open: FxHashMap<Ticket, GroupId>,
+    /// The requests that have not ended.
+    open: FxHashMap<Ticket, Target>,
     /// The communicator whose error needed no step, and the last request before that was heard.
     /// Only a later join or collective there shows that no peer has sent a message.
     spared: Option<(GroupId, u64)>,
@@ -74,10 +74,9 @@ pub(super) struct Usage {
     preface: Option<(GroupId, u64)>,
     /// The communicators in which a join has left the caller fenced until a resync.
     lost: Vec<GroupId>,
-    /// Whether an error was heard between the job's last two resyncs, and since.
-    errors: [bool; 2],
-    /// The latest requests that have failed, and whose errors the caller has not heard.
-    unheard: BTreeSet<Ticket>,
+    /// The communicators in which the caller has sent or received since its last error, if any.
+    messaged: Option<BTreeSet<GroupId>>,
+    pub unheard: Unheard,
     /// Until when messages are [held](HOLD).
     held_until: Time,
     /// The step of each communicator's last resync, and the highest if that was a mismatch and no repeat.
@@ -87,21 +86,17 @@ pub(super) struct Usage {
 }
 
 impl Usage {
-    pub fn note_unheard(&mut self, Completion { ticket, result, .. }: &Completion) {
-        if let Err(Error::Failed { .. } | Error::Fenced { .. }) = result
-            && self.unheard.insert(*ticket)
-            && self.unheard.len() > MOST_UNHEARD
-        {
-            self.unheard.pop_first();
-        }
-    }
-
     /// Until when a message that is sent `now` is held.
     fn hold(&mut self, now: Time, deadline: Duration) -> Time {
-        if self.unheard.extract_if(..=Ticket(self.resynced_after), |_| true).count() > 0 {
+        if self.unheard.take_until(Ticket(self.resynced_after)) {
             self.held_until = now + HOLD.min(deadline / 8);
         }
         self.held_until
+    }
+
+    /// The step of the caller's last resync there, until one succeeds.
+    pub fn step_of(&self, id: GroupId) -> Option<u64> {
+        Some(self.steps.get(&id)?.0)
     }
 
     /// Adds why the caller makes this join.
@@ -130,12 +125,13 @@ impl Engine {
     pub(super) fn note_request(&mut self, ticket: Ticket, id: GroupId, request: &Request) {
         if let Request::Resync | Request::ResyncAt(_) = request {
             // The caller ends these itself.
-            self.usage.open.retain(|_, it| *it != id);
+            self.usage.open.retain(|_, it| it.0 != id);
             let last = self.usage.steps.remove(&id);
             if let Request::ResyncAt(step) = *request {
                 self.usage.steps.insert(id, (step, None));
-                let repeated = last.filter(|it| it.1 == Some(step));
-                self.effects.repeats.extend(repeated.map(|(own, _)| (ticket, own < step)));
+                self.effects
+                    .repeats
+                    .extend(last.and_then(|it| it.1).map(|it| (ticket, it == step)));
             }
             self.usage.reopened.clear();
             self.usage.resync_asked_after = ticket.0 - 1;
@@ -151,12 +147,18 @@ impl Engine {
                 self.groups.require_step(|it| self.shrinks.origin_of(it) != GroupId::WORLD);
             }
         }
-        self.usage.open.insert(ticket, id);
+        self.usage.open.insert(ticket, (id, request.stream()));
         if let Request::Join | Request::ResyncAt(_) | Request::Shrink { .. } = request {
             return;
         }
         self.follow_joins();
         let origin = self.shrinks.origin_of(id);
+        if let Some(stream) = request.stream() {
+            self.usage.messaged.iter_mut().for_each(|it| _ = it.insert(id));
+            if !self.config.retry_in_place && self.usage.unheard.precedes(id, stream) {
+                self.groups.get_mut(id).into_iter().for_each(|it| it.require_step());
+            }
+        }
         if let Request::Send { .. } = request {
             let until = self.usage.hold(self.effects.now, self.self_test.deadline());
             self.groups.get_mut(id).into_iter().for_each(|it| it.hold_messages(until));
@@ -190,8 +192,8 @@ impl Engine {
             return receiver.into_iter().for_each(|(it, ticket)| it.note_refusal_heard(ticket));
         }
         self.follow_joins();
-        self.usage.errors[1] = true;
-        self.usage.unheard.retain(|&it| Some(it) != ticket);
+        self.usage.messaged = Some(BTreeSet::new());
+        ticket.into_iter().for_each(|it| self.usage.unheard.hear(it));
         if is_outlived {
             self.note_warning(self.shrinks.origin_of(group));
         }
@@ -224,8 +226,8 @@ impl Engine {
         }
     }
 
-    /// Returns the request's communicator, unless the caller has ended the request by a resync.
-    pub(super) fn note_completion(&mut self, completion: &Completion) -> Option<GroupId> {
+    /// Returns the request's target, unless the caller has ended the request by a resync.
+    pub(super) fn note_completion(&mut self, completion: &Completion) -> Option<Target> {
         let Completion { ticket, result, .. } = completion;
         if *result == Ok(Done::Finished)
             && self.usage.spared.take_if(|it| it.1 < ticket.0).is_some()
@@ -233,7 +235,7 @@ impl Engine {
             self.usage.unproven = None;
         }
         let is_repeat = self.effects.repeats.remove(ticket).is_some();
-        let id = self.usage.open.remove(ticket)?;
+        let target @ (id, _) = self.usage.open.remove(ticket)?;
         match *result {
             Err(Error::StepMismatch { highest, .. }) if !is_repeat => {
                 self.usage.steps.entry(id).and_modify(|it| it.1 = Some(highest));
@@ -241,7 +243,7 @@ impl Engine {
             Ok(Done::Finished | Done::Received(_)) => self.note_handover_call(id, *ticket),
             _ => {}
         }
-        Some(id)
+        Some(target)
     }
 
     /// Follows the opening of a subgroup, in a parent whose members are known to be at one place.
@@ -250,7 +252,7 @@ impl Engine {
         let has_shrunk =
             self.views.view().group(self.shrinks.origin_of(id)) != self.shrinks.origin_of(id);
         // Only a caller that has had an error can expect its earlier messages to be gone.
-        let may_discard = self.usage.errors.contains(&true)
+        let may_discard = self.usage.messaged.as_ref().is_some_and(|it| !it.contains(&id))
             || !self.groups.get(id).is_some_and(Group::has_had_messages);
         if (is_new || self.must_resync(id) && may_discard)
             && !(has_shrunk || self.config.retry_in_place || self.usage.reopened.contains(&id))
@@ -263,9 +265,9 @@ impl Engine {
         }
     }
 
-    /// Whether the communicator has requests that have not ended.
+    /// Whether the communicator has requests that have not ended, as far as the caller knows.
     pub fn has_requests(&self, group: GroupId) -> bool {
-        self.usage.open.values().any(|&it| it == group)
+        self.usage.open.values().any(|it| it.0 == group) || self.usage.unheard.has_any_in(group)
     }
 
     /// Follows a join of which the caller has been told.
@@ -283,10 +285,9 @@ impl Engine {
         self.usage.reopened.retain(|&it| it != id);
         if is_resync && !self.must_resync(id) {
             self.usage.steps.remove(&id);
-            self.forget_outsiders(id);
+            self.forget_lost_messages(id);
             if origin == GroupId::WORLD {
                 self.usage.used = Used::Nothing;
-                self.usage.errors = [self.usage.errors[1], false];
             }
         }
     }
@@ -297,6 +298,7 @@ impl Engine {
         let spared = Some(origin).filter(|&it| may_spare && self.usage.used.is_within(it));
         // A peer that the same call has stopped may have begun something in another communicator.
         self.groups.require_step(|it| Some(self.shrinks.origin_of(it)) != spared);
+        self.usage.used = spared.map_or(self.usage.used, Used::Only);
         self.usage.spared = spared.map(|_| (id, self.next_ticket));
     }
 }

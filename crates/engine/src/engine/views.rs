@@ -13,6 +13,7 @@ mod ballots;
 mod doubles;
 mod outlived;
 mod petition;
+mod standoffs;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,7 @@ use self::answers::Held;
 use self::ballots::Term;
 use self::petition::Replies;
 pub(super) use self::petition::{Petition, Progress};
+use self::standoffs::Standoff;
 use super::Engine;
 use crate::entry::{LogEntry, encode};
 use crate::outcome::Instance;
@@ -53,6 +55,7 @@ pub(super) struct Views {
     first_outlook: Option<Outlook>,
     /// By the origins whose state the caller may have yet to be given.
     handovers: BTreeMap<GroupId, Handover>,
+    standoff: Option<Standoff>,
     /// Whether the requests that wait must be looked at again.
     has_news: bool,
     has_bar_moved: bool,
@@ -80,6 +83,8 @@ struct Handover {
     /// The last request before the join. Only a later one can have brought the state.
     begun_after: u64,
     has_called: bool,
+    /// The step that the caller came with, if that was a mismatch.
+    own: Option<u64>,
     /// The highest step that a resync has shown until then, and the caller's latest.
     highest: Option<u64>,
     given: Option<u64>,
@@ -101,6 +106,7 @@ impl Views {
             outlooks,
             first_outlook: None,
             handovers: BTreeMap::new(),
+            standoff: None,
             has_news: false,
             has_bar_moved: false,
         }
@@ -146,6 +152,7 @@ impl Engine {
         if view.id <= self.views.view.id || self.views.term.has_passed_over(view) || is_former() {
             return false;
         }
+        self.remember_retirements();
         self.views.view = Arc::clone(view);
         self.views.asked.clear();
         let members = view.roster(GroupId::WORLD).into_iter().flat_map(|it| it.members());
@@ -182,6 +189,7 @@ impl Engine {
         self.advance_ballot();
         self.follow_joins();
         self.advance_shrinks();
+        self.advance_standoff();
         self.advance_canvasses();
     }
 

@@ -1,7 +1,7 @@
 //! What is kept of a communicator that nobody holds here: little but where its counting had got to.
 
 use graywire_plan::Member;
-use graywire_wire::Time;
+use graywire_wire::{Rank, Time};
 
 use super::{Causes, Doubts, Group, Membership, PointToPoint};
 use crate::outcome::Participant;
@@ -60,6 +60,13 @@ impl Dormant {
             past: (epoch.number > 0).then(|| Box::new((causes, group.doubts))),
             point_to_point: (!point_to_point.is_unused()).then(|| Box::new(point_to_point)),
         }))
+    }
+
+    pub fn rank_of(&self, member: Member) -> Rank {
+        match self {
+            Self::Whole(it) => it.membership.rank_of(member),
+            Self::Counters(it) => it.membership.rank_of(member),
+        }
     }
 
     /// See [`Group::require_step`].

@@ -11,6 +11,19 @@ impl Group {
         self.read(entry, true, effects);
     }
 
+    /// Ends the first epoch of a communicator that is opened after the job has taken in replacements.
+    /// It began with processes that are long gone, so too few deciders may be left to end it.
+    /// Every member does so by itself, and the log must be given the close that this returns.
+    pub fn skip_past_replacements(&mut self, effects: &mut Effects) -> Option<LogEntry> {
+        let ledger = self.participant.ledger();
+        let has_newcomer = (0..self.size()).any(|it| ledger.is_newcomer(it));
+        (self.epoch.number == 0 && has_newcomer && self.start().is_none()).then(|| {
+            let entry = self.membership.entry(0, LogRecord::Close(self.closing()));
+            self.read(&entry, false, effects);
+            entry
+        })
+    }
+
     /// Takes an entry, in whatever order they come, and however often.
     pub(super) fn read(&mut self, entry: &LogEntry, is_logged: bool, effects: &mut Effects) {
         if self.is_by_former_job(entry) {

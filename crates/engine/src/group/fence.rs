@@ -65,6 +65,11 @@ impl Fence {
         }
     }
 
+    /// A copy for another communicator, whose records say nothing of these calls.
+    pub fn without_epoch(&self) -> Self {
+        Self { calls: self.calls.iter().map(|&(call, _)| (call, None)).collect(), ..*self }
+    }
+
     /// Hands over the list and comes down, if the end of every call is known.
     pub fn acknowledge(&mut self) -> Option<Vec<FencedCall>> {
         let is_known = self.calls.iter().all(|(call, _)| call.committed.is_some());

@@ -157,6 +157,13 @@ impl Group {
         self.joiners.iter().any(|it| it.ticket.is_some())
     }
 
+    /// The shortest timeout of the joins that the caller waits for, if any has one.
+    pub fn timeout(&self) -> Option<Duration> {
+        let is_timed =
+            |it: &&Joiner| it.ticket.is_some() && it.called_at + it.deadline < Time::NEVER;
+        self.joiners.iter().filter(is_timed).map(|it| it.deadline).min()
+    }
+
     /// Whether its collectives are refused until all members have given one step.
     pub fn must_resync(&self) -> bool {
         self.participant.must_resync()
@@ -194,8 +201,8 @@ impl Group {
 
     /// Whether a join of its own may have committed in this `epoch` or a later one.
     fn may_have_been_whole_since(&self, epoch: u32) -> bool {
-        let is_ending =
-            self.participant.has_voted_to_join() && self.participant.ledger().is_troubled();
+        let is_ending = self.participant.has_voted_to_join()
+            && (self.participant.ledger().is_troubled() || self.participant.has_quit());
         self.latest_start().is_some_and(|it| it.epoch >= epoch)
             || self.doubts.joined_in >= Some(epoch)
             || is_ending && self.epoch.number >= epoch
@@ -218,6 +225,17 @@ impl Group {
         !self.participant.has_voted_to_join()
     }
 
+    /// Stands in for the end of an epoch that it has [left](Self::leave), and says so, once no call is
+    /// open. Its vote is frozen, so the count is final, though its fenced calls' ends stay unknown.
+    pub fn forsake(&mut self, effects: &mut Effects) -> bool {
+        if self.has_open_call() {
+            return false;
+        }
+        self.participant.fence();
+        self.follow_outcome(effects);
+        true
+    }
+
     /// Leaves it, and ends the requests to join with this `error`, since the job may have gone on without it.
     pub fn dismiss(&mut self, error: Error, effects: &mut Effects) {
         self.answer_joiners(|_| true, Err(error), effects);
@@ -227,7 +245,7 @@ impl Group {
     pub fn position(&self) -> Position {
         let is_in_doubt =
             self.doubts.resynced_in.is_some_and(|it| self.may_have_been_whole_since(it));
-        Position { count: self.participant.count(), fence: self.fence.clone(), is_in_doubt }
+        Position { count: self.participant.count(), fence: self.fence.without_epoch(), is_in_doubt }
     }
 
     /// Goes on from where the communicator that it is shrunk from had got to, unless it has been used already.
@@ -350,7 +368,7 @@ impl Group {
         }
         // A loop that catches up gives its own step, echoes the highest, and begins again if that
         // fails. Two that are behind and out of phase would fail each other's echoes for good. So
-        // only those that have repeated the highest are told, and the rest wait for them to begin again.
+        // only those on their second try are told, and the rest wait for them to begin again.
         let is_mixed =
             start.standing.has_echo && matches!(start.agreement, Agreement::Differs { .. });
         let repeats = Vec::from_iter(effects.repeats.keys().copied().map(Some));

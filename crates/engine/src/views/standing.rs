@@ -20,7 +20,7 @@ pub struct Standing {
     pub(crate) told_in: ViewId,
     /// Whether a member wants a resync.
     pub(crate) has_resync: bool,
-    /// Whether a member *echoes*: it was behind in the mismatch that it has just had, and gives the highest step.
+    /// Whether a member *echoes*: it gives the highest step of the mismatch that it has just had.
     pub(crate) has_echo: bool,
     /// Whether every member has just opened the communicator, in a parent that needs no step.
     pub(crate) is_reopened: bool,

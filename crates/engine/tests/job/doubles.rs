@@ -242,10 +242,9 @@ fn one_server_does_not_go_on_beside_its_replacements() {
     }
 }
 
-/// To end the epoch that it leaves takes the store or a second server.
+/// It cannot end the epoch that it leaves, which takes the store or a second server.
 #[test]
-#[should_panic(expected = "TimedOut")]
-fn known_issue_most_of_a_job_cannot_shrink_without_the_store_if_it_is_one_server() {
+fn most_of_a_job_shrinks_without_the_store_though_it_is_one_server() {
     let mut job = Job::adjusted(1, 3, |job| {
         let layout = Layout::with_unknown_leaves([0, 1, 1].into_iter());
         job.config.map = NicMap::one_each(layout.into()).into();

@@ -7,9 +7,9 @@ use crate::counting::{MOMENT, WORLD, add};
 use crate::harness::{DEADLINE, Job, buffers};
 use crate::shrinks::{assert_sums, resync, shrink};
 
-const ALL: [Rank; 3] = [0, 1, 2];
+pub const ALL: [Rank; 3] = [0, 1, 2];
 
-fn open(job: &mut Job, parent: GroupId, ranks: &[Rank]) -> GroupId {
+pub fn open(job: &mut Job, parent: GroupId, ranks: &[Rank]) -> GroupId {
     let now = job.now;
     let open = |&rank| job.engine(rank).open_within(now, parent, "some", ranks).unwrap();
     let group = Vec::from_iter(ranks.iter().map(open))[0];
@@ -17,32 +17,32 @@ fn open(job: &mut Job, parent: GroupId, ranks: &[Rank]) -> GroupId {
     group
 }
 
-fn run(job: &mut Job, rank: Rank, group: GroupId, request: Request) -> Result<Vec<i32>, Error> {
+pub fn run(job: &mut Job, rank: Rank, group: GroupId, request: Request) -> Result<Vec<i32>, Error> {
     let ticket = job.submit(rank, group, request);
     let ended = job.wait(ticket);
     ended.result.map(|_| ended.output)
 }
 
-fn send(to: u32, value: i32) -> Request {
+pub fn send(to: u32, value: i32) -> Request {
     Request::Send { to, tag: 0, buffers: buffers(&[value], 0) }
 }
 
-fn receive() -> Request {
+pub fn receive() -> Request {
     Request::Receive { from: Some(0), tag: 0, buffers: buffers(&[], 1) }
 }
 
-fn fail(job: &mut Job, ranks: &[Rank]) {
+pub fn fail(job: &mut Job, ranks: &[Rank]) {
     for ticket in Vec::from_iter(ranks.iter().map(|&rank| add(job, rank, WORLD, 0))) {
         job.wait(ticket).result.unwrap_err();
     }
 }
 
-fn give(job: &mut Job, steps: [u64; 3]) -> [Result<(), Error>; 3] {
+pub fn give(job: &mut Job, steps: [u64; 3]) -> [Result<(), Error>; 3] {
     let tickets = ALL.map(|it| job.submit(it, WORLD, Request::ResyncAt(steps[it as usize])));
     tickets.map(|it| job.wait(it).result.map(drop))
 }
 
-fn replace(job: &mut Job, rank: Rank) {
+pub fn replace(job: &mut Job, rank: Rank) {
     job.kill_in_sight_of_all(rank);
     job.start(rank);
     job.run_for(MOMENT);
@@ -192,16 +192,26 @@ fn a_peer_does_not_run_ahead_on_a_message_whose_sender_then_hears_an_old_error()
 
 #[test]
 fn ranks_that_catch_up_out_of_phase_fall_into_one() {
+    fall_into_phase(0, 2);
+}
+
+#[test]
+fn so_they_do_if_only_the_new_process_is_behind() {
+    fall_into_phase(50, 0);
+}
+
+fn fall_into_phase(step: u64, leader: u32) {
     let mut job = Job::new(3, 1);
-    let mismatch = Error::StepMismatch { lowest: 0, highest: 50, leader: 2 };
-    assert_eq!(give(&mut job, [0, 0, 50])[0], Err(mismatch.clone()));
+    let mismatch = Error::StepMismatch { lowest: 0, highest: 50, leader };
+    assert_eq!(give(&mut job, [step, 0, 50])[0], Err(mismatch.clone()));
     // The others repeat the highest step, beside a new process that gives its first.
     replace(&mut job, 1);
     let first = job.submit(1, WORLD, Request::ResyncAt(0));
     for ticket in [0, 2].map(|rank| job.submit(rank, WORLD, Request::ResyncAt(50))) {
         assert!(matches!(job.wait(ticket).result, Err(Error::StepMismatch { .. })));
     }
-    let [a, b] = [(0, 0), (2, 50)].map(|(rank, it)| job.submit(rank, WORLD, Request::ResyncAt(it)));
+    let [a, b] =
+        [(0, step), (2, 50)].map(|(rank, it)| job.submit(rank, WORLD, Request::ResyncAt(it)));
     for ticket in [first, a, b] {
         assert_eq!(job.wait(ticket).result, Err(mismatch.clone()));
     }

@@ -30,16 +30,20 @@ impl Engine {
         }
     }
 
-    /// Follows a resync of a shrunk communicator. It discards the messages to the ranks that are
-    /// out too, or every later flush would fail.
-    pub(in crate::engine) fn forget_outsiders(&mut self, id: GroupId) {
-        let origin = self.shrinks.origin_of(id);
-        let Some(shrunk) = self.groups.get(id).filter(|_| id != origin) else { return };
-        let ranks = BTreeSet::from_iter(shrunk.ranks());
-        for (&other, group) in &mut self.groups.active {
-            if origin == GroupId::WORLD || self.shrinks.origin_of(other) == origin {
-                group.forget_messages(|rank| !ranks.contains(&rank));
-            }
+    /// Follows a resync. Other communicators may never have one, so it also gives up their messages
+    /// to the ranks that are out, and those that cannot arrive. Otherwise every later flush would fail.
+    pub(in crate::engine) fn forget_lost_messages(&mut self, id: GroupId) {
+        let (origin, now) = (self.shrinks.origin_of(id), self.effects.now);
+        let shrunk = self.groups.get(id).filter(|_| id != origin);
+        let ranks = shrunk.map(|it| BTreeSet::from_iter(it.ranks()));
+        let is_out = |rank| ranks.as_ref().is_some_and(|it| !it.contains(&rank));
+        let is_covered = |it| origin == GroupId::WORLD || self.shrinks.origin_of(it) == origin;
+        self.usage.unheard.forget(is_covered);
+        let exited = self.links.multipath.health().exited();
+        for group in self.groups.active.values_mut().filter(|it| is_covered(it.id())) {
+            let lost = group.on_their_way().filter(|it| it.1 <= now || exited.contains(&it.0));
+            let lost = BTreeSet::from_iter(lost.map(|it| it.0));
+            group.forget_messages(|rank| is_out(rank) || lost.contains(&rank));
         }
     }
 }

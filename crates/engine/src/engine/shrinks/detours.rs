@@ -43,6 +43,7 @@ impl Engine {
 
     /// Takes a recovery or a resync that the caller is told of.
     pub(in crate::engine) fn follow_join(&mut self, id: GroupId, is_resync: bool) {
+        self.withdraw_from_shrinks(id);
         match is_resync {
             true => self.arrive_by_resync(id),
             false => self.arrive(id, true),

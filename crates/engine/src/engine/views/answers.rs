@@ -14,7 +14,10 @@ pub(super) struct Held {
 
 impl Views {
     pub fn next_wake(&self) -> Time {
-        self.held.iter().map(|it| it.petition.next_wake()).fold(self.term.next_wake(), Time::min)
+        let petitions = self.held.iter().map(|it| it.petition.next_wake());
+        petitions
+            .chain(self.standoff.as_ref().map(|it| it.next_at))
+            .fold(self.term.next_wake(), Time::min)
     }
 }
 

@@ -14,9 +14,10 @@ use crate::views::election::Support;
 use crate::{Engine, Error, GroupId, Ticket};
 
 impl Handover {
-    /// A call may have been made only to choose who sends the state. The caller's step tells.
+    /// A call may have been made only to choose who sends the state. The caller's step tells: one
+    /// that is lower than it came with is not that of its old state.
     fn is_pending(&self) -> bool {
-        !self.has_called || self.given < self.highest
+        !self.has_called || (self.own..self.highest).contains(&self.given)
     }
 }
 
@@ -64,17 +65,20 @@ impl Engine {
             }));
             self.views.handovers.remove(&origin);
             if !holders.is_empty() {
-                let (begun_after, (has_called, highest, given)) =
+                let (begun_after, (has_called, own, highest, given)) =
                     (self.next_ticket, Default::default());
-                self.views
-                    .handovers
-                    .insert(origin, Handover { holders, begun_after, has_called, highest, given });
+                self.views.handovers.insert(
+                    origin,
+                    Handover { holders, begun_after, has_called, own, highest, given },
+                );
             }
         }
         if let Some(handover) = self.views.handovers.get_mut(&origin).filter(|it| !it.has_called)
             && let Agreement::Differs { highest, .. } = start.agreement
         {
             handover.highest = Some(highest);
+            let own = self.usage.step_of(self.views.view.group(origin));
+            handover.own = handover.own.into_iter().chain(own).min();
         }
     }
 
@@ -90,6 +94,9 @@ impl Engine {
 
     /// Follows a call that has succeeded. The members may have gone back to a lower step together.
     pub(in crate::engine) fn note_handover_call(&mut self, id: GroupId, ticket: Ticket) {
+        if self.groups.get(id).is_some_and(|it| it.size() == 1) {
+            return;
+        }
         for origin in [GroupId::WORLD, self.shrinks.origin_of(id)] {
             let handover = self.views.handovers.get_mut(&origin);
             if let Some(it) = handover.filter(|it| !it.has_called && it.begun_after < ticket.0) {
@@ -115,6 +122,14 @@ impl Engine {
     /// Whether all the members of a communicator that lacks this rank have been replaced, or
     /// deciders that may have chosen one.
     fn has_outlived(&self, origin: GroupId) -> bool {
+        let handover = self.views.handovers.get(&origin).filter(|it| it.is_pending());
+        let is_out = |rank| !self.views.view.has_rank(origin, rank);
+        // It knows that it was behind, and has shrunk away the last that were not.
+        if let Some(it) = handover.filter(|it| it.own < it.highest && !is_out(self.config.rank))
+            && it.holders.iter().all(|&it| is_out(it.0) || self.has_successor(it))
+        {
+            return !self.is_superseded();
+        }
         let is_first = || self.config.incarnation == 0 && self.has_joined(origin);
         let first = self.views.first_outlook.filter(|_| is_first());
         let Some(since) = self.views.outlooks.get(&origin).copied().or(first) else {
@@ -128,7 +143,6 @@ impl Engine {
         let quorum = if is_log_whole { Support::Majority } else { Support::Half };
         let is_replaced = |rank| self.processes.is_replaced_since(rank, since.replacements);
         let has_made_way = |it: (Rank, u32)| is_replaced(it.0) && self.has_successor(it);
-        let handover = self.views.handovers.get(&origin).filter(|it| it.is_pending());
         let mut rosters = self.views.possible().filter_map(|it| it.roster(origin));
         rosters.any(|it| it.members().all(has_made_way))
             || handover.is_some_and(|it| it.holders.iter().all(|&it| self.has_successor(it)))

@@ -188,7 +188,7 @@ impl Engine {
     }
 
     /// Whether the view has the rank's latest process.
-    fn is_member(&self, origin: GroupId, rank: Rank) -> bool {
+    pub(in crate::engine) fn is_member(&self, origin: GroupId, rank: Rank) -> bool {
         self.views.view.since(origin, rank, self.processes.stage_of(rank).incarnation).is_some()
     }
 
@@ -338,7 +338,7 @@ impl Engine {
         relays.map_or(usual, |it| (level * it.depth()).min(deadline / 4))
     }
 
-    fn ranks_of(&self, group: GroupId) -> Vec<Rank> {
+    pub(super) fn ranks_of(&self, group: GroupId) -> Vec<Rank> {
         self.groups.get(group).into_iter().flat_map(|it| it.ranks()).collect()
     }
 }

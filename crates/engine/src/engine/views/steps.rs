@@ -21,6 +21,7 @@ use crate::{Engine, GroupId};
 
 /// No communicator has these streams, as theirs are odd or 0.
 pub(super) const BALLOTS: Stream = (GroupId(4), 0);
+pub(super) const STANDOFFS: Stream = (GroupId(12), 0);
 pub(super) const REPLIES: Stream = (GroupId(8), 0);
 
 pub(super) fn questions_of(origin: GroupId) -> Stream {
@@ -174,6 +175,11 @@ impl Engine {
             Step::Reply { origin, told, joining } => {
                 let latest = told.max(self.views.welcomes.get(&origin).copied());
                 self.views.welcomes.extend(latest.map(|it| (origin, it)));
+                if let (GroupId::WORLD, Some(_), Some(it)) =
+                    (origin, joining, &mut self.views.standoff)
+                {
+                    it.in_job.insert(from);
+                }
                 let replies = self.views.replies.get_mut(&origin)?;
                 replies.from.insert(from);
                 replies.joining = joining.map(|it| (it, told)).or(replies.joining);

@@ -1,0 +1,83 @@
+//! The requests that have failed, and whose errors the caller has not heard.
+//!
+//! Such an error stops nothing by itself. But the next message of its stream would take the place
+//! of the one that failed, a flush would vouch for it, and a caller that abandons it knows enough.
+
+use std::collections::BTreeMap;
+
+use graywire_plan::Member;
+
+use crate::{Error, GroupId, StreamEnd, Ticket};
+
+/// A caller that ignores its errors must not fill the memory. Beyond these, each stream keeps one.
+const MOST_REQUESTS: usize = 64;
+
+/// A request's communicator, and its stream if it is a send or a receive.
+pub(super) type Target = (GroupId, Option<StreamEnd>);
+
+#[derive(Default)]
+pub(super) struct Unheard {
+    /// Those since their communicators' last resyncs.
+    requests: BTreeMap<Ticket, Target>,
+    /// The latest, whatever resyncs have come since.
+    latest: Vec<Ticket>,
+}
+
+impl Unheard {
+    /// It has no `target` if the caller has ended it by a resync.
+    pub fn add(&mut self, ticket: Ticket, target: Option<Target>, error: &Error) {
+        let has_failed = matches!(error, Error::Failed { .. } | Error::Fenced { .. });
+        if has_failed {
+            self.latest.push(ticket);
+            self.latest.drain(..self.latest.len().saturating_sub(MOST_REQUESTS));
+        }
+        let counts =
+            |it: &Target| has_failed || it.1.is_some() && !matches!(error, Error::Invalid(_));
+        if let Some(target) = target.filter(counts)
+            && (self.requests.len() < MOST_REQUESTS
+                || self.requests.values().all(|it| *it != target))
+        {
+            self.requests.insert(ticket, target);
+        }
+    }
+
+    /// One error tells of the others of its stream.
+    pub fn hear(&mut self, ticket: Ticket) {
+        self.latest.retain(|&it| it != ticket);
+        if let Some(target) = self.requests.remove(&ticket) {
+            self.requests.retain(|_, it| *it != target);
+        }
+    }
+
+    pub fn forget(&mut self, is_answered: impl Fn(GroupId) -> bool) {
+        self.requests.retain(|_, it| !is_answered(it.0));
+    }
+
+    /// Says, once for each, whether any is of this request or an earlier one.
+    pub fn take_until(&mut self, last: Ticket) -> bool {
+        self.latest.extract_if(.., |it| *it <= last).count() > 0
+    }
+
+    pub fn has_any_in(&self, id: GroupId) -> bool {
+        self.requests.values().any(|it| it.0 == id)
+    }
+
+    /// Whether such a send or receive would take the place of one of them.
+    pub fn precedes(&self, id: GroupId, stream: StreamEnd) -> bool {
+        let mut streams = self.requests.values().filter(|it| it.0 == id).filter_map(|it| it.1);
+        streams.any(|it| match (it, stream) {
+            (StreamEnd::From(a, tag), StreamEnd::From(b, other)) => {
+                tag == other && a.zip(b).is_none_or(|(a, b)| a == b)
+            }
+            _ => it == stream,
+        })
+    }
+
+    /// The members that the sends among them were for.
+    pub fn receivers(&self) -> impl Iterator<Item = (GroupId, Member)> {
+        self.requests.values().filter_map(|it| match *it {
+            (id, Some(StreamEnd::To(member, _))) => Some((id, member)),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,131 @@
+//! What errors stand for when they are heard late or never, and when they have been answered.
+
+use graywire_engine::*;
+
+use crate::counting::{MOMENT, WORLD, add};
+use crate::harness::{DEADLINE, Job};
+use crate::heard::{ALL, fail, give, open, receive, replace, run, send};
+use crate::shrinks::{assert_sums, resync, shrink};
+
+/// A job that has failed, though no caller has heard that.
+fn failed_unheard() -> Job {
+    let mut job = Job::adjusted(3, 1, |job| job.hears_late = true);
+    fail(&mut job, &[0, 1]);
+    fail(&mut job, &[2]);
+    job
+}
+
+#[test]
+fn no_send_takes_the_place_of_one_that_was_refused_unheard() {
+    let mut job = failed_unheard();
+    run(&mut job, 0, WORLD, send(1, 5)).unwrap_err();
+    job.join(WORLD, &ALL);
+    run(&mut job, 0, WORLD, send(1, 6)).unwrap_err();
+    resync(&mut job, WORLD, &ALL);
+    run(&mut job, 0, WORLD, send(1, 5)).unwrap();
+    assert_eq!(run(&mut job, 1, WORLD, receive()), Ok(vec![5]));
+}
+
+#[test]
+fn nor_does_a_receive() {
+    let mut job = failed_unheard();
+    run(&mut job, 1, WORLD, receive()).unwrap_err();
+    job.join(WORLD, &ALL);
+    run(&mut job, 0, WORLD, send(1, 5)).unwrap();
+    run(&mut job, 1, WORLD, receive()).unwrap_err();
+}
+
+#[test]
+fn a_flush_fails_for_a_refused_send_until_its_caller_knows() {
+    let mut job = failed_unheard();
+    let refused = job.submit(0, WORLD, send(1, 5));
+    let (error, now) = (job.wait(refused).result.unwrap_err(), job.now);
+    assert_eq!(job.engine(0).delivery(now, now), Delivery::Failed(1));
+    job.engine(0).handle_heard(Heard::of(WORLD, Some(refused.1), &error));
+    assert_eq!(job.engine(0).delivery(now, now), Delivery::Complete);
+}
+
+#[test]
+fn a_call_that_has_failed_unheard_is_still_there_to_abandon() {
+    let mut job = failed_unheard();
+    assert!(job.engine(0).has_requests(WORLD));
+    resync(&mut job, WORLD, &ALL);
+    assert!(!job.engine(0).has_requests(WORLD));
+}
+
+#[test]
+fn a_subgroup_is_not_taken_for_the_one_communicator_of_an_earlier_error() {
+    let mut job = Job::new(3, 1);
+    job.engine(0).handle_heard(Heard::in_group(WORLD));
+    let pair = open(&mut job, WORLD, &[0, 1]);
+    let [sum, _] = [0, 1].map(|rank| add(&mut job, rank, pair, 1));
+    job.wait(sum).result.unwrap_err();
+}
+
+#[test]
+fn an_error_from_before_a_message_lets_no_reopening_discard_it() {
+    let mut job = Job::new(3, 1);
+    fail(&mut job, &[0, 1]);
+    fail(&mut job, &[2]);
+    job.join(WORLD, &ALL);
+    let pair = open(&mut job, WORLD, &[0, 1]);
+    run(&mut job, 0, pair, send(1, 4)).unwrap();
+    run(&mut job, 0, pair, send(1, 5)).unwrap();
+    run(&mut job, 1, pair, receive()).unwrap();
+    resync(&mut job, WORLD, &ALL);
+    open(&mut job, WORLD, &[0, 1]);
+    run(&mut job, 0, pair, send(1, 6)).unwrap_err();
+}
+
+#[test]
+fn the_jobs_resync_gives_up_messages_that_were_lost_elsewhere() {
+    for is_shrunk in [false, true] {
+        let mut job = Job::new(3, 1);
+        let pair = match is_shrunk {
+            true => shrink(&mut job, WORLD, &[0, 1]).unwrap(),
+            false => open(&mut job, WORLD, &[0, 1]),
+        };
+        job.set_paused(1, true);
+        run(&mut job, 0, pair, send(1, 5)).unwrap();
+        replace(&mut job, 1);
+        let later = job.now + DEADLINE;
+        assert_eq!(job.engine(0).delivery(later, later), Delivery::Failed(1));
+        resync(&mut job, WORLD, &ALL);
+        assert_eq!(job.engine(0).delivery(later, later), Delivery::Complete);
+    }
+}
+
+/// Rank 0 has gone on alone from step 10 to 50, and all have just given that step.
+fn regrown() -> Job {
+    let mut job = Job::new(3, 1);
+    shrink(&mut job, WORLD, &[0]).unwrap();
+    assert!(give(&mut job, [50, 10, 10])[2].is_err());
+    assert!(give(&mut job, [50; 3])[2].is_ok());
+    job
+}
+
+#[test]
+fn those_that_shrink_away_the_last_holder_of_the_state_are_warned_once() {
+    let mut job = regrown();
+    job.kill(0);
+    job.run_for(MOMENT);
+    assert_eq!(shrink(&mut job, WORLD, &[1, 2]), Err(Error::Outlived));
+    shrink(&mut job, WORLD, &[1, 2]).unwrap();
+}
+
+#[test]
+fn a_call_that_a_rank_makes_alone_brings_it_no_state() {
+    let mut job = regrown();
+    let lone = open(&mut job, WORLD, &[2]);
+    assert_sums(&mut job, lone, &[2]);
+    replace(&mut job, 0);
+    assert_eq!(give(&mut job, [0, 50, 50])[2], Err(Error::Outlived));
+}
+
+#[test]
+fn a_step_from_before_its_own_is_not_taken_for_a_ranks_old_state() {
+    let mut job = regrown();
+    assert_sums(&mut job, WORLD, &ALL);
+    replace(&mut job, 0);
+    assert!(matches!(give(&mut job, [0, 3, 3])[2], Err(Error::StepMismatch { .. })));
+}
