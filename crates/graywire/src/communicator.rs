@@ -46,8 +46,8 @@ impl Drop for DriverGuard {
         {
             tracing::error!(%error, "the last communicator was dropped");
         }
-        self.0.close();
         self.1.close();
+        self.0.close();
     }
 }
 
@@ -89,7 +89,8 @@ impl Communicator {
         let (seat, Settings { size, rank, deadline, sum, .. }) = (Seat::new(&settings), &settings);
         let (members, member, deadline, sum) = ((0..*size).collect(), *rank, *deadline, *sum);
         let venue = Venue::of(&settings);
-        let driver = Driver::start(settings, venue.map(Venue::turn).unwrap_or_default(), timeout)?;
+        let driver = Driver::start(settings, venue.map(Venue::turn).unwrap_or_default(), timeout)
+            .inspect_err(|it| seat.note_error(it))?;
         let record = Record::new(seat, &driver);
         let world = Self {
             group: GroupId::WORLD,
@@ -407,8 +408,8 @@ impl Communicator {
     /// Leaves the job without waiting for its messages. It lingers briefly so that what the
     /// other ranks still need from this one gets out. Unfinished calls end with an error.
     pub fn abort(&self) {
-        self.driver().close();
         self.record().close();
+        self.driver().close();
     }
 
     /// Leaves after a first join that has failed. It lingers only for what is left of the start's timeout.

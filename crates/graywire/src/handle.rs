@@ -35,7 +35,6 @@ impl Handle {
     /// For bindings: a [`wait`](Self::wait) by a caller that has been listening `since` then.
     #[doc(hidden)]
     pub fn wait_since(&self, since: Time) -> Result<Done, Error> {
-        let since = since.max(self.made.at);
         self.peek().map_err(|error| {
             let heard = Heard::of(self.made.group, self.slot.ticket(), &error);
             self.record.note_error(
@@ -76,12 +75,19 @@ impl Handle {
     /// Whether the request ends within `time`, so that [`wait`](Self::wait) will not block. The
     /// request is not affected.
     pub fn is_done_within(&self, time: Duration) -> bool {
-        self.driver.wait(&self.slot, now() + time).is_some()
+        self.polled(self.driver.wait(&self.slot, now() + time).is_some())
     }
 
     /// Whether the request has ended.
     pub fn is_done(&self) -> bool {
-        self.slot.is_done()
+        self.polled(self.slot.is_done())
+    }
+
+    fn polled(&self, is_done: bool) -> bool {
+        if !is_done {
+            self.made.note_poll();
+        }
+        is_done
     }
 
     /// When the request ended, by [`now`]'s clock.

@@ -96,22 +96,88 @@ fn a_resync_of_the_job_does() {
     });
 }
 
+fn join(name: &str) -> Communicator {
+    let settings = Settings::from_env().unwrap();
+    let name = settings.job.as_ref().map(|it| format!("{it}-{name}"));
+    Communicator::init(Settings { job: name.clone(), launch: name, ..settings }).unwrap()
+}
+
 #[test]
-fn an_error_stops_the_other_jobs_of_its_thread_and_no_others() {
+fn an_error_stops_the_other_jobs_of_every_thread() {
     Job::of(&[1, 1]).run(|world| {
-        let join = |name: &str| {
-            let settings = Settings::from_env().unwrap();
-            let name = settings.job.as_ref().map(|it| format!("{it}-{name}"));
-            Communicator::init(Settings { job: name.clone(), launch: name, ..settings }).unwrap()
-        };
         let beside = join("beside");
-        let apart = std::thread::scope(|it| it.spawn(|| join("apart")).join().unwrap());
+        let apart = std::thread::spawn(|| join("apart")).join().unwrap();
         beside.barrier().unwrap();
         failing(&world).finish().1.unwrap_err();
-        assert_eq!(
-            [&world, &beside, &apart].map(|it| it.must_resync().unwrap()),
-            [true, true, false]
+        assert_eq!([&world, &beside, &apart].map(|it| it.must_resync().unwrap()), [true; 3]);
+    });
+}
+
+#[test]
+fn so_does_a_start_that_fails() {
+    Job::of(&[1, 1]).run(|world| {
+        let settings = Settings { join_timeout: 10 * SHORT, ..Settings::from_env().unwrap() };
+        let name = settings.job.as_ref().map(|it| format!("{it}-{}", world.rank()));
+        assert!(
+            Communicator::init(Settings { job: name.clone(), launch: name, ..settings }).is_err()
         );
+        assert_eq!(world.must_resync(), Ok(true));
+    });
+}
+
+#[test]
+fn a_job_of_fewer_ranks_does_not_use_up_an_error() {
+    Job::of(&[1, 1]).run(|world| {
+        failing(&world).finish().1.unwrap_err();
+        world.close().unwrap();
+        let settings = Settings::from_env().unwrap();
+        let job = settings.job.as_ref().map(|it| format!("{it}-{}", world.rank()));
+        let key = graywire::fresh_key().ok();
+        let alone = Settings {
+            job,
+            key,
+            rank: 0,
+            size: 1,
+            store: None,
+            master_port: 0,
+            ..settings.clone()
+        };
+        Communicator::init(alone).unwrap().resync_at(0).unwrap();
+        assert_eq!(Communicator::init(settings).unwrap().must_resync(), Ok(true));
+    });
+}
+
+#[test]
+fn a_subgroups_resync_does_not_answer_for_the_job() {
+    Job::of(&[1, 1]).run(|world| {
+        let row = world.subgroup("row", &[0, 1]).unwrap();
+        failing(&row).finish().1.unwrap_err();
+        row.resync_at(5).unwrap();
+        row.barrier().unwrap();
+        assert_eq!(join("side").must_resync(), Ok(true));
+    });
+}
+
+#[test]
+fn a_listener_that_polls_stops_nothing_when_a_resync_or_a_close_ends_its_receive() {
+    Job::of(&[1, 1]).run(|world| {
+        for (job, closes) in [(world.clone(), false), (join("side"), true)] {
+            let (from, buffers) = (Some(job.rank()), Box::new(vec![0_u8]));
+            let receive = job.submit(Request::Receive { from, tag: 0, buffers });
+            let turn = std::sync::Barrier::new(2);
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    let was_open = !receive.is_done();
+                    (0..2).for_each(|_| _ = turn.wait());
+                    assert!(was_open && receive.wait().is_err());
+                });
+                turn.wait();
+                world.barrier().unwrap();
+                if closes { job.close() } else { job.resync_at(5).map(drop) }.unwrap();
+                turn.wait();
+            });
+            assert_eq!(world.must_resync(), Ok(false));
+        }
     });
 }
 

@@ -5,8 +5,8 @@
 //! error is written here as it is handed over, which may be long after its request has ended, or
 //! never. The engines that it concerns then refuse calls until their members have given one step.
 //!
-//! Two jobs have the same caller if one thread has made requests of both, or if a binding says so. The
-//! ranks of one job never do, though they may share a process. See `journal/record-of-errors.md`.
+//! All of a process's jobs have one caller, unless it holds several ranks of one. Each of those is a
+//! caller of its own, and is known by its threads. See `journal/record-of-errors.md`.
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,12 +34,20 @@ const ENDLESS: &str = "this call failed before the last resync, and each such er
 /// The jobs that are in use, and those that were left with an error and have no successor yet.
 static JOBS: Mutex<Vec<Arc<Record>>> = Mutex::new(Vec::new());
 
+/// The seats of the jobs that have been asked for, which may still be starting.
+static SEATS: Mutex<Vec<Weak<Seat>>> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// Since when this thread has been polling for messages, with no request of its own.
+    static POLLS_SINCE: Cell<Time> = const { Cell::new(Time::NEVER) };
+}
+
 /// One job's part of the record.
 pub struct Record {
     inbox: Weak<DriverInbox>,
     /// As the settings were given, and as the start has filled them in.
-    seats: [Seat; 2],
-    has_peers: bool,
+    seats: [Arc<Seat>; 2],
+    size: u32,
     state: ProcessLocal<Mutex<State>>,
     /// These spare a healthy call the lock.
     has_errors: AtomicBool,
@@ -56,7 +64,7 @@ struct State {
     is_apart: bool,
     /// Until then its caller has made no call that it could repeat.
     has_joined: bool,
-    is_closed: bool,
+    closed_at: Option<Time>,
     /// When each origin's latest error was heard, until the caller has gone on from that.
     errors: BTreeMap<GroupId, Time>,
     /// Each communicator's latest.
@@ -79,13 +87,14 @@ struct Resync {
 }
 
 /// Tells apart the ranks of jobs that share a launch, but not a key or a meeting place.
-#[derive(PartialEq)]
 pub struct Seat {
     launch: Option<String>,
     key: Option<[u8; 16]>,
     store: Option<String>,
     port: u16,
     rank: Rank,
+    /// Whether this process has held another rank of the job beside it.
+    is_shared: AtomicBool,
 }
 
 /// What the record needs to know of a request.
@@ -105,6 +114,15 @@ pub enum Kind {
     Resync,
 }
 
+impl Made {
+    /// Notes that this thread has found the request still open.
+    pub fn note_poll(self) {
+        if self.kind == Kind::Message && POLLS_SINCE.get() == Time::NEVER {
+            POLLS_SINCE.set(now());
+        }
+    }
+}
+
 impl Kind {
     pub fn of(request: &Request) -> Self {
         match request {
@@ -117,22 +135,56 @@ impl Kind {
 }
 
 impl Seat {
-    pub fn new(settings: &Settings) -> Self {
+    /// Comes before the start, so ranks that share a process know that before any has joined.
+    pub fn new(settings: &Settings) -> Arc<Self> {
+        let (seat, mut seats) = (Arc::new(Self::of(settings)), SEATS.lock());
+        seats.retain(|it| it.strong_count() > 0);
+        for other in seats.iter().filter_map(Weak::upgrade).filter(|it| it.is_peer_of(&seat)) {
+            [&seat, &other].into_iter().for_each(|it| it.is_shared.store(true, SeqCst));
+        }
+        seats.push(Arc::downgrade(&seat));
+        seat
+    }
+
+    /// Comes as the error of a start at this seat is handed to the caller. Its peers may have had none.
+    pub fn note_error(&self, error: &Error) {
+        if matches!(error, Error::Settings(_) | Error::Invalid(_)) || self.is_shared.load(SeqCst) {
+            return;
+        }
+        let jobs = JOBS.lock().clone();
+        for job in jobs.iter().filter(|it| !it.is_by_thread()) {
+            if job.change(|it| !it.is_apart && it.closed_at.is_none()) == Some(true) {
+                job.keep_anothers();
+            }
+        }
+    }
+
+    fn is_in_job_of(&self, other: &Self) -> bool {
+        (&self.launch, self.key, &self.store, self.port)
+            == (&other.launch, other.key, &other.store, other.port)
+    }
+
+    fn is_peer_of(&self, other: &Self) -> bool {
+        self.is_in_job_of(other) && self.rank != other.rank
+    }
+
+    fn of(settings: &Settings) -> Self {
         let &Settings { ref launch, key, ref store, master_port: port, rank, .. } = settings;
-        Self { launch: launch.clone(), key: key.map(|it| it.0), store: store.clone(), port, rank }
+        let (launch, key, store) = (launch.clone(), key.map(|it| it.0), store.clone());
+        Self { launch, key, store, port, rank, is_shared: AtomicBool::new(false) }
     }
 }
 
 impl Record {
-    pub fn new(given: Seat, driver: &Driver) -> Arc<Self> {
+    pub fn new(given: Arc<Seat>, driver: &Driver) -> Arc<Self> {
         let settings = &driver.identity.settings;
         let state =
             State { is_apart: settings.retry_in_place, agreed_at: now(), ..State::default() };
         let (has_errors, last_thread, last_call) = Default::default();
         let record = Arc::new(Self {
             inbox: Arc::downgrade(&driver.inbox),
-            seats: [given, Seat::new(settings)],
-            has_peers: settings.size > 1,
+            seats: [given, Arc::new(Seat::of(settings))],
+            size: settings.size,
             state: ProcessLocal::new(Mutex::new(state)),
             has_errors,
             last_thread,
@@ -166,13 +218,15 @@ impl Record {
         self.has_errors.load(SeqCst)
     }
 
+    /// Comes before the engine ends the open requests.
     pub fn close(&self) {
-        self.change(|it| it.is_closed = true);
+        self.change(|it| _ = it.closed_at.get_or_insert_with(now));
     }
 
     /// Comes before the engine is given the request.
     pub fn note_request(&self, made: Made) {
         let thread = this_thread();
+        POLLS_SINCE.set(Time::NEVER);
         if self.last_thread.swap(thread, Relaxed) != thread
             && self.change(|it| it.add_thread(thread)) == Some(true)
         {
@@ -205,6 +259,14 @@ impl Record {
             if is_of_all {
                 state.agreed_at = state.agreed_at.max(made.at);
             }
+            // A subgroup's members may have gone back together, and left the job's other ranks.
+            if made.kind == Kind::Resync
+                && !state.is_apart
+                && let Some(&at) = state.errors.get(&made.origin)
+            {
+                let latest = state.errors.entry(GroupId::WORLD).or_default();
+                *latest = at.max(*latest);
+            }
             if made.kind != Kind::Join {
                 state.errors.retain(|&it, at| *at > made.at || !is_of_all && it != made.origin);
             }
@@ -215,12 +277,14 @@ impl Record {
     }
 
     /// Comes as a request's error is handed to a caller that has been listening for it `since`.
-    /// A caller that has asked for a resync meanwhile has ended the request itself.
+    /// A caller that has asked for a resync meanwhile, or closed, has ended the request itself.
     pub fn note_error(&self, made: Made, heard: Heard, error: Error, since: Time) -> Error {
         if let Error::Invalid(_) = error {
             self.post(DriverInput::Heard(heard));
             return error;
         }
+        let polls_since = if made.kind == Kind::Message { POLLS_SINCE.get() } else { Time::NEVER };
+        let since = since.min(polls_since).max(made.at);
         let resync = self.change(|state| {
             let resync = state.resyncs.get_mut(&made.group)?;
             resync.is_undone |=
@@ -228,7 +292,7 @@ impl Record {
             Some(*resync)
         });
         let resync = resync.flatten().unwrap_or_default();
-        if resync.at <= since {
+        if resync.at <= since && self.change(|it| it.closed_at).flatten() <= Some(since) {
             self.write(made.origin, heard);
         }
         match made.at < resync.at && resync.undone_before >= MOST_UNDONE {
@@ -246,10 +310,12 @@ impl Record {
         let siblings = self.siblings();
         self.tell_of_calls_in(&siblings);
         self.keep(origin, heard);
-        for it in siblings {
-            it.post(DriverInput::CalledElsewhere);
-            it.keep(GroupId::WORLD, Heard::in_group(GroupId::WORLD));
-        }
+        siblings.iter().for_each(|it| it.keep_anothers());
+    }
+
+    fn keep_anothers(&self) {
+        self.post(DriverInput::CalledElsewhere);
+        self.keep(GroupId::WORLD, Heard::in_group(GroupId::WORLD));
     }
 
     fn keep(&self, origin: GroupId, heard: Heard) {
@@ -264,6 +330,11 @@ impl Record {
         }
     }
 
+    /// Whether only its own threads are its caller. A lone rank has no peer to fall out of step with.
+    fn is_by_thread(&self) -> bool {
+        self.size == 1 || self.seats[0].is_shared.load(SeqCst)
+    }
+
     /// The other jobs of the same caller that are open.
     fn siblings(&self) -> Vec<Arc<Self>> {
         let Some(Some(threads)) = self.change(|it| (!it.is_apart).then(|| it.threads.clone()))
@@ -271,14 +342,14 @@ impl Record {
             return Vec::new();
         };
         let is_sibling = |other: &&Arc<Self>| {
-            let (own, seat, it) = (&self.seats[1], &other.seats[1], other.state.lock());
-            let is_peer =
-                (&own.launch, own.key) == (&seat.launch, seat.key) && own.rank != seat.rank;
+            let (mut seats, it) = (self.seats.iter().zip(&other.seats), other.state.lock());
+            let is_peer = seats.any(|(own, seat)| own.launch.is_some() && own.is_peer_of(seat));
+            let has_callers = [self, other].iter().any(|it| it.is_by_thread());
             !(std::ptr::eq(self, &***other)
                 || is_peer
                 || it.is_apart
-                || it.is_closed
-                || it.threads.is_disjoint(&threads))
+                || it.closed_at.is_some()
+                || has_callers && it.threads.is_disjoint(&threads))
         };
         JOBS.lock().iter().filter(is_sibling).cloned().collect()
     }
@@ -291,21 +362,25 @@ impl Record {
             return;
         };
         let mut follows_an_error =
-            self.has_peers && self.siblings().iter().any(|it| it.has_errors());
+            self.size > 1 && self.siblings().iter().any(|it| it.has_errors());
         JOBS.lock().retain(|other| {
             let mut it = other.state.lock();
             let pairs = || self.seats.iter().flat_map(|a| other.seats.iter().map(move |b| (a, b)));
             let has_its_launch = pairs().any(|(a, b)| a.launch.is_some() && a.launch == b.launch);
             let has_its_lineage = lineage.is_some() && it.lineage == lineage;
-            let takes_its_place = pairs().any(|(a, b)| a == b && a.launch.is_some())
-                || it.is_closed
-                    && (has_its_lineage || has_its_launch && !it.threads.is_disjoint(&threads));
-            follows_an_error |=
-                (takes_its_place || has_its_lineage && !it.is_apart) && !it.errors.is_empty();
+            let has_its_seat =
+                pairs().any(|(a, b)| a.launch.is_some() && a.is_in_job_of(b) && a.rank == b.rank);
+            let takes_its_place = has_its_seat || it.closed_at.is_some() && has_its_lineage;
+            let follows_it =
+                it.closed_at.is_some() && has_its_launch && !it.threads.is_disjoint(&threads);
+            follows_an_error |= (takes_its_place || follows_it || has_its_lineage && !it.is_apart)
+                && !it.errors.is_empty();
             if takes_its_place {
                 it.errors.clear();
             }
-            !takes_its_place || std::ptr::eq(self, &**other)
+            // Fewer ranks cannot show that all are at one place.
+            !(takes_its_place || follows_it && self.size >= other.size)
+                || std::ptr::eq(self, &**other)
         });
         if follows_an_error {
             self.change(|it| it.errors.insert(GroupId::WORLD, Time::ZERO));
