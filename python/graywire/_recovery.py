@@ -15,6 +15,8 @@ from graywire._communicator import Communicator, Handle
 from graywire._errors import Fenced, LeftOut, ResyncNeeded, StepFailed
 
 _REJOIN_PERIOD = timedelta(milliseconds=50)
+#: Through how many groups, one after another, a recovery waits for ranks if none spans the others.
+_MOST_HOPS = 64
 
 
 def open_subgroup(
@@ -30,13 +32,16 @@ def open_subgroup(
     return group
 
 
-def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | None) -> Communicator:
+def shrink_to(
+    parent: Communicator, members: list[int], timeout: timedelta | None, has_messages: bool
+) -> Communicator:
     """Like ``parent.shrink``, for callers that go on from here whichever calls each had made."""
     rest = _countdown(timeout or parent._native.join_timeout)
     shrunk = Communicator(parent._native.shrink(members, rest()))
     native = shrunk._native
-    # No other member gives the step of one that may have left its place.
-    is_in_doubt = parent.failure or shrunk.failure or shrunk.must_resync
+    # No other member gives the step of one that may have left its place, or that would
+    # be discarding messages unasked.
+    is_in_doubt = has_messages or parent.failure or shrunk.failure or shrunk.must_resync
     place = 2**64 - 1 - shrunk.rank if is_in_doubt else shrunk.calls
     # Members that have had no error are at one place if they have made as many calls. If they may
     # be at different steps, its collectives say that they must give their step.
@@ -49,18 +54,26 @@ def shrink_to(parent: Communicator, members: list[int], timeout: timedelta | Non
 
 
 def recover_each(
-    communicators: Sequence[Communicator], step: int | None, timeout: timedelta, levels: int
+    communicators: Sequence[Communicator],
+    step: int | None,
+    timeout: timedelta,
+    world: Communicator | None = None,
 ) -> None:
     """Resyncs communicators of which none spans the others, as those beside Gloo's default group.
 
     A rank that left before its peers' peers had come would be called back, and would call back its
     own, around a mesh for ever. So this is a synchronizer. Each communicator's first level is its
     resync, and the rest are barriers. None begins a level before all of this rank's have had the last,
-    and one that fails begins again by itself. A rank leaves once all within ``levels`` have come.
+    and one that fails begins again by itself. A rank leaves once all within ``_MOST_HOPS`` have come,
+    or as soon as the ``world`` that it has just recovered fails again.
     """
     rest, reached = _countdown(timeout), dict.fromkeys(communicators, 0)
     calls: dict[Communicator, _native.Handle] = {}
-    while (lowest := min(reached.values())) < levels:
+    while (lowest := min(reached.values())) < _MOST_HOPS:
+        if world and not world._native.is_whole:
+            for each in communicators:
+                each.abandon()
+            return
         for each in communicators:
             if each not in calls and reached[each] == lowest:
                 native = each._native
@@ -71,21 +84,29 @@ def recover_each(
         for each in communicators:
             if each not in calls:
                 # A message to itself needs none if members have only closed in good order.
-                if each._lazy.send(b"", each.rank)._native.needs_recovery():
+                has_failed = each._lazy.send(b"", each.rank)._native.needs_recovery()
+                # A peer that has left would wait in its next call for a rank that has begun again.
+                if has_failed or reached[each] == _MOST_HOPS > lowest + 1:
                     reached[each] = 0
             elif calls[each].wait(timedelta()):
                 call = calls.pop(each)
                 if not reached[each]:
-                    for other in calls if call.error() else ():
+                    for other, pending in calls.items() if call.error() else ():
+                        # A peer that has yet to come must meet this try, and not the caller's next.
+                        if not reached[other] and isinstance(call.error(), ResyncNeeded):
+                            pending.wait(None)
                         other.abandon()
                     call.result()
                 reached[each] = 0 if call.error() else reached[each] + 1
 
 
 def recover_all(
-    communicators: Sequence[Communicator], step: int | None, timeout: timedelta
+    communicators: Sequence[Communicator],
+    beside: Sequence[Communicator],
+    step: int | None,
+    timeout: timedelta,
 ) -> None:
-    """Returns once every member of the first, which spans the others, has them all whole.
+    """Returns once every member of the first has them all whole. It spans all but those ``beside`` it.
 
     All of them go on from ``step``, whichever calls each had made, so every one is resynced.
     """
@@ -102,10 +123,14 @@ def recover_all(
             rejoiner.wait(world._native.resync(step, rest())).result()
             _meet(world, rest(), rejoiner)
             # The first has shown that all are at one place.
-            resyncs = [each._native.resync(step or 0, rest()) for each in others]
+            resyncs = [
+                each._native.resync(step or 0, rest()) for each in others if each not in beside
+            ]
             if all(_ends_while_whole(resync, world) for resync in resyncs):
                 for resync in resyncs:
                     resync.result()
+                if beside:
+                    recover_each(beside, step, rest(), world)
             # Nobody leaves before all are through, not even a rank that is in no other communicator.
             # If the world has failed, so does this.
             _meet(world, rest(), _Rejoiner(()))

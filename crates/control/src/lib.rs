@@ -60,12 +60,18 @@ pub enum Question {
     },
     /// Has the rank write its flight record now. Answered with the path, or why there is none.
     Record,
+    /// Has a rank that has the link write its machine's order down. Answered with whether that is a drain, with
+    /// `None` if the job keeps no orders, or with why it cannot.
+    Keep {
+        /// The link.
+        link: NicId,
+    },
 }
 
 impl Question {
     /// Whether it has a rank do something.
     fn is_order(self) -> bool {
-        matches!(self, Self::Drain { .. } | Self::Record)
+        matches!(self, Self::Drain { .. } | Self::Keep { .. } | Self::Record)
     }
 }
 

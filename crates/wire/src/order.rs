@@ -4,6 +4,8 @@
 //! Paxos ends in its proposer's name, so an order's version ends in a mark of the device.
 
 const MARK_BITS: u32 = 21;
+/// The highest of those bits.
+const ECHO: u64 = 1 << (MARK_BITS - 1);
 /// A clock that says more than this, the year 2109, would leave no version for a later order.
 const LATEST_MICROS: u64 = (u64::MAX >> MARK_BITS) / 2 * 1000;
 
@@ -21,7 +23,7 @@ impl DeviceMark {
 
     /// Any other device, by a digest of its identity.
     pub fn of(digest: u64) -> Self {
-        Self(1 + digest % ((1 << MARK_BITS) - 1))
+        Self(1 + digest % (ECHO - 1))
     }
 }
 
@@ -38,7 +40,17 @@ impl OrderVersion {
 
     /// The device that the order is for.
     pub fn mark(self) -> DeviceMark {
-        DeviceMark(self.0 % (1 << MARK_BITS))
+        DeviceMark(self.0 % ECHO)
+    }
+
+    /// The same, for a machine that only repeats what it holds. Its time of day is then no operator's.
+    pub fn as_echo(self) -> Self {
+        Self(self.0 | ECHO)
+    }
+
+    /// Whether it is [such a version](Self::as_echo).
+    pub fn is_echo(self) -> bool {
+        self.0 & ECHO != 0
     }
 
     /// The least version for this device that overrides this one, from the time of day `micros` on.

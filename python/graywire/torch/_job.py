@@ -32,9 +32,6 @@ from graywire.torch._wrappers import reset_wrappers
 #: Whether PyTorch can make full use of a backend that is written in Python.
 _HAS_BACKENDS = torch_version() >= (2, 16)
 
-#: Through how many groups, one after another, a recovery beside another backend waits for ranks.
-_MOST_HOPS = 64
-
 #: The groups that have not been destroyed, oldest first.
 _groups: list[Group] = []
 #: The store at ``MASTER_ADDR``, while a default group is being made that has been given another.
@@ -116,10 +113,10 @@ def _rejoin(step: int | None) -> None:
     rest, communicators = end_calls(), [group.communicator for group in _live()]
     with _waiting():
         if _groups[0].is_default:
-            recover_all(communicators, step, rest)
+            beside = [it.communicator for it in _groups if it not in _groups[0]._family]
+            recover_all(communicators, beside, step, rest)
         else:
-            size = dist.get_world_size() if dist.is_initialized() else _MOST_HOPS
-            recover_each(communicators, step, rest, min(size, _MOST_HOPS))
+            recover_each(communicators, step, rest)
 
 
 def end_calls() -> timedelta:
@@ -248,7 +245,8 @@ def _derive(parent: Group, name: str | None, members: list[int], timeout: timede
     patience = None if os.environ.get("GRAYWIRE_JOIN_TIMEOUT") else timeout
     with _waiting():
         if name is None:
-            group = Group(shrink_to(parent.communicator, members, patience), timeout)
+            shrunk = shrink_to(parent.communicator, members, patience, parent.has_messages)
+            group = Group(shrunk, timeout)
         else:
             # PyTorch may give one name twice, and the two groups must share nothing.
             kind = hash((name, *members))

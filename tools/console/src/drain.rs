@@ -77,13 +77,13 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
         let status = Status::of(&later);
         let outcome = |&link: &Rank| outcome(&status, &survey.link_name(link), drained);
         if let Some(lines) = links.iter().map(outcome).collect::<Option<Vec<_>>>() {
-            let Some(&unkept) = links.iter().find(|&&it| !has_keeper(&later, it)) else {
-                return Ok(lines);
-            };
+            let unkept =
+                links.iter().find_map(|&it| Some((it, keep(job, &later, it, drained).err()?)));
+            let Some((link, why)) = unkept else { return Ok(lines) };
             problem = format!(
-                "this job obeys the order for {}, but its rank did not answer, so the next \
-                 job may not; give the order again once that rank runs",
-                survey.link_name(unkept)
+                "this job obeys the order for {}, but the next job may not, since {why}; mend \
+                 that, and give the order again",
+                survey.link_name(link)
             );
         }
     }
@@ -91,9 +91,19 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
 }
 
 /// Only a rank that has the link can write an order down. An emulated fabric keeps none.
-fn has_keeper(survey: &Survey, link: Rank) -> bool {
-    let owner = survey.overview.nics.get(link as usize).map(|it| it.owner);
-    survey.overview.topology.is_some() || owner.is_some_and(|it| survey.ranks.contains_key(&it))
+fn keep(job: &Job, survey: &Survey, link: Rank, drained: bool) -> Result<()> {
+    type Kept = std::result::Result<Option<bool>, String>;
+    if survey.overview.topology.is_some() {
+        return Ok(());
+    }
+    let owner = survey.overview.nics.get(link as usize).and_then(|it| job.ranks.get(&it.owner));
+    let replies = job.ask::<Kept>(owner.copied().as_slice(), Question::Keep { link }, FOLLOW_UP)?;
+    match replies.into_values().next().map(|it| it.answer) {
+        Some(Ok(kept)) if kept != Some(!drained) => Ok(()),
+        Some(Ok(_)) => Err(Error::other("its rank has not taken it")),
+        Some(Err(why)) => Err(Error::other(format!("its rank cannot write to TMPDIR ({why})"))),
+        None => Err(Error::other("its rank did not answer")),
+    }
 }
 
 fn resolve(survey: &Survey, name: &str) -> Result<Option<Rank>> {

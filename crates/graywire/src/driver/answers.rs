@@ -88,6 +88,11 @@ impl Driver {
                 let path = path.map_err(|error| error.to_string());
                 postcard::to_allocvec(&path.map(|path| path.display().to_string())).ok()
             }
+            Question::Keep { link } => {
+                let keeper = self.with_core(|core| core.machine()?.keeper(link)).ok()?;
+                let kept = keeper.map(|keep| keep().map_err(|it| it.to_string())).transpose();
+                postcard::to_allocvec(&kept).ok()
+            }
             Question::Switches => None,
         }
     }

@@ -29,6 +29,7 @@ use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFl
 
 use crate::driver::DriverInbox;
 use crate::now;
+use device::Device;
 pub use election::News;
 use election::{Election, Post, TURN};
 use mesh::Mesh;
@@ -38,12 +39,15 @@ use word::{SOURCES, Word, Words};
 #[derive(Clone, Copy)]
 struct Link {
     nic: NicId,
+    device: Device,
     claim: Option<Claim>,
     words: Words,
     /// What the job's orders call this device.
     mark: DeviceMark,
     /// Whether this rank speaks for the link in its job.
     is_own: bool,
+    /// The machine's order, as this rank last repeated it to the job.
+    echoed: Option<Word>,
 }
 
 /// The driver's end. Dropping it ends the thread, and so hands this rank's duties on.
@@ -94,6 +98,8 @@ impl Machine {
             let mark = if has_moved { DeviceMark::of(device) } else { DeviceMark::FIRST };
             machine.links.push(Link {
                 nic,
+                device,
+                echoed: None,
                 claim,
                 words,
                 mark,
@@ -133,13 +139,19 @@ impl Machine {
         let (Link { mut words, mark, .. }, order) = (self.links[index], OrderVersion(version));
         if judge != VerdictSource::Operator {
             words.0[source] = Word { version, fault };
-        } else if order.mark() == mark {
+        } else if order.mark() == mark && !order.is_echo() {
             words.0[source] = Word { version: order.micros(), fault };
         }
         if self.links[index].words.merge(words) {
             self.order(index, News::Words(self.links[index].words));
         }
         self.tell_job(now, engine, index);
+    }
+
+    /// What writes down the machine's words on this link, and says whether they drain it. A disk may be slow.
+    pub fn keeper(&self, nic: NicId) -> Option<impl FnOnce() -> io::Result<bool> + use<>> {
+        let &Link { device, words, .. } = self.links.iter().find(|it| it.nic == nic)?;
+        Some(move || words.save(device).map(|()| words.0[1].fault.is_some()))
     }
 
     /// Passes on what the probers have for the election, and renews their lease. Each turn calls
@@ -173,8 +185,8 @@ impl Machine {
     }
 
     /// A job that probes nothing could never end a hold-down, so it takes only drains.
-    fn tell_job(&self, now: Time, engine: &mut Engine, index: usize) {
-        let Link { nic: link, claim, words: Words([verdict, order]), mark, is_own } =
+    fn tell_job(&mut self, now: Time, engine: &mut Engine, index: usize) {
+        let Link { nic: link, claim, words: Words([verdict, order]), mark, is_own, echoed, .. } =
             self.links[index];
         let Word { version, fault } = verdict;
         if let Some(prober) = engine.carrier(index).prober() {
@@ -185,13 +197,14 @@ impl Machine {
             engine.handle_machine_verdict(now, Verdict { link, judge, version, fault });
         }
         let (Word { version: micros, fault }, last) = (order, engine.last_order(link));
-        if last.mark() == mark {
+        if last.mark() == mark && !last.is_echo() {
             let (judge, OrderVersion(version)) =
                 (VerdictSource::Operator, OrderVersion::new(micros, mark));
             engine.handle_machine_verdict(now, Verdict { link, judge, version, fault });
-        } else if is_own {
+        } else if is_own && (last.mark() != mark || echoed != Some(order)) {
             // The job's orders are for another device until it hears of this one.
-            engine.drain(now, link, fault.is_some(), last.overridden(micros, mark).0);
+            engine.drain(now, link, fault.is_some(), last.overridden(micros, mark).as_echo().0);
+            self.links[index].echoed = Some(order);
         }
     }
 

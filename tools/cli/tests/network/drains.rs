@@ -8,7 +8,7 @@ use nix::sys::signal::Signal;
 
 use crate::assert_says;
 use crate::machine::{can_run, eventually};
-use crate::site::Site;
+use crate::site::{STEP_FOR_EVER, Site};
 
 /// Two ranks in this process. Every order is for the link that rank 1 prefers.
 struct Job<'a> {
@@ -146,6 +146,42 @@ fn a_drain_is_not_confirmed_while_its_rank_cannot_keep_it() {
     let (status, text) = site.hosts[0].attempt("$GRAYWIRE drain s2.n1");
     assert_ne!(status, 0, "{text}");
     assert_says(&text, "its rank did not answer");
+}
+
+#[test]
+fn nor_is_one_that_cannot_be_written() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let _job = site.step(1, "TMPDIR=kept");
+    site.hosts[1].shell("mkdir -p kept; mv kept gone; touch kept");
+    let (status, text) = site.hosts[0].attempt("$GRAYWIRE drain s1.n1");
+    assert_ne!(status, 0, "{text}");
+    assert_says(&text, "cannot write to TMPDIR");
+    site.hosts[1].shell("rm kept");
+    site.hosts[0].shell("$GRAYWIRE drain s1.n1");
+    site.hosts[1].shell("grep drained kept/*/link-*.json");
+}
+
+/// An undrain there would end the drain that a job with another directory has kept.
+#[test]
+fn a_spare_writes_down_no_order_that_was_for_another_machine() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let mut job = Job::with_rank_1_on(&site, 1, 20_000);
+    job.order(true);
+    job.ranks.pop();
+    let place = "RANK=1 WORLD_SIZE=2 MASTER_PORT=20000 GRAYWIRE_LAUNCH='test 20000' TMPDIR=spare";
+    let key = String::from_iter(job.key.0.map(|byte| format!("{byte:02x}")));
+    let _spare = site.launch(1, [2], &format!("{place} GRAYWIRE_KEY={key}"), STEP_FOR_EVER);
+    job.comes_to(false);
+    let files = site.hosts[2].attempt("grep -sh . spare/*/link-*.json").1;
+    assert!(files.lines().all(|it| it.ends_with(r#"{"version":0,"fault":null}]"#)), "{files}");
+    job.order(true);
+    eventually("it is kept", || site.hosts[2].attempt("grep drained spare/*/link-*.json").0 == 0);
 }
 
 #[test]

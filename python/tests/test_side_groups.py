@@ -1,0 +1,54 @@
+"""Recoveries and shrinks in which the ranks have different groups or unread messages."""
+
+import os
+
+import pytest
+import torch
+import torch.distributed as dist
+from test_errors import needs_backends, total
+from torch.distributed.distributed_c10d import _new_process_group_helper, _world
+
+import graywire.torch
+
+
+@pytest.mark.parametrize("trainers", ["gloo", "graywire"])
+def test_a_group_that_spans_two_default_groups_recovers(job, tmp_path, trainers):
+    def main():
+        rank = int(os.environ["RANK"])
+        own, size = rank % 2, 2 - rank // 2
+        os.environ.update(RANK=str(own), WORLD_SIZE=str(size))
+        backend, store = "gloo" if rank == 2 else trainers, dist.FileStore(f"{tmp_path}/side")
+        dist.init_process_group(backend, f"file://{tmp_path}/{size}", rank=own, world_size=size)
+        side, _ = _new_process_group_helper(
+            3, rank, [], "graywire", store, "side", timeout=dist.default_pg_timeout
+        )
+        _world.pg_group_ranks[side] = {it: it for it in range(3)}
+        with pytest.raises(graywire.StepFailed):
+            dist.all_reduce(torch.ones(1 + rank), group=side)
+        graywire.torch.recover(5)
+        return total(1, side), total(1)
+
+    job.size = 3
+    job.variables = dict(
+        GRAYWIRE_DEADLINE="30", GRAYWIRE_JOIN_TIMEOUT="30", GLOO_SOCKET_IFNAME="lo"
+    )
+    assert job.run(main) == [(3, 2), (3, 2), (3, 1)]
+
+
+@needs_backends
+def test_a_shrink_discards_no_message_unasked(job):
+    def main():
+        graywire.torch.init_process_group()
+        rank, batch = dist.get_rank(), torch.tensor([5])
+        if rank == 2:
+            return None
+        if rank == 0:
+            dist.send(batch, 1)
+        dist.shrink_group([2])
+        with pytest.raises(graywire.ResyncNeeded):
+            dist.recv(batch, 0) if rank else dist.send(batch + 1, 1)
+        graywire.torch.recover(5)
+        return total(1)
+
+    job.size = 3
+    assert job.run(main) == [2, 2, None]
