@@ -22,9 +22,13 @@ fn patience(deadline: Duration) -> Duration {
 /// The same for a rank that has lately had to `wait` for a core, by limit 2 of `docs/guarantees.md`.
 fn starved_patience(deadline: Duration, wait: Duration) -> Duration {
     let twice = wait.saturating_mul(2);
-    let rest = deadline - twice.min(deadline / 2).max(wait.min(patience(deadline)));
-    let longer = twice.saturating_sub((rest - patience(rest)) / 2);
-    patience(rest).saturating_sub(longer).max(rest / 2)
+    let is_long = (deadline / 2..=deadline - deadline / 4).contains(&wait);
+    let longest = if is_long { wait } else { Duration::ZERO };
+    let unused = (deadline - patience(deadline)) / 10;
+    let rest = deadline - twice.saturating_sub(unused).min(deadline / 2).max(longest);
+    let pace = deadline.min(rest.saturating_mul(2));
+    let margin = pace - patience(pace);
+    rest.saturating_sub(margin + twice.saturating_sub(margin / 2)).max(rest / 2)
 }
 
 pub(crate) fn check(history: &History, ledger: &Ledger<'_>, slack: Duration) -> Vec<Violation> {

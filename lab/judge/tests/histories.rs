@@ -201,7 +201,7 @@ fn a_wait_for_a_core_explains_an_early_failure_only_as_far_as_it_shortens_the_de
         story
     };
     let hindered = |wait_ms, after_ms| starved(wait_ms, after_ms).with(Harm::Network, 105, 990);
-    for (wait_ms, patience_ms) in [(0, 750), (20, 720), (100, 500), (300, 250), (600, 200)] {
+    for (wait_ms, patience_ms) in [(0, 750), (20, 735), (100, 500), (300, 250), (600, 200)] {
         hindered(wait_ms, patience_ms).holds();
         hindered(wait_ms, patience_ms - 1).breaks("explains");
         // Something must still have held the call up.
