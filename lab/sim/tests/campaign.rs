@@ -211,3 +211,8 @@ fn seeds_in_which_a_server_has_to_examine_itself() {
         relays.into_iter().chain(roots).chain(lossy).chain(slow_store).chain(elusive),
     );
 }
+
+#[test]
+fn a_seed_in_which_the_store_comes_back_within_a_cut_off_servers_margin() {
+    replay(Family::Short, [7_002_108]);
+}

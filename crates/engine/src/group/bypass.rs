@@ -254,7 +254,9 @@ impl Group {
             let (at, last) = (self.ripe_at(knew), call.timetable().last_write_at(read) - patience);
             let is_deaf = self.epoch.diagnosis.is_one_sided(&self.membership);
             let theirs = if is_deaf { last.min(at + 2 * patience) } else { Time::ZERO };
-            return theirs.max(at + patience / 2);
+            // If the store is only just back, their close may be on its way there.
+            let refilled = read + (patience / 2).min((call.fence_at() - read) / 4);
+            return theirs.max(at + patience / 2).max(refilled);
         }
         // They may need the longer time to go round the store.
         let has_chosen = self.is_decider() && bypass.cause.is_some();

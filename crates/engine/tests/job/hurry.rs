@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire_engine::{Error, GroupId, Request, Ticket};
+use graywire_engine::{Error, GroupId, Request, Ticket, settling_margin};
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
@@ -111,5 +111,17 @@ fn a_deadline_that_is_brought_forward_keeps_its_margin() {
     job.lagging.insert(0, Duration::from_millis(70));
     let ticket = sum(job, 0, WORLD, 1, DEADLINE / 2);
     job.engine(0).bring_forward(|_| Some(DEADLINE / 4));
+    assert_fails(job, ticket);
+}
+
+#[test]
+fn the_default_deadline_leaves_time_for_deciders_that_stall_for_seconds() {
+    let (job, deadline) = (&mut storeless(3, 1), Duration::from_secs(300));
+    let ticket = sum(job, 0, WORLD, 1, deadline);
+    job.run_for(deadline - settling_margin(deadline) - SHORT);
+    for is_paused in [true, false] {
+        [1, 2].into_iter().for_each(|rank| job.set_paused(rank, is_paused));
+        job.run_for(Duration::from_secs(5));
+    }
     assert_fails(job, ticket);
 }
