@@ -80,6 +80,8 @@ class Round(NamedTuple):
     agent: Agent | None = None
     #: Whether any agent that is given the store's address is taken for one of this start's.
     is_open: bool = False
+    #: Raises unless this is still the present round of an elastic rendezvous, whose state it reads.
+    confirm: Callable[[Ask], None] | None = None
 
     def check(self) -> None:
         if self.agent and not self.agent.is_there():
@@ -113,7 +115,13 @@ def find_round(
         host, given = found.groups() if found else (endpoint, None)
         store, key = connect(host, int(given or _DEFAULT_PORT)), f"torch.rendezvous.{run}"
         if ask(store.check, [key]):
-            return Round(f"{run} {_own_round(ask(store.get, key), env)}", store, agent=agent)
+            number = _own_round(ask(store.get, key), env)
+
+            def confirm(ask: Ask) -> None:
+                if _own_round(ask(store.get, key), env) != number:
+                    raise ValueError("torchrun has given up this worker's round")
+
+            return Round(f"{run} {number}", store, agent=agent, confirm=confirm)
     # Only a static one has its agents assign the ranks in the store that they lend.
     if ask(connect(env["MASTER_ADDR"], int(port)).check, [f"{run}/torchelastic/role_info/0"]):
         if agent.has_lost_its_store(int(port)):

@@ -29,7 +29,13 @@ def describe_command() -> None:
     if script in ("", "-"):
         words = [*words, hashlib.sha256(repr(_outline(_outermost_code())).encode()).hexdigest()]
     if is_spawned := "--multiprocessing-fork" in whole:
-        words = sys.argv
+        # While a child loads the script, its path is whole, and not as the parent was given it.
+        with contextlib.suppress(OSError), open(f"/proc/{os.getppid()}/cmdline", "rb") as parent:
+            given = os.fsdecode(parent.read()).split("\0")[1:]
+            script = next(
+                (it for it in given if script.endswith(os.sep + os.path.normpath(it))), script
+            )
+        words = [script, *sys.argv[1:]]
     file = getattr(sys.modules.get("__main__"), "__file__", None) or ""
     with contextlib.suppress(OSError):
         directory = os.path.realpath(".")

@@ -145,6 +145,7 @@ class Rendezvous:
             except dist.DistError:
                 _native.lose_count_of_tries(self.venue or "")
                 raise
+            self._confirm_round()
         _joined.add(self._job.name)
 
     def variables(self) -> dict[str, str]:
@@ -231,8 +232,9 @@ class Rendezvous:
         self._round = found = find_round(agent, is_named, connect, ask)
         found.check()
         self._card = self._card._replace(attempt=found.name)
-        if found.is_steady and not (given and given.port == lent[1]) and agent.is_there():
-            # Other launchers' ranks may come to this store, so it is the agent that vouches.
+        is_callers = not (given and given.port == lent[1])
+        if (found.is_steady or found.confirm) and is_callers and agent.is_there():
+            # Other launchers' ranks may come to this store, so it is the agents that vouch.
             self._round = found = found._replace(name="", agent=agent)
         if found.is_open and not is_named:
             self._card = self._card._replace(agent=agent.name)
@@ -274,6 +276,7 @@ class Rendezvous:
                     # Its members may yet end, or come to begin another job with this process.
                     print(f"graywire: rank {rank} waits for a new job; {obstacle}", file=sys.stderr)
             if offer and offer != answered:
+                self._confirm_round()
                 own = [nonce, host, address, site.echo(offer[1]), self._card.text()]
                 records.write(f"answer/{rank}", offer[0], *own)
                 answered = offer
@@ -306,6 +309,11 @@ class Rendezvous:
         if obstacle:
             hint += f"; {obstacle}"
         raise TimedOut(f"{who} did not reach PyTorch's store within {timeout:g} s{hint}")
+
+    def _confirm_round(self) -> None:
+        """A paused agent is still there, though the others have given up its round."""
+        if self._round.confirm and not self._round.name:
+            self._round.confirm(self._records.ask)
 
     def _obstacle(self, name: str) -> str | None:
         """Why this process may not take its rank in the job of this ``name``, if it may not."""

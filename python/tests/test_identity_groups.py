@@ -134,8 +134,35 @@ def test_a_named_job_with_a_store_given_takes_a_rank_0_that_brings_a_new_store_o
     assert job.results() == [True, False]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SA9: its round is in the name")
-def test_known_issue_an_elastic_torchruns_worker_meets_another_launchers_rank(site):
+def test_a_worker_whose_paused_agents_round_is_over_meets_nobody_at_its_own_store(site):
+    site.program(
+        "script.py",
+        """
+        import base64, pickle, torch.distributed as dist
+        own, os.environ["INTERFACE"] = int(sys.argv[1]), "backend"
+        RANK and signal.pause()
+        if own == 0:
+            while not (os.path.exists("store") and b"waiting" in open("store", "rb").read()):
+                time.sleep(0.05)
+            say("is-waiting"), wait("paused")
+            agents, key = dist.TCPStore("127.0.0.1", int(sys.argv[2])), "torch.rendezvous.none"
+            state = pickle.loads(base64.b64decode(agents.get(key)))
+            state.round += 1
+            agents.set(key, base64.b64encode(pickle.dumps(state)))
+        job(f"sum-{own}", 1, init_method=f"file://{os.getcwd()}/store", rank=own, world_size=2)
+        """,
+    )
+    _endpoint = dist.TCPStore("127.0.0.1", site.port, is_master=True)
+    agents = site.launch("elastic", "exec $PYTHON script.py 1", "--rdzv-conf=is_host=0")
+    site.spawn(site.variables["PYTHON"], "script.py", "0", str(site.port), RANK=0)
+    site.hear("is-waiting")
+    for it in agents:
+        it.send_signal(signal.SIGSTOP), site.callback(it.send_signal, signal.SIGCONT)
+    site.say("paused")
+    assert "given up" in site.hear("sum-1-0")[0]
+
+
+def test_an_elastic_torchruns_worker_meets_another_launchers_rank(site):
     site.program(
         "script.py",
         """

@@ -107,7 +107,7 @@ def test_each_task_may_be_a_rank_and_spawn_another(tmp_path):
         site.program(
             "script.py",
             """
-            import multiprocessing
+            import graywire, multiprocessing
             def work(local):
                 place = dict(rank=2 * RANK + local, world_size=4)
                 job(local, 1, init_method=f"file://{os.getcwd()}/store", **place)
@@ -161,6 +161,24 @@ def test_an_orphan_of_torchruns_joins_no_group_that_is_larger_than_its_own(tmp_p
         site.hear("loading-0")
         agent.kill(), agent.wait(), site.say("killed")
         assert "agent has ended" in site.hear("sum-0")[0]
+
+
+def test_a_wrapper_that_numbers_several_ranks_has_its_scripts_compared(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        for node, name in enumerate("ab"):
+            site.program(
+                f"{name}.py",
+                f"""
+                node, RANK = RANK, int(sys.argv[1])
+                os.environ.update(RANK=str(RANK), WORLD_SIZE="4")
+                node == {node} and job("sum", 1000**node)
+                """,
+            )
+        ranks = (
+            "for it in $((2 * R)) $((2 * R + 1)); do RANK=$it WORLD_SIZE=4 $PYTHON $0.py $it & done"
+        )
+        site.launch("srun", f"for name in a b; do {ranks.replace('$0', '$name')}; wait; done")
+        assert all("wrapper" in it for it in site.hear("sum-0", "sum-1", "sum-2", "sum-3"))
 
 
 @known("BU3: these are the very processes of a job whose rank 1 is started again")

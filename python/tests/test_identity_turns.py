@@ -138,3 +138,22 @@ def test_known_issue_a_rank_that_skips_a_trial_unseen_does_not_meet_the_others(s
     )
     site.launch("srun", "exec $PYTHON script.py")
     assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+@known("SB16: these are the calls of a survivor that starts again to meet a restarted script")
+def test_known_issue_a_rank_that_gives_up_a_failed_trial_does_not_meet_a_restarted_one(site):
+    site.program(
+        "script.py",
+        """
+        import contextlib, graywire, numpy
+        for value in (1, 1000):
+            with contextlib.suppress(graywire.StepFailed), graywire.init() as comm:
+                if not was_said(f"began-{RANK}"):
+                    say(f"began-{RANK}"), wait("began-0"), RANK and os._exit(1)
+                comm.must_resync and comm.resync(0)
+                comm.all_reduce(array := numpy.array([value]))
+                sys.exit(say(f"sum-{RANK}", array[0]))
+        """,
+    )
+    site.launch("srun", "$PYTHON script.py || $PYTHON script.py; true")
+    assert "1001" not in site.hear("sum-0", "sum-1")

@@ -5,14 +5,38 @@ import secrets
 import shutil
 import signal
 import sys
+from pathlib import Path
 
 import pytest
 from launchers import Site
 from test_errors import until
+from test_identity_names import known
 from test_rendezvous import free_port
 from test_starts import PLAIN, STAYING, assert_right, launch_of, network, pytestmark, start
 
 __all__ = ["network", "pytestmark", "start"]
+
+YAMA = Path("/proc/sys/kernel/yama/ptrace_scope")
+
+
+class Store:
+    """A standing store, and its job of two ranks."""
+
+    def __init__(self, site):
+        self.site, self.address, self.log = site, f"127.0.0.1:{free_port()}", site.folder / "log"
+
+    def serve(self):
+        options = "--listen", self.address, "--log", self.log
+        return self.site.spawn(sys.executable, "-m", "graywire", "store", *options)
+
+    def rank(self, rank, name, **variables):
+        place = dict(RANK=rank, WORLD_SIZE=2, GRAYWIRE_LAUNCH="one", GRAYWIRE_STORE=self.address)
+        return self.site.spawn(sys.executable, "script.py", name, **place, **variables)
+
+
+def kill(*processes):
+    for it in processes:
+        it.kill(), it.wait()
 
 
 @pytest.fixture
@@ -36,30 +60,18 @@ def test_a_replacement_that_comes_first_to_a_restored_store_joins(site):
                 comm.barrier(), say(f"life-{sys.argv[1]}", "steps"), time.sleep(0.05)
         """,
     )
-    address, log = f"127.0.0.1:{free_port()}", site.folder / "log"
-
-    def serve():
-        return site.spawn(
-            sys.executable, "-m", "graywire", "store", "--listen", address, "--log", log
-        )
-
-    def run(rank, life):
-        place = dict(RANK=rank, WORLD_SIZE=2, GRAYWIRE_LAUNCH="one", GRAYWIRE_STORE=address)
-        return site.spawn(sys.executable, "script.py", life, **place)
-
-    store, survivor, first = serve(), run(0, "kept"), run(1, "first")
+    store = Store(site)
+    server, survivor, first = store.serve(), store.rank(0, "kept"), store.rank(1, "first")
     site.hear("life-kept", "life-first")
-    shutil.copy(log, backup := site.folder / "backup")
-    first.kill(), first.wait()
-    second = run(1, "second")
+    shutil.copy(store.log, backup := site.folder / "backup")
+    kill(first)
+    second = store.rank(1, "second")
     site.hear("life-second")
     survivor.send_signal(signal.SIGSTOP)
     os.waitid(os.P_PID, survivor.pid, os.WSTOPPED)
-    for it in (store, second):
-        it.kill(), it.wait()
-    shutil.copy(backup, log)
-    serve(), run(1, "third")
-    until(lambda: b"arrival/1/1" in log.read_bytes())
+    kill(server, second), shutil.copy(backup, store.log)
+    store.serve(), store.rank(1, "third")
+    until(lambda: b"arrival/1/1" in store.log.read_bytes())
     survivor.send_signal(signal.SIGCONT)
     assert site.hear("life-third") == ["steps"]
 
@@ -88,12 +100,38 @@ def test_a_wrong_launch_is_explained_on_one_machine_too(start):
 
 
 @pytest.mark.skipif(
-    [*map(int, os.uname().release.split(".")[:2])] < [6, 11], reason="needs Linux 6.11"
+    [*map(int, os.uname().release.split(".")[:2])] < [6, 5]
+    or (YAMA.exists() and YAMA.read_text() != "0\n"),
+    reason="needs Linux 6.5, without Yama's limits",
 )
 def test_nobody_knows_itself_in_another_container_of_its_pod(site):
     site.program("script.py", 'job("sum", 1)')
     box = "unshare --pid --fork --kill-child setpriv --ambient-caps=-all --inh-caps=-all"
-    pod = f"for it in 0 1; do RANK=$it {box} $PYTHON script.py & sleep 0.2; done; wait"
+    pod = f"for it in 0 1; do RANK=$it {box} $PYTHON script.py & done; wait"
     nobody = ["unshare", "--map-user=65534", "--map-group=65534", "--keep-caps", "sh", "-c"]
     site.spawn(*nobody, pod, WORLD_SIZE=2, GRAYWIRE_LAUNCH=secrets.token_hex(8))
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
+@known("Z4201: nothing in the store says which of a launch's two runs is alive")
+def test_known_issue_a_backup_of_a_launchs_first_run_keeps_no_replacement_from_its_second(site):
+    site.program(
+        "script.py",
+        """
+        import graywire
+        try:
+            comm = graywire.init()
+        except graywire.GraywireError as error:
+            sys.exit(say(sys.argv[1], repr(error)))
+        say(sys.argv[1], "joined"), wait("restored"), comm.resync(0), signal.pause()
+        """,
+    )
+    store, backup = Store(site), site.folder / "backup"
+    first = [store.serve(), store.rank(0, "a"), store.rank(1, "b")]
+    site.hear("a", "b")
+    kill(*first), store.log.rename(backup)
+    server, _, lost = store.serve(), store.rank(0, "c"), store.rank(1, "d")
+    site.hear("c", "d")
+    kill(server, lost), backup.rename(store.log)
+    store.serve(), site.say("restored"), store.rank(1, "e", GRAYWIRE_JOIN_TIMEOUT=4)
+    assert site.hear("e") == ["joined"]

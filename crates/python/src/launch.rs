@@ -52,15 +52,18 @@ pub fn caller(py: Python<'_>) -> PyResult<Caller> {
 /// This process's origin as text, its script, whether it is wrapped, and its task.
 #[pyfunction]
 pub fn origin(
-    variables: BTreeMap<String, String>,
+    mut variables: BTreeMap<String, String>,
     size: u32,
 ) -> Option<(String, String, bool, u32)> {
-    let settings = naming(&variables).ok()?;
-    let mut origin = settings.origin?;
-    // A task that has several ranks may be one of them, and its children are not one for each job.
-    origin.is_child &= size <= settings.size;
-    // Its ranks may have been started in several steps, such as one for each node.
-    origin.start.take_if(|_| size > settings.size && (origin.is_named || settings.size == 1));
+    let Settings { origin, size: tasks, .. } = naming(&variables).ok()?;
+    let origin = match origin {
+        Some(origin) if size > tasks => origin.in_a_larger_job(tasks),
+        Some(origin) => origin,
+        None => {
+            variables.retain(|name, _| name != "RANK" && name != "GRAYWIRE_LAUNCHER");
+            naming(&variables).ok()?.origin?.numbered_by_its_wrapper()
+        }
+    };
     Some((serde_json::to_string(&origin).ok()?, origin.script, origin.is_wrapped, origin.task))
 }
 

@@ -134,6 +134,22 @@ impl Origin {
         }
     }
 
+    /// The same in a job that has more ranks than the launcher has `tasks`.
+    pub fn in_a_larger_job(mut self, tasks: u32) -> Self {
+        // The task's children and their siblings are ranks, and not one for each job.
+        (self.is_child, self.progress.elders) = (false, 0);
+        // Or the ranks have been started in several steps, such as one for each node.
+        self.start.take_if(|_| self.is_named || tasks == 1);
+        self
+    }
+
+    /// The same for a rank that its wrapper has numbered, and may have given any arguments of its
+    /// own. Even another script counts only if one wrapper has come further.
+    pub fn numbered_by_its_wrapper(self) -> Self {
+        let [command, setting] = ["", &self.script].map(|it| Likeness::of(it, "", |_| false));
+        Self { command, placed: 0, setting, start: None, ..self.in_a_larger_job(1) }
+    }
+
     /// Stands for the command, and for its directory if the wrapper chose that.
     pub fn program(&self) -> u64 {
         self.command.exact ^ u64::from(self.is_child)
