@@ -24,6 +24,7 @@ def test_ld21_a_kernel_stays_tuned_for_the_size_that_it_first_met(tmp_path, monk
 
     monkeypatch.setattr(torch._inductor.config, "fx_graph_cache", caches)
     monkeypatch.setattr(torch._inductor.config.cpp, "threads", 2)
+    monkeypatch.setattr(torch._inductor.config.cpp, "min_chunk_size", 512)
 
     def script(_):
         total, add = torch.zeros(()), torch.compile(lambda x: x.sin().sum(), dynamic=True)

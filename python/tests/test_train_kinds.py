@@ -94,7 +94,7 @@ def tb10_tb11_rare_containers_an_expanded_buffer_and_a_reused_context(_):
 def tb19_a_constant_set_has_parameters(_):
     pair = {it: nn.Parameter(torch.tensor(float(it == "a"))) for it in "ab"}
     decayed = set(pair.values())
-    return Run(lambda n: [it.data.neg_().add_(1) for it in decayed], pair)
+    return Run(lambda n: [it.data.neg_().add_(1) for it in decayed if n == 3], pair)
 
 
 class Checkpoint:
