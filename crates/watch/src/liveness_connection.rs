@@ -208,7 +208,7 @@ impl LivenessConnections {
             self.handle_reset(peer, exit, inbox);
         }
         let Some((peer, rail)) = connection.target else { return };
-        self.check_reset(peer, connection, how);
+        self.check_reset(peer, how);
         if !self.is_surplus(connection)
             && let Some(targets) = self.watched.get_mut(&peer)
         {

@@ -19,7 +19,7 @@ use crate::handshake::{Connection, ConnectionStage};
 pub struct Reset {
     exit: Exit,
     grace_ends: Time,
-    /// Whether the process has since been found not to hold its port.
+    /// Whether its port has since been found closed, or in the hands of a running process.
     is_borne_out: bool,
 }
 
@@ -47,15 +47,25 @@ impl LivenessConnections {
         }
     }
 
-    /// Takes a connection to `peer` that has ended. Whoever answers and cannot prove itself is another process.
-    pub(super) fn check_reset(&mut self, peer: Process, dialled: &Connection, how: ErrorKind) {
-        if let Some(reset) = self.resets.get_mut(&peer) {
-            reset.is_borne_out |= how == ErrorKind::ConnectionRefused
-                || matches!(dialled.stage, ConnectionStage::Proving { .. });
+    /// Takes the end of a dial to `peer`.
+    pub(super) fn check_reset(&mut self, peer: Process, how: ErrorKind) {
+        let is_refused = how == ErrorKind::ConnectionRefused;
+        if let Some(reset) = self.resets.get_mut(&peer).filter(|_| is_refused) {
+            reset.is_borne_out = true;
+            reset.grace_ends = reset.grace_ends.min(now() + self.reset_grace);
         }
     }
 
     pub(super) fn report_resets(&mut self, inbox: &Inbox<impl From<Sighting>>) {
+        for connection in &self.connections {
+            // Whoever answers there, and does not soon prove itself, is another process.
+            if let ConnectionStage::Proving { peer, .. } = connection.stage
+                && let Some(reset) = self.resets.get_mut(&peer).filter(|it| !it.is_borne_out)
+            {
+                reset.is_borne_out = true;
+                reset.grace_ends = now() + PATIENCE + self.reset_grace;
+            }
+        }
         let is_due = |&peer: &_, it: &mut Reset| {
             it.counts_at(peer, &self.connections).is_some_and(|at| at <= now())
         };

@@ -443,3 +443,23 @@ fn an_exit_does_not_wait_behind_a_status_that_was_lost() {
         listener.serve(&|_| true, &inbox);
     }
 }
+
+/// The dialler was paused until after the restart.
+#[test]
+fn a_reset_is_an_exit_though_a_successor_has_the_port() {
+    let ((mut dialler, _), (mut listener, address)) = (end(DIALLER), end(LISTENER));
+    let (inbox, began) = (Inbox::<Sighting>::new().unwrap(), now());
+    dialler.watch(LISTENER, &[address]);
+    while !listener.connections.iter().any(|it| it.peer().is_some()) {
+        assert!(now() - began < Duration::from_secs(30));
+        [&mut listener, &mut dialler].into_iter().for_each(|it| it.serve(&|_| true, &inbox));
+    }
+    let at_once = libc::linger { l_onoff: 1, l_linger: 0 };
+    socket::setsockopt(&listener.connections[0].socket, socket::sockopt::Linger, &at_once).unwrap();
+    let port = std::mem::take(&mut listener.listeners);
+    listener = LivenessConnections::new(KEY, Process { incarnation: 1, ..LISTENER }, port);
+    while !matches!(inbox.pop(), Some(Sighting::Exit(LISTENER, _))) {
+        assert!(now() - began < Duration::from_secs(30));
+        [&mut listener, &mut dialler].into_iter().for_each(|it| it.serve(&|_| true, &inbox));
+    }
+}
