@@ -11,6 +11,7 @@ use crate::coupled::CoupledWindow;
 use crate::detour::Detours;
 use crate::mtu::PathMtu;
 use crate::outage::Outage;
+use crate::path::Firewall;
 use crate::queue_target::QueueTarget;
 use crate::shares::CreditAllocator;
 use crate::signer::{Salted, Signer, StreamId};
@@ -37,6 +38,7 @@ pub(crate) struct FlowContext {
     pub outage: Outage,
     /// Whether the driver carries trains.
     pub allows_trains: bool,
+    pub firewall: Firewall,
     pub coupled: CoupledWindow,
     pub queue_target: QueueTarget,
     /// How much longer than their paths' round trips bulk messages have lately taken, smoothed.

@@ -126,6 +126,7 @@ impl Endpoint {
                 detours: Default::default(),
                 outage: Default::default(),
                 allows_trains: false,
+                firewall: Default::default(),
                 coupled: CoupledWindow::new(&config),
                 queue_target: Default::default(),
             },

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use graywire_wire::Time;
+use graywire_wire::datagram::SOURCE_PORTS;
 
 /// Two losses within this many transmissions are no longer a healthy path's bad luck.
 const CLOSE_FRAMES: u32 = 2048;
@@ -21,6 +22,25 @@ pub fn reverse(path: u8) -> u8 {
     path / 2
 }
 
+/// Whether both ends send from their first source ports on `path`.
+fn has_first_ports(path: u8) -> bool {
+    path.is_multiple_of(SOURCE_PORTS) && reverse(path).is_multiple_of(SOURCE_PORTS)
+}
+
+/// What a NIC's flows have learnt of a firewall that admits only the first source ports.
+#[derive(Default)]
+pub(crate) struct Firewall {
+    /// Another port has been answered, so none is suspected before this.
+    absent_until: Time,
+    suspected_until: Time,
+}
+
+impl Firewall {
+    fn is_suspected(&self, now: Time) -> bool {
+        now < self.suspected_until
+    }
+}
+
 /// One flow's choice of path.
 #[derive(Default)]
 pub(crate) struct PathSelector {
@@ -32,9 +52,14 @@ pub(crate) struct PathSelector {
 
 impl PathSelector {
     /// The path for a transmission. If that is a probe, `unanswered_probes` counts it and those before.
-    pub fn choose(&mut self, now: Time, unanswered_probes: u32) -> u8 {
+    pub fn choose(&mut self, now: Time, unanswered_probes: u32, firewall: &Firewall) -> u8 {
         self.cautious_frames = self.cautious_frames.saturating_sub(1);
-        if unanswered_probes > PATIENT_PROBES {
+        if firewall.is_suspected(now) {
+            // Every other probe still looks for a way round a dead spine.
+            let looks = unanswered_probes > PATIENT_PROBES && unanswered_probes.is_multiple_of(2);
+            (self.number, self.moved_at) =
+                (if looks { (unanswered_probes / 2) as u8 } else { 0 }, now);
+        } else if unanswered_probes > PATIENT_PROBES {
             self.step(now);
         } else if now - self.moved_at > AWAY {
             self.number = 0;
@@ -46,10 +71,24 @@ impl PathSelector {
         self.number
     }
 
+    /// Takes the answer to what was `sent` at that time, which ends a run of so many `probes`.
+    pub fn handle_answer(&self, now: Time, (sent, probes): (Time, u32), firewall: &mut Firewall) {
+        if sent < self.moved_at {
+            return;
+        }
+        if !has_first_ports(self.number) {
+            *firewall = Firewall { absent_until: now + AWAY, suspected_until: Time::ZERO };
+        } else if probes > PATIENT_PROBES + u32::from(SOURCE_PORTS) && now >= firewall.absent_until
+        {
+            // To be wrong costs a gray spine's losses, and to ask again a stall.
+            firewall.suspected_until = now + 10 * AWAY;
+        }
+    }
+
     /// Takes a loss that congestion does not explain.
-    pub fn handle_loss(&mut self, now: Time, round_trip: Duration) {
+    pub fn handle_loss(&mut self, now: Time, round_trip: Duration, firewall: &Firewall) {
         // Just after a move, what seems lost was sent by the old path, or only overtaken.
-        if now - self.moved_at < 2 * round_trip {
+        if now - self.moved_at < 2 * round_trip || firewall.is_suspected(now) {
             return;
         }
         if std::mem::replace(&mut self.cautious_frames, CLOSE_FRAMES) > 0 {
@@ -62,13 +101,33 @@ impl PathSelector {
     }
 }
 
-/// A firewall may admit only the first source port at each end.
-#[test]
-#[should_panic(expected = "30 probes")]
-fn known_issue_a_flow_is_slow_to_return_to_the_only_port_that_passes() {
-    let passes = |path: u8| path.is_multiple_of(graywire_wire::datagram::SOURCE_PORTS);
-    let mut selector = PathSelector { number: 2, ..PathSelector::default() };
-    let paths = (PATIENT_PROBES + 1..).map(|probes| selector.choose(Time::ZERO, probes));
-    let probes = 1 + paths.take_while(|&it| !(passes(it) && passes(reverse(it)))).count();
-    assert!(probes <= 4, "it took {probes} probes");
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A flow loses two frames, and then probes until its path `passes`. Returns how many probes that took.
+    fn stall(now: &mut Time, firewall: &mut Firewall, passes: fn(u8) -> bool) -> u32 {
+        let (mut flow, mut probes) = (PathSelector::default(), 0);
+        (0..2).for_each(|_| flow.handle_loss(*now, Duration::ZERO, firewall));
+        while !passes(flow.choose(*now, probes, firewall)) {
+            (*now, probes) = (*now + Duration::from_millis(20), probes + 1);
+        }
+        flow.handle_answer(*now, (*now, probes), firewall);
+        probes
+    }
+
+    #[test]
+    fn a_firewall_stalls_a_nic_once_and_hides_no_way_round_a_dead_spine() {
+        let (now, firewall) = (&mut Time::default(), &mut Firewall::default());
+        assert_eq!([(); 3].map(|()| stall(now, firewall, has_first_ports)), [33, 0, 0]);
+        assert_eq!(stall(now, firewall, |path| path == 3), 6);
+        assert!(!firewall.is_suspected(*now));
+    }
+
+    #[test]
+    #[should_panic(expected = "33 probes")]
+    fn known_issue_a_flow_is_slow_to_return_to_the_only_port_that_passes() {
+        let probes = stall(&mut Time::default(), &mut Firewall::default(), has_first_ports);
+        assert!(probes <= 4, "it took {probes} probes");
+    }
 }

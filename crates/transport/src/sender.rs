@@ -317,7 +317,7 @@ impl Sender {
             Reason::Repair | Reason::Probe => context.counters.frames_resent += u64::from(!bare),
         }
         let probes = if reason == Reason::Probe { *unanswered_probes } else { 0 };
-        let path = if config.repath { self.path.choose(now, probes) } else { 0 };
+        let path = if config.repath { self.path.choose(now, probes, &context.firewall) } else { 0 };
         Some(Outbound {
             to: self.id.peer,
             length: segment.write(
@@ -413,7 +413,7 @@ impl Sender {
         }
         context.counters.frames_sent += frames;
         context.counters.bytes_sent += body.len() as u64;
-        let path = if config.repath { self.path.choose(now, 0) } else { 0 };
+        let path = if config.repath { self.path.choose(now, 0, &context.firewall) } else { 0 };
         let length = manifest.write(&context.signer, stream, path, &body, out);
         Some(Outbound { to: self.id.peer, length, payload: None, cargo: Some(body) })
     }
@@ -543,7 +543,8 @@ impl Sender {
         if !self.is_hopeless() {
             self.awaited_since = now;
         }
-        self.progress.unanswered_probes = 0;
+        let probes = std::mem::take(&mut self.progress.unanswered_probes);
+        self.path.handle_answer(now, (sent, probes), &mut context.firewall);
         let target = context.queue_target.update(now, &context.config, &news);
         let feedback =
             self.window.update(now, &context.config, &self.rtt, (ack, &news), flying_bytes, target);
@@ -551,7 +552,7 @@ impl Sender {
             context.coupled.update(now, &context.config, feedback, self.window.period);
         }
         if news.lost > 0 && !self.window.is_congested(now, &self.rtt) {
-            self.path.handle_loss(now, self.rtt.smoothed());
+            self.path.handle_loss(now, self.rtt.smoothed(), &context.firewall);
             let (peer, frames, bytes) = (self.id.peer, news.lost, news.lost_bytes);
             context.losses.add(Loss { peer, direction: Direction::Up, frames, bytes });
         }
