@@ -124,7 +124,7 @@ Those with no file named are in `tools/cli/tests/network/strangers.rs`.
 | Also reads the traffic | join, give an order, take a link out | `who_can_also_read_the_traffic_gains_nothing_by_repeating_it`; `a_recorded_order_is_obeyed_neither_by_this_run_nor_by_the_next` in `control/client.rs`; the fuzzer's `stranger` and `store` |
 | | fake an exit | `crates/graywire/tests/forgery.rs` |
 | | change a result, stall a flow | `crates/transport/tests/integrity.rs`; the fuzzer's `stranger` |
-| Also drops it | change a result | `payload_that_is_altered_on_its_way_changes_no_sum_unless_the_network_is_trusted`, and its like in `nccl.rs` |
+| Also drops it | change a result | `payload_that_is_altered_on_its_way_changes_no_sum`, and its like in `nccl.rs` |
 | Another user | read the key, shared memory, inputs or flight records; take a directory's name | `another_user_reads_nothing_and_takes_no_name_that_a_job_needs` |
 | | take a socket's name | `another_user_who_takes_the_names_of_dead_ranks_holds_up_no_replacement` |
 | | mislead `status` | `another_user_misleads_no_status` |

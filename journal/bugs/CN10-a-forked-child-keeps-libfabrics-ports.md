@@ -1,13 +1,15 @@
 # CN10: A forked child keeps libfabric's ports
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D33, D70. **4 of 4; control 0 of 4.** UDP held.
+**How it showed.** Under libfabric with `GRAYWIRE_PORTS`, a rank forked a child and closed its job. Its next `init` found no free port.
 
-- **Trigger.** That same range, and a child such as a loader's worker. After `close`, the next `init` finds no free port.
-- **Cause.** The provider's sockets are not `Unshared`, nor is the copy of its listener in `ofi/src/signing.rs:42`.
-- **Fix.** Shut the listener down when the endpoint closes, and close both copies in a child.
+**Cause.** The child had copies of the provider's listener and connections, which a close in the parent does not end.
 
-**Test.** `audit/repros/connectors/CN10-a-forked-child-keeps-libfabrics-ports.py`.
+**Fix.** A child loses both copies of the listener at the fork. An endpoint that closes shuts down its listener, and every connection that it accepted or dialled. A child that outlives its killed parent still holds those connections, which a provider replaces for any other process id.
+
+**Test.** `a_forked_child_keeps_neither_a_port_nor_a_connection` in `crates/ofi/tests/endings.rs`.
+
+**Cost.** A look at the process's descriptors for each endpoint that closes.

@@ -1,13 +1,15 @@
 # CN11: Static striping never leaves a dead NIC
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D68, D40. **4 of 4; control 0 of 4.**
+**How it showed.** With `GRAYWIRE_STRIPING=static`, a dead NIC ended the plugin's job, and the library's if detection was off.
 
-- **Trigger.** `GRAYWIRE_STRIPING=static`, a setting meant for comparison, and a dead NIC. The plugin's job fails, as does the library's with detection off (1 of 1).
-- **Cause.** `multipath/src/scheduler/stalls.rs:73` waits for a verdict, and `connections/handshake.rs:166` turns detection off.
-- **Fix.** Refuse that pair, or resend from a stalled path.
+**Cause.** Static striping leaves a NIC only on a verdict, and nobody gave one.
 
-**Test.** `audit/repros/connectors/CN11-static-striping-never-leaves-a-dead-nic.py`.
+**Fix.** On real networks, striping is dynamic whenever detection is off, which it always is under the plugin. To refuse the pair would have stopped programs that run today. The simulator and the emulated fabric keep it, since it is the comparisons' baseline.
+
+**Test.** The two tests named `…leaves_a_dead_nic_under_static_striping…` in `tools/cli/tests/network/late_nics.rs`.
+
+**Cost.** That baseline can no longer be measured in direct mode.

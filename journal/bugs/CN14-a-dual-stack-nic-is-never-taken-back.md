@@ -1,13 +1,16 @@
 # CN14: A dual-stack NIC that starts without IPv4 is never used
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D68, D240, D41. **4 of 4; control 0 of 4.** The library too (1 of 1).
+**How it showed.** A NIC had its IPv6 address at the start, and got its IPv4 one just after. It was never used, and the job failed when the other died.
 
-- **Trigger.** A NIC has its IPv6 address, and gets its IPv4 one just after the start. When the other NIC dies, the job fails.
-- **Cause.** `net/src/interface.rs:94` takes the IPv6 address, which peers' sockets cannot reach, and line 137 never changes family.
-- **Fix.** Choose one family for the process. A NIC that lacks it is a dead rail.
+**Cause.** It was given the address that it had, which its peers' sockets could not reach, and never changed family.
 
-**Test.** `audit/repros/connectors/CN14-a-dual-stack-nic-is-never-taken-back.py`.
+**Fix.** A NIC that is listed by name, and has only IPv6 while another of the list has IPv4, moves to IPv4 when it gets such an address. A new process would choose the same. A NIC with no address likewise waits for IPv4.
+One family for the whole process would have broken jobs that have a rail of each.
+
+**Test.** The two tests named `…uses_a_dual_stack_nic_once_it_has_ipv4` in `tools/cli/tests/network/late_nics.rs`.
+
+**Cost.** In a job with rails of both families, one host's new IPv4 address on the IPv6 rail takes that NIC out of the rail.

@@ -1,13 +1,15 @@
 # CN2: The plugin's RDMA stays at a NIC's old address
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D68, D240. **3 of 3; control 0 of 2.**
+**How it showed.** Under the plugin, a NIC that got another address never carried RDMA again. With `GRAYWIRE_GPU_DIRECT`, the other rail's death then ended the job.
 
-- **Trigger.** A NIC gets another address, or its first just after the start (one of the three). That rail carries no RDMA again: "it has no GID for" the old address. With `GRAYWIRE_GPU_DIRECT`, the other rail's death then ends the job.
-- **Cause.** `connections/driver/mod.rs:293` moves the sockets and the greeter, and never calls `VerbsNic::renumber`, as `driver/core.rs:387` does.
-- **Fix.** Call it.
+**Cause.** The plugin moved its sockets, and did not tell the RDMA NIC, which went on looking for the old address's GID.
 
-**Test.** `audit/repros/connectors/CN2-rdma-stays-at-a-nics-old-address.py`.
+**Fix.** It tells the NIC, as the library does. It also looks at the addresses once as its thread starts, since one may have changed before there were notices.
+
+**Test.** `scripts/test-rdma the_plugin_follows_a_nic_to_another_address`, which is in the short set.
+
+**Cost.** None.

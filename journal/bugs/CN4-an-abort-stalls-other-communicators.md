@@ -1,14 +1,15 @@
 # CN4: One communicator's abort stalls another, over verbs
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D68. **3 of 3; control 0 of 2.**
+**How it showed.** A sender aborted a communicator with 8 MiB open, and the receiver then posted its receives. A healthy communicator between the same processes failed at the deadline.
 
-- **Trigger.** A sender aborts a communicator with 8 MiB open. The receiver, a little behind, posts its receives and gets its error. While that connection stays open, a healthy communicator between the same processes cannot pass 1 MiB, and fails at the deadline.
-- **Cause.** `connections/stream.rs:259` returns an announcement though the connection is closed, so line 228 lends after the withdrawal. Its grants destroy each shared lane (`rdma/src/rendezvous/peer.rs:201`), and its unanswered fetches fill all 32 places (`incoming.rs:83`). (From reading.)
-- **Fix.** Return the trouble before lending, and drop a `Lend` for a closed connection.
-- **Elsewhere.** A `Close` that overtakes announcements for receives already posted.
+**Cause.** The close withdrew the connection's transfers, and the late receive began a new one. Its grants destroyed the shared queue pairs, and its fetches filled all 32 places.
 
-**Test.** `audit/repros/connectors/CN4-an-abort-stalls-other-communicators.py`.
+**Fix.** The thread drops a loan for a closed connection. That thread also handles the close, so there is no race, as there would be in a check by the caller.
+
+**Test.** `a_receive_from_a_sender_that_has_aborted_holds_up_no_other_connection` in `crates/graywire/src/connections/lending/tests.rs`.
+
+**Cost.** None.

@@ -1,14 +1,16 @@
 # CN5: libfabric refuses a replacement that has its predecessor's process id
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D70, D23. **3 of 3; control 0 of 3.** UDP held.
+**How it showed.** Under libfabric with `GRAYWIRE_PORTS`, a container that came back after its host lost power joined after 24 to 82 s, or timed out.
 
-- **Trigger.** `GRAYWIRE_PORTS`, one NIC, and a container that returns after its host lost power. It joins after 24 to 82 s, not 3, and fails if the join timeout is less: 15 s in the script, and 60 s in two other runs.
-- **Cause.** `os/src/ports.rs:18` picks the port by process id, so it is the old one. The peer keeps its old connection, which no signed reset can end, and takes the new for a duplicate. X16's fix (`driver/libfabric.rs:69`) remembers only one process's ports.
-- **Fix.** Remove a peer from the address vector when its rank gets a new process.
-- **Elsewhere.** Any connection that only its dialler has given up. With `tcp_retries2=3` on that host, a cut of 8 s still stalled the job 30 s later.
+**Cause.** It had its predecessor's process id, and so its port. The peer's provider still had the old connection, which no signed reset could end, and refused the new one as a duplicate.
 
-**Test.** `audit/repros/connectors/CN5-libfabric-refuses-a-replacement.py`.
+**Fix.** The provider's TCP sockets get keep-alives and a user timeout of 4 s, so the kernel ends a connection whose other end has gone. The replacement now makes 50 steps in 2 s.
+To remove a replaced rank from the address vector was not tried. It would miss a connection that only its dialler has given up, and providers differ on sends that are still posted.
+
+**Test.** `an_endpoint_replaces_one_that_went_without_a_word` in `crates/ofi/tests/endings.rs`.
+
+**Cost.** An idle connection sends a keep-alive every 2 s. A cut of over 4 s costs a new connection, as may a pause of that length.

@@ -1,11 +1,21 @@
 # CN7: Such a NIC is never taken back, over UDP too
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D68 ("takes it back"). **4 of 4; control 0 of 3.**
+**How it showed.** Under `NCCL_SOCKET_IFNAME`, a NIC had no carrier for the job's first second. It was never used, and the job failed when the other died.
 
-The cause and fix are CN8's. The NIC is mended a second after the start. When the other dies, the job fails. The hosts need `arp_ignore=1`, as `networking.md` gives it; without that, one run held.
+**Cause.** The plugin chose among the interfaces that were up at the start, as NCCL does.
 
-**Test.** `audit/repros/connectors/CN7-a-nic-that-was-down-at-the-start-is-never-used.py`.
+**Fix.** One that is down keeps its place, as under `GRAYWIRE_INTERFACES`. To keep every match would have made rails of idle bridges and unused ports, so it depends on what the filter says:
+
+| The interface has | It is kept if |
+|---|---|
+| An address and no carrier | A prefix names it, or it is hardware that the filter does not exclude |
+| Neither | A prefix of the user's names it |
+| A carrier and no address | Its whole name is listed |
+
+**Test.** `a_nic_that_had_no_carrier_at_the_start_is_taken_back` in `tools/cli/tests/network/nccl.rs`, and `a_nic_that_is_down_keeps_its_place` in `crates/nccl/src/plugin.rs`.
+
+**Cost.** A port that is set up and matches the user's prefix, but is never used, is a dead rail. Hosts that differ in which ports those are need `GRAYWIRE_INTERFACES`.

@@ -1,13 +1,15 @@
 # CN8: One NIC that is down takes RDMA from every rail
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D68. **3 of 3; control 0 of 3.** With `GRAYWIRE_INTERFACES` it held.
+**How it showed.** Under `NCCL_SOCKET_IFNAME`, one host's first NIC was down at the start. No rail carried RDMA, and with `GRAYWIRE_GPU_DIRECT` the job failed.
 
-- **Trigger.** NICs are chosen by `NCCL_SOCKET_IFNAME`, and one host's first is down at the start. With `GRAYWIRE_GPU_DIRECT` the job fails beside two healthy rails. Host memory would go by UDP.
-- **Cause.** `connections/mod.rs:118` leaves out NICs with no carrier, so the rest shift, and are paired with the wrong rails.
-- **Fix.** Keep a matching NIC as a dead rail, as `choose_with_dead` does.
+**Cause.** That NIC was left out, so the rest shifted and were paired with the wrong rails.
 
-**Test.** `audit/repros/connectors/CN8-one-dead-nic-takes-rdma-from-every-rail.py`.
+**Fix.** [CN7](CN7-a-nic-that-was-down-at-the-start-is-never-used.md)'s.
+
+**Test.** `a_nic_that_had_no_carrier_at_the_start_is_taken_back` in `tools/cli/tests/network/nccl.rs`, and `a_nic_that_is_down_keeps_its_place` in `crates/nccl/src/plugin.rs`.
+
+**Cost.** None.

@@ -1,13 +1,16 @@
 # CN9: A NIC with no address needs more ports than documented
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the connectors, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the connectors.
 
-D284, D47. **4 of 4; control 0 of 4.** The library too (1 of 1).
+**How it showed.** With as many ports in `GRAYWIRE_PORTS` as are documented, one NIC with no address stopped every start on its host.
 
-- **Trigger.** `GRAYWIRE_PORTS` has two ports a process, and one NIC has lost its address. No connection or rank can start there.
-- **Cause.** The dead rail binds the unspecified address, which takes a port on every NIC: `connections/driver/pools.rs:39`, `driver/start.rs:195`.
-- **Fix.** Bind it when it has an address, or document the further port.
+**Cause.** A dead rail bound the unspecified address, which takes a port on every NIC. Under libfabric it took a further port on a live NIC.
 
-**Test.** `audit/repros/connectors/CN9-a-nic-without-an-address-needs-more-ports.py`.
+**Fix.** With a range, a dead rail's socket stays unbound and sends nothing. When the address comes it takes the port that its thread has on a live NIC, which no other process will ask for, or else any of the range. Libfabric's endpoint waits on loopback.
+Only a rank's first thread can announce another port. A worker that has to take one uses the other rails.
+
+**Test.** The three tests named `…a_nic_with_no_address_needs_no_further_port` in `tools/cli/tests/network/late_nics.rs`.
+
+**Cost.** None.

@@ -1,25 +1,15 @@
 # F2: A replacement that gets a neighbour's old port is never heard
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the data path, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the data path.
 
-**Class.** Lost job.
+**How it showed.** With `GRAYWIRE_PORTS` and several ranks on a host of one NIC, a replacement that got a neighbour's old port was never heard by the survivors. Six jobs of six were lost by their fourth restart.
 
-**Promises.** B9 and D78: the documented loop outlives restarts. D38: messages arrive while any NIC pair works.
+**Cause.** A socket remembers the last train from each address. A later datagram counted as frames only if its envelope named the same endpoint, so all of the newcomer's passed for the dead process's cargo.
 
-**Trigger.** `GRAYWIRE_PORTS` is set, as docs/networking.md advises for a firewall. A host has one NIC, which is the default, and several ranks. Its ranks are restarted. Each picks its port by its process id, so one may get the port that another rank had. Every survivor that ever took a train from that port ignores the newcomer for good. `init` times out, or steps fail with "rank 6 lost touch with rank 0; check the links", though the network is sound.
+**Fix.** An envelope is known by its mark alone. To forget an address when a process arrives there would have left out whoever has not read that arrival yet.
 
-It shows once the newcomer must talk to such a survivor, as in an all-to-all. A loop of all-reduces alone, on two ranks a host, held through 30 restarts.
+**Test.** `another_rank_is_heard_at_the_address_of_a_train` in `crates/net/src/cargo.rs`. The job that showed it now outlives 15 restarts.
 
-**How often.** 6 of 6 jobs with two ranks a host and a range of four ports, at restart 1, 1, 1, 2, 2 and 4. With the documented `20000-20099` and four ranks a host, 2 of 2, at restart 3 and 1.
-
-**Controls.** With no port reused, 0 of 30 restarts. With the same ports and calls too small for trains, 0 of 15. With two NICs, 0 of 15.
-
-**Cause.** `LatestTrains` remembers the last train's envelope for each source address (`crates/net/src/cargo.rs:77`). A later datagram counts as frames only if it has that envelope's `link` (`:80`, `:107-110`). The newcomer has another, so all that it sends passes for the dead process's cargo. Only a head could replace the entry, and heads are sought only among frames. An entry otherwise goes only after 1,024 other sources.
-
-**Fix.** Know an envelope by `MARK` alone, or forget an address's entry when a process arrives or moves there.
-
-**Elsewhere.** Workers' sockets use the same code. By reading, a pod that is given another rank's old IP address would do the same, since containers repeat their process ids. Without a range, the other source ports should hide it.
-
-**Test.** `audit/repros/data/F2-a-reused-port-is-never-heard.py`.
+**Cost.** Random cargo looks like an envelope once in 2^47 datagrams, where it was 2^63. That costs only its train's repair.

@@ -1,19 +1,16 @@
 # F5: A rank under `ulimit -v` breaks down beside a neighbour without one
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the data path, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the data path.
 
-**Class.** Needless failure.
+**How it showed.** A rank under `ulimit -v` broke down beside a neighbour with no limit: "mapping rank 0's memory: Cannot allocate memory".
 
-**Promise.** D257: under `ulimit -v`, calls still work.
+**Cause.** A rank sized its heap by its own limit, up to 1 TiB, and each neighbour mapped all of it.
 
-**Trigger.** Ranks of one host have unlike limits, as a replacement that is started from another shell may. Even 64 GiB gives "its engine broke down: mapping rank 0's memory: Cannot allocate memory". The other rank's `init` times out. It is uncommon.
+**Fix.** A rank maps as much of a neighbour's heap as its own share of address space, and says so in its offer. The neighbour lends only what lies within that, and spills the rest through the ring. A heap that is mapped in part gets no sums on the GPU.
+To size all heaps by the least limit would not serve a replacement with a lower one. To map more on demand could fail in the middle of a call.
 
-**How often.** 4 of 4, and in the release too. **Control:** 0 of 3 when both have the limit.
+**Test.** `neighbours_may_have_unlike_limits_on_their_address_space` in `crates/graywire/tests/limits.rs`.
 
-**Cause.** A rank sizes its file by its own limit, up to 1 TiB (`crates/shm/src/heap.rs:97`). Each neighbour maps all of it (`crates/shm/src/mapping.rs:66`), and a failure is fatal (`crates/watch/src/neighbours.rs:272`).
-
-**Fix.** Put the limit in the roster and size a server's heaps by the least, or map a neighbour's file only as far as it is used.
-
-**Test.** `audit/repros/data/F5-unequal-ulimit-v.py`.
+**Cost.** The offer has one more word. What is spilled is slow.

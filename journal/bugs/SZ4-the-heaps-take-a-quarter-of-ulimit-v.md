@@ -1,19 +1,15 @@
 # SZ4: The heaps take a quarter of `ulimit -v`, however little is free
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of size and shortage, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of size and shortage.
 
-**Class.** Needless failure.
+**How it showed.** With `ulimit -v` of 32 GiB and a mapped data set of 25 GiB, two ranks of a host could not sum 4 KB.
 
-**Promise.** D257: under `ulimit -v`, calls still work.
+**Cause.** The heaps took a quarter of the limit, however little of it was left.
 
-**Trigger.** Equal limits, of which the program uses over three quarters before `init`. With 32 GiB, and a mapped data set of 25 GiB, two ranks cannot sum 4 KB: "its engine broke down: mapping rank 1's memory". Such limits are uncommon. F5 has the same root, with unequal limits.
+**Fix.** They take a quarter of what is left when the rank starts. Neighbours that then differ are served by [F5](F5-unequal-ulimit-v.md)'s fix. A program that later uses up its address space still cannot map a neighbour's replacement, and is told so.
 
-**How often.** 3 of 3. **Control:** 0 of 3 with 20 GiB.
+**Test.** `a_program_may_have_used_most_of_its_address_space` in `crates/graywire/tests/limits.rs`.
 
-**Cause.** `crates/shm/src/heap.rs:97` divides the limit, and not what is left of it. `crates/watch/src/neighbours.rs:272` makes a failed mapping fatal.
-
-**Fix.** Subtract the present size. If a neighbour's heap cannot be mapped whole, map its rings and spill.
-
-**Test.** `audit/repros/stress/SZ4-the-heaps-take-a-quarter-of-ulimit-v.py`.
+**Cost.** None.

@@ -107,7 +107,7 @@ impl Trial {
         Ok((gaps, (MESSAGES * MESSAGE_BYTES / (128 << self.inlet.address().mtu)) as u64))
     }
 
-    /// Tests the carrier's one assumption: once a queue pair has been destroyed, the NIC never again
+    /// Tests that once a queue pair has been destroyed, the NIC never again
     /// writes to what was posted to it. The port streams to itself, and the receiver is destroyed in
     /// mid-stream. Says whether every fence held. The other hosts must have received all.
     pub fn fences_hold(mut self) -> io::Result<bool> {

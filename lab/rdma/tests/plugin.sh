@@ -1,7 +1,7 @@
 # NCCL's plugin over verbs, driven by crates/nccl/tests/ring.c, which checks every byte and looks for
 # late writes.
 
-SHORT+=(the_plugin_through_a_dead_and_a_late_link)
+SHORT+=(the_plugin_through_a_dead_and_a_late_link the_plugin_follows_a_nic_to_another_address)
 
 # start_ring [VARIABLE=VALUE]...: its two ranks use versions 11 and 12 of the API.
 start_ring() {
