@@ -4,10 +4,14 @@
 
 use std::net::SocketAddr;
 use std::process::Command;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use graywire_ofi::Endpoint;
 use graywire_transport::PrivateHeap;
+
+/// One test's child must not have the other's sockets.
+static TURN: Mutex<()> = Mutex::new(());
 
 fn open(port: u16) -> std::io::Result<Endpoint> {
     let mut endpoint = Endpoint::open("tcp", SocketAddr::from(([127, 0, 17, 1], port)))?;
@@ -28,6 +32,7 @@ fn pass(from: &mut Endpoint, to: &mut Endpoint, byte: u8) {
 
 #[test]
 fn a_forked_child_keeps_neither_a_port_nor_a_connection() {
+    let _turn = TURN.lock();
     let [Ok(mut from), Ok(mut to)] = [open(0), open(0)] else { return };
     pass(&mut from, &mut to, 1);
     // SAFETY: the child only waits to be killed, which the end of this thread does.
@@ -46,6 +51,7 @@ fn a_forked_child_keeps_neither_a_port_nor_a_connection() {
 /// Both have this process's id, as a container's process and its replacement may have one id.
 #[test]
 fn an_endpoint_replaces_one_that_went_without_a_word() {
+    let _turn = TURN.lock();
     // SAFETY: it takes no pointer. It needs root.
     if unsafe { libc::unshare(libc::CLONE_NEWNET) } != 0 {
         return;
