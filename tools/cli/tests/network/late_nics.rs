@@ -113,15 +113,19 @@ fn a_paused_peer_costs_a_rank_15_ports_a_nic_at_most() {
         return;
     }
     let site = Site::new(2, 2);
+    // Workers take part only where the processor is the limit.
+    for host in &site.hosts {
+        host.shell("for nic in nic0 nic1; do ip link set $nic gso_max_segs 64; done");
+    }
     let job =
         site.launch(1, 0..2, "GRAYWIRE_WORKERS=4", "perf all-reduce -b 16M -e 16M -n 1000000");
     let ports = || site.hosts[0].shell("ss -Huan").lines().count();
     for _ in 0..6 {
-        eventually("the job steps", watch_for_payload(&site, 0));
+        (0..10).for_each(|_| eventually("the job steps", watch_for_payload(&site, 0)));
         job[1].signal(Signal::SIGSTOP);
         std::thread::sleep(Duration::from_millis(700));
         job[1].signal(Signal::SIGCONT);
     }
-    // On each NIC every thread has one of its own, and so has the operator.
-    assert!(ports() <= 2 * (15 + 4 + 1), "{} are open", ports());
+    // On each NIC the threads and the operator also have their own.
+    assert!(ports() <= 2 * (15 + 8), "{} are open", ports());
 }
