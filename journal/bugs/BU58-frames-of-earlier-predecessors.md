@@ -10,6 +10,6 @@
 
 **Fix.** It keeps four. A forged frame is tried under each, so to keep all would make a flood dearer with every restart.
 
-**Test.** `trains_of_a_replaced_process_are_stale_and_only_changed_ones_are_forged` in `crates/transport/tests/trains.rs` now also has four restarts.
+**Test.** `trains_of_a_replaced_process_are_stale_and_only_changed_ones_are_forged` in `crates/transport/tests/trains.rs` now also has four restarts. What is left: `known_issue_trains_that_are_five_restarts_old_count_as_forged`.
 
 **Cost.** A forged frame costs up to nine tags, where it was three.

@@ -12,6 +12,6 @@
 
 **What is left.** The emulated fabric's only damage is one flipped bit, which a CRC always finds, so it keeps the scenario's choice. Under RDMA the setting exists so that the processor need not read payload, and it cannot read a GPU's. No check can be added to bytes that are never read.
 
-**Test.** `payload_that_is_altered_on_its_way_changes_no_sum` in `tools/cli/tests/network/strangers.rs`, which used to demand the wrong sum.
+**Test.** `payload_that_is_altered_on_its_way_changes_no_sum` in `tools/cli/tests/network/strangers.rs`, which used to demand the wrong sum. What is left: `known_issue_with_no_tags_damage_that_passes_the_nics_check_is_delivered`.
 
 **Cost.** Loopback and trusted networks pay what the default does. Before there were trains, that was 1.08 against 0.90 GB/s for two ranks on loopback. It was not measured again.

@@ -116,3 +116,12 @@ impl Signer {
         self.key.tag("ack", &parts).to_le_bytes()
     }
 }
+
+#[test]
+#[should_panic(expected = "it is forgotten")]
+fn known_issue_trains_that_are_five_restarts_old_count_as_forged() {
+    let mut signer = Signer::new(Key([1; 16]));
+    (1..=5).for_each(|salt| signer.add_former_salt(0, salt));
+    let mut streams = signer.formerly_salted(StreamId { source: 0, destination: 1, id: 1 });
+    assert!(streams.any(|it| it.source == 1), "it is forgotten");
+}

@@ -114,6 +114,14 @@ fn a_nic_that_writes_after_its_fences_changes_no_body() {
 }
 
 #[test]
+#[should_panic(expected = "a wrong packet arrived")]
+fn known_issue_with_no_tags_damage_that_passes_the_nics_check_is_delivered() {
+    let mut traffic = Traffic::connected(Network::new(1, 2, 128, false));
+    traffic.network.tampering = 0.1;
+    burst(&mut traffic);
+}
+
+#[test]
 fn a_receiver_that_keeps_all_it_gets_stops_nobody() {
     let mut traffic = pair(32);
     (0..10).for_each(|_| _ = burst(&mut traffic));
