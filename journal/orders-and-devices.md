@@ -20,11 +20,11 @@ Only the last was built.
 
 The mark is 0 for the device with which the job began, so a start announces nothing. A rank that has moved has a digest of its device as its mark. Whenever the job's last order has
 another mark, the link's owner overrides it with what its machine holds. Whoever gives an order copies the last mark, and a machine takes only orders with its own.
-Only the owner overrides, so two machines cannot contend. A machine's files keep plain microseconds, as before.
+Only the owner overrides, so two machines cannot contend. The mark's highest bit says that the word is such an echo, which [no machine stores](bugs/SB10-a-replacement-erases-another-jobs-drain.md). A machine's files keep plain microseconds, as before.
 
 ## Limits
 
 A rank counts as unmoved if one of its NICs has the address that the roster gives for it. So a new container that is handed the same NIC keeps its drain, though its network namespace is new.
 But a spare that takes over the addresses passes for the first machine. To tell those apart, the roster would need each NIC's hardware address.
 
-Two devices have one mark once in two million times. Orders that have not heard of each other are ranked to the millisecond.
+Two devices have one mark once in a million times. Orders that have not heard of each other are ranked to the millisecond.

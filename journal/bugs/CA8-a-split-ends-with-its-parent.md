@@ -1,12 +1,15 @@
 # CA8: Beside Gloo, a split ends with its parent
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the Python client and the PyTorch backend, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the Python clients.
 
-- **Breaks** D262, D65.
-- **Trigger:** the default group is Gloo's. A group of Graywire's is split, and then destroyed. Every part raises "the communicator has stopped".
-- **Cause:** the parent owns the engine (`torch/_job.py:265`), and `torch/_group.py:124` closes it whoever still shares it.
-- **Fix:** unless it is the default group, hand the engine to a live member of `_family`, as `succeed` does.
+**How it showed.** A group was split and then destroyed. Every part raised "the communicator has stopped".
 
-**Test.** `audit/repros/clients/CA8-a-split-ends-with-its-parent.py`.
+**Cause.** The parent owned the engine, and closed it whoever still shared it.
+
+**Fix.** Any group but the default hands its engine on to one that shares it.
+
+**Test.** `python/tests/test_torch_extras.py`, `test_beside_gloo_a_split_outlives_its_parent_and_recovers`. The first trial was run on the old code, but this test was not.
+
+**Cost.** None.

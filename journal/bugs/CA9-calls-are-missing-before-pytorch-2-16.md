@@ -1,12 +1,15 @@
-# CA9: Calls that are missing before 2.16
+# CA9: Four calls are missing before PyTorch 2.16
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the Python client and the PyTorch backend, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the Python clients.
 
-- **Breaks** D63, and pytorch.md's "Every collective" for 2.8. All four work on Gloo.
-- **Trigger:** on 2.8, `dist.monitored_barrier` ("only implemented for GLOO"); `_c10d_functional.all_gather_into_tensor_out` ("No backend type"); any `all_reduce` under `torch.func.grad`; and operands by keyword, as `allreduce(tensors=...)` (`KeyError`).
-- **Cause:** in turn, PyTorch's test of the name; C++ does not reach Python's `_allgather_base`; PY6's bypass; and `torch/_process_group.py:32-39`.
-- **Fix:** wrap the first; register a kernel for the second; unwrap functorch's tensors with PY6; take operands by name.
+**How it showed.** On 2.8, `monitored_barrier`, `all_gather_into_tensor_out`, a call under `torch.func.grad` and operands by keyword all raised. They work on Gloo.
 
-**Test.** `audit/repros/clients/CA9-calls-are-missing-before-pytorch-2-16.py`.
+**Cause.** In turn: PyTorch tests the backend's name; its kernel misses a method that is written in Python; PY6's cause; and operands were taken only by place.
+
+**Fix.** The first two are rerouted, in `torch/_detours.py`. A `monitored_barrier` that was imported by name before the first group is still PyTorch's own.
+
+**Test.** `python/tests/test_torch_operands.py`, `test_calls_that_pytorch_before_2_16_keeps_from_a_backend_in_python`. It was also run on 2.8, but not on 2.9 to 2.15.
+
+**Cost.** Before 2.16, that one operator runs a few lines of Python, for any backend.

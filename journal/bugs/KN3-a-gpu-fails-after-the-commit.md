@@ -1,11 +1,15 @@
 # KN3: A GPU that fails after the commit raises on its rank alone
 
-**State:** open. No fix has been tried.
+**State:** mended.
 
 **Found by.** A reading of the documents.
 
+**How it showed.** That rank got a `RuntimeError`, which is none of a step's outcomes, while the others had the sum.
+
 **Cause.** The result is written after the commit, and a GPU that has failed cannot be written. No protocol can give that rank its result.
 
-**Options.** The rank could raise `Fenced`, and list the call as committed, as it does when a GPU is late. That would be within the promise, where a `RuntimeError` is not.
+**Fix.** It raises `Fenced`, and lists the call as committed, so the documented loops catch up. Rust's `GpuBuffers`, which only the backend uses, still say so by `has_result`.
 
-**Test.** `an_emulated_gpu_that_fails_after_the_commit_claims_no_result` shows the present outcome.
+**Test.** `python/tests/test_arena.py`, `test_a_gpu_that_fails_after_the_commit_fences_its_rank`, which stands in for the failure. `an_emulated_gpu_that_fails_after_the_commit_claims_no_result` has the failure itself. Neither has run on a real GPU.
+
+**Cost.** None.

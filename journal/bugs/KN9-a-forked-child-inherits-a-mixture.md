@@ -1,11 +1,15 @@
 # KN9: A child that is forked during a call inherits a mixture
 
-**State:** open. No fix has been built.
+**State:** partly mended. A strided tensor that the main thread is writing can still be caught by another thread's fork.
 
 **Found by.** A reading of the documents.
 
-**Cause.** A result is written in pieces, and a fork may come between them. Early writes widen that time, but to give them up would not end it, since the copy after the commit is in pieces too.
+**How it showed.** A rank forked again and again during an all-reduce, a gather or a receive. Some children saw part of the input and part of the result.
 
-**Options.** A fork handler could restore the input in the child, but the originals may lie in shared memory that the parent reuses, and after the commit there are none. Or a fork could wait until no buffer is half written. That could last until the deadline, and the library's own forks must be exempt. The second is left to try.
+**Cause.** A result is written in pieces, and a fork could come between them.
 
-**Test.** `audit/repros/clients/KN9-a-forked-child-inherits-a-mixture.py`.
+**Fix.** The fork halts the writing, and the child finishes or undoes it in its own copy: see [forks-and-buffers.md](../forks-and-buffers.md), which has the limits.
+
+**Test.** `python/tests/test_forks.py`.
+
+**Cost.** Each call takes one more lock. A fork in the middle of a write copies up to the size of that buffer twice, and open calls cannot return until the fork has.

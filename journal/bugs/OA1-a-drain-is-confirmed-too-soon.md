@@ -8,7 +8,7 @@
 
 **Cause.** Any rank's view counted as confirmation, but only the link's own machine keeps an order.
 
-**Fix.** `drain` and `undrain` succeed only if the link's own rank answers. The first fix took any rank of that machine, but with a NIC for each rank the others cannot keep it (GA1). Otherwise they say that this job obeys, and that the order must be given again. A file that cannot be written is still only logged.
+**Fix.** `drain` and `undrain` succeed only if the link's own rank answers. The first fix took any rank of that machine, but with a NIC for each rank the others cannot keep it (GA1). Otherwise they say that this job obeys, and that the order must be given again. SB9 has the rest.
 
 **Test.** `a_drain_is_not_confirmed_while_its_rank_cannot_keep_it`.
 

@@ -1,15 +1,15 @@
-# PR5: torchft never heals a model with tied weights in place
+# PR5: torchft never heals tied weights in place
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the situations of public bug reports, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of public bug reports' situations.
 
-**Lost job.** D67. With `PGTransport` and a `state_dict`, torchft posts a receive for each name, and a tied weight has two names. The second raises `ValueError`, in every quorum.
-Since step 0 begins with a healing, no step ever commits. D260 documents the refusal, but frameworks.md says that only the group changes.
+**How it showed.** `PGTransport` posts a receive for each name before it waits for any. A tied weight's second was refused, in every quorum, so no step committed.
 
-- **Shown:** 2 of 2. Gloo: 0 of 2.
-- **Cause:** `crates/python/src/handle.rs:229`.
-- **Fix:** hold back a message that overlaps an earlier one of its group, as collectives are held back.
-- **Elsewhere:** `isend(t)` and then `recv(t)` for the reply works on Gloo, and was refused here.
+**Cause.** Two open receives may not write the same memory.
 
-**Test.** `audit/repros/public/PR5-torchft-never-heals-tied-weights.py`.
+**Fix.** Under torchft, such a receive first waits for the earlier one. Other groups still refuse it, since there it is the mistake of a missing wait.
+
+**Test.** `python/tests/test_torch_operands.py`, `test_under_torchft_a_tied_weight_is_received_under_each_of_its_names`. The first trial, with torchft itself, was run before and after; this test only after.
+
+**Cost.** That `recv` blocks.

@@ -1,13 +1,15 @@
 # PR8: `ShardedTensor.gather` of CPU shards asks for a GPU
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the situations of public bug reports, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of public bug reports' situations.
 
-**Needless failure.** D63. With the usual wheel and no GPU, it raises "Found no NVIDIA driver".
+**How it showed.** With the usual wheel and no GPU, it raised "Found no NVIDIA driver".
 
-- **Shown:** 2 of 2. Gloo: 0 of 2.
-- **Cause:** `_plugin.py:26` claims `cuda` wherever it is built, and PyTorch's `_get_preferred_device` prefers that.
-- **Fix:** claim it only where there is a driver, which NVML or `/dev/nvidiactl` tells without starting CUDA.
+**Cause.** The backend claimed `cuda` wherever PyTorch was built for it, and PyTorch prefers any such device.
 
-**Test.** `audit/repros/public/PR8-a-sharded-tensor-asks-for-a-gpu.py`.
+**Fix.** The claim is withdrawn when a group is made and the process has no GPU. At the import it would be too early, since scripts choose their GPUs later.
+
+**Test.** `python/tests/test_torch_operands.py`, `test_a_sharded_tensor_is_gathered_without_a_gpu`.
+
+**Cost.** Making a group counts the GPUs. Where NVML cannot, that starts CUDA's driver, after which forked children cannot use it. It has not run beside a GPU.

@@ -1,12 +1,15 @@
 # PY10: An earlier `atexit` handler finds the job closed
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the Python client and the PyTorch backend, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the Python clients.
 
-- **Breaks** D63. It works on Gloo.
-- **Trigger:** a clean-up with a barrier and a last save, registered before `init_process_group`. It raises "the communicator has stopped", saves nothing, and the exit status is 0.
-- **Cause:** `torch/_job.py:184-187` and `_communicator.py:86` register later, and so run first.
-- **Fix:** close after the caller's handlers, or at least register once, at import.
+**How it showed.** A clean-up with a barrier and a last save was registered before `init_process_group`. It raised, saved nothing, and the status was 0.
 
-**Test.** `audit/repros/clients/PY10-an-earlier-atexit-handler-finds-the-job-closed.py`.
+**Cause.** Graywire's handlers were registered later, and so ran first.
+
+**Fix.** The job is left when `atexit` drops its handlers, which is after all have run: see [leaving-last.md](../leaving-last.md).
+
+**Test.** `python/tests/test_exits.py`, `test_a_handler_from_before_the_start_can_use_the_job`.
+
+**Cost.** Peers hear of an exit only after the program's slowest handler, as on Gloo.

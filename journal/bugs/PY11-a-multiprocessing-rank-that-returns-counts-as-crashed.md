@@ -1,13 +1,15 @@
-# PY11: A `multiprocessing` rank that returns counts as crashed
+# PY11, PR12: A rank that `multiprocessing` forked counts as crashed when it returns
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the Python client and the PyTorch backend, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the Python clients. PR12 came from public bug reports' situations.
 
-- **Breaks** D223, D224 ("may then exit in any way") and D65. It works on Gloo, and with `spawn`.
-- **Trigger:** ranks started by `fork`. A pipeline's first stage returns from its function without destroying its group, and the second can no longer send to the third.
-- **Cause:** such a process runs no `atexit`. `_communicator.py:88-89` gives its finalizer only `flush`, so the exit is not orderly.
-- **Fix:** run `close`, and before it `torch/_job.py`'s `_leave`, from that finalizer.
-- **Elsewhere:** by the code, open collectives (D64), and `forkserver`.
+**How it showed.** A pipeline's first stage returned, and the second could no longer send to the third (PY11). At 2% loss, ranks that had passed the last barrier left nobody to repeat a lost commit, and the third was fenced, in the 29th job (PR12).
 
-**Test.** `audit/repros/clients/PY11-a-multiprocessing-rank-that-returns-counts-as-crashed.py`.
+**Cause.** Such a child runs no `atexit` handlers. Its finalizer only flushed messages.
+
+**Fix.** That finalizer waits for the child's threads, and then leaves the job as any exit does: see [leaving-last.md](../leaving-last.md).
+
+**Test.** `python/tests/test_exits.py`, `test_a_forked_rank_that_returns_has_not_crashed`. PR12's own trial then ran 376 jobs without a fence.
+
+**Cost.** Such a child now waits for its open collectives, unless it ends in an exception.

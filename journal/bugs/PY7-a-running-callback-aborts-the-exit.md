@@ -1,12 +1,15 @@
 # PY7: A running callback aborts the exit
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the Python client and the PyTorch backend, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the Python clients.
 
-- **Breaks** D63 and D64. Gloo waits, and exits with 0.
-- **Trigger:** the script ends while a future's callback has 4 s of work to do. The rank gets SIGABRT, and the callback's save is lost.
-- **Cause:** `torch/_completer.py:47` gives up on a thread after 1 s.
-- **Fix:** wait for callbacks for the group's timeout, as `recover` does.
+**How it showed.** The script ended while a future's callback had 4 s of work left. The rank got SIGABRT, and the callback's save was lost.
 
-**Test.** `audit/repros/clients/PY7-a-running-callback-aborts-the-exit.py`.
+**Cause.** Each thread was given 1 s to end.
+
+**Fix.** `destroy_process_group` and the exit wait for callbacks for the join timeout. `abort` leaves them to the exit. After an uncaught exception the exit still gives them only 1 s, since they may be waiting for the code that raised.
+
+**Test.** `python/tests/test_exits.py`, `test_a_running_callback_is_waited_for`.
+
+**Cost.** A callback that never returns holds the exit for a join timeout. On Gloo it does for ever.

@@ -1,12 +1,15 @@
 # PY8: A chain of callbacks leaks two threads a call
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the Python client and the PyTorch backend, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the Python clients.
 
-- **Breaks** D63.
-- **Trigger:** each all-reduce's callback starts the next and returns. 300 calls left 600 threads. With `--crash`, which allows 2 GB more of address space, the 17th raised "can't start new thread".
-- **Cause:** `torch/_completer.py:178-181` makes a lane for each depth, and ends none.
-- **Fix:** reuse the shallowest idle lane, or end idle ones.
+**How it showed.** Each all-reduce's callback started the next and returned. 300 calls left 600 threads.
 
-**Test.** `audit/repros/clients/PY8-a-chain-of-callbacks-leaks-threads.py`.
+**Cause.** There was a lane for each depth of nesting, and none ended.
+
+**Fix.** A new lane ends the nested ones that are idle. To reuse an idle lane would have saved the threads' starts, but running jobs still name it as one that may be waiting for them, and their calls could have lost their turn. The 300 calls now leave 12 threads.
+
+**Test.** `python/tests/test_torch_operands.py`, `test_a_chain_of_callbacks_keeps_few_threads`.
+
+**Cost.** Such a chain still starts two threads a call.

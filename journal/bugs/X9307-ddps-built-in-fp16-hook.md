@@ -1,13 +1,15 @@
 # X9307: DDP's built-in `FP16_COMPRESS` hook fails an assertion
 
-**State:** open. Nothing wrong is returned.
+**State:** mended.
 
-**Found by.** An independent tester of the Python clients, who compared the backend with Gloo.
+**Found by.** The testing of the Python clients.
 
-**How it shows.** After `_register_builtin_comm_hook(BuiltinCommHookType.FP16_COMPRESS)`, the first backward pass raises `result.isTensorList() INTERNAL ASSERT FAILED` on every rank. Python's `fp16_compress_hook` does the same job, and works.
+**How it showed.** The first backward pass raised `result.isTensorList() INTERNAL ASSERT FAILED` on every rank.
 
-**Cause.** That hook is written in C++, and insists that the work's future has the type of a list of tensors. A future that is made in Python holds a Python object.
+**Cause.** That hook is written in C++, and insists on a future whose type is a list of tensors. One that is made in Python holds a Python object.
 
-**Why it is open.** It needs an extension that is built against each version of PyTorch, or another of PyTorch's private methods to be replaced. Neither was tried.
+**Fix.** For Graywire's groups, DDP is given PyTorch's `fp16_compress_hook` in its place.
 
-**Test.** `python/tests/test_torch_extras.py`, `test_known_issue_ddps_built_in_fp16_hook_works`, which is expected to fail.
+**Test.** `python/tests/test_torch_extras.py`, `test_ddps_built_in_fp16_hook_works`.
+
+**Cost.** One more of PyTorch's private methods is wrapped.

@@ -1,5 +1,6 @@
 """A future's error counts when its caller is handed it."""
 
+import gc
 import os
 import signal
 
@@ -7,7 +8,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import fork
-from test_errors import needs_backends, total, until
+from test_errors import failing, needs_backends, total, until
 
 import graywire.torch
 
@@ -57,3 +58,27 @@ def test_a_step_that_one_from_before_a_shrink_makes_a_rank_repeat_is_not_summed(
     job.size, met, survivors = 3, fork.Barrier(3), fork.Barrier(2)
     job.start(main)
     job.results(0, 1)
+
+
+def test_so_it_is_for_one_of_a_default_group_that_has_been_destroyed(job, tmp_path):
+    def init(name):
+        rank = int(os.environ["RANK"])
+        dist.init_process_group("graywire", f"file://{tmp_path}/{name}", world_size=2, rank=rank)
+
+    def main():
+        init("first")
+        until((old := failing().get_future()).done)
+        dist.destroy_process_group()
+        init("second")
+        gc.collect()
+        graywire.torch.recover(5)
+        assert total(5) == 10
+        met.wait()
+        if dist.get_rank() == 0:
+            with pytest.raises(RuntimeError, match="failed"):
+                old.wait()
+        with pytest.raises(graywire.GraywireError):
+            total(5 + dist.get_rank())
+
+    job.size, job.variables, met = 2, {"GRAYWIRE_DEADLINE": "60"}, fork.Barrier(2)
+    job.run(main)

@@ -7,6 +7,7 @@ stream that has refused a receive must refuse the next ones until its caller kno
 
 import functools
 import weakref
+from collections import deque
 from collections.abc import Callable
 from typing import Any
 
@@ -21,10 +22,14 @@ _MOST_ERRORS = 1024
 _failed: weakref.WeakKeyDictionary[Communicator, dict[str, _native.Handle]] = (
     weakref.WeakKeyDictionary()
 )
+#: A future may outlive its group, and nothing tells when it has gone. So the latest are kept.
+_latest: deque[Communicator] = deque(maxlen=16)
 
 
 def note_failed_future(handle: Handle, error: Exception) -> None:
     watch_futures()
+    if handle._communicator not in _failed:
+        _latest.append(handle._communicator)
     calls = _failed.setdefault(handle._communicator, {})
     calls[f"{type(error).__name__}: {error}"] = handle._native
     for words in list(calls)[:-_MOST_ERRORS]:
