@@ -12,4 +12,4 @@
 
 **Test.** `python/tests/test_exits.py`, `test_a_running_callback_is_waited_for`.
 
-**Cost.** A callback that never returns holds the exit for a join timeout. On Gloo it does for ever.
+**Cost.** A callback that never returns holds the exit for 10 s, or for a join timeout if it keeps waking (CB3).

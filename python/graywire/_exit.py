@@ -1,4 +1,7 @@
-"""Leaves the process's jobs as it ends, once none of the program's threads or handlers can use them."""
+"""Leaves the process's jobs as it ends, once none of the program's threads or handlers can use them.
+
+After an uncaught exception it does so at once, or a handler's call could run with the peers' step.
+"""
 
 import atexit
 import contextlib
@@ -20,6 +23,7 @@ class _Exit:
         atexit.register(_AfterHandlers(self.run))
         processes = sys.modules.get("multiprocessing")
         if processes and processes.parent_process():
+            processes.util.Finalize(None, self._note_childs_error, exitpriority=sys.maxsize)
             processes.util.Finalize(None, self._end_child, exitpriority=-sys.maxsize)
 
     def run(self) -> None:
@@ -29,13 +33,19 @@ class _Exit:
                     stack.callback(action)
                 self.actions.clear()
 
-    def _end_child(self) -> None:
-        """A child that ``multiprocessing`` has forked waits for its threads, and calls ``os._exit``."""
+    def _note_childs_error(self) -> None:
         error = sys.exc_info()[1]
         self.has_raised = bool(error.code) if isinstance(error, SystemExit) else error is not None
-        if sys.modules["multiprocessing"].get_start_method() in ("fork", "forkserver"):
-            threading._shutdown()  # type: ignore[attr-defined]
+        if self.has_raised:
             self.run()
+
+    def _end_child(self) -> None:
+        """A child that ``multiprocessing`` has forked waits for its threads, and calls ``os._exit``."""
+        if sys.modules["multiprocessing"].get_start_method() in ("fork", "forkserver"):
+            try:
+                threading._shutdown()  # type: ignore[attr-defined]
+            finally:
+                self.run()
 
 
 class _AfterHandlers:
@@ -46,6 +56,8 @@ class _AfterHandlers:
 
     def __call__(self) -> None:
         self._is_due = True
+        if has_raised():
+            self._action()
 
     def __del__(self) -> None:
         if self._is_due:

@@ -60,12 +60,25 @@ def test_a_running_callback_is_waited_for(run, ending):
     assert run(program) == ["saved", ""]
 
 
-def test_an_exception_does_not_wait_for_a_callback_that_waits_for_the_program(run):
+def test_after_an_exception_its_call_runs_with_no_peers_step(run):
     program = """
+        atexit.register(lambda: rank or dist.all_reduce(1000 * one))
+        graywire.torch.init_process_group()
+        dist.barrier()
+        assert rank == 1
+        dist.all_reduce(one)
+        print(one.item())
+    """
+    assert run(program, status=1) == [""] * 2
+
+
+@pytest.mark.parametrize("ending", ["raise OSError", "raise SystemExit(1)"])
+def test_a_callback_that_waits_for_the_program_does_not_hold_its_exit(run, ending):
+    program = f"""
         graywire.torch.init_process_group()
         dist.irecv(one, 1 - rank).get_future().then(lambda _: threading.Event().wait())
         dist.barrier()
-        raise OSError
+        {ending}
     """
     assert run(program, status=1) == [""] * 2
 
@@ -97,3 +110,19 @@ def test_a_forked_rank_that_returns_has_not_crashed(run, method):
             child.join()
     """
     assert run(program, size=3) == ["", "", "7.0"]
+
+
+def test_a_rank_that_a_pools_thread_has_forked_leaves_too(run):
+    program = """
+        from concurrent.futures import ThreadPoolExecutor
+
+        def main():
+            graywire.init()._resources.callback(print, "left", flush=True)
+
+        def start():
+            (child := multiprocessing.get_context("fork").Process(target=main)).start()
+            child.join()
+
+        ThreadPoolExecutor().submit(start).result()
+    """
+    assert run(program) == ["left"] * 2

@@ -25,6 +25,8 @@ _Jobs = queue.SimpleQueue[Callable[[], None] | None]
 _LOOK_S = 0.05
 #: So is one that is busy for this long, since it may be polling.
 _MOST_BUSY_S = 2.0
+#: Callbacks that do not wake for this long may be waiting for the thread that waits for them.
+_MOST_ASLEEP_S = 10.0
 
 
 class _Current(threading.local):
@@ -36,6 +38,9 @@ _current = _Current()
 #: The workers whose threads are running.
 _workers: set["_Worker"] = set()
 os.register_at_fork(after_in_child=_workers.clear)
+#: The clocks of the threads that are in callbacks.
+_calling: set[int] = set()
+os.register_at_fork(after_in_child=_calling.clear)
 
 
 class Thread:
@@ -46,10 +51,13 @@ class Thread:
         self._running.acquire()
         self._id = _thread.start_new_thread(self._run, ([job],))
 
-    def join(self, seconds: float = 1) -> None:
+    def join(self, seconds: float = 1) -> bool:
         seconds = min(max(seconds, 0), threading.TIMEOUT_MAX)
-        if self._id != threading.get_ident() and self._running.acquire(timeout=seconds):
+        if self._id == threading.get_ident():
+            return True
+        if has_ended := self._running.acquire(timeout=seconds):
             self._running.release()
+        return has_ended
 
     def _run(self, jobs: list[Callable[[], None]]) -> None:
         try:
@@ -81,8 +89,6 @@ class _Worker:
         self.asked: set[_Lane] = set()
         #: How many waits that have a deadline it is in.
         self.waits = 0
-        #: Whether its job has come to the callbacks.
-        self.is_in_callback = False
         #: Counts up as each job begins and as it ends.
         self._turn = 0
         self._clock: int | None = None
@@ -94,7 +100,7 @@ class _Worker:
         """Watches the present job until it ends, or seems to wait for something that has no deadline."""
         turn, busy_for = self._turn, 0.0
         while True:
-            before = {it: it._time_used() for it in self._helpers()}
+            before = {it: _time_used(it._clock) for it in self._helpers()}
             time.sleep(_LOOK_S)
             if self._turn != turn or turn % 2 == 0:
                 return False
@@ -103,7 +109,7 @@ class _Worker:
                 continue
             # A thread that only lacks a processor is not waiting, and is no busier for the delay.
             can_run = any(it._can_run() for it in before)
-            used = sum(max(it._time_used() - was, 0) for it, was in before.items())
+            used = sum(max(_time_used(it._clock) - was, 0) for it, was in before.items())
             busy_for += used if can_run else _LOOK_S
             if not (can_run or used) or busy_for > _MOST_BUSY_S:
                 return self._turn == turn
@@ -114,12 +120,6 @@ class _Worker:
         for worker in found:
             found += {it._worker for it in worker.asked.copy()}.difference(found)
         return found
-
-    def _time_used(self) -> float:
-        # The thread's clock goes when the thread does.
-        with contextlib.suppress(OSError):
-            return 0 if self._clock is None else time.clock_gettime(self._clock)
-        return 0
 
     def _can_run(self) -> bool:
         """Whether it is starting, is running, or waits only for a processor or a page."""
@@ -218,7 +218,9 @@ class Completer:
         """Whether a callback that a new job would follow is in a call, and so depends on other ranks."""
         lane = self._lanes.get(self._depth())
         worker = lane._worker if lane else None
-        return bool(worker and worker.is_in_callback and any(it.waits for it in worker._helpers()))
+        return bool(
+            worker and worker._clock in _calling and any(it.waits for it in worker._helpers())
+        )
 
     def _depth(self) -> int:
         """By chance a callback runs on a worker, or on the thread that chains it. So whichever thread
@@ -265,13 +267,18 @@ def _run_for(askers: frozenset[_Lane], job: Callable[[], None]) -> None:
 
 
 def run_callbacks(complete: Callable[[], None]) -> None:
-    if (worker := _current.worker) is None:
-        return complete()
-    worker.is_in_callback = True
+    _calling.add(clock := time.pthread_getcpuclockid(threading.get_ident()))
     try:
         complete()
     finally:
-        worker.is_in_callback = False
+        _calling.discard(clock)
+
+
+def _time_used(clock: int | None) -> float:
+    # A thread's clock goes when the thread does.
+    with contextlib.suppress(OSError):
+        return 0 if clock is None else time.clock_gettime(clock)
+    return 0
 
 
 def await_calls(wait: Callable[P, T], *args: P.args, **named: P.kwargs) -> T:
@@ -295,9 +302,12 @@ def join(threads: Iterable[Thread], patience: timedelta) -> None:
     """Leaves out those that may be waiting for the caller."""
     until, own = time.monotonic() + patience.total_seconds(), {it.thread for it in _askers()}
     for thread in (it for it in threads if it not in own):
-        if (left := until - time.monotonic()) <= 0:
-            return
-        thread.join(left)
+        while True:
+            used, left = {it: _time_used(it) for it in _calling.copy()}, until - time.monotonic()
+            if left > 0 and thread.join(min(left, _MOST_ASLEEP_S)):
+                break
+            if left <= 0 or (used and used == {it: _time_used(it) for it in _calling.copy()}):
+                return
 
 
 def all_threads() -> Iterator[Thread]:
