@@ -1,17 +1,16 @@
-# LK12: The same on IPv6 rails, with default settings
+# LK12: On IPv6 rails, a link that cannot send is never left
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links.
 
-**Breaks** B3, D36, D47, D236. With `GRAYWIRE_STRIPING=static` every step fails, blaming a healthy rank: a *lost job*.
+**How it showed.** With an IPv6 subnet for each rail, a link that lost all that it sent, or 5% of it, had no verdict after 15 s. `status` called the job healthy.
 
-**Trigger.** An IPv6 subnet for each rail. One link loses all that it sends, or among three hosts 5%. `status` says `healthy`.
+**Cause.** For a socket that is bound to an address, `IPV6_UNICAST_IF` is only a preference. Probes for another rail's subnet left by that rail's NIC, and their arrival cleared the bad link. Under IPv4 they are lost.
 
-**Shown** 3 of 3 with three hosts, and in 7 of 7 onsets of 95 to 100% with five. One run each with four and six held. IPv4: 0 of 3.
+**Fix.** A probe is dropped if the kernel has no route for it by its own NIC. A second socket, which is bound to the device, asks that once a second for each destination. The link is now left, with three hosts or five, and 5% is named as 4.84%.
+To bind the NIC's own socket would also limit what it receives, and needs privileges once the interface has been made again. Before Linux 5.7 even the second socket needs them, and without them all probes go as before.
 
-**Cause.** `net/src/socket.rs:206`: `IPV6_UNICAST_IF` does not hold a socket to its NIC, as tcpdump shows. LK15's fix would not mend it.
+**Test.** `on_ipv6_a_link_that_cannot_send_is_left` in `tools/cli/tests/network/late_nics.rs`.
 
-**Fix.** Force the interface, or check each destination's route. **Elsewhere:** all callers of `leave_by`.
-
-**Test.** `audit/repros/links/LK12-on-ipv6-a-link-that-cannot-send-is-never-left.py`.
+**Cost.** A NIC whose packets can only leave by another NIC is called silent, as it is under IPv4.

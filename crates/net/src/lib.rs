@@ -13,6 +13,7 @@ pub mod cargo;
 pub mod interface;
 mod ofi;
 pub mod rdma;
+mod routes;
 mod send_time;
 pub mod shared;
 pub mod socket;
@@ -29,11 +30,12 @@ use graywire_os::now;
 use graywire_shm::heap::SharedHeap;
 use graywire_wire::datagram::{self, Addressee, CarrierStalls, Envelope, Gaps};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
-use graywire_wire::{Key, Rank, Time};
+use graywire_wire::{FrameKind, Key, Rank, Time};
 
 use allowance::ReadAllowance;
 pub use batch::frame_bytes;
 use batch::{Batch, DatagramPath};
+use routes::Routes;
 use send_time::SendTimer;
 use socket::{DatagramSocket, RecvBatch};
 pub use sockets::SocketSet;
@@ -90,6 +92,7 @@ pub struct NicConfig {
 struct UdpNic {
     socket: DatagramSocket,
     source_ports: SourcePorts,
+    routes: Routes,
     recv_batch: RecvBatch,
     batch: Batch,
     cable: Cable,
@@ -134,6 +137,7 @@ impl UdpNic {
             batch,
             socket,
             source_ports: SourcePorts::default(),
+            routes: Routes::default(),
             recv_batch: RecvBatch::new(heap),
             cable: Cable {
                 key: wiring.key,
@@ -213,7 +217,10 @@ impl UdpNic {
                     (bytes < most_bytes).then(|| engine.poll_outbound(now, index, out))??;
                 bytes += frame.whole_bytes();
                 let payload_bytes = engine.carrier(index).path_frame_bytes(frame.to);
-                let path = route.address_of(frame.to).map(|to| DatagramPath {
+                let is_probe = FrameKind::of(out) == Some(FrameKind::HostProbe);
+                let may_go =
+                    |&to: &SocketAddr| !is_probe || self.routes.is_own(now, &self.socket, to);
+                let path = route.address_of(frame.to).filter(may_go).map(|to| DatagramPath {
                     to,
                     max_bytes: payload_bytes.map_or(usize::MAX, |it| it + LONGEST_HEADERS_BYTES),
                 });

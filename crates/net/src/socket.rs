@@ -227,6 +227,11 @@ impl DatagramSocket {
         }
     }
 
+    /// The interface that it has been told to leave by.
+    pub fn interface(&self) -> Option<String> {
+        self.pin.lock().as_ref().map(|(name, _)| name.clone())
+    }
+
     /// Makes datagrams leave by the interface that `other`'s now do.
     pub fn leave_as(&self, other: &Self) {
         let index = other.index.load(Ordering::Relaxed);

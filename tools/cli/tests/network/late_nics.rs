@@ -10,17 +10,26 @@ use crate::machine::{can_run, eventually};
 use crate::nics::{connect, nodes, pass, watch_for_payload};
 use crate::site::{STEP_FOR_EVER, Site};
 
-/// The second host's first NIC has no address of IPv4.
-fn site_with_a_late_nic(is_dual_stack: bool) -> Site {
-    let site = Site::new(2, 2);
+/// Each rail gets a subnet of its own.
+fn add_ipv6(site: &Site) {
     for (number, host) in (1..).zip(&site.hosts) {
-        host.shell("echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore");
-        for rail in (0..2).filter(|_| is_dual_stack) {
+        for rail in 0..2 {
             host.shell(&format!(
                 "echo 0 > /proc/sys/net/ipv6/conf/nic{rail}/disable_ipv6
                  ip address add fd00:{rail}::{number}/64 dev nic{rail} nodad"
             ));
         }
+    }
+}
+
+/// The second host's first NIC has no address of IPv4.
+fn site_with_a_late_nic(is_dual_stack: bool) -> Site {
+    let site = Site::new(2, 2);
+    for host in &site.hosts {
+        host.shell("echo 1 > /proc/sys/net/ipv4/conf/all/arp_ignore");
+    }
+    if is_dual_stack {
+        add_ipv6(&site);
     }
     site.hosts[1].shell("ip -4 address flush dev nic0");
     site
@@ -128,4 +137,19 @@ fn a_paused_peer_costs_a_rank_15_ports_a_nic_at_most() {
     }
     // On each NIC the threads and the operator also have their own.
     assert!(ports() <= 2 * (15 + 8), "{} are open", ports());
+}
+
+#[test]
+fn on_ipv6_a_link_that_cannot_send_is_left() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    add_ipv6(&site);
+    for host in &site.hosts {
+        host.shell("ip -4 address flush dev nic0; ip -4 address flush dev nic1");
+    }
+    let _job = site.step(1, "");
+    site.filter("iifname \"h1-nic0\" meta l4proto udp drop");
+    site.status_with(0, "link s1.n0 carries nothing");
 }
