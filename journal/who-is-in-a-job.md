@@ -62,4 +62,4 @@ Such a job is now refused. That removed the test, the sealing and the crate `cry
 
 ## What is left
 
-[BU3](bugs/BU3-two-jobs-with-one-identity.md) lists the cases that nothing yet tells from one job.
+[Trials that look alike](trials-that-look-alike.md) went on from here. It took up three of the options that are rejected above, each with a second condition, and ended the return of a rank that has closed.

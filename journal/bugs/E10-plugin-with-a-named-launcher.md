@@ -1,14 +1,15 @@
 # E10: `GRAYWIRE_LAUNCHER=slurm` stops NCCL's plugin
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of what the code assumes of other software, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of what the code assumes of other software.
 
-**Other. SHOWN.** `init` fails with "SLURM_PROCID is not set", although it is set. By reading, `openmpi` and `pmi` do the same.
-Without `NCCL_NET=graywire`, NCCL then uses another transport, with no failover.
+**How it showed.** The plugin's `init` failed with "SLURM_PROCID is not set", although it was.
 
-- **Code:** `crates/nccl/src/plugin.rs:44-51` passes that variable on, but hides the launcher's own.
-- **Outside:** none. This one is between two parts of Graywire.
-- **Fix:** hide `GRAYWIRE_LAUNCHER` too.
+**Cause.** The plugin passed that variable on, but hid the launcher's own.
 
-**Test.** `audit/repros/outside/E10-plugin-with-a-named-launcher.py`.
+**Fix.** It hides both.
+
+**Test.** `tools/cli/tests/network/nccl.rs`, `a_launcher_that_is_named_for_the_job_does_not_stop_the_plugin`. It was not run on the old code, on which the bug's script failed.
+
+**Cost.** None.

@@ -1,13 +1,15 @@
 # G8: With the last release's store, a job starts but takes no replacement
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools.
 
-**Lost job.** D60, D78, D288. Upgrade the ranks, and leave a standing `graywire store` as it is. The job steps with no warning. After one rank is killed, its replacement and all survivors get a bare `TimedOut`. The changelog has no such step. Upgrading the store mends it.
+**How it showed.** The ranks were upgraded, and a standing `graywire store` was still of `c8ec037e`. The job stepped, but after a kill all got a bare `TimedOut`.
 
-*Cause.* Appends now use `PutAll` (`crates/store/src/embedded/connection.rs:142`), which the old store lacks. Claims still use `Put`, so the start works.
-*Fix.* Try an empty `PutAll` at the start, and refuse the store by name; or fall back to `Put`.
-*Elsewhere.* The default store too, if an old job with that key has the port (`crates/join/src/site.rs:78`; seen once).
+**Cause.** Appends use a request that the old store lacks, and a start makes none.
 
-**Test.** `audit/repros/operator/G8-the-last-releases-store-takes-no-replacement.py`.
+**Fix.** A rank's connection begins with the latest kind of request and a ping. A store that hangs up is not used, so the start fails at its timeout, and the error says that the store may be older. The store of `7c2265bb` knows that request.
+
+**Test.** `crates/store`, `a_store_that_hangs_up_at_the_latest_kind_of_request_is_called_too_old`. It was not run on the old code, on which the bug's script failed.
+
+**Cost.** One round trip for each connection.

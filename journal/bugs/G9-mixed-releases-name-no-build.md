@@ -1,11 +1,15 @@
 # G9: Mixed releases name no build
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools.
 
-**Other broken promise.** D60. If one host still has `c8ec037e`, all ranks wait out the join timeout, and blame the key or launch.
+**How it showed.** One host still had `c8ec037e`. All ranks waited out the join timeout, and blamed the key or the launch.
 
-*Cause, by reading.* The launch now chooses the part of the store (`crates/join/src/bootstrap.rs:133`), so they never meet. *Fix.* Look for the last release's claims too.
+**Cause.** That release makes its claims in another part of the store.
 
-**Test.** `audit/repros/operator/G9-mixed-releases-name-no-build.py`.
+**Fix.** A start that has failed looks there, and says what it finds. It cannot refuse sooner, since such claims may be an earlier job's.
+
+**Test.** `crates/graywire/tests/builds.rs`, `ranks_of_a_release_that_had_no_launches_are_named_when_the_start_fails`. It was not run on the old code, on which the bug's script failed.
+
+**Cost.** Two reads, after a failure.

@@ -1,12 +1,15 @@
 # GA3: `nobody` does not know itself in another PID namespace
 
-**State:** open.
+**State:** partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 
-**Found by.** The testing of the fixes for drains and local users, one of which caused it. The older bug was worse.
+**Found by.** The testing of the fixes for drains and local users. The fix of ST10 caused it.
 
-A job that cannot run. **New: 7c2265bb held, 2 of 2.** ST10's journal entry names it as a cost.
-- **Trigger.** No fault. Two ranks and `graywire status` run as 65534 in one user namespace, each in its own PID namespace, like a pod's containers. In 8 s the job makes no step and prints no reason (before: over 100 steps), and `status` finds no job.
-- **Cause (by reading).** `pidfd_send_signal` gives EINVAL for a process outside the caller's PID namespace, which `is_same_user` takes for another user. So does a kernel before 6.5.
-- **Idea.** Let the peer prove that it can read a secret in the user's private directory. At least say why it is refused.
+**How it showed.** Two ranks and `graywire status` ran as 65534 in one user namespace, each with its own process ids, like a pod's containers. The job made no step and gave no reason.
 
-**Test.** `audit/repros/operator/GA3-nobody-does-not-know-itself-in-another-pid-namespace.py`.
+**Cause.** The right to send a signal stood for being one user, and no signal can be sent into another PID namespace.
+
+**Fix.** There the kernel is asked for the right to take the peer's files (`pidfd_getfd`), which goes by the true ids too. Yama or seccomp may withhold that, and the rank then says why it trusts nobody. `PIDFD_GET_USER_NAMESPACE` was tried first, and gave `EREMOTE`. A secret in a private directory would need the containers to share files.
+
+**Test.** `python/tests/test_store_places.py`, `test_nobody_knows_itself_in_another_container_of_its_pod`. What is left has no test, since it needs another kernel or a setting of the whole machine.
+
+**Cost.** None.

@@ -1,9 +1,15 @@
 # OA15: A key with a final newline locks `status --store` out
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools.
 
-Needless failure; D277. *Cause.* `tools/cli/src/options.rs:225` trims, and ranks do not. *Fix.* Trim in `derive_key`, or try both forms.
+**How it showed.** The ranks and the command had one such key, and the command was refused.
 
-**Test.** `audit/repros/operator/OA15-a-key-with-a-final-newline-locks-the-operator-out.py`.
+**Cause.** The command trimmed it, and the ranks did not.
+
+**Fix.** `read_key`, which all of them use, drops white space around a key, and a byte order mark.
+
+**Test.** `crates/settings`, `a_key_is_the_same_however_its_file_was_saved`. It was not run on the old code, on which the bug's script failed.
+
+**Cost.** Such a key has another value now. A standing `graywire store` that has one must be upgraded with its ranks, and given an empty log.

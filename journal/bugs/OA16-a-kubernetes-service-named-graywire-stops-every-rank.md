@@ -1,9 +1,15 @@
 # OA16: A Kubernetes service named `graywire` stops every rank's `init`
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools.
 
-Lost job; D60. The script sets the variables; no cluster ran. *Cause.* `crates/settings/src/variables.rs:128` takes `GRAYWIRE_PORT` for a slip, though its comment means to allow it. *Fix.* Ignore a value that begins with `tcp://` or `udp://`.
+**How it showed.** With that service's variables set, `init` refused `GRAYWIRE_PORT`. No cluster ran.
 
-**Test.** `audit/repros/operator/OA16-a-kubernetes-service-named-graywire-stops-every-rank.py`.
+**Cause.** It was taken for a slip of `GRAYWIRE_PORTS`.
+
+**Fix.** A variable whose value is a service's address is not checked.
+
+**Test.** `crates/settings`, `a_kubernetes_service_named_graywire_is_no_slip`. It was not run on the old code, on which the bug's script failed.
+
+**Cost.** None.

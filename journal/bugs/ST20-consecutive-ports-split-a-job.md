@@ -8,8 +8,8 @@
 
 **Cause.** That was at its spare port.
 
-**Fix.** The master's ranks say which port their store is for. A rank that finds another's gives up its spare.
+**Fix.** A store at its spare port says which port it stands in for, and a rank uses no other there.
 
 **Test.** `python/tests/test_starts.py`, `test_a_second_job_with_the_same_key_and_folder_has_a_store_of_its_own`.
 
-**Cost.** One more request for each rank.
+**Cost.** One more request for each connection to the spare port.

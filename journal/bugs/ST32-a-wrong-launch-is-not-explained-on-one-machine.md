@@ -1,9 +1,15 @@
 # ST32: On one machine, a wrong launch is not explained
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of starts, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of starts.
 
-(D235). 3/3, 0/2. The replacement starts a store of its own (`bootstrap.rs:59`). Fix: ask the machine's other ranks.
+**How it showed.** A replacement with the job's key and a wrong launch timed out, and did not name the right one.
 
-**Test.** `audit/repros/starts/ST32-a-wrong-launch-is-not-explained-on-one-machine.py`.
+**Cause.** On one machine each launch has its own store.
+
+**Fix.** A start that has failed asks this machine's ranks that have its key for their store, and reads the launch there (`driver/hints.rs`). On a machine that is too busy to answer in 0.1 s the hint is left out.
+
+**Test.** `python/tests/test_store_places.py`, `test_a_wrong_launch_is_explained_on_one_machine_too`.
+
+**Cost.** A failed start takes up to 0.1 s more.

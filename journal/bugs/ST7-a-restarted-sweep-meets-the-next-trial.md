@@ -1,15 +1,17 @@
-# ST7: A restarted sweep meets the next trial
+# ST7 and SB16: A restarted sweep meets the next trial
 
 **State:** partly mended.
 
-**Found by.** The testing of starts.
+**Found by.** The testing of starts, and a third such testing.
 
-**How it showed.** A rank was killed between two trials and started again. Its trial 0 was summed with the survivor's trial 1. A rank that skipped a trial after its `init` had timed out did the same.
+**How it showed.** A rank was killed between two trials and started again. Its trial 0 was summed with the survivor's trial 1. A rank that skipped a trial after its `init` had timed out did the same. So did one that gave up a trial whose resync had timed out (SB16).
 
-**Cause.** Only an error marked a process as not new.
+**Cause.** Only an error marked a process as not new, and a start could fail on one rank and succeed on another.
 
-**Fix.** Ranks compare how many jobs they have had. That mends the restart, under every launcher. The skip cannot be mended: it makes the very calls of a retry, which must meet ([ST14](ST14-a-retried-init-never-meets.md)). A `GRAYWIRE_ATTEMPT` for each trial tells them apart. See [who-is-in-a-job.md](../who-is-in-a-job.md).
+**Fix.** Ranks compare how many jobs they have had, which mends the restart. A start that has failed on one rank now fails on those that come to it late, which mends the skip. That had been thought impossible, since a skip makes the calls of a retry.
 
-**Test.** `python/tests/launchers.py`, `test_a_sweep_goes_on_but_not_with_a_rank_that_has_begun_again`. Expected to fail: `test_known_issue_a_rank_that_skips_a_trial_after_a_timeout_does_not_meet_a_late_one`.
+[Trials that look alike](../trials-that-look-alike.md) shows what cannot be mended: a trial that is skipped before its `init`, one that a replacement skips, and SB16. A Rust program's failed starts are not compared, since nothing shows where it calls from.
 
-**Cost.** A new process can join a program's second job only if each job has its own attempt. A replacement makes two more requests to the store.
+**Test.** `test_a_sweep_goes_on_but_not_with_a_rank_that_has_begun_again`, and the first two tests of `python/tests/test_identity_turns.py`. Expected to fail there: `test_known_issue_a_rank_that_skips_a_trial_unseen_does_not_meet_the_others` and `test_known_issue_a_rank_that_gives_up_a_failed_trial_does_not_meet_a_restarted_one`.
+
+**Cost.** A late rank spends as many tries as the others have, each at once. At first a new process could not join a program's second job at all. It now can, if that job is started from another line: `test_a_second_job_takes_a_replacement_that_skips_the_first`.

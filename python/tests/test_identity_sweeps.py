@@ -71,7 +71,7 @@ def test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one(site):
             comm.resync(step), say(f"{step}-{RANK}"), [wait(f"{step}-{it}") for it in range(3)]
         """,
     )
-    task = "export SCRATCH=$(mktemp -d); $PYTHON script.py || $PYTHON script.py; true"
+    task = "export SCRATCH=$(mktemp -d); $PYTHON script.py $R || $PYTHON script.py $R; true"
     site.launch("srun", task, size=3)
     assert site.hear("2-0", "2-1", "2-2") == [""] * 3
 
@@ -188,4 +188,19 @@ def test_known_issue_trials_that_differ_only_in_a_file_are_two_jobs(site):
         'value = int(open(f"value{RANK}").read()); value == 1000**RANK and job("sum", value)',
     )
     site.launch("srun", "for it in 1 1000; do echo $it > value$R; $PYTHON script.py; done")
+    assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+@known("SB6: the other thread may be a mere helper")
+def test_known_issue_trials_in_two_functions_on_threads_are_two_jobs(site):
+    site.program(
+        "script.py",
+        """
+        import threading
+        threading.Thread(target=lambda: wait("sum-1") if RANK else job("sum", 1)).start()
+        threading.Thread(target=lambda: job("sum", 1000) if RANK else wait("sum-0")).start()
+        wait(f"sum-{RANK}")
+        """,
+    )
+    site.launch("srun", "exec $PYTHON script.py")
     assert "1001" not in site.hear("sum-0", "sum-1")

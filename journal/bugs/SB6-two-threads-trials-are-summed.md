@@ -1,0 +1,15 @@
+# SB6: Two threads' trials are summed
+
+**State:** partly mended.
+
+**Found by.** A third testing of starts.
+
+**How it showed.** A pool of two threads called `graywire.init()` for each trial, and the trials were mixed.
+
+**Cause.** Whichever thread came first on each rank made the first job.
+
+**Fix.** A plain `init()` is refused while another thread is in the same outermost function. To refuse only the second call would be too late for the first one's sums. Threads that run different functions, or that pass the same `variables`, are still missed: the first is also how a job runs beside a helper thread.
+
+**Test.** `python/tests/test_identity_sweeps.py`, `test_trials_on_threads_must_be_named`. Expected to fail: `test_known_issue_trials_in_two_functions_on_threads_are_two_jobs`.
+
+**Cost.** Such threads must name their jobs, even if only one makes any.

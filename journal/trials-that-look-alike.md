@@ -1,0 +1,57 @@
+# Trials that look alike
+
+## The problem
+
+[Who is in a job](who-is-in-a-job.md) left four ways to sum two trials of a sweep, and called them indistinguishable from one job: a variable, a child, a skipped start and an early leave.
+Each argument had looked at one clue alone. A third testing of starts then found eight more wrong sums (SB1 to SB16).
+
+## Variables, directories and children
+
+| Option | Why not |
+|---|---|
+| Compare the wrapper's variables always | Wrappers give each rank its GPU, its NIC and its scratch directory |
+| Compare only how many programs the wrappers have started | A restart is one more, and so is a preparation on rank 0 |
+| Leave a file at each import, and compare the variables that vary within a task | It needs a directory, and a trial may fail before its import |
+| **Count a difference only if the wrappers are out of step too** | Chosen. A healthy job seldom has both, and a sweep that has slipped always has |
+
+Progress is the page faults of the wrappers' ended children, and the number of running ones of the same name. A profiler's own children are left out.
+A restarted rank is out of step with all others, so it takes the launch of its predecessor with the same command and variables.
+
+This is evidence, and it errs both ways. To spare `CUDA_VISIBLE_DEVICES` beside a preparation on one rank, names of places are on a list, and a sweep over one of those is missed.
+
+A child's number could not be treated as a variable. Ranks are compared with a program's first, and the restarted child 1 and the survivor's child 2 both fit that. So it is part of the turn, which is compared with every rank's latest.
+
+## A start that fails
+
+**A wrong guess:** that a skip cannot be mended, since it makes the calls of a retry. They need not be told apart. If the start fails on the late rank too, a program that retries does so on both, and one that skips does too.
+
+That would break a program in which only one rank catches the error. So it applies only to ranks whose first tries had the same stack of calls, and therefore the same handlers.
+If PyTorch's store is lost in a start, the count is given up: a rank 0 that serves it would fail the others each time that it was failed, and never catch up.
+
+The stack also lets a replacement skip a warm-up job. Ranks fit if they have had as many jobs from this very line.
+
+## A part of the store for each job
+
+| Option | Why not |
+|---|---|
+| Keep one part, and correct `is_replacement` | Another size is still refused, and the last job's shrinks stay |
+| Name the part by the count of jobs | An error may reach some ranks only, and a new process has no count |
+| **Whoever knows that the job is over goes on, and closes the part behind it** | Chosen |
+
+A start waits in three places, so a part is closed by three writes. One that is in its engine's join begins again, which also served [OA11](bugs/OA11-a-replacement-on-a-restored-store-is-superseded.md).
+Keyless jobs lost their store for each count. Two ranks made 300 jobs in turn at 23 to 25 ms each, against 24 to 27 ms before, in one run of each on a busy machine. The new build was not optimised, and the old was.
+
+## What no design can tell apart
+
+In each row the two programs give Graywire the same processes, variables and calls, at the same times. The healthy one must be summed, so the other is.
+
+| The sweep | The healthy job |
+|---|---|
+| A wrapper changes a file and runs the command again, after a failure on rank 1 | It restarts rank 1 |
+| A parent starts the next trial's child, after one has failed | It replaces that child |
+| Rank 1 skips a trial before its `init` | Rank 1 is slow to reach its first |
+| A replacement's `init` times out, and it goes on to the next trial | It tries again. The others are running, so their start cannot be failed |
+| A survivor gives up a failed trial, and gives step 0 in the next | It joins again to repeat the trial, from step 0 |
+| Halves of two runs have one launch, by hand | One run |
+
+A `GRAYWIRE_ATTEMPT` for each trial ends all of them. [BU3](bugs/BU3-two-jobs-with-one-identity.md) and [SB6](bugs/SB6-two-threads-trials-are-summed.md) list what differs and is still missed.
