@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import inspect
 import os
+import queue
 import re
 import sys
 import sysconfig
@@ -13,6 +14,7 @@ from types import CodeType, FrameType
 from typing import Any
 
 from graywire import _native
+from graywire._launch import readable
 
 #: ``-m`` or ``-c``, which may follow other options in one word, and have its value there too.
 _MODULE_OR_CODE = re.compile(r"-[bBdEiIOPqRsSuvx]*[mc](.*)", re.DOTALL)
@@ -46,6 +48,8 @@ def describe_command() -> None:
             is_sure = sys.path[:1] == [directory]
     words = [os.fsencode(it).decode(errors="replace") for it in words]
     _native.set_command(words, directory, is_sure, is_spawned)
+    # This leaves a note for the wrapper's next run, in case this one fails before it starts a job.
+    _native.origin(readable(os.environ), 0)
 
 
 def caller() -> tuple[int, int, int]:
@@ -72,6 +76,8 @@ def is_one_of_several_threads() -> bool:
 
     def work(frame: FrameType) -> CodeType | None:
         codes = [it.f_code for it, _ in traceback.walk_stack(frame)]
+        if queue.Queue.get.__code__ in codes:
+            return None
         return next((it for it in reversed(codes) if not it.co_filename.startswith(plumbing)), None)
 
     works = {thread: work(frame) for thread, frame in sys._current_frames().items()}

@@ -20,19 +20,24 @@ def site(tmp_path):
     [
         "SEED=$it $PYTHON script.py",
         "export SEED=$it; timeout 300 $PYTHON script.py",
+        "export SEED=$it; [ $it = 1 ] && exec $PYTHON script.py; $PYTHON script.py",
         f"{CONTAINER} $PYTHON script.py --seed $it",
     ],
-    ids=["a variable", "and a profiler", "containers"],
+    ids=["a variable", "and a profiler", "and exec", "containers"],
 )
 def test_a_trial_that_fails_on_one_rank_is_not_summed_with_the_next(site, way):
     if way.startswith("unshare") and subprocess.call(f"{CONTAINER} true", shell=True):
         pytest.skip("needs to make namespaces")
     site.program(
         "script.py",
-        'seed = int(os.environ.get("SEED") or sys.argv[2]); seed == RANK and job("sum", 1000**seed)',
+        """
+        import graywire
+        seed = int(os.environ.get("SEED") or sys.argv[2])
+        seed == RANK and job("sum", 1000**seed)
+        """,
     )
     site.launch("srun", f"for it in 0 1; do {way}; done", GRAYWIRE_JOIN_TIMEOUT=3)
-    assert all("wrapper" in it for it in site.hear("sum-0", "sum-1"))
+    assert all("did not arrive" in it for it in site.hear("sum-0", "sum-1"))
 
 
 @pytest.mark.parametrize(
@@ -71,14 +76,14 @@ def test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one(site):
             comm.resync(step), say(f"{step}-{RANK}"), [wait(f"{step}-{it}") for it in range(3)]
         """,
     )
-    task = "export SCRATCH=$(mktemp -d); $PYTHON script.py $R || $PYTHON script.py $R; true"
+    task = "export A=$(mktemp); LOG=a$R $PYTHON script.py $R || LOG=b $PYTHON script.py $R; true"
     site.launch("srun", task, size=3)
     assert site.hear("2-0", "2-1", "2-2") == [""] * 3
 
 
 def test_or_it_may_place_each_rank_and_run_a_program_first_on_one(site):
     site.program("script.py", 'job("sum", 1)')
-    places = "CUDA_VISIBLE_DEVICES=$((3 - R)) CACHE=/tmp/cache$R"
+    places = "CUDA_VISIBLE_DEVICES=$((3 - R)) CACHE=$(mktemp -d)"
     site.launch("srun", f"[ $R = 0 ] && $PYTHON -c 1; {places} $PYTHON script.py; true")
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
@@ -100,6 +105,34 @@ def test_a_child_for_each_trial_is_counted(site, way):
     site.launch("srun", "$PYTHON script.py || GRAYWIRE_JOIN_TIMEOUT=3 $PYTHON script.py; true")
     assert site.hear("first-0", "first-1") == ["2", "2"]
     assert not any(it.isdecimal() for it in site.hear("next-0", "again-1"))
+
+
+def test_but_not_if_each_trial_is_named(site):
+    site.program(
+        "script.py",
+        """
+        import multiprocessing
+        os.environ["GRAYWIRE_ATTEMPT"], fork = "second", multiprocessing.get_context("fork")
+        RANK or fork.Process().start()
+        fork.Process(target=job, args=("sum", 1)).start()
+        """,
+    )
+    site.launch("srun", "[ $R = 1 ] && $PYTHON -c 1; $PYTHON script.py; true")
+    assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
+def test_a_sweep_stays_in_step_after_a_rank_was_started_again(site):
+    site.program(
+        "script.py",
+        """
+        import graywire
+        RANK and not was_said("failed") and (say("failed"), os._exit(1))
+        job(os.environ["FOLD"], 1000 ** int(os.environ["FOLD"][-1]))
+        """,
+    )
+    task = "for it in 0 1 2; do export FOLD=fold$it; $PYTHON script.py || $PYTHON script.py; done"
+    site.launch("srun", task, GRAYWIRE_STORE=site.serve_store())
+    assert site.hear("fold0-0", "fold1-1", "fold2-0") == ["2", "2000", "2000000"]
 
 
 def test_each_task_may_be_a_rank_and_spawn_another(tmp_path):
@@ -179,6 +212,15 @@ def test_a_wrapper_that_numbers_several_ranks_has_its_scripts_compared(tmp_path)
         )
         site.launch("srun", f"for name in a b; do {ranks.replace('$0', '$name')}; wait; done")
         assert all("wrapper" in it for it in site.hear("sum-0", "sum-1", "sum-2", "sum-3"))
+
+
+@known("BU3: this is also a job whose wrapper runs a program first, and sets each rank's variable")
+def test_known_issue_a_trial_that_fails_before_its_import_is_not_summed_with_the_next(site):
+    site.program(
+        "script.py", 'value = int(os.environ["VALUE"]); value == 1000**RANK and job("sum", value)'
+    )
+    site.launch("srun", "for it in 1 1000; do VALUE=$it $PYTHON script.py; done")
+    assert "1001" not in site.hear("sum-0", "sum-1")
 
 
 @known("BU3: these are the very processes of a job whose rank 1 is started again")

@@ -111,6 +111,33 @@ def test_a_keyless_survivor_that_starts_again_meets_a_restarted_script(site, slo
     assert site.hear("end-0", "end-1") == ["", ""]
 
 
+def test_a_job_takes_a_replacement_though_another_was_made_beside_it(site):
+    site.program(
+        "script.py",
+        """
+        import graywire
+        with graywire.init() as comm:
+            if not comm.is_replacement:
+                job("side", 1), wait("side-0"), RANK and os._exit(1)
+            comm.resync(1), comm.barrier(), say(f"end-{RANK}")
+        """,
+    )
+    site.launch("srun", "$PYTHON script.py || $PYTHON script.py; true", GRAYWIRE_KEY="")
+    assert site.hear("side-0", "end-0", "end-1") == ["2", "", ""]
+
+
+def test_a_rank_that_falls_back_on_other_settings_has_missed_no_start(site):
+    site.program(
+        "script.py",
+        """
+        for nic in ["absent"] * RANK + ["lo"]:
+            job(nic, 1, variables={"GRAYWIRE_INTERFACES": nic})
+        """,
+    )
+    site.launch("srun", "exec $PYTHON script.py")
+    assert site.hear("lo-0", "lo-1") == ["2", "2"]
+
+
 def test_a_given_store_counts_jobs_whatever_their_master_port(site):
     site.program(
         "script.py",

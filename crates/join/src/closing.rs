@@ -7,13 +7,15 @@ use graywire_store::{Access, Client};
 use graywire_wire::Rank;
 
 use crate::membership::ROSTER;
-use crate::parts::{IS_CLOSED, whole};
+use crate::parts::{IS_CLOSED, number, whole};
 use crate::{Countdown, Turn, encode, launches, roll_call};
 
 /// What the log's entry begins with that closes a part. The turn of the next job follows.
 const CLOSED: &[u8] = b"graywire closed";
 /// The names go on with a closed part's launch.
 const CLOSERS: &str = "closer/";
+/// The same for a part whose job goes on beside a later one.
+const KEPT: &str = "kept/";
 const DOING: &str = "leaving the launch's last job";
 
 /// The launches of all the parts that are listed. Of two processes that have each listed its own
@@ -22,6 +24,18 @@ pub fn listed(store: &Client, launch: &str, countdown: Countdown) -> Result<Vec<
     let mut all = launches::listed(store, countdown.rest()).during("claiming a rank")?;
     all.retain(|it| whole(it) == whole(launch));
     Ok(all)
+}
+
+/// Whether the job of this part goes on, though there is a later one.
+pub fn is_kept(store: &Client, launch: &str, countdown: Countdown) -> Result<bool, Error> {
+    let has = |prefix: &str| {
+        let name = format!("{prefix}{launch}");
+        store
+            .read_common(&name, countdown.rest())
+            .during(DOING)
+            .map(|all| all.iter().any(|it| it.0 == name))
+    };
+    Ok(has(KEPT)? && !has(CLOSERS)?)
 }
 
 /// Closes those of the `earlier` parts that no other rank has undertaken to.
@@ -37,6 +51,10 @@ pub fn close(
     let (closers, own) = (store.read_common(&prefix, countdown.rest()), rank.to_le_bytes());
     let closers = closers.during(DOING)?;
     for launch in earlier {
+        if turn.open_part == Some(number(launch)) {
+            store.claim_common(&format!("{KEPT}{launch}"), &[], countdown.rest()).during(DOING)?;
+            continue;
+        }
         let name = format!("{CLOSERS}{launch}");
         if closers.iter().any(|it| it.0 == name)
             || store.claim_common(&name, &own, countdown.rest()).during(DOING)? != own

@@ -34,27 +34,29 @@ pub fn agree(
     let (part, launch) = (parts::number(launch), parts::whole(launch));
     let bare = without_word(&launch, PROGRAM);
     let prefix = format!("{PROGRAMS}{bare}/{:x}", digest(origin.script.as_bytes()));
-    let (mut own, mut number) = (launch, 0);
-    let name = loop {
-        let offer = postcard::to_allocvec(&(origin, &own)).unwrap_or_default();
-        let first = client.claim_common(&format!("{prefix}/{number}"), &offer, countdown.rest())?;
-        number += 1;
-        match postcard::from_bytes::<(Origin, String)>(&first) {
-            Ok((theirs, name)) if origin.agrees_with(&theirs) => break name,
-            // It is the same command, in another trial.
-            Ok((_, name)) if name == own => {
-                own = format!("{bare}+{PROGRAM}={:016x}.{number}", origin.program());
+    let first_among = |prefix: &str, mut own: String| {
+        let mut number = 0;
+        loop {
+            let offer = postcard::to_allocvec(&(origin, &own)).unwrap_or_default();
+            let first =
+                client.claim_common(&format!("{prefix}/{number}"), &offer, countdown.rest())?;
+            number += 1;
+            match postcard::from_bytes::<(Origin, String)>(&first) {
+                Ok((theirs, name)) if origin.agrees_with(&theirs) => return Ok::<_, Error>(name),
+                // It is the same command, in another trial.
+                Ok((_, name)) if name == own => {
+                    own = format!("{bare}+{PROGRAM}={:016x}.{number}", origin.program());
+                }
+                _ => {}
             }
-            _ => {}
         }
     };
-    // A process that its wrapper has started again is out of step with all but its predecessor.
-    let entry = format!("{prefix}/of/{:x}", origin.exactly());
-    let name = match origin.is_wrapped {
-        true => client.claim_common(&entry, name.as_bytes(), countdown.rest())?,
-        false => name.into(),
-    };
-    Ok(parts::at_least(&String::from_utf8_lossy(&name), part))
+    let mut name = first_among(&prefix, launch)?;
+    if origin.is_wrapped {
+        // A process that its wrapper has started again is out of step with all but its predecessor.
+        name = first_among(&format!("{prefix}/of/{:x}", origin.seated_program()), name)?;
+    }
+    Ok(parts::at_least(&name, part))
 }
 
 /// Lists the `launch`, and returns the latest other one. A straggler does not move its launch up.

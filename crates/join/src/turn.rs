@@ -19,6 +19,8 @@ pub struct Turn {
     pub jobs: Jobs,
     /// The first [part](crate::parts) of its launch that it may go to.
     pub part: u32,
+    /// That of an earlier job which it is still in.
+    pub open_part: Option<u32>,
     /// The call's [site](Caller::site), and those of the jobs that were started from there.
     pub here: Option<(u64, Jobs)>,
     pub tries: Option<Tries>,
@@ -55,7 +57,7 @@ pub struct Child {
 
 impl Child {
     pub fn of(Caller { child: number, restarts, .. }: Caller, origin: &Origin) -> Option<Self> {
-        (origin.is_child && number > 0).then_some(Self {
+        (origin.is_child && number > 0 && !origin.is_named && !origin.has_attempt).then_some(Self {
             number,
             restarts,
             progress: origin.progress,

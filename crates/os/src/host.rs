@@ -45,10 +45,14 @@ pub struct Ancestor {
 /// This process, and then its ancestors, while they can be read.
 pub fn ancestors() -> impl Iterator<Item = Ancestor> {
     let parent = |&pid: &u32| stat(pid)?.get(1)?.parse().ok();
-    std::iter::successors(Some(std::process::id()), parent).map_while(|pid| {
+    std::iter::successors(Some(std::process::id()), parent).map_while(Ancestor::of)
+}
+
+impl Ancestor {
+    pub fn of(pid: u32) -> Option<Self> {
         let bytes = std::fs::read(format!("/proc/{pid}/environ")).ok()?;
         let pair = |it: &str| it.split_once('=').map(|(name, value)| (name.into(), value.into()));
         let environment = String::from_utf8_lossy(&bytes).split('\0').filter_map(pair).collect();
-        Some(Ancestor { pid, environment })
-    })
+        Some(Self { pid, environment })
+    }
 }

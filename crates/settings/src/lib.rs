@@ -7,6 +7,7 @@ mod likeness;
 mod origin;
 mod progress;
 mod rdma;
+mod trial;
 mod variables;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,4 +1,4 @@
-//! Compares two ranks' commands or variables, without showing them.
+//! Compares two ranks' commands, without showing them.
 //!
 //! They may hold secrets, and PyTorch's store has no readers' check. So only digests are kept, and
 //! the small numbers.

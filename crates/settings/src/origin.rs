@@ -3,9 +3,6 @@
 //! A launcher names its start once, and a wrapper in a task may run several programs under that
 //! name. Those are different jobs. A task that runs only one program needs no telling apart, so
 //! its ranks may have any commands. See `journal/who-is-in-a-job.md`.
-//!
-//! Some differences are found both between one job's ranks and between a sweep's trials. They
-//! count only if one wrapper has come further than the other.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,12 +12,11 @@ use graywire_os::host::{Ancestor, ancestors, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::likeness::{Likeness, OwnNumbers};
-use crate::progress::{PARENT, Progress, field};
+use crate::progress::{PARENT, Progress, command_line, field, working_directory};
+use crate::trial::Trial;
 
-/// A variable or an option with one of these in its name says where a rank runs, and not what.
-const PLACING: [&str; 8] = ["RANK", "LOCAL", "NODE", "DEVICE", "GPU", "CUDA", "IFNAME", "HCA"];
-/// Nor do these variables, which are Graywire's and the shell's.
-const INCIDENTAL: [&str; 4] = ["GRAYWIRE_", "PWD", "SHLVL", "TMP"];
+/// An option with one of these in its name says where a rank runs, and not what.
+const PLACING: [&str; 6] = ["RANK", "LOCAL", "NODE", "DEVICE", "GPU", "CUDA"];
 
 static COMMAND: Mutex<Option<Command>> = Mutex::new(None);
 
@@ -66,6 +62,8 @@ pub struct Origin {
     pub is_wrapped: bool,
     /// Whether its program has made it, as `multiprocessing` does, and may have a job of its own.
     pub is_child: bool,
+    /// Whether the user has named this one among the start's jobs.
+    pub has_attempt: bool,
     /// The script's name, without its directory.
     pub script: String,
     /// How far its wrappers had come.
@@ -74,8 +72,9 @@ pub struct Origin {
     command: Likeness,
     /// The command with the directory in any case. A wrapper that has used `exec` leaves no trace.
     placed: u64,
-    /// The variables that the wrappers have set, and a directory that the program may have chosen.
-    setting: Likeness,
+    trial: Trial,
+    /// Whether its wrapper has numbered it, and so may have given it any arguments of its own.
+    is_renumbered: bool,
     seat: OwnNumbers,
 }
 
@@ -103,19 +102,16 @@ impl Origin {
         let script = words.first().and_then(|it| Path::new(it).file_name()).unwrap_or_default();
 
         let commands = Vec::from_iter(line.iter().map(|it| command_line(it.pid)));
-        let is_child = command.is_spawned || commands[1..].contains(&own_words);
+        let is_child = command.is_spawned && line.len() > 1 || commands[1..].contains(&own_words);
         // A profiler, `numactl` or `time` is given the command, and runs nothing else.
         let outermost = commands.iter().rposition(|it| it.ends_with(words) || *it == own_words);
         let outermost = outermost.unwrap_or(0).max(command.is_spawned.into()).min(line.len() - 1);
         let is_given = outermost == line.len() - 1;
         let directory = wrappers_directory(&command, &line, launcher, is_given);
         let place = directory.clone().or_else(|| shells_directory(own));
-        let moved = command.directory.as_ref().filter(|&it| Some(it) != place.as_ref());
-        let moved = moved.map(|it| digest(it.as_os_str().as_encoded_bytes()));
 
         let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         let text = format!("{}\0{directory:?}", words.join("\0"));
-        let setting = format!("{}{moved:?}", wrappers_variables(own, task));
         Self {
             task: task.pid,
             is_named,
@@ -129,7 +125,13 @@ impl Origin {
             // With the wrappers hidden, only its name can show that a number is the rank's own.
             command: Likeness::of(&text, host.trim(), |name| launcher != 0 || is_placing(name)),
             placed: digest(format!("{words:?} {place:?}").as_bytes()),
-            setting: Likeness::of(&setting, host.trim(), |_| true),
+            trial: if is_named {
+                Trial::default()
+            } else {
+                Trial::find(&line, words, command.directory.as_deref())
+            },
+            is_renumbered: false,
+            has_attempt: false,
             seat,
         }
     }
@@ -138,16 +140,16 @@ impl Origin {
     pub fn in_a_larger_job(mut self, tasks: u32) -> Self {
         // The task's children and their siblings are ranks, and not one for each job.
         (self.is_child, self.progress.elders) = (false, 0);
+        self.trial = Trial::default();
         // Or the ranks have been started in several steps, such as one for each node.
         self.start.take_if(|_| self.is_named || tasks == 1);
         self
     }
 
-    /// The same for a rank that its wrapper has numbered, and may have given any arguments of its
-    /// own. Even another script counts only if one wrapper has come further.
+    /// The same for a rank that its wrapper has numbered. Only its script counts, and that only
+    /// if one wrapper has come further than another.
     pub fn numbered_by_its_wrapper(self) -> Self {
-        let [command, setting] = ["", &self.script].map(|it| Likeness::of(it, "", |_| false));
-        Self { command, placed: 0, setting, start: None, ..self.in_a_larger_job(1) }
+        Self { is_renumbered: true, ..self.in_a_larger_job(1) }
     }
 
     /// Stands for the command, and for its directory if the wrapper chose that.
@@ -155,9 +157,9 @@ impl Origin {
         self.command.exact ^ u64::from(self.is_child)
     }
 
-    /// Stands for all that a restart of this very process would have too.
-    pub fn exactly(&self) -> u64 {
-        digest(format!("{} {} {:?}", self.program(), self.setting.exact, self.seat).as_bytes())
+    /// Stands for this program as this rank.
+    pub fn seated_program(&self) -> u64 {
+        digest(format!("{} {:?}", self.program(), self.seat).as_bytes())
     }
 
     /// Whether this process and the `other` may be two ranks of one job.
@@ -167,17 +169,18 @@ impl Origin {
             || (self.is_wrapped, self.is_child) == (other.is_wrapped, other.is_child)
                 && self.command.is_like(self.seat, &other.command, other.seat)
                 && self.progress.is_in_step_with(other.progress)
+                && !self.trial.is_apart_from(&other.trial)
     }
 
     /// Whether it may hold the same rank as the `other`.
     pub fn may_replace(&self, other: &Self) -> bool {
-        let is_same = self.command.exact == other.command.exact || self.placed == other.placed;
-        let is_one_trial = !(self.is_wrapped && other.is_wrapped)
-            || self.setting.is_like(self.seat, &other.setting, other.seat)
-            || self.progress.is_in_step_with(other.progress);
-        let is_in_doubt =
-            (self.is_wrapped || other.is_wrapped) && !self.is_named && !other.is_named;
-        !is_in_doubt || is_same && self.is_child == other.is_child && is_one_trial
+        let is_same = match self.is_renumbered || other.is_renumbered {
+            true => self.script == other.script || self.progress.is_in_step_with(other.progress),
+            false => self.command.exact == other.command.exact || self.placed == other.placed,
+        };
+        let is_one_program =
+            !(self.is_wrapped || other.is_wrapped) || is_same && self.is_child == other.is_child;
+        self.is_named || other.is_named || is_one_program && !self.trial.is_apart_from(&other.trial)
     }
 
     /// Whether both come from one task, and so have been made ranks of a job by that task itself.
@@ -215,31 +218,8 @@ fn shells_directory(process: &Ancestor) -> Option<PathBuf> {
     fs::canonicalize(process.environment.get("PWD")?).ok()
 }
 
-/// The variables with which this process began, and its `task` did not.
-fn wrappers_variables(own: &Ancestor, task: &Ancestor) -> String {
-    let counts = |&(name, value): &(&String, &String)| {
-        let is_incidental = name == "_" || INCIDENTAL.iter().any(|it| name.contains(it));
-        task.environment.get(name) != Some(value) && !is_incidental && !is_placing(name)
-    };
-    // A letter after it keeps a bare number, as in `SEED=1`, from passing for the rank's own.
-    let show = |(name, value): (&String, &String)| match value.parse::<u16>() {
-        Ok(_) => format!("{name}={value}x\0"),
-        Err(_) => format!("{name}={value}\0"),
-    };
-    own.environment.iter().filter(counts).map(show).collect()
-}
-
 fn is_placing(name: &str) -> bool {
     PLACING.iter().any(|it| name.to_ascii_uppercase().contains(it))
-}
-
-fn working_directory(pid: u64) -> Option<PathBuf> {
-    fs::read_link(format!("/proc/{pid}/cwd")).ok()
-}
-
-fn command_line(pid: u32) -> Vec<String> {
-    let bytes = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-    String::from_utf8_lossy(&bytes).split_terminator('\0').map(Into::into).collect()
 }
 
 #[cfg(test)]
@@ -258,7 +238,9 @@ mod tests {
             progress: Progress::default(),
             placed: command.exact,
             command,
-            setting: Likeness::of("", "host", |_| true),
+            trial: Trial::default(),
+            is_renumbered: false,
+            has_attempt: false,
             seat: [Some(rank), Some(rank % 8), Some(rank / 8)],
         }
     }

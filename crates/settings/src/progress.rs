@@ -1,14 +1,15 @@
 //! How far a task's wrappers have come, as far as the kernel shows it.
 
 use std::fs;
+use std::path::PathBuf;
 
 use graywire_os::host::{Ancestor, stat};
 use serde::{Deserialize, Serialize};
 
 /// Places in [`stat`].
 pub const PARENT: usize = 1;
-const CHILDRENS_FAULTS: usize = 8;
-const START_TICKS: usize = 19;
+pub const CHILDRENS_FAULTS: usize = 8;
+pub const START_TICKS: usize = 19;
 /// More page faults than a shell's `mkdir` or `hostname` takes, and fewer than Python's start.
 const A_PROGRAMS_FAULTS: u64 = 400;
 
@@ -36,12 +37,27 @@ impl Progress {
 }
 
 fn elders(child: u32, parent: u32) -> usize {
-    let threads = fs::read_dir(format!("/proc/{parent}/task")).into_iter().flatten().flatten();
-    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
     let name = |pid: u32| fs::read(format!("/proc/{pid}/comm")).ok();
     let birth = |pid| (field(pid, START_TICKS), pid);
-    let is_elder = |&it: &u32| name(it) == name(child) && birth(it) < birth(child);
-    String::from_iter(lists).split_whitespace().flat_map(str::parse).filter(is_elder).count()
+    children(parent)
+        .into_iter()
+        .filter(|&it| name(it) == name(child) && birth(it) < birth(child))
+        .count()
+}
+
+pub fn children(parent: u32) -> Vec<u32> {
+    let threads = fs::read_dir(format!("/proc/{parent}/task")).into_iter().flatten().flatten();
+    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
+    String::from_iter(lists).split_whitespace().flat_map(str::parse).collect()
+}
+
+pub fn working_directory(pid: u64) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/{pid}/cwd")).ok()
+}
+
+pub fn command_line(pid: u32) -> Vec<String> {
+    let bytes = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    String::from_utf8_lossy(&bytes).split_terminator('\0').map(Into::into).collect()
 }
 
 pub fn field(pid: u32, place: usize) -> Option<u64> {

@@ -249,3 +249,17 @@ fn acknowledgements_leave_with_the_trains_that_go_the_other_way() {
     assert!(acks[0] == 0 && acks[1] > 500, "{acks:?}");
     assert!(peers.iter().all(|it| it.endpoint.counters().timeouts == 0));
 }
+
+/// Z3500: cargo is known only by samples, so a stranger's that agrees with those is taken for it.
+#[test]
+#[should_panic(expected = "forged cargo cost")]
+fn known_issue_cargo_that_is_forged_to_match_its_samples_costs_its_train() {
+    let ((honest, _), mut is_done) = (transfer(20, |item| vec![item]), false);
+    let (sent, _) = transfer(20, |item| {
+        let mut forged = Vec::from_iter((item.0.is_some() && !is_done).then(|| item.clone()));
+        is_done |= item.0.is_some();
+        forged.iter_mut().for_each(|it| it.1[100] ^= 1);
+        [forged, vec![item]].concat()
+    });
+    assert_eq!(sent, honest, "forged cargo cost a repair");
+}

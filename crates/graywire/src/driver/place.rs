@@ -110,7 +110,7 @@ impl Place {
         let own = parts::number(&bootstrap.launch);
         let mut listed = closing::listed(store, &bootstrap.launch, countdown)?;
         let latest = listed.last().map_or(own, |it| parts::number(it));
-        if latest == own {
+        if latest == own || closing::is_kept(store, &bootstrap.launch, countdown)? {
             listed.retain(|it| parts::number(it) < own);
             let access = (&bootstrap.store[..], bootstrap.access(settings));
             closing::close(store, access, &listed, (settings.rank, rank_info.turn), countdown)?;

@@ -104,9 +104,22 @@ impl Driver {
         panics::install_hook();
         let (venue, has_key) = (Venue::of(&settings), settings.key.is_some());
         let driver =
-            with_default_floats(|| Self::join_job(settings, turn, Countdown::start(timeout)))?;
+            with_default_floats(|| Self::join_job(settings, turn, Countdown::start(timeout)));
+        // A rank that then falls back on other settings is at the same start as the others.
+        if let (Some(venue), Err(Error::Settings(_))) = (venue, &driver) {
+            venue.repeat();
+        }
+        let driver = driver?;
         if let (Some(venue), Some(launch)) = (venue, &driver.identity.settings.launch) {
-            driver.venue.get_or_init(|| venue).enter(parts::number(launch), has_key);
+            let weak = Arc::downgrade(&driver);
+            let is_open = move || {
+                weak.upgrade().is_some_and(|it| it.core.try_lock().is_none_or(|it| it.is_some()))
+            };
+            driver.venue.get_or_init(|| venue).enter(
+                parts::number(launch),
+                has_key,
+                Box::new(is_open),
+            );
         }
         Ok(driver)
     }

@@ -45,11 +45,19 @@ struct Past {
     goes_on: bool,
     /// Whether the next start is the latest one, begun again.
     is_repeating: bool,
+    open: Option<OpenJob>,
     /// Since the last job.
     tries: Option<Tries>,
     has_lost_count: bool,
     /// The site of the latest start, which is not counted yet, and its job if it came so far.
     latest: Option<(Site, Option<Arc<dyn Job>>)>,
+}
+
+/// The earliest job that may still be open, with no error.
+struct OpenJob {
+    part: u32,
+    is_open: Box<dyn Fn() -> bool + Send>,
+    job: Option<Arc<dyn Job>>,
 }
 
 impl Venue {
@@ -96,12 +104,16 @@ impl Venue {
                 past.count_latest();
             }
             past.latest = Some((site, None));
+            past.open.take_if(|it| {
+                !(it.is_open)() || it.job.as_ref().and_then(|it| it.ends_in_error()) != Some(false)
+            });
             past.tries = past.tries.or(site.map(|first_site| Tries { first_site, failed: 0 }));
             let here = past.by_site.get(&site).copied().unwrap_or_default();
             let tries = past.tries.filter(|_| !past.has_lost_count);
             Turn {
                 jobs: past.jobs,
                 part: past.part,
+                open_part: past.open.as_ref().map(|it| it.part),
                 here: site.map(|it| (it, here)),
                 tries,
                 child,
@@ -118,15 +130,21 @@ impl Venue {
 
     /// The latest start has come as far as this `job`.
     pub(crate) fn begin(self, job: Arc<dyn Job>) {
-        self.change(|past| past.latest.get_or_insert_default().1 = Some(job));
+        self.change(|past| {
+            past.open.iter_mut().for_each(|it| _ = it.job.get_or_insert(job.clone()));
+            past.latest.get_or_insert_default().1 = Some(job);
+        });
     }
 
     /// The latest start is in this `part`. With no key, to start again is always to make a new job.
-    pub(crate) fn enter(self, part: u32, has_key: bool) {
-        self.change(|past| (past.latest_part, past.goes_on) = (part, !has_key));
+    pub(crate) fn enter(self, part: u32, has_key: bool, is_open: Box<dyn Fn() -> bool + Send>) {
+        self.change(|past| {
+            (past.latest_part, past.goes_on) = (part, !has_key);
+            past.open.get_or_insert(OpenJob { part, is_open, job: None });
+        });
     }
 
-    /// The latest start has not failed, though it is to begin again.
+    /// The latest start is not to count as one that has failed.
     pub(crate) fn repeat(self) {
         self.change(|past| past.is_repeating = true);
     }
