@@ -63,7 +63,8 @@ def test_trials_that_run_side_by_side_have_their_own_sums(site, way):
     assert site.hear("0-0", "0-1", "1-0", "1-1") == ["2", "2", "2000", "2000"]
 
 
-def test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one(site):
+@pytest.mark.parametrize("run", ["$PYTHON script.py $R", "LOG=$R-$try $PYTHON script.py"])
+def test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one(site, run):
     site.program(
         "script.py",
         """
@@ -76,7 +77,7 @@ def test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one(site):
             comm.resync(step), say(f"{step}-{RANK}"), [wait(f"{step}-{it}") for it in range(3)]
         """,
     )
-    task = "export A=$(mktemp); LOG=a$R $PYTHON script.py $R || LOG=b $PYTHON script.py $R; true"
+    task = f"export SCRATCH=$(mktemp -d); for try in a b; do {run} && break; done"
     site.launch("srun", task, size=3)
     assert site.hear("2-0", "2-1", "2-2") == [""] * 3
 

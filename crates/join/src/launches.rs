@@ -34,7 +34,7 @@ pub fn agree(
     let (part, launch) = (parts::number(launch), parts::whole(launch));
     let bare = without_word(&launch, PROGRAM);
     let prefix = format!("{PROGRAMS}{bare}/{:x}", digest(origin.script.as_bytes()));
-    let first_among = |prefix: &str, mut own: String| {
+    let first_among = |prefix: &str, mut own: String, must_be_new: bool| {
         let mut number = 0;
         loop {
             let offer = postcard::to_allocvec(&(origin, &own)).unwrap_or_default();
@@ -44,17 +44,17 @@ pub fn agree(
             match postcard::from_bytes::<(Origin, String)>(&first) {
                 Ok((theirs, name)) if origin.agrees_with(&theirs) => return Ok::<_, Error>(name),
                 // It is the same command, in another trial.
-                Ok((_, name)) if name == own => {
+                Ok((_, name)) if must_be_new && name == own => {
                     own = format!("{bare}+{PROGRAM}={:016x}.{number}", origin.program());
                 }
                 _ => {}
             }
         }
     };
-    let mut name = first_among(&prefix, launch)?;
+    let mut name = first_among(&prefix, launch, true)?;
     if origin.is_wrapped {
         // A process that its wrapper has started again is out of step with all but its predecessor.
-        name = first_among(&format!("{prefix}/of/{:x}", origin.seated_program()), name)?;
+        name = first_among(&format!("{prefix}/of/{:x}", origin.seated_program()), name, false)?;
     }
     Ok(parts::at_least(&name, part))
 }
