@@ -16,6 +16,8 @@
 //! count the connection, neither hangs up of its own accord, however long the other is paused, since that would be taken
 //! for its death. And only a FIN or a reset counts: never silence.
 //!
+//! The listener's nonce begins with a mark of its process, by which a dialler knows that it has reached another.
+//!
 //! A nonce's last bit says whether that end's kernel can [sign](super::signing) segments. If both can,
 //! the dialler has it begin just after its proof, and the listener just before its own. Each then makes sure that
 //! nothing unsigned is waiting to be read, such as a forged FIN. The end of a connection that is not signed proves nothing.
@@ -40,7 +42,10 @@ use super::will::Will;
 
 /// How long a kernel goes on trying to tell of an exit, and holds the connection's port, if the other end is silent.
 pub const ORPHAN_LIFE: Duration = Duration::from_secs(3600);
+/// How a dial ends if the port is held by another process than was meant.
+pub const ANOTHER_PROCESS: ErrorKind = ErrorKind::NotFound;
 const NONCE_BYTES: usize = 16;
+const MARK_BYTES: usize = 4;
 const PROOF_BYTES: usize = 8;
 const HELLO_BYTES: usize = NONCE_BYTES + 8 + PROOF_BYTES;
 const STATUS_BYTES: usize = 8 * Votes::WORDS + 1;
@@ -100,9 +105,13 @@ impl Connection {
         Self::new(socket, ConnectionStage::Dialling(peer), Some((peer, rail)))
     }
 
-    pub fn accepted(socket: TcpStream) -> io::Result<Self> {
+    pub fn accepted(
+        socket: TcpStream,
+        Credentials { key, own, .. }: Credentials,
+    ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        let nonce = nonce(&socket)?;
+        let mut nonce = nonce(&socket)?;
+        nonce[..MARK_BYTES].copy_from_slice(&mark(key, own));
         let connection = Self::new(socket, ConnectionStage::Challenging(nonce), None);
         connection.say(&nonce).map(|()| connection)
     }
@@ -261,6 +270,9 @@ impl Connection {
             }
         };
         match self.stage {
+            ConnectionStage::Dialling(peer) if !heard.starts_with(&mark(key, peer)) => {
+                Err(ANOTHER_PROCESS.into())
+            }
             ConnectionStage::Dialling(peer) => {
                 let nonce = nonce(&self.socket)?;
                 // A proof that was lost would be repeated signed, which the listener cannot read yet. So the
@@ -369,6 +381,10 @@ fn sealed(key: Key, sender: Process, votes: Votes, goodbye: bool) -> [u8; 2 * ST
     will
 }
 
+fn mark(key: Key, listener: Process) -> [u8; MARK_BYTES] {
+    (key.tag("liveness connection mark", &[&listener.to_bytes()]) as u32).to_le_bytes()
+}
+
 fn nonce(socket: &TcpStream) -> io::Result<Nonce> {
     let mut nonce = fresh_key().map_err(io::Error::other)?.0;
     nonce[NONCE_BYTES - 1] = nonce[NONCE_BYTES - 1] & !1 | u8::from(can_sign(socket));
@@ -378,6 +394,7 @@ fn nonce(socket: &TcpStream) -> io::Result<Nonce> {
 /// For the fuzzer: a stranger says `input` to a listener and to a dialler, and convinces neither.
 pub fn exercise(input: &[u8]) -> io::Result<()> {
     let own = Process { rank: 0, incarnation: 0 };
+    let credentials = Credentials { key: Key([7; 16]), own, votes: Votes::default() };
     let listener = std::net::TcpListener::bind((std::net::Ipv4Addr::LOCALHOST, 0))?;
     for is_listener in [true, false] {
         let (stranger, (socket, _)) =
@@ -386,14 +403,14 @@ pub fn exercise(input: &[u8]) -> io::Result<()> {
         socket::setsockopt(&stranger, sockopt::Linger, &libc::linger { l_onoff: 1, l_linger: 0 })?;
         socket.set_nonblocking(true)?;
         let mut connection = match is_listener {
-            true => Connection::accepted(socket)?,
+            true => Connection::accepted(socket, credentials)?,
             false => Connection::dialled(socket, own, 0),
         };
-        socket::send(stranger.as_raw_fd(), input, MsgFlags::MSG_DONTWAIT)?;
+        // Anyone can learn a listener's mark.
+        let known = if is_listener { &[][..] } else { &mark(credentials.key, own) };
+        socket::send(stranger.as_raw_fd(), &[known, input].concat(), MsgFlags::MSG_DONTWAIT)?;
         while connection.socket.peek(&mut [0]).is_ok_and(|count| count > 0)
-            && connection
-                .hear(Credentials { key: Key([7; 16]), own, votes: Votes::default() })
-                .is_ok()
+            && connection.hear(credentials).is_ok()
         {
             use ConnectionStage::{Confirming, Established};
             assert!(!matches!(connection.stage, Confirming(_) | Established { .. }));

@@ -208,7 +208,7 @@ impl LivenessConnections {
             self.handle_reset(peer, exit, inbox);
         }
         let Some((peer, rail)) = connection.target else { return };
-        self.check_reset(peer, how);
+        self.check_reset(peer, connection, how);
         if !self.is_surplus(connection)
             && let Some(targets) = self.watched.get_mut(&peer)
         {
@@ -306,7 +306,7 @@ impl LivenessConnections {
         {
             self.connections.remove(oldest);
         }
-        self.connections.extend(Connection::accepted(socket));
+        self.connections.extend(Connection::accepted(socket, self.credentials));
     }
 }
 

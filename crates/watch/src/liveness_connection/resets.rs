@@ -11,15 +11,16 @@ use graywire_os::tuning::PATIENCE;
 use graywire_os::{Exit, Process, now};
 use graywire_wire::Time;
 
+use super::sockets::has_icmp_error;
 use super::{LivenessConnections, Target};
 use crate::Sighting;
-use crate::handshake::{Connection, ConnectionStage};
+use crate::handshake::{ANOTHER_PROCESS, Connection, ConnectionStage};
 
 /// An exit that only a reset has shown. A new handshake with its process disproves it.
 pub struct Reset {
     exit: Exit,
     grace_ends: Time,
-    /// Whether its port has since been found closed, or in the hands of a running process.
+    /// Whether its port has since been found closed, or in the hands of another process.
     is_borne_out: bool,
 }
 
@@ -47,25 +48,15 @@ impl LivenessConnections {
         }
     }
 
-    /// Takes the end of a dial to `peer`.
-    pub(super) fn check_reset(&mut self, peer: Process, how: ErrorKind) {
-        let is_refused = how == ErrorKind::ConnectionRefused;
-        if let Some(reset) = self.resets.get_mut(&peer).filter(|_| is_refused) {
-            reset.is_borne_out = true;
-            reset.grace_ends = reset.grace_ends.min(now() + self.reset_grace);
+    /// Takes the end of a dial to `peer`. Silence, a handshake that is lost and a firewall's refusal prove nothing.
+    pub(super) fn check_reset(&mut self, peer: Process, dialled: &Connection, how: ErrorKind) {
+        if let Some(reset) = self.resets.get_mut(&peer) {
+            let is_closed = how == ErrorKind::ConnectionRefused && !has_icmp_error(&dialled.socket);
+            reset.is_borne_out |= is_closed || how == ANOTHER_PROCESS;
         }
     }
 
     pub(super) fn report_resets(&mut self, inbox: &Inbox<impl From<Sighting>>) {
-        for connection in &self.connections {
-            // Whoever answers there, and does not soon prove itself, is another process.
-            if let ConnectionStage::Proving { peer, .. } = connection.stage
-                && let Some(reset) = self.resets.get_mut(&peer).filter(|it| !it.is_borne_out)
-            {
-                reset.is_borne_out = true;
-                reset.grace_ends = now() + PATIENCE + self.reset_grace;
-            }
-        }
         let is_due = |&peer: &_, it: &mut Reset| {
             it.counts_at(peer, &self.connections).is_some_and(|at| at <= now())
         };

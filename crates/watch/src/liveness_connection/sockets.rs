@@ -11,7 +11,7 @@ use graywire_os::tuning::{PATIENCE, POLL_INTERVAL};
 use graywire_os::{now, ports};
 use graywire_wire::Time;
 use nix::errno::Errno;
-use nix::sys::socket::{self, SockFlag, SockType, SockaddrStorage};
+use nix::sys::socket::{self, MsgFlags, SockFlag, SockType, SockaddrStorage};
 
 /// One address of a process that this one watches.
 pub struct Target {
@@ -61,4 +61,9 @@ pub fn connect(from: Option<IpAddr>, address: SocketAddr) -> io::Result<TcpStrea
         Ok(()) | Err(Errno::EINPROGRESS) => Ok(socket.into()),
         Err(error) => Err(error.into()),
     }
+}
+
+/// Whether a dial was refused by ICMP, as by a firewall. A closed port answers with a reset.
+pub fn has_icmp_error(socket: &TcpStream) -> bool {
+    socket::recv(socket.as_raw_fd(), &mut [0], MsgFlags::MSG_ERRQUEUE).is_ok()
 }

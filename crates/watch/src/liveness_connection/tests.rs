@@ -463,3 +463,27 @@ fn a_reset_is_an_exit_though_a_successor_has_the_port() {
         [&mut listener, &mut dialler].into_iter().for_each(|it| it.serve(&|_| true, &inbox));
     }
 }
+
+#[test]
+fn a_reset_is_no_exit_though_the_next_handshake_is_never_finished() {
+    let ((mut dialler, _), (mut listener, address)) = (end(DIALLER), end(LISTENER));
+    let (inbox, began) = (Inbox::<Sighting>::new().unwrap(), now());
+    dialler.watch(LISTENER, &[address]);
+    let mut serve_until = |listener: &mut LivenessConnections, is_done: fn(&Connection) -> bool| {
+        while !listener.connections.iter().any(is_done) {
+            assert!(now() - began < Duration::from_secs(30));
+            [&mut dialler, listener].into_iter().for_each(|it| it.serve(&|_| true, &inbox));
+        }
+    };
+    serve_until(&mut listener, |it| it.peer().is_some());
+    let at_once = libc::linger { l_onoff: 1, l_linger: 0 };
+    socket::setsockopt(&listener.connections.remove(0).socket, socket::sockopt::Linger, &at_once)
+        .unwrap();
+    serve_until(&mut listener, |_| true);
+    let until = now() + 3 * PATIENCE;
+    while now() < until {
+        dialler.serve(&|_| true, &inbox);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    assert!(inbox.is_empty() && !dialler.resets.is_empty());
+}
