@@ -19,7 +19,7 @@ Since [X5802](X5802-a-step-fails-beside-a-flapping-link.md) it allows for the tw
 **Why the rest is impossible.** A call with deadline D is open at time t, and its rank has a core. Take two runs that are alike until then. In one the rank keeps its core, and a straggler comes just after t,
 so the call must go on. In the other the rank next runs at t + w. The rank cannot tell them apart, so it goes on in both, and returns late in the second whenever w > D - t. So only a wait that is known beforehand can be
 allowed for, by giving up at D - w, and if w > D even a call that fails at once can lose its core on the way out. What can be had is that a rank returns when it next runs, as after a pause.
-A known wait within a margin of D, or over it, would leave a call no time at all, and so brings the deadline forward by only half.
+A known wait of over three quarters of D would leave a call next to no time, and so brings the deadline forward by only half.
 
 **Healthy steps.** By the same argument, a rank that has just waited for w must give up at D - w, though the wait may never come again. So some healthy steps fail, or else some calls are late, and the deadline comes first.
 But the job need not end for it. One rank lost its core for 1 s, once, with a deadline of 1.6 s and a peer that was always 0.7 s late. Eleven tries of the next step failed within the 15 s, and `train` raised on both ranks.

@@ -1,9 +1,15 @@
-# ST22: So does a NIC's new address
+# ST22: A NIC's new address hides exits
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of starts, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of starts, at `7c2265bb`, whose lines are cited.
 
-(D16, D240). 4/4, 0/2. `driver/core.rs:400` moves no liveness connection. Only record N1 admits it. Fix: listen and dial anew.
+**How it showed.** A rank's NIC got another address, and the job followed it. When the rank was later killed, the others waited for the deadline, in 4 runs of 4.
 
-**Test.** `audit/repros/starts/ST22-an-exit-after-a-new-address.py`.
+**Cause.** Only the UDP sockets moved. The liveness connections, and their listener, kept the old address.
+
+**Fix.** The rank listens at the new address, on the same port, and dials again from it. Those who watch it dial the new address when they read of the move. The old connections stay open, since to close one would show an exit if the address came back.
+
+**Test.** `python/tests/test_seen_exits.py`, `test_after_new_addresses`, which failed on the old code. The script that found it then took 0.02 s.
+
+**Cost.** Each move leaves that rail's old connections open until the job ends.

@@ -27,3 +27,5 @@ The first planted bug, `both-motions-carry`, was not caught in 20,000 seeds, and
 
 **Cost.** With two ranks or two servers, the first side learns of each commit one round trip later. If the store's process is lost in the very commit in which a side is, the other is fenced, and that may now be the first.
 A side that is paused between its vote and the commit holds the other's call until its margin, and that call is then OK. The votes, the log's entries and the embedded store's protocol have changed.
+
+**A second look.** The proof is about a call in mid-commit, and holds. Outside a commit the survivor has not voted, and with etcd it is told `Failed` already. What it is told with no store at all is [X1408](X1408-two-servers-lose-one-and-the-store.md).

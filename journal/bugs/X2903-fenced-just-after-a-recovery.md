@@ -31,3 +31,5 @@ It cannot tell them apart, and must return in both. To ask sooner is to fail cal
 **Test.** `crates/engine/tests/job/costs.rs`, `a_margin_that_allows_for_waits_for_a_core_fences_nobody` and `a_delay_that_the_usual_margin_holds_takes_no_time_from_a_straggler`. `known_issue_waits_for_a_core_that_no_margin_can_hold_fence` shows what is left.
 
 **Cost.** Availability: on a starved machine a straggler has less time again, and up to a fifth more calls failed above. With a deadline of 5 s, waits of up to 62 ms cost it nothing more, and one of 100 ms costs 75.
+
+**Later.** The margin now follows the deadline that the caller gave, so it stays at 75 ms ([Z4202](Z4202-two-needless-fences.md)). `loops-late-commits` then held with seed 290601, in one run. The runs beside busy loops were not repeated.

@@ -1,6 +1,6 @@
 # X7004: A running rank whose sockets are destroyed is taken to have exited
 
-**State:** partly mended. A rank that does not run within 200 ms is still taken so.
+**State:** mended. A paused rank whose listening socket is destroyed too, as by `ss -Ka`, or whose firewall then answers dials with resets, cannot be told from a dead one.
 
 **Found by.** An independent tester of operations.
 
@@ -12,8 +12,11 @@
 
 **Failed attempt.** The 200 ms alone. A handshake often loses its first signed segment, which TCP repeats only after as long.
 
-**What is left.** A paused process makes no handshake. Its kernel would still accept a connection, but only an end that dials can see that, and an exit must be told within 500 ms.
+**The second fix.** A paused process makes no handshake, but its kernel still accepts a connection. So a reset counts only once a dial to that process is refused, or is answered by another (`liveness_connection/resets.rs`).
+The end that had been dialled asks its driver for the other's address, and dials too. A dial that meets silence proves nothing.
 
-**Test.** `crates/watch/src/liveness_connection/tests.rs`, `a_socket_that_is_destroyed_is_no_exit` and `known_issue_a_paused_rank_whose_socket_is_destroyed_passes_for_dead`.
+*A wrong guess.* At first the answer of another process counted only when that connection ended. But a dialler that has begun to sign never sees the unsigned close, and waited for ever. Nor is a handshake that fails any proof ([VB3](VB3-a-live-rank-passes-for-exited.md)).
 
-**Cost.** An exit that only resets show is told 200 ms later.
+**Test.** `crates/watch/src/liveness_connection/tests.rs`: `a_socket_that_is_destroyed_is_no_exit`, `a_paused_rank_whose_socket_is_destroyed_has_not_exited`, which was the expected failure, and `a_reset_is_an_exit_though_a_successor_has_the_port`.
+
+**Cost.** An exit that only resets show is told 200 ms later. If its host then answers no dial, it waits for the deadline.

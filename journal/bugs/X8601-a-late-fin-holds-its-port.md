@@ -18,6 +18,6 @@ A connection that is not signed keeps its 24 days, since the resets of a kernel 
 `ss -K state fin-wait-1 state last-ack`, with a filter for the job's addresses, frees the ports at once.
 
 **Test.** `watch/liveness_connection/tests.rs`, `a_kernel_tries_for_as_long_as_its_process_runs_and_only_an_hour_more`. `python/tests/test_orphans.py`: `test_a_rank_that_wakes_long_after_its_peer_died_leaves_no_socket`,
-and for the hour `test_a_rank_that_was_paused_as_its_peer_died_leaves_no_socket`, which is expected to fail. They shorten `tcp_fin_timeout` in a network namespace of their own.
+and for the hour `test_a_rank_that_was_paused_as_its_peer_died_leaves_no_socket`, which is expected to fail, strictly, wherever the kernel can sign. They shorten `tcp_fin_timeout` in a network namespace of their own.
 
 **Cost.** An exit behind a cut that lasts over an hour more is never seen, so its replacement may need `GRAYWIRE_PREDECESSORS_STOPPED`. Nor may that of a rank which was both paused and cut off for an hour. The watch's thread wakes once a minute.

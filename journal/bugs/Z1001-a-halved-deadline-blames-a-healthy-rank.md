@@ -26,6 +26,9 @@ An alarm also comes early when the margin has grown, by waits for a core or by a
 To let the starved rank fence itself, and leave the others their deadline, was rejected on paper. It gives its buffers back, so the step fails all the same unless it had voted.
 
 **Test.** `waits_that_came_far_apart_are_not_expected_in_one_call`, in `starvation.rs`, and `a_shortened_deadline_is_blamed_before_a_pause_that_is_over` and `a_margin_that_has_grown_is_blamed_as_a_shortened_deadline_is`, in `crates/engine/tests/job/lateness.rs`.
-The run that found it has not been repeated: `audit/check/run --only types-ordered` on two busy cores. `audit/check/known.py` takes a failure for this one only if it came between 0.30 and 0.72 of its deadline, after stalls of over a tenth of it.
+`audit/check/known.py` takes a failure for this one only in `types-ordered`, if its error says so and it came between 0.30 and 0.72 of its deadline, after stalls of over a tenth of it.
 
 **Cost.** Steps fail that would have finished. No result is wrong.
+
+**Later.** The margin no longer shrinks with the deadline, so that of a halved deadline of 1 s begins at 0.25 s. A wait of just under the deadline left a call as little as its margin, and took away the time to copy its result.
+A call now keeps a quarter, and that time (`no_wait_leaves_a_call_under_a_quarter_or_takes_the_time_to_copy`, in `deadlines.rs`, which was not run on the old code). [The pace of settling](../pace-of-settling.md) says why the prediction was kept.

@@ -1,6 +1,6 @@
 # Z1002: On busy cores, `train` spends all its retries on one fault
 
-**State:** partly mended. Its likely cause is gone, but the trial has not been repeated.
+**State:** mended. The trial held in one run with its seed, on cores that were less busy than when it failed.
 
 **Found by.** The outside check's `torch-trains`, with seed 1010802. Four ranks shared two cores of a virtual machine that was short of processor time, and the deadline was 1 s.
 
