@@ -1,5 +1,6 @@
 //! A group of ranks that make collective calls together.
 
+mod exit;
 mod subgroups;
 
 use std::sync::{Arc, mpsc};
@@ -38,13 +39,20 @@ pub struct Communicator {
 /// Closes the driver when no communicator is left. Handles keep the driver alive, but not open.
 struct DriverGuard(Arc<Driver>, Arc<Record>);
 
+impl DriverGuard {
+    /// There is no caller left to tell of a loss.
+    fn flush(&self) {
+        let latest = now() + self.0.identity().settings.deadline;
+        if let Some(Err(error)) = self.0.flush(latest, Time::NEVER) {
+            tracing::error!(%error, "the last communicator was dropped");
+        }
+    }
+}
+
 impl Drop for DriverGuard {
     fn drop(&mut self) {
-        let latest = now() + self.0.identity().settings.deadline;
-        if !std::thread::panicking()
-            && let Some(Err(error)) = self.0.flush(latest, Time::NEVER)
-        {
-            tracing::error!(%error, "the last communicator was dropped");
+        if !std::thread::panicking() {
+            self.flush();
         }
         self.1.close();
         self.0.close();
@@ -104,6 +112,7 @@ impl Communicator {
             process: Arc::new(DriverGuard(driver, record)),
         };
         venue.into_iter().for_each(|it| world.count_at(it));
+        exit::flush_at_exit(&world.process);
         if let Some(feed) = crate::feed::observer(world.rank(), world.settings().key) {
             world.observe(feed);
         }

@@ -98,13 +98,12 @@ impl Handle {
     /// Has `callback` run once the request ends. Callbacks run in order on a thread of their own, so
     /// they may block or make calls without holding up the engine.
     pub fn on_done(&self, callback: impl FnOnce(Result<Done, Error>) + Send + 'static) {
-        // A ticket matters only if the request is from before a resync, and then it has one.
-        let (record, made, ticket, since) =
-            (self.record.clone(), self.made, self.slot.ticket(), now());
+        let (record, made, slot, since) =
+            (self.record.clone(), self.made, self.slot.clone(), now());
         let callback = move |result: Result<Done, Error>| {
             let result = result.inspect(|done| record.note_success(made, done));
             callback(result.map_err(|it| {
-                record.note_error(made, Heard::of(made.group, ticket, &it), it, since)
+                record.note_error(made, Heard::of(made.group, slot.ticket(), &it), it, since)
             }))
         };
         self.driver.on_done(&self.slot, Box::new(callback));

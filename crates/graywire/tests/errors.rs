@@ -205,3 +205,16 @@ fn a_stopped_engine_confirms_no_message_that_had_not_arrived() {
         assert_eq!(ends, [const { Err(Error::Undelivered(1)) }; 2]);
     });
 }
+
+#[test]
+fn a_message_outlives_a_sender_that_exits_without_a_close() {
+    Job { replaces: false, ..Job::of(&[1, 1]) }.run(|world| {
+        let mut message = vec![7 * u8::from(world.rank() == 1); 64 << 20];
+        if world.rank() == 1 {
+            world.send(&message, 0, 0).unwrap();
+            std::process::exit(0);
+        }
+        world.receive(&mut message, Some(1), 0).unwrap();
+        assert_eq!(message.last(), Some(&7));
+    });
+}

@@ -218,6 +218,10 @@ impl Record {
         self.has_errors.load(SeqCst)
     }
 
+    pub fn is_open(&self) -> bool {
+        self.change(|it| it.closed_at) == Some(None)
+    }
+
     /// Comes before the engine ends the open requests.
     pub fn close(&self) {
         self.change(|it| _ = it.closed_at.get_or_insert_with(now));

@@ -1,0 +1,35 @@
+//! Flushes the jobs of a process that exits well without dropping them, as by `process::exit(0)`,
+//! or by returning from `main` while another thread holds a communicator.
+
+use std::ffi::{c_int, c_void};
+use std::sync::{Arc, Once, Weak};
+
+use graywire_os::tuning::SHORT_PATIENCE;
+use parking_lot::Mutex;
+
+use super::DriverGuard;
+
+static OPEN: Mutex<Vec<Weak<DriverGuard>>> = Mutex::new(Vec::new());
+
+#[allow(unsafe_code)]
+pub(super) fn flush_at_exit(job: &Arc<DriverGuard>) {
+    // SAFETY: this is glibc's signature. It only stores the two values.
+    unsafe extern "C" {
+        safe fn on_exit(handler: extern "C" fn(c_int, *mut c_void), value: *mut c_void) -> c_int;
+    }
+    static HANDLER: Once = Once::new();
+    HANDLER.call_once(|| _ = on_exit(flush_all, std::ptr::null_mut()));
+    let mut open = OPEN.lock();
+    open.retain(|it| it.strong_count() > 0);
+    open.push(Arc::downgrade(job));
+}
+
+/// A process that has failed must not keep its launcher waiting.
+extern "C" fn flush_all(status: c_int, _: *mut c_void) {
+    // A forked child may find the lock held.
+    let Some(open) = OPEN.try_lock_for(SHORT_PATIENCE).filter(|_| status == 0) else { return };
+    for job in open.iter().filter_map(Weak::upgrade).filter(|it| it.1.is_open()) {
+        // This thread's own variables have been destroyed by now.
+        _ = std::thread::Builder::new().spawn(move || job.flush()).map(|it| it.join());
+    }
+}
