@@ -8,11 +8,9 @@ from recovery import client
 from recovery.client import Act, board, deadline, dice, job, join_timeout, me, note, pid, seed, serials, size
 from steps import oracle
 
-RETRYING = 12  # Seconds. Each retry may wait for a join's whole timeout, and the check gives a job only 25 s to go on.
-
 
 class Stepper(client.Caller):
-    """With `stubborn` at 0 it is the loop of docs/python.md. Otherwise it only recovers, and gives its step after that many refusals, after RETRYING, or when another rank asks."""
+    """With `stubborn` at 0 it is the loop of docs/python.md. Otherwise it only recovers, and gives its step after that many refusals, or when another rank asks."""
 
     def __init__(self, comm):
         super().__init__(comm)
@@ -23,7 +21,7 @@ class Stepper(client.Caller):
 
     def run(self):
         while True:
-            if self.is_behind or self.asked[0] > self.synced or (self.gives_in() if job["stubborn"] else self.comm.failure or self.comm.must_resync):
+            if self.is_behind or self.asked[0] > self.synced or (self.refusals >= job["stubborn"] if job["stubborn"] else self.comm.failure or self.comm.must_resync):
                 self.is_behind = not self.catch_up() and (job["stubborn"] or len(self.comms) < len(self.members))
             elif all(self.call(place, verb, on) for place, (verb, on) in enumerate(oracle.program(seed, self.step))):
                 self.step += 1
@@ -31,9 +29,6 @@ class Stepper(client.Caller):
             else:
                 self.step += job["habit"] == "skip"
             time.sleep(job["pause"])
-
-    def gives_in(self):
-        return self.refusals >= job["stubborn"] or self.refusals and time.monotonic() > max(self.synced, board[me, 1]) + RETRYING
 
     def call(self, place, verb, on):
         comm, misdeed = self.comms[on], dice.choice(["odd", "odd", "abandon", "impatient"]) if self.tempted(job["unruly"]) and not self.refusals else None
