@@ -76,6 +76,8 @@ pub(super) struct Usage {
     lost: Vec<GroupId>,
     /// The communicators in which the caller has sent or received since its last error, if any.
     messaged: Option<BTreeSet<GroupId>>,
+    /// Whether it has heard one since the job's last resync.
+    has_erred: bool,
     pub unheard: Unheard,
     /// Until when messages are [held](HOLD).
     held_until: Time,
@@ -140,7 +142,7 @@ impl Engine {
                 // After an error, a peer may wait in a subgroup for a call that will never come.
                 self.groups.activate_held();
                 for (&id, group) in &mut self.groups.active {
-                    if self.shrinks.origin_of(id) != GroupId::WORLD {
+                    if self.usage.has_erred && self.shrinks.origin_of(id) != GroupId::WORLD {
                         group.leave_if_adrift(&mut self.effects);
                     }
                 }
@@ -192,7 +194,7 @@ impl Engine {
             return receiver.into_iter().for_each(|(it, ticket)| it.note_refusal_heard(ticket));
         }
         self.follow_joins();
-        self.usage.messaged = Some(BTreeSet::new());
+        (self.usage.messaged, self.usage.has_erred) = (Some(BTreeSet::new()), true);
         ticket.into_iter().for_each(|it| self.usage.unheard.hear(it));
         if is_outlived {
             self.note_warning(self.shrinks.origin_of(group));
@@ -287,7 +289,7 @@ impl Engine {
             self.usage.steps.remove(&id);
             self.forget_lost_messages(id);
             if origin == GroupId::WORLD {
-                self.usage.used = Used::Nothing;
+                (self.usage.used, self.usage.has_erred) = (Used::Nothing, false);
             }
         }
     }

@@ -111,3 +111,13 @@ fn an_earlier_replacement_makes_no_new_communicator_need_the_store() {
         assert_sums(&mut job, group, &ranks);
     }
 }
+
+/// Those five would win a shrink of their own, if they were only cut off.
+#[test]
+#[should_panic(expected = "TimedOut")]
+fn known_issue_most_of_a_large_job_cannot_shrink_without_most_of_its_deciders() {
+    let mut job = Job::new(18, 1);
+    let (silent, rest): (Vec<_>, Vec<_>) = (0..18).partition(|it| it % 2 == 0 && *it < 10);
+    silent.into_iter().for_each(|rank| job.power_off(rank));
+    shrink(&mut job, WORLD, &rest).unwrap();
+}

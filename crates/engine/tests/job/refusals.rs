@@ -95,6 +95,16 @@ fn the_jobs_resync_gives_up_messages_that_were_lost_elsewhere() {
     }
 }
 
+#[test]
+fn resyncs_that_follow_no_error_end_no_receive_in_a_subgroup() {
+    let mut job = Job::new(3, 1);
+    let pair = open(&mut job, WORLD, &[0, 1]);
+    let posted = job.submit(1, pair, receive());
+    (0..2).for_each(|_| resync(&mut job, WORLD, &ALL));
+    job.run_for(DEADLINE / 2);
+    assert!(!job.has_ended(posted));
+}
+
 /// Rank 0 has gone on alone from step 10 to 50, and all have just given that step.
 fn regrown() -> Job {
     let mut job = Job::new(3, 1);
