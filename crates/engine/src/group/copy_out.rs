@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use graywire_wire::Time;
+
 use super::executor::PendingCall;
 use crate::effects::Effects;
 use crate::loan::{Loan, Pieces};
@@ -11,6 +13,8 @@ use crate::{Done, Event, GroupId, Ticket};
 struct Committed {
     /// `None` for a message.
     seq: Option<u64>,
+    /// A message is copied before those that are due later.
+    due: Time,
     done: Done,
     ticket: Ticket,
     buffers: Loan,
@@ -35,12 +39,18 @@ impl CopyOut {
         }));
         // Whoever is running takes the next pieces, so a worker that is stuck holds none up.
         effects.orders.tell(workers, || Command::Write(buffers.claim().clone()));
-        self.queue.push_back(Committed { seq: Some(seq), done: Done::Finished, ticket, buffers });
+        self.queue.push_back(Committed {
+            seq: Some(seq),
+            due: Time::ZERO,
+            done: Done::Finished,
+            ticket,
+            buffers,
+        });
     }
 
     pub fn push_message(
         &mut self,
-        ticket: Ticket,
+        (ticket, due): (Ticket, Time),
         buffers: Loan,
         pieces: Pieces,
         done: Done,
@@ -50,7 +60,8 @@ impl CopyOut {
         if buffers.lengths()[1] >= LEAST_SHARED_BYTES {
             effects.orders.tell_all(|| Command::Write(buffers.claim().clone()));
         }
-        self.queue.push_back(Committed { seq: None, done, ticket, buffers });
+        let place = self.queue.partition_point(|it| it.due <= due);
+        self.queue.insert(place, Committed { seq: None, due, done, ticket, buffers });
     }
 
     pub fn is_empty(&self) -> bool {

@@ -567,10 +567,39 @@ fn a_sender_with_many_unread_tags_is_replaced_in_less_time_than_it_took_to_send_
     assert!(replacing <= sending, "it took {replacing} ticks against {sending}");
 }
 
-/// Each peer has two windows of messages in flight, and the collective one in all.
 #[test]
-#[should_panic = "starved"]
-fn known_issue_messages_to_many_peers_starve_a_collective() {
+fn a_receive_that_is_due_sooner_is_copied_first() {
+    const ELEMENTS: usize = 8 << 20;
+    let mut job = Job::new(1, 2);
+    for (tag, bytes) in [(0, 4 * ELEMENTS), (1, 4)] {
+        job.submit(0, WORLD, Request::Send { to: 1, tag, buffers: zeros(bytes) });
+    }
+    job.run_for(MOMENT);
+    let now = job.now;
+    let [large, small] = [(0, ELEMENTS, DEADLINE), (1, 1, MOMENT)].map(|(tag, size, deadline)| {
+        let receive = Request::Receive { from: Some(0), tag, buffers: buffers(&[], size) };
+        (1, job.engine(1).submit(now, WORLD, receive, deadline))
+    });
+    assert!(job.wait(small).at < job.wait(large).at);
+}
+
+/// A receiver tells what it has read only now and then.
+#[test]
+fn messages_that_have_been_read_hold_up_no_send() {
+    let mut job = Job::new(1, 2);
+    let send = |job: &mut Job, bytes| {
+        let ticket = job.submit(0, WORLD, Request::Send { to: 1, tag: 0, buffers: zeros(bytes) });
+        job.wait(ticket).result.unwrap();
+    };
+    send(&mut job, 8 << 20);
+    let receive = Request::Receive { from: Some(0), tag: 0, buffers: buffers(&[], 2 << 20) };
+    let ticket = job.submit(1, WORLD, receive);
+    job.wait(ticket).result.unwrap();
+    [250 << 20, 4].into_iter().for_each(|bytes| send(&mut job, bytes));
+}
+
+#[test]
+fn messages_to_many_peers_starve_no_collective() {
     let mut job = Job::with(14, 1, |network| network.rate = Some(graywire_wire::Rate(40_000_000)));
     let sum = |job: &mut Job| {
         let tickets = Vec::from_iter((0..14).map(|rank| job.all_reduce(rank, 250_000)));

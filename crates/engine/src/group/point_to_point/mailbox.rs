@@ -102,6 +102,7 @@ impl Mailbox {
         }
         if reassembly.content == Content::Request {
             self.requests.insert((tag, from), number);
+            streams.tell_taken(from, context);
             return self.clear_requests(tag, streams, context);
         }
         let found = self.waiting.iter().position(|it| it.wants(from, tag));
@@ -226,9 +227,13 @@ impl Mailbox {
         let error = match reassembly.content {
             Content::Data(bytes) if bytes == room as u64 => {
                 streams.take(&reassembly, context);
+                if self.requests.keys().any(|it| it.1 == *from) {
+                    streams.tell_taken(*from, context);
+                }
+                let due = receiver.expires_at();
                 let (Receiver { ticket, buffers, .. }, done) = (receiver, Done::Received(*from));
                 let pieces = reassembly.pieces;
-                self.copy_out.push_message(ticket, buffers, pieces, done, context.effects);
+                self.copy_out.push_message((ticket, due), buffers, pieces, done, context.effects);
                 return None;
             }
             Content::Data(bytes) => {

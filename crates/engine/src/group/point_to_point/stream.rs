@@ -136,6 +136,10 @@ impl PeerStream {
         self.outgoing.is_empty() && self.confirmed >= self.dealt
     }
 
+    pub fn has_outgoing(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
     pub fn is_confirmed(&self, number: u64) -> bool {
         number < self.confirmed
     }
@@ -205,10 +209,10 @@ impl PeerStream {
         self.assembling.remove(&number)
     }
 
-    /// Says what has arrived, once a message is whole or a quarter of `flight_bytes` has come.
-    pub fn poll_arrived(&mut self, flight_bytes: u64) -> Option<StreamMessage> {
+    /// Says what has arrived, once a message is whole or `step_bytes` have come.
+    pub fn poll_arrived(&mut self, step_bytes: u64) -> Option<StreamMessage> {
         let has_news = std::mem::replace(&mut self.told, self.released) < self.released;
-        let bytes = self.in_flight.poll_total(if has_news { 0 } else { flight_bytes / 4 })?;
+        let bytes = self.in_flight.poll_total(if has_news { 0 } else { step_bytes })?;
         Some(StreamMessage::Arrived { bytes, messages: self.released })
     }
 
@@ -216,6 +220,11 @@ impl PeerStream {
     pub fn take(&mut self, bytes: u64) -> Option<StreamMessage> {
         self.unread.receive(bytes);
         self.unread.poll_total(STEP_BYTES).map(StreamMessage::Taken)
+    }
+
+    /// The same at once, if there is news.
+    pub fn tell_taken(&mut self) -> Option<StreamMessage> {
+        self.unread.poll_total(1).map(StreamMessage::Taken)
     }
 
     pub fn stop_sending(&mut self, garbage: &mut Garbage) {

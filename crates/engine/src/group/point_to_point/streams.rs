@@ -16,8 +16,12 @@ use crate::group::context::SendContext;
 use crate::message::{Content, Fragment, MessageKind, StreamMessage};
 use crate::worker::{Command, Demand};
 
+/// The most shares into which what may be in flight is divided. A receiver acknowledges each.
+const MOST_SHARES: u64 = 16;
+
 pub(super) struct Streams {
-    /// How much may be in flight to one member of another server.
+    /// How much may be in flight to other servers. The members that are being sent to have equal
+    /// shares, so one that is silent holds up no other.
     flight_bytes: u64,
     /// The last that this member has joined, which its messages bear.
     pub epoch: u32,
@@ -28,6 +32,8 @@ pub(super) struct Streams {
     streams: BTreeMap<Member, PeerStream>,
     /// The members whose streams may have fragments to post.
     ready: BTreeSet<Member>,
+    /// Those of other servers whose fragments wait for an acknowledgement.
+    sharing: BTreeSet<Member>,
     /// Those that may be owed an acknowledgement.
     heard: BTreeSet<Member>,
     /// Those whose process was replaced before it had confirmed every message that was sent OK.
@@ -38,7 +44,7 @@ impl Streams {
     pub fn new(resources: &Resources) -> Self {
         // The acknowledgements are delayed, and come from further away than the transport's.
         let flight_bytes = 2 * resources.network.window_bytes() as u64;
-        let (first_epochs, streams, ready, heard, lost) = Default::default();
+        let (first_epochs, streams, ready, sharing, heard, lost) = Default::default();
         Self {
             flight_bytes,
             epoch: 0,
@@ -46,6 +52,7 @@ impl Streams {
             first_epochs,
             streams,
             ready,
+            sharing,
             heard,
             lost,
         }
@@ -111,19 +118,28 @@ impl Streams {
         }
     }
 
+    /// Tells a sender that waits for room exactly how much it has.
+    pub fn tell_taken(&mut self, to: Member, context: &mut SendContext<'_>) {
+        self.with(to).tell_taken().into_iter().for_each(|it| self.say(to, it, context));
+    }
+
     /// Posts acknowledgements, and about `bytes` of fragments. A fragment's body is not copied again, so only its
     /// envelope counts.
     pub fn post(&mut self, mut bytes: usize, context: &mut SendContext<'_>) {
         while let Some(peer) = self.heard.pop_first() {
             let flight_bytes = self.flight_bytes(peer, context);
-            let arrived = self.streams.get_mut(&peer).and_then(|it| it.poll_arrived(flight_bytes));
+            let arrived = self
+                .streams
+                .get_mut(&peer)
+                .and_then(|it| it.poll_arrived(flight_bytes / MOST_SHARES));
             arrived.into_iter().for_each(|arrived| self.say(peer, arrived, context));
         }
         while bytes > 0
             && self.held_until <= context.effects.now
             && let Some(&peer) = self.ready.first()
         {
-            let flight_bytes = self.flight_bytes(peer, context);
+            let shares = self.sharing.len().max(self.ready.len()) as u64;
+            let flight_bytes = self.flight_bytes(peer, context) / shares.min(MOST_SHARES);
             // What a neighbour had posted must be read before its exit, which only the engine sees to.
             let workers = match context.effects.orders.demand {
                 _ if context.membership.is_local(peer) => 0,
@@ -141,7 +157,13 @@ impl Streams {
                         context.effects.orders.push(worker, Command::Post(Box::new(message)));
                     }
                 }
-                None => drop(self.ready.remove(&peer)),
+                None => {
+                    self.ready.remove(&peer);
+                    match self.get(peer).is_some_and(PeerStream::has_outgoing) {
+                        true => self.sharing.insert(peer),
+                        false => self.sharing.remove(&peer),
+                    };
+                }
             }
             bytes = bytes.saturating_sub(ENVELOPE_BYTES);
         }
@@ -149,11 +171,13 @@ impl Streams {
 
     /// What the process had sent may still come, and so may its last acknowledgement.
     pub fn handle_exit(&mut self, member: Member, garbage: &mut Garbage) {
+        self.sharing.remove(&member);
         self.streams.get_mut(&member).into_iter().for_each(|it| it.stop_sending(garbage));
     }
 
     pub fn handle_replacement(&mut self, member: Member, first_epoch: u32, garbage: &mut Garbage) {
         self.first_epochs.insert(member, first_epoch);
+        self.sharing.remove(&member);
         if let Some(stream) = self.streams.remove(&member) {
             self.lost.extend((!stream.owed.is_empty()).then_some(member));
             stream.discard(garbage);
