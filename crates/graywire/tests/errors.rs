@@ -77,6 +77,18 @@ fn so_does_one_from_the_settings_in_force() {
 }
 
 #[test]
+fn and_one_that_a_watchdogs_close_has_ended() {
+    Job::of(&[1]).run(|world| {
+        let receive =
+            world.submit(Request::Receive { from: None, tag: 0, buffers: Box::new(vec![0_u8]) });
+        assert!(!receive.is_done());
+        std::thread::scope(|it| _ = it.spawn(|| world.close()));
+        receive.wait().unwrap_err();
+        assert!(is_remembered(world, Settings::from_env().unwrap()));
+    });
+}
+
+#[test]
 fn a_success_elsewhere_does_not_answer_an_error() {
     Job::of(&[1]).run(|world| {
         let [row, column] = ["row", "column"].map(|it| world.subgroup(it, &[0]).unwrap());

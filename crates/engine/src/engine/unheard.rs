@@ -45,12 +45,12 @@ impl Unheard {
     pub fn hear(&mut self, ticket: Ticket) {
         self.latest.retain(|&it| it != ticket);
         if let Some(target) = self.requests.remove(&ticket) {
-            self.requests.retain(|_, it| *it != target);
+            self.forget(|it| it == target);
         }
     }
 
-    pub fn forget(&mut self, is_answered: impl Fn(GroupId) -> bool) {
-        self.requests.retain(|_, it| !is_answered(it.0));
+    pub fn forget(&mut self, is_answered: impl Fn(Target) -> bool) {
+        self.requests.retain(|_, it| !is_answered(*it));
     }
 
     /// Says, once for each, whether any is of this request or an earlier one.

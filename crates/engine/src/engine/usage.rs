@@ -157,7 +157,9 @@ impl Engine {
         let origin = self.shrinks.origin_of(id);
         if let Some(stream) = request.stream() {
             self.usage.messaged.iter_mut().for_each(|it| _ = it.insert(id));
-            if !self.config.retry_in_place && self.usage.unheard.precedes(id, stream) {
+            if self.config.retry_in_place {
+                self.usage.unheard.forget(|it| it == (id, Some(stream)));
+            } else if self.usage.unheard.precedes(id, stream) {
                 self.groups.get_mut(id).into_iter().for_each(|it| it.require_step());
             }
         }
@@ -200,6 +202,8 @@ impl Engine {
             self.note_warning(self.shrinks.origin_of(group));
         }
         if self.config.retry_in_place {
+            // It may never resync, and a flush that has failed has told it of any refused send.
+            self.usage.unheard.forget(|_| ticket.is_none());
             return;
         }
         // A resync has put the members at one place whichever calls each had made, so an error

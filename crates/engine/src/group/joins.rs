@@ -152,6 +152,10 @@ impl Group {
         !self.joiners.is_empty()
     }
 
+    pub fn is_resyncing(&self) -> bool {
+        intent_of(&self.joiners) > Some(Intent::Recover)
+    }
+
     /// Whether the caller waits to be told of a join.
     pub fn is_awaited(&self) -> bool {
         self.joiners.iter().any(|it| it.ticket.is_some())

@@ -30,14 +30,19 @@ fn a_wait_in_a_subgroup_gives_way_to_a_member_that_waits_in_the_job() {
 
 #[test]
 fn it_waits_on_for_one_that_is_only_late() {
-    let mut job = Job::new(3, 1);
-    let pair = open(&mut job, WORLD, &[0, 1]);
-    replace(&mut job, 2);
-    job.submit(2, WORLD, Request::Join);
-    let waiting = job.submit(0, pair, Request::ResyncAt(0));
-    job.run_for(DEADLINE * 4 / 5);
-    resync(&mut job, pair, &[1]);
-    job.wait(waiting).result.unwrap();
+    for is_recovering in [false, true] {
+        let mut job = Job::new(3, 1);
+        let (pair, now) = (open(&mut job, WORLD, &[0, 1]), job.now);
+        match is_recovering {
+            true => job.engine(1).abandon(now, WORLD),
+            false => replace(&mut job, 2),
+        }
+        job.submit(if is_recovering { 1 } else { 2 }, WORLD, Request::Join);
+        let waiting = job.submit(0, pair, Request::ResyncAt(0));
+        job.run_for(DEADLINE * 4 / 5);
+        resync(&mut job, pair, &[1]);
+        job.wait(waiting).result.unwrap();
+    }
 }
 
 #[test]

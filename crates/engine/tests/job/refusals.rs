@@ -105,6 +105,32 @@ fn resyncs_that_follow_no_error_end_no_receive_in_a_subgroup() {
     assert!(!job.has_ended(posted));
 }
 
+#[test]
+fn a_message_that_is_only_overdue_is_still_owed_where_the_subgroup_goes_on() {
+    let mut job = Job::retrying_in_place(4, 1);
+    let pair = open(&mut job, WORLD, &[2, 3]);
+    job.cut.insert((2, 3));
+    run(&mut job, 2, pair, send(1, 5)).unwrap();
+    let now = job.now;
+    job.engine(2).limit(pair, None, now);
+    resync(&mut job, WORLD, &[0, 1, 2, 3]);
+    assert_eq!(job.engine(2).delivery(now, now), Delivery::Failed(3));
+}
+
+#[test]
+fn a_refused_send_that_is_repeated_in_place_fails_no_flush() {
+    let mut job =
+        Job::adjusted(3, 1, |it| (it.hears_late, it.config.retry_in_place) = (true, true));
+    fail(&mut job, &[0, 1]);
+    fail(&mut job, &[2]);
+    run(&mut job, 0, WORLD, send(1, 5)).unwrap_err();
+    job.join(WORLD, &ALL);
+    run(&mut job, 0, WORLD, send(1, 5)).unwrap();
+    job.run_for(MOMENT);
+    let now = job.now;
+    assert_eq!(job.engine(0).delivery(now, now), Delivery::Complete);
+}
+
 /// Rank 0 has gone on alone from step 10 to 50, and all have just given that step.
 fn regrown() -> Job {
     let mut job = Job::new(3, 1);

@@ -40,6 +40,8 @@ static SEATS: Mutex<Vec<Weak<Seat>>> = Mutex::new(Vec::new());
 thread_local! {
     /// Since when this thread has been polling for messages, with no request of its own.
     static POLLS_SINCE: Cell<Time> = const { Cell::new(Time::NEVER) };
+    /// Whether all its requests have been sends and receives.
+    static IS_LISTENER: Cell<bool> = const { Cell::new(true) };
 }
 
 /// One job's part of the record.
@@ -231,6 +233,7 @@ impl Record {
     pub fn note_request(&self, made: Made) {
         let thread = this_thread();
         POLLS_SINCE.set(Time::NEVER);
+        IS_LISTENER.set(IS_LISTENER.get() && made.kind == Kind::Message);
         if self.last_thread.swap(thread, Relaxed) != thread
             && self.change(|it| it.add_thread(thread)) == Some(true)
         {
@@ -281,7 +284,7 @@ impl Record {
     }
 
     /// Comes as a request's error is handed to a caller that has been listening for it `since`.
-    /// A caller that has asked for a resync meanwhile, or closed, has ended the request itself.
+    /// A caller that has asked for a resync meanwhile has ended the request itself.
     pub fn note_error(&self, made: Made, heard: Heard, error: Error, since: Time) -> Error {
         if let Error::Invalid(_) = error {
             self.post(DriverInput::Heard(heard));
@@ -296,7 +299,11 @@ impl Record {
             Some(*resync)
         });
         let resync = resync.flatten().unwrap_or_default();
-        if resync.at <= since && self.change(|it| it.closed_at).flatten() <= Some(since) {
+        // A close is how a listener is stopped, but also how a watchdog ends a step that hangs.
+        let is_stopped = made.kind == Kind::Message
+            && IS_LISTENER.get()
+            && self.change(|it| it.closed_at).flatten() > Some(since);
+        if resync.at <= since && !is_stopped {
             self.write(made.origin, heard);
         }
         match made.at < resync.at && resync.undone_before >= MOST_UNDONE {

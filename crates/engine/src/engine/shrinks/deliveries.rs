@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use graywire_wire::Time;
+
 use crate::{Engine, GroupId};
 
 impl Engine {
@@ -38,10 +40,13 @@ impl Engine {
         let ranks = shrunk.map(|it| BTreeSet::from_iter(it.ranks()));
         let is_out = |rank| ranks.as_ref().is_some_and(|it| !it.contains(&rank));
         let is_covered = |it| origin == GroupId::WORLD || self.shrinks.origin_of(it) == origin;
-        self.usage.unheard.forget(is_covered);
+        self.usage.unheard.forget(|it| is_covered(it.0));
         let exited = self.links.multipath.health().exited();
         for group in self.groups.active.values_mut().filter(|it| is_covered(it.id())) {
-            let lost = group.on_their_way().filter(|it| it.1 <= now || exited.contains(&it.0));
+            // One that is only overdue is still expected, where no other resync is to come.
+            let goes_on = self.shrinks.origin_of(group.id()) != origin && !group.is_adrift();
+            let due = if goes_on { Time::ZERO } else { now };
+            let lost = group.on_their_way().filter(|it| it.1 <= due || exited.contains(&it.0));
             let lost = BTreeSet::from_iter(lost.map(|it| it.0));
             group.forget_messages(|rank| is_out(rank) || lost.contains(&rank));
         }

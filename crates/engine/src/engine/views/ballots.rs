@@ -88,6 +88,7 @@ impl Engine {
                 proposer.take_if(|it| it.ballot() < higher);
             }
             Step::News | Step::Enquire(_) | Step::Reply { .. } => {}
+            Step::WaitsInSubgroup | Step::WaitsInJob => {}
         }
         None
     }

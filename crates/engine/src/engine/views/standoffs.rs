@@ -52,7 +52,7 @@ impl Engine {
             let newcomers = ranks.iter().filter(|&&it| self.awaits_admission(it)).take(SAMPLE);
             let asked = ranks.iter().skip(first).step_by(stride).chain(newcomers);
             let asked = BTreeSet::from_iter(asked.copied());
-            self.send_step(STANDOFFS, asked, Step::Enquire(GroupId::WORLD));
+            self.send_step(STANDOFFS, asked, Step::WaitsInSubgroup);
         }
     }
 
@@ -62,13 +62,23 @@ impl Engine {
         let joining = self.groups.active.values().filter(|it| it.is_joining());
         let waits = Vec::from_iter(joining.clone().filter_map(|it| Some((it.id(), it.timeout()?))));
         let job = || self.groups.get(self.views.view.group(GroupId::WORLD));
-        // A caller that retries in place expects to resync only for a replacement.
         let is_standoff = !waits.is_empty()
             && job().is_some_and(|it| !it.takes_calls())
-            && !joining.into_iter().any(|it| is_job(it.id()))
-            && (!self.config.retry_in_place
-                || (0..self.job.size()).any(|it| self.awaits_admission(it)));
+            && !joining.into_iter().any(|it| is_job(it.id()));
         if is_standoff { waits } else { Vec::new() }
+    }
+
+    /// Whether the caller waits in a join of the job that is more than a plain recovery. Another of
+    /// its threads may be about to come to a subgroup, so nothing less makes the peers give way.
+    pub(super) fn waits_in_job(&self) -> bool {
+        let mut joining = self.groups.active.values().filter(|it| it.is_joining());
+        joining.any(|it| {
+            self.shrinks.origin_of(it.id()) == GroupId::WORLD
+                && (it.is_resyncing()
+                    || self.must_resync(it.id())
+                    || !self.is_told_of(it.id())
+                    || it.ranks().any(|rank| self.awaits_admission(rank)))
+        })
     }
 
     fn awaits_admission(&self, rank: Rank) -> bool {

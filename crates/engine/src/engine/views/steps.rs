@@ -47,6 +47,9 @@ pub(super) enum Step {
         told: Option<Told>,
         joining: Option<GroupId>,
     },
+    /// The question of a [standoff](super::standoffs), and the answer that ends it.
+    WaitsInSubgroup,
+    WaitsInJob,
 }
 
 impl Step {
@@ -175,14 +178,14 @@ impl Engine {
             Step::Reply { origin, told, joining } => {
                 let latest = told.max(self.views.welcomes.get(&origin).copied());
                 self.views.welcomes.extend(latest.map(|it| (origin, it)));
-                if let (GroupId::WORLD, Some(_), Some(it)) =
-                    (origin, joining, &mut self.views.standoff)
-                {
-                    it.in_job.insert(from);
-                }
                 let replies = self.views.replies.get_mut(&origin)?;
                 replies.from.insert(from);
                 replies.joining = joining.map(|it| (it, told)).or(replies.joining);
+                None
+            }
+            Step::WaitsInSubgroup => self.waits_in_job().then_some(Step::WaitsInJob),
+            Step::WaitsInJob => {
+                self.views.standoff.as_mut()?.in_job.insert(from);
                 None
             }
             _ if view.id == self.views.view.id => self.vote(from, step),
