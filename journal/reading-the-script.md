@@ -30,4 +30,4 @@ It is asked only about values that are known to differ, so a script that keeps t
 
 ## What it cannot see
 
-A value that is fetched by a computed name, or that only a library's code reads; a script with no source; which of two functions was chosen; and the seeds of Python's and NumPy's generators, which do not show whether they were chosen.
+A value that is fetched by a computed name, or that only a library's code reads; and a script with no source. Python's and NumPy's generators do not show their seeds, so those are known only by the variables that the script has seeded them from.

@@ -8,7 +8,7 @@
 
 **Cause.** A call was known by its number, its steps and the command line. Skipping changes which call is the first.
 
-**Fix.** Each snapshot has a label: what `build` made, the chosen seed, the loops' variables, and all other values that `build` can reach. Once a call has returned or raised, [all of it must match](../whose-snapshot.md). For a call that was killed, a chosen seed and the values that the steps compute with must match. [Reading the script](../reading-the-script.md) says how those are told from a log's name, and why no such rule can be complete. Left: trials that differ only in Python's or NumPy's seed, in a function, or in a value that no source names.
+**Fix.** Each snapshot has a label: what `build` made, the chosen seed, the loops' variables, and all other values that `build` can reach. Once a call has returned or raised, [all of it must match](../whose-snapshot.md). For a call that was killed, a chosen seed and the values that the steps compute with must match. [Reading the script](../reading-the-script.md) says how those are told from a log's name, and why no such rule can be complete. A single replacement that has come to another trial makes every rank raise. Left: trials that differ only in a value that no source names.
 
 **Test.** `test_snapshot_calls.py`, from `test_a_trial_that_is_built_otherwise_never_resumes_the_last` on, and the `test_j1_` tests in `test_snapshot_trials.py`, whose case `known_issue` is expected to fail.
 

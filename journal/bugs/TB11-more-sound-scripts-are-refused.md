@@ -1,15 +1,15 @@
-# TB11, TB15: Yet more sound scripts are refused
+# TB11, TB15, TB19: Yet more sound scripts are refused
 
 **State:** partly mended.
 
 **Found by.** The testing of `train` with a fresh batch of scripts, on `4c32678a`.
 
-**How it showed.** With no fault: a dataclass with slots, an autocast context that is used again, `PostLocalSGDOptimizer`, a frozen FSDP2 teacher that is not declared, `ZeroRedundancyOptimizer` with bucket views, and `torchdata.nodes`.
+**How it showed.** With no fault: a dataclass with slots, an autocast context that is used again, a constant set of parameters, an object that saves an FSDP2 model itself, `PostLocalSGDOptimizer`, a frozen FSDP2 teacher that is not declared, `ZeroRedundancyOptimizer` with bucket views, and `torchdata.nodes`.
 
 **Cause.** Each changes something that is neither declared nor brought back by its own load.
 
-**Fix.** The first two are taken. The teacher must be declared. The others are still refused.
+**Fix.** The first three are taken. The teacher must be declared. The others are still refused.
 
-**Test.** `tb10_tb11_` in `test_train_kinds.py`. `test_known_issue_tb11_` is expected to fail.
+**Test.** `tb10_tb11_` and `tb19_` in `test_train_kinds.py`. `test_known_issue_tb11_` is expected to fail.
 
 **Cost.** None.

@@ -5,6 +5,7 @@ import os
 import pickle
 import random
 import secrets
+import signal
 import subprocess
 import sys
 import time
@@ -19,7 +20,9 @@ from plain_loop import Trial
 from test_snapshot_calls import STEPS, attempt  # noqa: F401
 from test_train_internals import fitting, layers
 from torch.nn.parallel import DistributedDataParallel
+from training import init
 
+from graywire import GraywireError
 from graywire.torch import Run, train
 from graywire.torch._train import records
 
@@ -79,6 +82,35 @@ def test_j1_nor_with_another_chosen_seed(attempt, tmp_path):
 
     attempt(partial(seeded, 1, dies_at=7))
     assert attempt(partial(seeded, 2)) == 0
+
+
+def test_j1_nor_with_another_seed_of_numpys(attempt, tmp_path):
+    def seeded(trial, **options):
+        np.random.seed(trial["seed"])
+        return fit(tmp_path, **options)
+
+    attempt(partial(seeded, {"seed": 1}, dies_at=7))
+    assert attempt(partial(seeded, {"seed": 2})) == 0
+
+
+def test_j1_all_raise_if_a_replacement_has_come_to_another_trial(job, tmp_path):
+    def main(warmup):
+        def build():
+            def step(n):
+                if (n, warmup, dist.get_rank()) == (7, 2, 1):
+                    os.kill(os.getpid(), signal.SIGKILL)
+                total.add_(min(1, n / warmup))
+
+            return Run(step, {"total": (total := torch.zeros(1))})
+
+        init()
+        with pytest.raises(GraywireError, match="rank 1 has another `warmup`"):
+            train(build, STEPS, every=2, memory=tmp_path)
+
+    job.start(partial(main, 2))
+    job.await_death(1)
+    job.start(partial(main, 4), 1)
+    job.results()
 
 
 def test_it_is_resumed_with_another_log_and_another_checkpoint(attempt, tmp_path):

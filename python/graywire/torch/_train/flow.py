@@ -131,7 +131,7 @@ class Flow:
 
     def _acts(self, body: Body, block: list[Any]) -> bool:
         """Whether the state may depend on whether these statements run."""
-        if block and isinstance(block[-1], ast.Raise):
+        if block and _is_an_exit(block[-1]):
             return False
         for it in (node for statement in block for node in ast.walk(statement)):
             if any(self._stores(body, target) for target, _ in bindings(it)):
@@ -185,6 +185,13 @@ class Flow:
                     module.partition(".")[0] in {*sys.stdlib_module_names, "graywire"} - _CHANGERS
                 )
         return isinstance(node, ast.Constant | ast.JoinedStr) or issubclass(type(it), _OUTSIDE)
+
+
+def _is_an_exit(statement: ast.AST) -> bool:
+    match statement:
+        case ast.Expr(ast.Call(func=function)):
+            return word(function) in ("exit", "_exit", "abort", "kill")
+    return isinstance(statement, ast.Raise)
 
 
 def _home(function: Any) -> str:

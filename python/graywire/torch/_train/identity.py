@@ -28,6 +28,7 @@ if TYPE_CHECKING:
     from graywire.torch._train.session import Session
 
 _SEED, _DRAWN = "PyTorch's seed", "PyTorch's seeded generator"
+_SOWN = ", from which a seed is made"
 _HOST, _NUMBER = "the host's name", "the call's number"
 #: Labels that lack this entry lack others too.
 _FORM = "the label's form"
@@ -50,7 +51,8 @@ class Label(NamedTuple):
         # Memory that was never written has no entry.
         made = {it for it in self.made.keys() & other.made if self.made[it] != other.made[it]}
         # A seed that only one has was left by an earlier call, which the other's script has skipped.
-        unset = {_SEED, _DRAWN} - (self.given.keys() & other.given)
+        seeds = {_SEED, _DRAWN, *(it for it in self.given | other.given if it.endswith(_SOWN))}
+        unset = seeds - (self.given.keys() & other.given)
         if _FORM not in other.given:
             unset |= self.given.keys() - other.given
         return made, _unequal(self.given, other.given) - unset - {_HOST}
@@ -74,7 +76,7 @@ class Judge:
 
     def settings(self, paths: set[str]) -> set[str]:
         """Those that the state depends on: a chosen seed, and what the steps compute with."""
-        return {it for it in paths if it == _SEED or self._is_setting(it)}
+        return {it for it in paths if it == _SEED or it.endswith(_SOWN) or self._is_setting(it)}
 
     def choices(self, paths: set[str]) -> set[str]:
         """All but those that each process draws for its logs, such as its id."""
@@ -133,6 +135,7 @@ def surroundings(caller: FrameType, origins: Origins) -> Label:
     if torch.initial_seed() < _CHOSEN_SEEDS and not origins.is_seed_drawn():
         given[_SEED] = str(torch.initial_seed())
         given[_DRAWN] = name_of([torch.get_rng_state().numpy()])
+    given |= {name + _SOWN: str(it) for name, it in origins.seeds().items()}
     given["the line that calls train"] = str(lines)
     return Label(made, given | {_HOST: socket.gethostname(), _FORM: "2"})
 

@@ -51,7 +51,7 @@ class Snapshots:
         self.world, self.pid = _job.communicator(), os.getpid()
         #: No other job ever has this name. A replacement learns it from the survivors.
         self.job = secrets.token_hex(16)
-        self.is_open = False
+        self.is_open = self.has_claimed = False
         #: The snapshots of this process's last call, until this one has made its own.
         self.previous: Snapshots | None = None
         self.origins = Origins(caller)
@@ -138,6 +138,9 @@ class Snapshots:
                     self.differences[lineage] = words[0]
                     self.lineages.standings[lineage] = Standing.FOREIGN
                 return False
+        elif record:
+            self._check_replacements(judge)
+        self.has_claimed = True
         self.lineages.adopt(lineage)
         if record:
             self.reached, self.is_untroubled = max(self.reached, record.step), False
@@ -224,6 +227,21 @@ class Snapshots:
                 _log.warning("%s", how_to_resume(self.directory.root))
         self.directory.close()
         atexit.register(self._exit, has_returned=not error)
+
+    def _check_replacements(self, judge: Judge) -> None:
+        """One runs the script from its top, and may have come to another trial than the job is in."""
+        odd = set()
+        if self.offered and not self.has_claimed:
+            made, given = self.label.differences(identity.decode(self.offered))
+            odd = made & self.around.made.keys() | judge.settings(given)
+        catch_up()
+        for rank, path in enumerate(gather(min(odd, default=""))):
+            if path:
+                # This is no refusal, since a restart of all ranks would not meet it again.
+                raise GraywireError(
+                    f"the replacement of rank {rank} has another `{path}` than the lost rank had. "
+                    "If no weight depends on that value, name it in `ignore`"
+                )
 
     def _exit(self, has_returned: bool) -> None:
         if os.getpid() != self.pid:

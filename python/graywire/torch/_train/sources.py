@@ -71,9 +71,15 @@ class Origins:
             frame = frame.f_back
         queue = [it for code, it in bodies.items() if is_beside(code, caller.f_code)]
         self._calls: list[ast.Call] = []
+        #: By name, what is assigned to a variable or given for a parameter, and only the latter.
         self._values: dict[str, list[ast.AST]] = {}
+        self._arguments: dict[str, list[ast.AST]] = {}
+        #: What the names in the code stand for, where that is a whole number.
+        self._numbers: dict[ast.AST, int] = {}
         for body in queue:
             for node in body.own_nodes():
+                if type(number := lookup(node, body.scope)) is int:
+                    self._numbers[node] = number
                 for target, value in bindings(node):
                     self._values.setdefault(word(target), []).append(value)
                 if isinstance(node, ast.Return) and node.value:
@@ -86,6 +92,7 @@ class Origins:
                     continue
                 for name, argument in zip(it.__code__.co_varnames, node.args, strict=False):
                     self._values.setdefault(name, []).append(argument)
+                    self._arguments.setdefault(name, []).append(argument)
                 if it.__code__ not in bodies and is_beside(it.__code__, caller.f_code):
                     queue.append(bodies.setdefault(it.__code__, Body.of(it)))
         self._sources = _OWN
@@ -98,6 +105,20 @@ class Origins:
         calls = [it for it in self._calls if it.args or it.keywords]
         seeds = [it for it in calls if re.search(_SEEDING, ast.unparse(it.func))]
         return bool(seeds) and all(self._has(it, self._sources, set()) for it in seeds)
+
+    def seeds(self) -> dict[str, int]:
+        """The variables from which the script has computed the seeds that it has chosen."""
+        calls = (it for it in self._calls if word(it.func) in ("seed", "manual_seed"))
+        chosen = (it for it in calls if not self._has(it, self._sources, set()))
+        queue: list[ast.AST] = [argument for it in chosen for argument in it.args]
+        found, seen = {}, {""}
+        for it in (node for root in queue for node in ast.walk(root)):
+            if it in self._numbers:
+                found[word(it)] = self._numbers[it]
+            elif isinstance(it, ast.Name) and it.id not in seen:
+                seen.add(it.id)
+                queue += self._arguments.get(it.id, ())
+        return {name: it for name, it in found.items() if not self.is_a_place(name)}
 
     def is_drawn(self, name: str) -> bool:
         return self._has(ast.Name(name), self._sources, set())
@@ -153,6 +174,8 @@ def lookup(node: ast.AST, scope: Mapping[str, Any]) -> Any:
     if isinstance(node, ast.Attribute):
         with contextlib.suppress(AttributeError):
             return object.__getattribute__(lookup(node.value, scope), "__dict__").get(node.attr)
+    if isinstance(node, ast.Subscript) and type(table := lookup(node.value, scope)) is dict:
+        return table.get(word(node))
     return scope.get(node.id) if isinstance(node, ast.Name) else None
 
 
