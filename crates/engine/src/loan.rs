@@ -20,11 +20,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use graywire_sum::copy_past_cache;
 
-use crate::Buffers;
+use crate::{Buffers, Lookout};
 
 mod halt;
-
-pub use halt::{Halted, Lookout, Repair};
 
 /// Pieces of a result, each with its byte offset in the output. No two overlap.
 pub(crate) type Pieces = Vec<(usize, Bytes)>;
@@ -132,7 +130,7 @@ impl Loan {
         };
         let claim = Claim(Arc::new(Mutex::new(state)));
         if buffers.as_shared().is_none() && buffers.device().is_none() {
-            buffers.note_loan(Lookout::of(&claim));
+            buffers.note_loan(Lookout(Arc::<Mutex<State>>::downgrade(&claim.0)));
         }
         claim.state().buffers = Some(buffers);
         Self { claim, lengths, meaning }
