@@ -138,6 +138,21 @@ fn so_does_a_start_that_fails() {
 }
 
 #[test]
+fn and_a_job_in_which_the_process_has_changed_its_rank() {
+    Job::of(&[1, 1]).run(|world| {
+        let first = join("side");
+        first.close().unwrap();
+        world.barrier().unwrap();
+        let (job, launch) = (first.settings().job.clone(), first.settings().job.clone());
+        let settings =
+            Settings { job, launch, rank: 1 - world.rank(), ..Settings::from_env().unwrap() };
+        let fail = || Communicator::init(settings).and_then(|it| failing(&it).finish().1);
+        std::thread::spawn(fail).join().unwrap().unwrap_err();
+        assert_eq!(world.must_resync(), Ok(true));
+    });
+}
+
+#[test]
 fn a_job_of_fewer_ranks_does_not_use_up_an_error() {
     Job::of(&[1, 1]).run(|world| {
         failing(&world).finish().1.unwrap_err();

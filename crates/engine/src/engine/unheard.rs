@@ -62,14 +62,17 @@ impl Unheard {
         self.requests.values().any(|it| it.0 == id)
     }
 
-    /// Whether such a send or receive would take the place of one of them.
-    pub fn precedes(&self, id: GroupId, stream: StreamEnd) -> bool {
-        let mut streams = self.requests.values().filter(|it| it.0 == id).filter_map(|it| it.1);
-        streams.any(|it| match (it, stream) {
-            (StreamEnd::From(a, tag), StreamEnd::From(b, other)) => {
-                tag == other && a.zip(b).is_none_or(|(a, b)| a == b)
+    /// Whether such a send or receive may take the place of one of them. In the communicators that
+    /// are `akin` to this one by a shrink, its peer may have had any number.
+    pub fn precedes(&self, id: GroupId, stream: StreamEnd, akin: impl Fn(GroupId) -> bool) -> bool {
+        self.requests.values().filter(|it| akin(it.0)).any(|&(group, it)| match (it, stream) {
+            (Some(StreamEnd::From(a, tag)), StreamEnd::From(b, other)) => {
+                tag == other && (group != id || a.zip(b).is_none_or(|(a, b)| a == b))
             }
-            _ => it == stream,
+            (Some(StreamEnd::To(a, tag)), StreamEnd::To(b, other)) => {
+                tag == other && (group != id || a == b)
+            }
+            _ => false,
         })
     }
 

@@ -159,7 +159,11 @@ impl Engine {
             self.usage.messaged.iter_mut().for_each(|it| _ = it.insert(id));
             if self.config.retry_in_place {
                 self.usage.unheard.forget(|it| it == (id, Some(stream)));
-            } else if self.usage.unheard.precedes(id, stream) {
+            } else if self
+                .usage
+                .unheard
+                .precedes(id, stream, |it| self.shrinks.origin_of(it) == origin)
+            {
                 self.groups.get_mut(id).into_iter().for_each(|it| it.require_step());
             }
         }
@@ -242,6 +246,10 @@ impl Engine {
         }
         let is_repeat = self.effects.repeats.remove(ticket).is_some();
         let target @ (id, _) = self.usage.open.remove(ticket)?;
+        // Collectives end in order, so the caller has gone on from those that had failed.
+        if let (Ok(Done::Finished), None) = (result, target.1) {
+            self.usage.unheard.forget(|it| it == target);
+        }
         match *result {
             Err(Error::StepMismatch { highest, .. }) if !is_repeat => {
                 self.usage.steps.entry(id).and_modify(|it| it.1 = Some(highest));

@@ -27,6 +27,14 @@ fn no_send_takes_the_place_of_one_that_was_refused_unheard() {
 }
 
 #[test]
+fn nor_after_a_shrink() {
+    let mut job = failed_unheard();
+    run(&mut job, 0, WORLD, send(2, 5)).unwrap_err();
+    let pair = shrink(&mut job, WORLD, &[0, 2]).unwrap();
+    run(&mut job, 0, pair, send(1, 6)).unwrap_err();
+}
+
+#[test]
 fn nor_does_a_receive() {
     let mut job = failed_unheard();
     run(&mut job, 1, WORLD, receive()).unwrap_err();
@@ -48,8 +56,9 @@ fn a_flush_fails_for_a_refused_send_until_its_caller_knows() {
 #[test]
 fn a_call_that_has_failed_unheard_is_still_there_to_abandon() {
     let mut job = failed_unheard();
+    job.join(WORLD, &ALL);
     assert!(job.engine(0).has_requests(WORLD));
-    resync(&mut job, WORLD, &ALL);
+    assert_sums(&mut job, WORLD, &ALL);
     assert!(!job.engine(0).has_requests(WORLD));
 }
 

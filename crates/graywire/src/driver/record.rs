@@ -97,6 +97,7 @@ pub struct Seat {
     rank: Rank,
     /// Whether this process has held another rank of the job beside it.
     is_shared: AtomicBool,
+    is_left: AtomicBool,
 }
 
 /// What the record needs to know of a request.
@@ -140,7 +141,7 @@ impl Seat {
     /// Comes before the start, so ranks that share a process know that before any has joined.
     pub fn new(settings: &Settings) -> Arc<Self> {
         let (seat, mut seats) = (Arc::new(Self::of(settings)), SEATS.lock());
-        seats.retain(|it| it.strong_count() > 0);
+        seats.retain(|it| it.upgrade().is_some_and(|it| !it.is_left.load(SeqCst)));
         for other in seats.iter().filter_map(Weak::upgrade).filter(|it| it.is_peer_of(&seat)) {
             [&seat, &other].into_iter().for_each(|it| it.is_shared.store(true, SeqCst));
         }
@@ -173,7 +174,7 @@ impl Seat {
     fn of(settings: &Settings) -> Self {
         let &Settings { ref launch, key, ref store, master_port: port, rank, .. } = settings;
         let (launch, key, store) = (launch.clone(), key.map(|it| it.0), store.clone());
-        Self { launch, key, store, port, rank, is_shared: AtomicBool::new(false) }
+        Self { launch, key, store, port, rank, is_shared: false.into(), is_left: false.into() }
     }
 }
 
@@ -226,6 +227,7 @@ impl Record {
 
     /// Comes before the engine ends the open requests.
     pub fn close(&self) {
+        self.seats[0].is_left.store(true, SeqCst);
         self.change(|it| _ = it.closed_at.get_or_insert_with(now));
     }
 
