@@ -249,6 +249,13 @@ impl Engine {
 
     /// Says how each fenced call ended, and lets collectives run again. If that is not known, they stay fenced.
     pub fn acknowledge(&mut self, group: GroupId) -> Result<Vec<FencedCall>, Error> {
+        let parent = self.groups.get(group).and_then(Group::unsettled_parent);
+        let known = parent.and_then(|it| self.groups.fetch(it, &mut self.effects)?.fenced_calls());
+        self.groups
+            .get_mut(group)
+            .zip(known)
+            .into_iter()
+            .for_each(|(it, known)| it.settle_by(&known));
         self.groups.get_mut(group).map_or(Ok(Vec::new()), Group::acknowledge)
     }
 

@@ -4,8 +4,8 @@
 //! guess may add up different steps. So the fence stays up, and refuses every collective, until the caller has taken
 //! this list or resynced.
 
-use crate::FencedCall;
 use crate::outcome::Record;
+use crate::{FencedCall, GroupId};
 
 /// A caller that ignores its errors must not fill the memory.
 const MOST_CALLS: usize = 1 << 16;
@@ -17,6 +17,8 @@ pub(super) struct Fence {
     needs_resync: bool,
     /// In the order of their places. Those that await the present epoch's record come with their number in it.
     calls: Vec<(FencedCall, Option<u64>)>,
+    /// The communicator whose record may yet settle its calls up to this place.
+    parent: Option<(GroupId, u64)>,
 }
 
 impl Fence {
@@ -65,9 +67,25 @@ impl Fence {
         }
     }
 
-    /// A copy for another communicator, whose records say nothing of these calls.
-    pub fn without_epoch(&self) -> Self {
-        Self { calls: self.calls.iter().map(|&(call, _)| (call, None)).collect(), ..*self }
+    /// A copy for one that is shrunk from this `parent`, and whose records say nothing of these calls.
+    pub fn hand_down(&self, parent: GroupId) -> Self {
+        let last = self.calls.iter().rfind(|it| it.1.is_some());
+        let parent = last.map(|it| (parent, it.0.place)).or(self.parent);
+        Self { calls: self.calls.iter().map(|&(call, _)| (call, None)).collect(), parent, ..*self }
+    }
+
+    pub fn parent(&self) -> Option<GroupId> {
+        Some(self.parent?.0)
+    }
+
+    /// Takes what the [parent](Self::parent) has learnt since.
+    pub fn settle_by(&mut self, known: &[FencedCall]) {
+        for it in known.iter().filter(|it| self.parent.is_some_and(|(_, last)| it.place <= last)) {
+            if let Ok(index) = self.calls.binary_search_by_key(&it.place, |(call, _)| call.place) {
+                let call = &mut self.calls[index].0;
+                call.committed = call.committed.or(it.committed);
+            }
+        }
     }
 
     /// Hands over the list and comes down, if the end of every call is known.

@@ -21,7 +21,7 @@ use crate::entry::FaultReport;
 use crate::message::{Message, MessageKind, Purpose};
 use crate::outcome::{Agreement, CommitMessage, Count, Intent, MemberState, Start};
 use crate::views::Standing;
-use crate::{Done, Error, Event, GroupId, Ticket};
+use crate::{Done, Error, Event, FencedCall, GroupId, Ticket};
 
 /// How often the others may answer a resync with a recovery before it begins to back off, and the most that it waits.
 const FREE_ROUNDS: u32 = 8;
@@ -249,7 +249,11 @@ impl Group {
     pub fn position(&self) -> Position {
         let is_in_doubt =
             self.doubts.resynced_in.is_some_and(|it| self.may_have_been_whole_since(it));
-        Position { count: self.participant.count(), fence: self.fence.without_epoch(), is_in_doubt }
+        Position {
+            count: self.participant.count(),
+            fence: self.fence.hand_down(self.id()),
+            is_in_doubt,
+        }
     }
 
     /// Goes on from where the communicator that it is shrunk from had got to, unless it has been used already.
@@ -261,6 +265,16 @@ impl Group {
         if position.is_in_doubt && position.count.calls.is_some() && self.is_unused() {
             self.fence.require_resync();
         }
+    }
+
+    /// The communicator that it was shrunk from, if that had yet to learn how some calls ended.
+    pub fn unsettled_parent(&self) -> Option<GroupId> {
+        self.fence.parent()
+    }
+
+    /// Takes that one's fenced calls.
+    pub fn settle_by(&mut self, calls: &[FencedCall]) {
+        self.fence.settle_by(calls);
     }
 
     /// Whether its caller has neither made a call on it nor resynced it.

@@ -5,7 +5,7 @@ use graywire_engine::*;
 use crate::counting::{MOMENT, WORLD, add};
 use crate::harness::{DEADLINE, Job, like_etcd};
 use crate::heard::{ALL, open, replace, run};
-use crate::shrinks::{assert_sums, resync, shrink};
+use crate::shrinks::{ask, assert_sums, outcome, resync, shrink};
 
 #[test]
 fn a_wait_in_a_subgroup_gives_way_to_a_member_that_waits_in_the_job() {
@@ -96,6 +96,26 @@ fn a_subgroup_shrinks_without_its_own_deciders_and_keeps_its_doubts() {
         }
         assert_sums(&mut job, lone, &[2]);
     }
+}
+
+#[test]
+fn a_rank_that_shrinks_while_it_is_cut_off_still_learns_how_its_call_ended() {
+    let mut job = Job::new(5, 1);
+    let sum = add(&mut job, 3, WORLD, 1);
+    job.dead_links.insert(3);
+    job.storeless.insert(3);
+    job.lagging.insert(3, 10 * DEADLINE);
+    job.kill(4);
+    (0..3).for_each(|rank| _ = add(&mut job, rank, WORLD, 1));
+    assert!(matches!(job.wait(sum).result, Err(Error::Fenced { .. })));
+    let shrinks = ask(&mut job, WORLD, &[0, 1, 2, 3]);
+    job.run_for(DEADLINE / 2 + MOMENT);
+    job.dead_links.clear();
+    job.storeless.clear();
+    job.lagging.clear();
+    let shrunk = outcome(&mut job, shrinks).unwrap();
+    assert_eq!(job.engine(3).acknowledge(shrunk).unwrap()[0].committed, Some(false));
+    assert_sums(&mut job, shrunk, &[0, 1, 2, 3]);
 }
 
 #[test]
