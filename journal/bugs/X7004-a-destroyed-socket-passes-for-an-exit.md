@@ -19,4 +19,4 @@ The end that had been dialled asks its driver for the other's address, and dials
 
 **Test.** `crates/watch/src/liveness_connection/tests.rs`: `a_socket_that_is_destroyed_is_no_exit`, `a_paused_rank_whose_socket_is_destroyed_has_not_exited`, which was the expected failure, and `a_reset_is_an_exit_though_a_successor_has_the_port`.
 
-**Cost.** An exit that only resets show is told 200 ms later. If its host then answers no dial, it waits for the deadline.
+**Cost.** An exit that only resets show is told 200 ms later. If its host then answers no dial, it waits for the deadline ([VB10](VB10-a-reset-exit-is-unseen-if-the-port-is-silent.md)).
