@@ -26,7 +26,6 @@ use self::answers::Held;
 use self::ballots::Term;
 use self::petition::Replies;
 pub(super) use self::petition::{Petition, Progress};
-use self::standoffs::Standoff;
 use super::Engine;
 use crate::entry::{LogEntry, encode};
 use crate::outcome::Instance;
@@ -74,6 +73,14 @@ struct Told {
 struct Outlook {
     replacements: u64,
     store: Option<Instance>,
+}
+
+/// The present round of questions about a [standoff](standoffs).
+struct Standoff {
+    next_at: Time,
+    rounds: usize,
+    /// The ranks that have said in this round that they are joining the job.
+    in_job: BTreeSet<Rank>,
 }
 
 /// The state that a process lacks as it joins the members of a shrunk communicator.

@@ -7,8 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use graywire_wire::{Rank, Time};
+use graywire_wire::Rank;
 
+use super::Standoff;
 use super::steps::{STANDOFFS, Step};
 use crate::{Engine, Error, GroupId};
 
@@ -16,13 +17,6 @@ use crate::{Engine, Error, GroupId};
 const ROUND: Duration = Duration::from_millis(500);
 /// How many members are asked in each, besides as many replacements.
 const SAMPLE: usize = 8;
-
-pub(super) struct Standoff {
-    pub next_at: Time,
-    rounds: usize,
-    /// The ranks that have said in this round that they are joining the job.
-    pub in_job: BTreeSet<Rank>,
-}
 
 impl Engine {
     pub(super) fn advance_standoff(&mut self) {
