@@ -216,3 +216,15 @@ fn seeds_in_which_a_server_has_to_examine_itself() {
 fn a_seed_in_which_the_store_comes_back_within_a_cut_off_servers_margin() {
     replay(Family::Short, [7_002_108]);
 }
+
+#[test]
+#[should_panic = "two causes"]
+fn known_issue_an_exit_after_a_failure_elsewhere_has_two_causes() {
+    replay(Family::Short, [7_204_222]);
+}
+
+#[test]
+#[should_panic = "wrongly put down to"]
+fn known_issue_survivors_of_most_servers_name_themselves() {
+    replay(Family::Short, [7_206_756]);
+}
