@@ -44,4 +44,17 @@ A recovery now sends the second copies before any replica's pieces. The rest of 
 
 ## Cost
 
-A snapshot takes three more collectives, and digests its unchanged pieces and those that it sends once more. Neither was timed.
+A snapshot takes three more collectives, and digests its unchanged pieces and those that it sends once more. It also lists more of the state, and a start builds twice.
+
+Two ranks on one host trained 16 linear layers of 1024 × 1024 under FSDP2, with AdamW and a scheduler: 100 MB of state each, 30 steps, `every=4`. The two commits ran alternately, three times each, on three cores
+of a virtual AMD EPYC whose other cores were busy. A snapshot is the median, over six, of the pauses before a step and before the next.
+
+| Seconds | `7c2265bb` | `d36f05ae` | Ratio of the medians |
+|---|--:|--:|--:|
+| From the call to the first step | 0.81, 0.96, 1.01 | 1.56, 2.11, 1.41 | 1.6 |
+| From the call to the fifth step | 3.05, 5.11, 5.10 | 5.02, 5.69, 3.36 | 1.0 |
+| A snapshot | 0.155, 0.183, 0.119 | 0.345, 0.304, 0.219 | 2.0 |
+| A step | 0.405, 0.594, 0.287 | 0.559, 0.565, 0.280 | 1.4 |
+
+The steps show how noisy this is. The comparison is also unfair to the newer code, whose extension was a development build, while the older was its release wheel. The causes were not timed apart.
+By default a dearer snapshot makes snapshots rarer, and so a replay longer.

@@ -31,3 +31,7 @@ It is asked only about values that are known to differ, so a script that keeps t
 ## What it cannot see
 
 A value that is fetched by a computed name, or that only a library's code reads; and a script with no source. Python's and NumPy's generators do not show their seeds, so those are known only by the variables that the script has seeded them from.
+
+## The tests on the old code
+
+The new tests of these fixes, and of the bugs from TB1 on, fail on `4c32678a`, but for two that guard against needless doubt.
