@@ -11,15 +11,18 @@ Each argument had looked at one clue alone. A third testing of starts then found
 |---|---|
 | Compare the wrapper's variables always | Wrappers give each rank its GPU, its NIC and its scratch directory |
 | Compare only how many programs the wrappers have started | A restart is one more, and so is a preparation on rank 0 |
-| Leave a file at each import, and compare the variables that vary within a task | It needs a directory, and a trial may fail before its import |
-| **Count a difference only if the wrappers are out of step too** | Chosen. A healthy job seldom has both, and a sweep that has slipped always has |
+| Count a difference only if the wrappers are out of step too | Landed first, in `33211557`. See below |
+| **Keep a rank from one that has a value which its own task gave to another run** | Chosen. It had been rejected, since it needs a file, and misses a trial that fails before its import |
 
-Progress is the page faults of the wrappers' ended children, and the number of running ones of the same name. A profiler's own children are left out.
-A restarted rank is out of step with all others, so it takes the launch of its predecessor with the same command and variables.
+**A wrong guess:** that a healthy job seldom has both a variable for each rank and wrappers that are out of step. A loop of `sleep`s is enough for the second.
+Testing found [six bugs](bugs/SC1-variables-are-judged-by-page-faults.md) in that rule within a quarter of an hour, of both kinds.
 
-This is evidence, and it errs both ways. To spare `CUDA_VISIBLE_DEVICES` beside a preparation on one rank, names of places are on a list, and a sweep over one of those is missed.
+The rule that replaced it needs no list of names and no threshold. A rank's own cache or GPU was never another run's, so it splits nothing. Runs that are under way are read from `/proc`,
+and each leaves digests in the user's private directory as it imports Graywire. It errs if trials swap values between ranks, or a retry changes one that all share.
 
-A child's number could not be treated as a variable. Ranks are compared with a program's first, and the restarted child 1 and the survivor's child 2 both fit that. So it is part of the turn, which is compared with every rank's latest.
+Page faults are still the evidence for `--seed 1` on rank 1, now with the number of running siblings, and for a parent that has been started again.
+
+A child's number could not be compared as a command is. Ranks are compared with a program's first, and the restarted child 1 and the survivor's child 2 both fit that. So it is part of the turn, which is compared with every rank's latest.
 
 ## A start that fails
 
@@ -51,7 +54,7 @@ In each row the two programs give Graywire the same processes, variables and cal
 | A parent starts the next trial's child, after one has failed | It replaces that child |
 | Rank 1 skips a trial before its `init` | Rank 1 is slow to reach its first |
 | A replacement's `init` times out, and it goes on to the next trial | It tries again. The others are running, so their start cannot be failed |
-| A survivor gives up a failed trial, and gives step 0 in the next | It joins again to repeat the trial, from step 0 |
+| A survivor with a key gives up a failed trial, and gives step 0 in the next | It joins again to repeat the trial, from step 0 |
 | Halves of two runs have one launch, by hand | One run |
 
 A `GRAYWIRE_ATTEMPT` for each trial ends all of them. [BU3](bugs/BU3-two-jobs-with-one-identity.md) and [SB6](bugs/SB6-two-threads-trials-are-summed.md) list what differs and is still missed.

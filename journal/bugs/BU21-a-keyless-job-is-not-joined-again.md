@@ -1,6 +1,6 @@
-# BU21: A keyless job cannot be joined again beside a restarted script
+# BU21 and SC17: A keyless job cannot be joined again beside a restarted script
 
-**State:** mended.
+**State:** by design. It is now refused at once, with the reason.
 
 **Found by.** The review of the journal.
 
@@ -8,8 +8,9 @@
 
 **Cause.** A keyless process chose its store by how many jobs it had joined, so a survivor and a new process chose two.
 
-**Fix.** A launch has one store, and the new process follows the survivor to its part, as in [X9405](X9405-a-second-init-is-no-new-job.md).
+**Fix.** A launch has one store, so they meet. If both call from a line that has made no job yet, they are one job. Otherwise both are told at once that they are at different jobs. To join again after an error still takes a key, or a resync in the job.
+They were first let in together. That brought the wrong sum of [SB16](ST7-a-restarted-sweep-meets-the-next-trial.md) to default settings (SC17), which is worse, and so was undone.
 
-**Test.** `python/tests/test_identity_turns.py`, `test_a_keyless_survivor_that_starts_again_meets_a_restarted_script`, with either arriving first.
+**Test.** `python/tests/test_identity_turns.py`, `test_a_keyless_survivor_that_goes_on_is_told_that_a_restarted_script_is_behind`, with either arriving first.
 
-**Cost.** What is left of [SB16](ST7-a-restarted-sweep-meets-the-next-trial.md) now applies to keyless jobs too. Of two keyless jobs that one launch has open at once, only the later takes replacements.
+**Cost.** None.

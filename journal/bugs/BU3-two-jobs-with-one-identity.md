@@ -1,4 +1,4 @@
-# BU3 and SA8: Two jobs with one identity are summed
+# BU3, SA8 and SC12: Two jobs with one identity are summed
 
 **State:** partly mended.
 
@@ -8,15 +8,17 @@
 
 **Cause.** A given launch replaced the launcher's name. Variables and children's numbers were not compared, since they differ between the ranks of healthy jobs too.
 
-**Fix.** Ranks of two `srun`s, `mpirun`s or lone torchruns no longer mix, though they have one launch. A wrapper's variables and a child's number now count when one task has started more programs than another, which mends SA8.
+**Fix.** Ranks of two `srun`s, `mpirun`s or lone torchruns no longer mix, though they have one launch. A rank is kept from one that has a variable which its own task gave to another run. A child's number counts when one parent has been started again, which mends SA8.
 [Trials that look alike](../trials-that-look-alike.md) has the rule, and shows that these cannot be told from one job:
 
 - One launch or one store, by hand, and two static torchruns of one script that start together on one port.
 - One command with the same variables that a wrapper runs twice, and the next child of a parent whose last has failed. Both are how a supervisor replaces a rank.
+- A trial that differs only in a variable, and ends before it has imported Graywire. So does a wrapper's preparation on one rank.
+- Children that run trials side by side, since one may be a helper. A `--seed 1` on rank 1 whose trial 0 took too few page faults to be noticed (SC12).
 - Two `mpirun`s of version 5 across machines, with one host name, process id, key and `MASTER_ADDR`.
 
-These differ, but are still missed: variables whose wrapper is hidden by a container, by `exec` (which `bash -c` uses for its last command), or by having the command as its own last arguments; and a sweep over a variable whose name is that of a place, such as `GPUS`.
+These differ, but are still missed: the variables of a container, which cannot see its wrapper, and one that a later trial only adds.
 
-**Test.** `python/tests/test_identity_sweeps.py`, and `test_a_step_waits_for_its_own_rank_though_another_has_its_launch`. Expected to fail: `test_known_issue_trials_that_differ_only_in_a_file_are_two_jobs`.
+**Test.** `python/tests/test_identity_sweeps.py`, and `test_a_step_waits_for_its_own_rank_though_another_has_its_launch`. Expected to fail: `test_known_issue_trials_that_differ_only_in_a_file_are_two_jobs` and `test_known_issue_a_trial_that_fails_before_its_import_is_not_summed_with_the_next`.
 
-**Cost.** A wrapper that changes a variable at each restart, or that gives ranks random values and runs unequal programs first, needs `GRAYWIRE_LAUNCH`. A wrapped rank makes one more claim.
+**Cost.** A wrapper that restarts a rank with a new value of a variable that all ranks share, such as `TRY=2`, needs `GRAYWIRE_LAUNCH`. A wrapped rank makes one more claim, and leaves a small file until another task starts.

@@ -12,4 +12,4 @@
 
 **Test.** `crates/settings`, `a_key_is_the_same_however_its_file_was_saved`. It was not run on the old code, on which the bug's script failed.
 
-**Cost.** Such a key has another value now. A standing `graywire store` that has one must be upgraded with its ranks, and given an empty log.
+**Cost.** Such a key has another value now. A standing `graywire store` that has one must be upgraded with its ranks, and given an empty log, since it refuses the old one (SC19).

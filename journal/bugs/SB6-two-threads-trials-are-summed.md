@@ -1,4 +1,4 @@
-# SB6: Two threads' trials are summed
+# SB6, SC9 and SC21: Two threads' trials are summed
 
 **State:** partly mended.
 
@@ -8,7 +8,7 @@
 
 **Cause.** Whichever thread came first on each rank made the first job.
 
-**Fix.** A plain `init()` is refused while another thread is in the same outermost function. To refuse only the second call would be too late for the first one's sums. Threads that run different functions, or that pass the same `variables`, are still missed: the first is also how a job runs beside a helper thread.
+**Fix.** A plain `init()` is refused while another thread is in the same outermost function, and is not idle at a queue. At first any `variables` lifted that, and an idle pool was refused (SC9). The last thread was let in once the others had been refused, so the function is now remembered (SC21). To refuse only the second call would be too late for the first one's sums. Threads that run different functions, are still missed, and so is one beside the main thread: that is also how a job runs beside a helper thread.
 
 **Test.** `python/tests/test_identity_sweeps.py`, `test_trials_on_threads_must_be_named`. Expected to fail: `test_known_issue_trials_in_two_functions_on_threads_are_two_jobs`.
 

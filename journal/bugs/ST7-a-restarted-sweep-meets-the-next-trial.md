@@ -1,4 +1,4 @@
-# ST7 and SB16: A restarted sweep meets the next trial
+# ST7, SB16 and SC16: A restarted sweep meets the next trial
 
 **State:** partly mended.
 
@@ -10,7 +10,7 @@
 
 **Fix.** Ranks compare how many jobs they have had, which mends the restart. A start that has failed on one rank now fails on those that come to it late, which mends the skip. That had been thought impossible, since a skip makes the calls of a retry.
 
-[Trials that look alike](../trials-that-look-alike.md) shows what cannot be mended: a trial that is skipped before its `init`, one that a replacement skips, and SB16. A Rust program's failed starts are not compared, since nothing shows where it calls from.
+[Trials that look alike](../trials-that-look-alike.md) shows what cannot be mended: a trial that is skipped before its `init`, one that a replacement skips, and SB16. A Rust program's failed starts are not compared, since nothing shows where it calls from. Nor are those of ranks that call from different lines, which may not both catch the error (SC16). A profiler's lines are left out.
 
 **Test.** `test_a_sweep_goes_on_but_not_with_a_rank_that_has_begun_again`, and the first two tests of `python/tests/test_identity_turns.py`. Expected to fail there: `test_known_issue_a_rank_that_skips_a_trial_unseen_does_not_meet_the_others` and `test_known_issue_a_rank_that_gives_up_a_failed_trial_does_not_meet_a_restarted_one`.
 

@@ -15,4 +15,6 @@
 **What is left.** A sample is made from eight bytes, so it cannot tell apart datagrams that are alike there, as in mostly zero data. Those still cost their train, as does cargo that is forged to match.
 A checksum of each datagram would end the first of those, for one more pass over every byte.
 
+`known_issue_cargo_that_is_forged_to_match_its_samples_costs_its_train` shows the second. To end both takes a keyed tag for each datagram, which trains exist to avoid. It has not been tried.
+
 **Old heads.** One that was replayed from the sender's own address also cost the open train, since the socket's code did not tell the transport the address. It does now, and the test in `net/src/cargo.rs` checks that.

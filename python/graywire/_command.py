@@ -18,6 +18,8 @@ from graywire._launch import readable
 
 #: ``-m`` or ``-c``, which may follow other options in one word, and have its value there too.
 _MODULE_OR_CODE = re.compile(r"-[bBdEiIOPqRsSuvx]*[mc](.*)", re.DOTALL)
+#: What several threads have been seen to run. The last of them is no safer for being alone.
+_shared_work: list[CodeType] = []
 
 
 def describe_command() -> None:
@@ -54,12 +56,13 @@ def describe_command() -> None:
 
 def caller() -> tuple[int, int, int]:
     """This thread's place in the program, the process's number as a child, and its restarts."""
-    frames = traceback.walk_stack(inspect.currentframe())
-    lines = [
-        (os.path.basename(frame.f_code.co_filename), line)
-        for frame, line in frames
-        if frame.f_globals.get("__package__") != __package__
-    ]
+    lines = []
+    for frame, line in traceback.walk_stack(inspect.currentframe()):
+        if frame.f_globals.get("__package__") != __package__:
+            lines.append((os.path.basename(frame.f_code.co_filename), line))
+        # Whatever has run the script, such as a profiler, is no part of it.
+        if frame.f_code.co_name == "<module>" and frame.f_globals.get("__name__") == "__main__":
+            break
     site = int.from_bytes(hashlib.sha256(ascii(lines).encode()).digest()[:8], "little")
     module = sys.modules.get("multiprocessing")
     numbers = module.current_process()._identity if module else ()
@@ -68,7 +71,7 @@ def caller() -> tuple[int, int, int]:
 
 
 def is_one_of_several_threads() -> bool:
-    """Whether another thread is doing the same work as this one, as in a pool that runs trials."""
+    """Whether another thread is or was doing the same work as this one, as in a pool that runs trials."""
     library = sysconfig.get_path("stdlib")
     plumbing = tuple(
         os.path.join(library, it) for it in ("threading", "concurrent", "multiprocessing")
@@ -82,7 +85,9 @@ def is_one_of_several_threads() -> bool:
 
     works = {thread: work(frame) for thread, frame in sys._current_frames().items()}
     own = works.pop(threading.get_ident(), None)
-    return own is not None and any(it is own for it in works.values())
+    if own is not None and any(it is own for it in works.values()):
+        _shared_work.append(own)
+    return any(it is own for it in _shared_work)
 
 
 def _outermost_code() -> CodeType | None:

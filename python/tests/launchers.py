@@ -29,8 +29,9 @@ for name in ("SLURM_PROCID", "OMPI_COMM_WORLD_RANK"):
         os.environ.update(RANK=os.environ[name], WORLD_SIZE=os.environ["TASKS"])
 RANK = int(os.environ["RANK"])
 def say(name, what=""):
-    pathlib.Path(f"{os.environ['SAID']}/.{name}").write_text(str(what))
-    os.rename(f"{os.environ['SAID']}/.{name}", f"{os.environ['SAID']}/{name}")
+    # Processes in containers have one id, and so say the same name.
+    (draft := pathlib.Path(f"{os.environ['SAID']}/.{os.urandom(8).hex()}")).write_text(str(what))
+    draft.rename(draft.with_name(str(name)))
 def was_said(name):
     return os.path.exists(f"{os.environ['SAID']}/{name}")
 def wait(name):

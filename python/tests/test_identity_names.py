@@ -24,9 +24,9 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def meet(*variables, seconds):
+def meet(*variables, seconds, name=None):
     store, timeout, scope = dist.HashStore(), timedelta(seconds=seconds), Scope("", True)
-    launch = {"GRAYWIRE_LAUNCH": secrets.token_hex(8)}
+    launch = {"GRAYWIRE_LAUNCH": secrets.token_hex(8) if name is None else name}
     with ThreadPoolExecutor() as pool:
         ranks = [
             pool.submit(Rendezvous, store, rank, 2, timeout, scope, launch | it)
@@ -54,6 +54,10 @@ def test_nor_do_two_steps_that_were_given_one_launch():
 def test_but_one_group_may_have_a_step_for_each_node():
     alone = {"SLURM_NTASKS": "1"}
     assert meet(step(0, 0) | alone, step(1, 0) | alone, seconds=60) == [None, None]
+    errors = meet(
+        step(0, 0) | alone, step(0, 0) | alone | {"SLURM_JOB_ID": "8"}, seconds=60, name=""
+    )
+    assert all("of another" in str(it) for it in errors)
 
 
 def test_a_rank_that_has_given_up_lets_no_other_of_its_step_into_a_running_job(site):

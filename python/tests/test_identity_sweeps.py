@@ -136,6 +136,19 @@ def test_a_sweep_stays_in_step_after_a_rank_was_started_again(site):
     assert site.hear("fold0-0", "fold1-1", "fold2-0") == ["2", "2000", "2000000"]
 
 
+def test_a_tasks_several_ranks_may_each_have_arguments_of_their_own(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        site.program(
+            "script.py",
+            """
+            place = dict(rank=2 * RANK + int(sys.argv[1]), world_size=4)
+            job(sys.argv[1], 1, init_method=f"file://{os.getcwd()}/store", **place)
+            """,
+        )
+        site.launch("srun", "for it in 0 1; do $PYTHON script.py $it & done; wait")
+        assert site.hear("0-0", "0-1", "1-0", "1-1") == ["4"] * 4
+
+
 def test_each_task_may_be_a_rank_and_spawn_another(tmp_path):
     with Site(tmp_path, "backend") as site:
         site.program(
@@ -171,9 +184,11 @@ def test_trials_on_threads_must_be_named(site):
         import concurrent.futures, graywire, threading
         both = threading.Barrier(2)
         def trial(seed):
-            both.wait(), time.sleep(0.5 * (seed != RANK)), job(seed, 1000**seed), both.wait()
+            both.wait(), seed and (wait(f"0-{RANK}"), time.sleep(0.3)), job(seed, 1000**seed)
+        def named(seed):
             job(f"named-{seed}", 1000**seed, variables={"GRAYWIRE_ATTEMPT": str(seed)})
-        list(concurrent.futures.ThreadPoolExecutor(2).map(trial, [0, 1]))
+        for work in (trial, named):
+            list(concurrent.futures.ThreadPoolExecutor(2).map(work, [0, 1]))
         """,
     )
     site.launch("srun", "exec $PYTHON script.py")

@@ -26,7 +26,7 @@ def test_a_start_that_has_timed_out_fails_on_the_late_rank_too(site, launcher, l
             job(value, value, variables={{"GRAYWIRE_JOIN_TIMEOUT": seconds}})
         """,
     )
-    site.launch(launcher, "exec $PYTHON script.py")
+    site.launch(launcher, "[ $R = 0 ] && how='-m cProfile -o profile'; exec $PYTHON $how script.py")
     assert all("TimedOut" in it and "too late" in it for it in site.hear(f"1-{late}"))
     assert site.hear("1000-0", "1000-1") == ["2000", "2000"]
 
@@ -90,25 +90,42 @@ def test_a_second_job_takes_a_replacement_that_skips_the_first(site, key):
 
 
 @pytest.mark.parametrize("slow", [0, 1])
-def test_a_keyless_survivor_that_starts_again_meets_a_restarted_script(site, slow):
+def test_a_keyless_survivor_that_goes_on_is_told_that_a_restarted_script_is_behind(site, slow):
     site.program(
         "script.py",
         f"""
         import contextlib, graywire
-        if not was_said(f"began-{{RANK}}"):
-            with contextlib.suppress(graywire.StepFailed), graywire.init() as comm:
-                comm.barrier(), say(f"began-{{RANK}}"), wait("began-0"), RANK and os._exit(1)
-                try:
-                    comm.barrier()
-                finally:
-                    time.sleep(2 * (RANK == {slow}))
-        time.sleep(RANK == {slow})
-        with graywire.init() as comm:
-            comm.resync(0), comm.barrier(), say(f"end-{{RANK}}")
+        for trial in (0, 1):
+            was_said(f"began-{{RANK}}") and time.sleep(1.5 * (RANK == {slow}))
+            try:
+                comm = graywire.init()
+            except graywire.GraywireError as error:
+                sys.exit(say(f"end-{{RANK}}", error))
+            was_said(f"began-{{RANK}}") and sys.exit(say(f"end-{{RANK}}", "met"))
+            comm.barrier(), say(f"began-{{RANK}}"), wait("began-0"), RANK and os._exit(1)
+            with contextlib.suppress(graywire.StepFailed):
+                comm.barrier()
         """,
     )
     site.launch("srun", "$PYTHON script.py || $PYTHON script.py; true", GRAYWIRE_KEY="")
-    assert site.hear("end-0", "end-1") == ["", ""]
+    assert all("start all ranks again" in it for it in site.hear("end-0", "end-1"))
+
+
+def test_a_rank_that_alone_has_had_an_error_follows_the_others_to_their_next_job(site):
+    site.program(
+        "script.py",
+        """
+        import contextlib, graywire, numpy
+        with graywire.init() as comm, contextlib.suppress(graywire.GraywireError):
+            RANK or (wait("left"), time.sleep(1))
+            RANK and comm.start.within(0.2).receive(numpy.ones(1), 0).wait()
+        say("left")
+        with graywire.init() as comm:
+            comm.resync(0), comm.barrier(), say(f"end-{RANK}", comm.is_replacement)
+        """,
+    )
+    site.launch("srun", "exec $PYTHON script.py")
+    assert site.hear("end-0", "end-1") == ["False", "False"]
 
 
 def test_a_job_takes_a_replacement_though_another_was_made_beside_it(site):
@@ -184,3 +201,17 @@ def test_known_issue_a_rank_that_gives_up_a_failed_trial_does_not_meet_a_restart
     )
     site.launch("srun", "$PYTHON script.py || $PYTHON script.py; true")
     assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+@known("SC4: it must first fail as many starts as the other has")
+def test_known_issue_a_late_rank_that_pauses_between_tries_meets_the_other(site):
+    site.program(
+        "script.py",
+        """
+        RANK and wait("0-0")
+        for it in (0, 1):
+            job(it, 1), RANK and wait("1-0")
+        """,
+    )
+    site.launch("srun", "exec $PYTHON script.py", GRAYWIRE_JOIN_TIMEOUT=2)
+    assert site.hear("1-0") == ["2"]

@@ -212,6 +212,10 @@ impl Variables<'_> {
         let mut origin = Origin::find(|it| launcher.has_started(self, it), seat, is_named);
         let start = self.start_of(launcher, false).filter(|_| launcher != Launcher::Env);
         origin.start = start.map(|it| digest(it.as_bytes()));
+        origin.allocation = self
+            .text("SLURM_JOB_ID")
+            .filter(|_| origin.start.is_some())
+            .map(|it| digest(it.as_bytes()));
         origin.has_attempt = self.text("GRAYWIRE_ATTEMPT").is_some();
         Some(origin)
     }

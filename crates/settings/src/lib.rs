@@ -334,7 +334,9 @@ impl Settings {
 
     /// The whole identity of this start, which a replacement must be given as its `launch`.
     pub fn identity(&self) -> Result<String, Error> {
-        let problem = match (self.launch.clone(), self.attempt.as_deref()) {
+        // A plus would end its word.
+        let attempt = self.attempt.as_ref().map(|it| it.replace('+', "%2B"));
+        let problem = match (self.launch.clone(), attempt.as_deref()) {
             (_, Some(word @ ("latest" | "next"))) => format!(
                 "GRAYWIRE_ATTEMPT={word} could join another start's ranks; unset it, and give a \
                  replacement the GRAYWIRE_LAUNCH of its job"
@@ -557,7 +559,10 @@ mod tests {
                 .identity()
                 .ok()
         };
-        assert_eq!([identity("0"), identity("1")], [launch.clone(), Some("one+attempt=1".into())]);
+        assert_eq!(
+            [identity("0"), identity("+1")],
+            [launch.clone(), Some("one+attempt=%2B1".into())]
+        );
     }
 
     #[test]

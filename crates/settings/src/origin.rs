@@ -58,6 +58,8 @@ pub struct Origin {
     pub is_named: bool,
     /// Stands for Slurm's step or the `mpirun`, which a launch that the user has named does not show.
     pub start: Option<u64>,
+    /// Stands for Slurm's job.
+    pub allocation: Option<u64>,
     /// Whether the task may run other programs.
     pub is_wrapped: bool,
     /// Whether its program has made it, as `multiprocessing` does, and may have a job of its own.
@@ -75,6 +77,8 @@ pub struct Origin {
     trial: Trial,
     /// Whether its wrapper has numbered it, and so may have given it any arguments of its own.
     is_renumbered: bool,
+    /// Whether its task may have several ranks, whose own numbers the launcher does not know.
+    is_one_of_several: bool,
     seat: OwnNumbers,
 }
 
@@ -116,6 +120,7 @@ impl Origin {
             task: task.pid,
             is_named,
             start: None,
+            allocation: None,
             is_wrapped: launcher == 0
                 || line.len() > 1 && (is_child || directory.is_some())
                 || !is_given,
@@ -131,6 +136,7 @@ impl Origin {
                 Trial::find(&line, words, command.directory.as_deref())
             },
             is_renumbered: false,
+            is_one_of_several: false,
             has_attempt: false,
             seat,
         }
@@ -140,9 +146,11 @@ impl Origin {
     pub fn in_a_larger_job(mut self, tasks: u32) -> Self {
         // The task's children and their siblings are ranks, and not one for each job.
         (self.is_child, self.progress.elders) = (false, 0);
-        self.trial = Trial::default();
+        (self.trial, self.is_one_of_several) = (Trial::default(), true);
         // Or the ranks have been started in several steps, such as one for each node.
-        self.start.take_if(|_| self.is_named || tasks == 1);
+        if self.is_named || tasks == 1 {
+            self.start = self.allocation.filter(|_| !self.is_named);
+        }
         self
     }
 
@@ -174,10 +182,12 @@ impl Origin {
 
     /// Whether it may hold the same rank as the `other`.
     pub fn may_replace(&self, other: &Self) -> bool {
-        let is_same = match self.is_renumbered || other.is_renumbered {
-            true => self.script == other.script || self.progress.is_in_step_with(other.progress),
-            false => self.command.exact == other.command.exact || self.placed == other.placed,
-        };
+        let (is_one_script, is_in_step) =
+            (self.script == other.script, self.progress.is_in_step_with(other.progress));
+        let is_same = self.command.exact == other.command.exact
+            || self.placed == other.placed
+            || self.is_one_of_several && is_one_script && is_in_step
+            || (self.is_renumbered || other.is_renumbered) && (is_one_script || is_in_step);
         let is_one_program =
             !(self.is_wrapped || other.is_wrapped) || is_same && self.is_child == other.is_child;
         self.is_named || other.is_named || is_one_program && !self.trial.is_apart_from(&other.trial)
@@ -232,6 +242,7 @@ mod tests {
             task: 0,
             is_named: false,
             start: None,
+            allocation: None,
             is_wrapped: true,
             is_child: false,
             script: String::new(),
@@ -240,6 +251,7 @@ mod tests {
             command,
             trial: Trial::default(),
             is_renumbered: false,
+            is_one_of_several: false,
             has_attempt: false,
             seat: [Some(rank), Some(rank % 8), Some(rank / 8)],
         }

@@ -162,11 +162,12 @@ impl Past {
     fn count_latest(&mut self) {
         match self.latest.take().map(|(site, job)| (site, job.and_then(|it| it.ends_in_error()))) {
             Some((site, Some(has_errors))) => {
+                let is_over = u32::from(self.goes_on || !has_errors);
                 for jobs in [&mut self.jobs, self.by_site.entry(site).or_default()] {
-                    jobs.finished += u32::from(!has_errors);
+                    jobs.finished += is_over;
                     jobs.joined += 1;
                 }
-                self.part = self.latest_part.saturating_add((self.goes_on || !has_errors).into());
+                self.part = self.latest_part.saturating_add(is_over);
                 (self.tries, self.has_lost_count) = (None, false);
             }
             Some(_) => self.tries.iter_mut().for_each(|it| it.failed += 1),
