@@ -19,6 +19,7 @@ Testing found [six bugs](bugs/SC1-variables-are-judged-by-page-faults.md) in tha
 
 The rule that replaced it needs no list of names and no threshold. A rank's own cache or GPU was never another run's, so it splits nothing. Runs that are under way are read from `/proc`,
 and each leaves digests in the user's private directory as it imports Graywire. It errs if trials swap values between ranks, or a retry changes one that all share.
+A restarted rank that had been its program's first was compared with its own predecessor, and a test failed in 6 runs of 10. It is now compared with a second rank.
 
 Page faults are still the evidence for `--seed 1` on rank 1, now with the number of running siblings, and for a parent that has been started again.
 

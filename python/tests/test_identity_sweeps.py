@@ -69,6 +69,7 @@ def test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one(site, 
         "script.py",
         """
         import graywire
+        time.sleep(0.5 * (RANK != 1))
         comm = graywire.init()
         if not comm.is_replacement:
             comm.barrier(), say(f"began-{RANK}"), wait("began-0"), wait("began-1"), wait("began-2")

@@ -38,11 +38,13 @@ pub fn agree(
         let mut number = 0;
         loop {
             let offer = postcard::to_allocvec(&(origin, &own)).unwrap_or_default();
-            let first =
-                client.claim_common(&format!("{prefix}/{number}"), &offer, countdown.rest())?;
+            let entry = format!("{prefix}/{number}");
+            let first = client.claim_common(&entry, &offer, countdown.rest())?;
             number += 1;
             match postcard::from_bytes::<(Origin, String)>(&first) {
-                Ok((theirs, name)) if origin.agrees_with(&theirs) => return Ok::<_, Error>(name),
+                Ok((theirs, name)) if is_of(client, &entry, origin, &theirs, countdown)? => {
+                    return Ok::<_, Error>(name);
+                }
                 // It is the same command, in another trial.
                 Ok((_, name)) if must_be_new && name == own => {
                     own = format!("{bare}+{PROGRAM}={:016x}.{number}", origin.program());
@@ -57,6 +59,32 @@ pub fn agree(
         name = first_among(&format!("{prefix}/of/{:x}", origin.seated_program()), name, false)?;
     }
     Ok(parts::at_least(&name, part))
+}
+
+/// Whether a process of this `origin` is of the program whose `first` process has made the `entry`.
+///
+/// If that was its own predecessor, a variable that has changed since may be this rank's alone, as a
+/// log's name is. Only a second rank can show that.
+fn is_of(
+    client: &Client,
+    entry: &str,
+    origin: &Origin,
+    first: &Origin,
+    countdown: Countdown,
+) -> Result<bool, Error> {
+    let (second, agrees) = (format!("{entry}/second"), origin.agrees_with(first));
+    if origin.rank() == first.rank() && !agrees {
+        let read = |(_, it): (_, Vec<u8>)| postcard::from_bytes::<Origin>(&it).ok();
+        let second = client.read_common(&second, countdown.rest())?.pop().and_then(read);
+        return Ok(
+            origin.program() == first.program() && second.is_some_and(|it| origin.agrees_with(&it))
+        );
+    }
+    if origin.rank() != first.rank() && agrees && origin.task != std::process::id() {
+        let own = postcard::to_allocvec(origin).unwrap_or_default();
+        client.claim_common(&second, &own, countdown.rest())?;
+    }
+    Ok(agrees)
 }
 
 /// Lists the `launch`, and returns the latest other one. A straggler does not move its launch up.

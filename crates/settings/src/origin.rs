@@ -193,6 +193,11 @@ impl Origin {
         self.is_named || other.is_named || is_one_program && !self.trial.is_apart_from(&other.trial)
     }
 
+    /// The launcher's number for its task.
+    pub fn rank(&self) -> Option<u32> {
+        self.seat[0]
+    }
+
     /// Whether both come from one task, and so have been made ranks of a job by that task itself.
     pub fn shares_a_task_with(&self, other: &Self) -> bool {
         (self.task, self.seat[0]) == (other.task, other.seat[0])
