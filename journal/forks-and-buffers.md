@@ -24,4 +24,4 @@ The child must not write to memory that it shares with its parent, which may hav
 ## Limits
 
 Shared memory is not a copy, so a child sees it change. A strided tensor is written by PyTorch, under a lock that a fork takes. The main thread does not take that lock, since a signal handler could deadlock on it.
-So another thread's fork can catch that copy, as it can any `copy_`.
+So another thread's fork can catch that copy, as it can any `copy_`. A process with no address space for the copy [forks as it did before](bugs/CB8-a-fork-aborts-under-ulimit-v.md).

@@ -1,4 +1,4 @@
-# KN9: A child that is forked during a call inherits a mixture
+# KN9, CB5: A child that is forked during a call inherits a mixture
 
 **State:** partly mended. A strided tensor that the main thread is writing can still be caught by another thread's fork.
 
@@ -10,6 +10,6 @@
 
 **Fix.** The fork halts the writing, and the child finishes or undoes it in its own copy: see [forks-and-buffers.md](../forks-and-buffers.md), which has the limits.
 
-**Test.** `python/tests/test_forks.py`.
+**Test.** `python/tests/test_forks.py`. `audit/repros/clients/CB5-*.py` shows what is left.
 
 **Cost.** Each call takes one more lock. A fork in the middle of a write copies up to the size of that buffer twice, and open calls cannot return until the fork has.

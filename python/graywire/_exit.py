@@ -8,6 +8,7 @@ import contextlib
 import os
 import sys
 import threading
+import traceback
 from collections.abc import Callable
 
 Action = Callable[[], None]
@@ -34,14 +35,17 @@ class _Exit:
                 self.actions.clear()
 
     def _note_childs_error(self) -> None:
-        error = sys.exc_info()[1]
-        self.has_raised = bool(error.code) if isinstance(error, SystemExit) else error is not None
+        _, error, trace = sys.exc_info()
+        # Any other is one that the parent was handling as it forked.
+        if trace and trace.tb_frame.f_code.co_name == "_bootstrap":
+            self.has_raised = not isinstance(error, SystemExit) or bool(error.code)
         if self.has_raised:
             self.run()
 
     def _end_child(self) -> None:
         """A child that ``multiprocessing`` has forked waits for its threads, and calls ``os._exit``."""
-        if sys.modules["multiprocessing"].get_start_method() in ("fork", "forkserver"):
+        callers = {it.f_globals.get("__name__") for it, _ in traceback.walk_stack(sys._getframe())}
+        if callers & {"multiprocessing.popen_fork", "multiprocessing.forkserver"}:
             try:
                 threading._shutdown()  # type: ignore[attr-defined]
             finally:

@@ -130,7 +130,7 @@ def recover_all(
                 for resync in resyncs:
                     resync.result()
                 if beside:
-                    recover_each(beside, step, rest(), world)
+                    recover_each(beside, step or 0, rest(), world)
             # Nobody leaves before all are through, not even a rank that is in no other communicator.
             # If the world has failed, so does this.
             _meet(world, rest(), _Rejoiner(()))

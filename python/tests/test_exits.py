@@ -126,3 +126,35 @@ def test_a_rank_that_a_pools_thread_has_forked_leaves_too(run):
         ThreadPoolExecutor().submit(start).result()
     """
     assert run(program) == ["left"] * 2
+
+
+def test_an_endless_chain_of_callbacks_ends_with_the_job(run):
+    program = """
+        def start(_=None):
+            time.sleep(0.01)
+            dist.irecv(one, 1 - rank).get_future().then(start)
+
+        graywire.torch.init_process_group()
+        dist.irecv(one, 1 - rank).get_future().then(start)
+        dist.barrier()
+    """
+    assert run(program) == [""] * 2
+
+
+def test_so_does_one_that_was_forked_beside_an_error_and_has_chosen_another_start_method(run):
+    program = """
+        def main():
+            multiprocessing.set_start_method("spawn", force=True)
+            graywire.torch.init_process_group()
+            time.sleep(0.5 * rank)
+            work = dist.broadcast(value := 7 * one * (1 - rank), 0, async_op=True)
+            if rank:
+                print(work.wait(), value.item())
+
+        try:
+            raise OSError
+        except OSError:
+            (child := multiprocessing.get_context("fork").Process(target=main)).start()
+            child.join()
+    """
+    assert run(program) == ["", "True 7.0"]

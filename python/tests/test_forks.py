@@ -1,6 +1,8 @@
 """A child that is forked during a call inherits the input or the result."""
 
 import os
+import resource
+from pathlib import Path
 
 import pytest
 import torch
@@ -77,3 +79,19 @@ def test_a_fork_waits_for_no_other_rank(job):
 
     job.size = 2
     assert job.run(main) == [2, 2]
+
+
+def test_a_fork_with_no_room_for_a_copy_does_not_end_the_rank(job):
+    def main():
+        init()
+        dist.all_reduce(tensor := torch.ones(8 * COUNT))
+        used = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+        resource.setrlimit(resource.RLIMIT_AS, (used + 6 * COUNT,) * 2)
+        for _ in range(3):
+            work = dist.all_reduce(tensor, async_op=True)
+            while not work.is_completed():
+                os.waitpid(os.fork() or os._exit(0), 0)
+        return tensor.min().item(), tensor.max().item()
+
+    job.size = 2
+    assert job.run(main) == [(16, 16)] * 2

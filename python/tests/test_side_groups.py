@@ -52,3 +52,19 @@ def test_a_shrink_discards_no_message_unasked(job):
 
     job.size = 3
     assert job.run(main) == [2, 2, None]
+
+
+def test_a_side_group_that_was_never_used_needs_no_step(job, tmp_path):
+    def main():
+        rank, store = int(os.environ["RANK"]), dist.FileStore(f"{tmp_path}/side")
+        dist.init_process_group("graywire", f"file://{tmp_path}/own", rank=rank, world_size=2)
+        _new_process_group_helper(
+            2, rank, [], "graywire", store, "side", timeout=dist.default_pg_timeout
+        )
+        with pytest.raises(graywire.StepFailed):
+            dist.all_reduce(torch.ones(1 + rank))
+        graywire.torch.recover()
+        return total(1)
+
+    job.size, job.variables = 2, dict(GRAYWIRE_DEADLINE="30", GRAYWIRE_JOIN_TIMEOUT="30")
+    assert job.run(main) == [2, 2]

@@ -15,6 +15,7 @@ from test_bounds import Wrapper
 from test_torch_extras import init
 from test_torch_waits import as_before_2_16
 from torch.distributed._shard import sharded_tensor, sharding_spec
+from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
 from torch.testing._internal.two_tensor import TwoTensor
 
 import graywire.torch
@@ -158,3 +159,61 @@ def test_under_torchft_a_tied_weight_is_received_under_each_of_its_names(job, tm
 
     job.size = 2
     assert job.run(main) == [{7}] * 2
+
+
+def test_a_strided_result_can_land_under_a_functional_transform(job):
+    def main():
+        init()
+        column = torch.ones(4, 2)[:, 0]
+        # The caller's own wait is then sure to be what lands it.
+        graywire.torch._stream.Stream._attend = lambda *_: None
+
+        def loss(tensor):
+            work.wait()
+            return tensor.sum()
+
+        work = dist.all_reduce(column, async_op=True)
+        torch.func.grad(loss)(torch.ones(1))
+        return column.tolist()
+
+    assert job.run(main) == [[4] * 4] * 4
+
+
+def test_the_calls_of_a_hooks_callbacks_come_before_the_next_buckets(job):
+    def main():
+        rank = init()
+        layers = torch.nn.Sequential(*(torch.nn.Linear(64, 64, bias=False) for _ in range(8)))
+        model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=0.01)
+        state = powerSGD_hook.PowerSGDState(None, start_powerSGD_iter=2)
+        model.register_comm_hook(state, powerSGD_hook.powerSGD_hook)
+        torch.manual_seed(rank)
+        sums = []
+        for _ in range(12):
+            model.zero_grad()
+            model(torch.randn(4, 64)).sum().backward()
+            sums += [it.grad.sum().item() for it in layers.parameters()]
+        return sums
+
+    job.size = 2
+    first, second = job.run(main)
+    assert first == second
+
+
+def test_a_hooks_callback_may_wait_for_the_last_bucket(job):
+    def hook(is_last, bucket):
+        if bucket.is_last():
+            is_last.set()
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        return future.then(lambda it: is_last.wait() and it.value()[0])
+
+    def main():
+        init()
+        layers = torch.nn.Sequential(*(torch.nn.Linear(64, 64, bias=False) for _ in range(2)))
+        model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=0.01)
+        model.register_comm_hook(is_last := threading.Event(), hook)
+        for _ in range(3):
+            is_last.clear()
+            model(torch.ones(64)).sum().backward()
+
+    job.size = 2
+    job.run(main)

@@ -22,8 +22,9 @@ pub struct Halted(Arc<dyn Haltable>);
 /// What turns an output that is half written into the whole input or the whole result.
 pub struct Repair {
     pub(crate) output: NonNull<[u8]>,
-    /// These are copies, since the pieces themselves lie in shared memory.
-    pub(crate) pieces: Vec<(usize, Vec<u8>)>,
+    pub(crate) places: Vec<Range<usize>>,
+    /// What belongs in those, end to end. It is a copy, since the pieces lie in shared memory.
+    pub(crate) bytes: Vec<u8>,
 }
 
 impl Lookout {
@@ -39,7 +40,7 @@ impl Lookout {
 }
 
 impl Halted {
-    /// Waits for the writes that have begun. `None` if the output is whole.
+    /// Waits for the writes that have begun. `None` if the output is whole, or there is no memory for a copy.
     pub fn repair(&self) -> Option<Repair> {
         self.0.clone().repair()
     }
@@ -64,8 +65,10 @@ impl Repair {
     pub unsafe fn apply(&self) {
         // SAFETY: the caller vouches for it.
         let output = unsafe { &mut *self.output.as_ptr() };
-        for (offset, piece) in &self.pieces {
-            output[*offset..][..piece.len()].copy_from_slice(piece);
+        let mut rest = &self.bytes[..];
+        for place in &self.places {
+            output[place.clone()].copy_from_slice(&rest[..place.len()]);
+            rest = &rest[place.len()..];
         }
     }
 }

@@ -1,25 +1,36 @@
 """The callbacks that futures have yet to run. One that outlived a recovery would call into the retry."""
 
+import contextlib
 import os
 import threading
 import time
 import weakref
-from collections.abc import Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 
 from torch.futures import Future
 
 from graywire import Communicator, TimedOut
-from graywire.torch._completer import run_callbacks
+from graywire.torch._completer import is_stuck_test, run_callbacks
 from graywire.torch._operation import Operation
 from graywire.torch._stream import Stream
 
 _POLL_S = 0.002
+#: To ask whether a callback is stuck takes 50 ms or more.
+_PATIENCE_S = 0.5
 
 #: Each is held by the thread or the queue that is to run it.
 _pending: set[weakref.ref["Callbacks"]] = set()
 #: While a recovery waits for them, the receives that callbacks have posted.
 _posted: list[set[Hashable]] = []
 os.register_at_fork(after_in_child=_pending.clear)
+
+
+class _Current(threading.local):
+    #: The callbacks that :func:`in_sequence` is to wait for, if this thread runs in it or for it.
+    sequence: "list[Callbacks] | None" = None
+
+
+_current = _Current()
 
 
 class Callbacks:
@@ -29,22 +40,46 @@ class Callbacks:
         self._stream, self._operations, self._future = stream, operations, future
         self._thread: int | None = None
         self._is_over = False
+        self._sequence = _current.sequence
+        self._is_stuck: Callable[[], bool] = lambda: False
 
     def __call__(self) -> None:
         self._thread = threading.get_ident()
+        _current.sequence, self._is_stuck = self._sequence, is_stuck_test()
         try:
             self._stream.see_through(self._operations)
             run_callbacks(lambda: self._future.set_result(None))
         finally:
-            self._is_over = True
+            _current.sequence, self._is_over = None, True
 
-    def track(self) -> None:
+    def track(self, *, holds_turn: bool) -> None:
         """Comes once it is sure to be run."""
+        if holds_turn and self._sequence is not None:
+            self._sequence.append(self)
         _pending.add(weakref.ref(self, _pending.discard))
 
     def _is_due(self, abandoned: Sequence[Communicator]) -> bool:
         """Whether its calls have ended, or are about to."""
         return self._stream._communicator in abandoned or self._stream.wait(self._operations, 0)
+
+
+@contextlib.contextmanager
+def in_sequence() -> Iterator[None]:
+    """Ends once the callbacks of the collectives that are made in it have run, and theirs in turn."""
+    outer, sequence = _current.sequence, list[Callbacks]()
+    _current.sequence = sequence
+    try:
+        yield
+        for callbacks in sequence:
+            began = time.monotonic()
+            while not callbacks._is_over:
+                # It may be waiting for what its caller does next.
+                if time.monotonic() - began > _PATIENCE_S and callbacks._is_stuck():
+                    break
+                time.sleep(_POLL_S / 10)
+    finally:
+        _current.sequence = outer
+        sequence.clear()
 
 
 def has_callbacks() -> bool:

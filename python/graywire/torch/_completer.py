@@ -38,6 +38,8 @@ _current = _Current()
 #: The workers whose threads are running.
 _workers: set["_Worker"] = set()
 os.register_at_fork(after_in_child=_workers.clear)
+#: Set once the process has left its jobs for good.
+is_exiting = threading.Event()
 #: The clocks of the threads that are in callbacks.
 _calling: set[int] = set()
 os.register_at_fork(after_in_child=_calling.clear)
@@ -266,6 +268,11 @@ def _run_for(askers: frozenset[_Lane], job: Callable[[], None]) -> None:
     job()
 
 
+def is_stuck_test() -> Callable[[], bool]:
+    """For another thread to ask about the job that this one is running."""
+    return _current.worker.is_stuck if _current.worker else lambda: False
+
+
 def run_callbacks(complete: Callable[[], None]) -> None:
     _calling.add(clock := time.pthread_getcpuclockid(threading.get_ident()))
     try:
@@ -312,6 +319,7 @@ def join(threads: Iterable[Thread], patience: timedelta) -> None:
 
 def all_threads() -> Iterator[Thread]:
     """For the interpreter's exit, which aborts if one is inside PyTorch. A callback may start others."""
+    is_exiting.set()
     given: set[Thread] = set()
     while True:
         for completer in filter(None, [it() for it in _completers.copy()]):

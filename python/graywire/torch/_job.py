@@ -22,7 +22,12 @@ from graywire._stores import must_meet
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import all_threads, join
-from graywire.torch._detours import reroute_fp16_hook, reroute_gather_out, reroute_monitored_barrier
+from graywire.torch._detours import (
+    order_hooks_calls,
+    reroute_fp16_hook,
+    reroute_gather_out,
+    reroute_monitored_barrier,
+)
 from graywire.torch._group import Group
 from graywire.torch._process_group import GraywireProcessGroup
 from graywire.torch._timeouts import given, mark_default_timeout
@@ -303,6 +308,7 @@ def start_job(
 os.register_at_fork(after_in_child=_disown)
 mark_default_timeout()
 reroute_fp16_hook()
+order_hooks_calls()
 if _HAS_BACKENDS:
     reveal_failures()
     label_shrunk_groups()

@@ -187,7 +187,7 @@ class Flat:
         return [(it, run.view(it.shape)) for it, run in zip(self._tensors, runs, strict=True)]
 
     def _move(self, pairs: list[tuple[Tensor, Tensor]], *, to_buffer: bool) -> None:
-        with _any_thread():
+        with _any_thread(), torch._C._DisableFuncTorch():
             if self._staging:
                 self._staging.copy(pairs, to_host=to_buffer)
             else:
