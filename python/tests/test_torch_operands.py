@@ -204,7 +204,15 @@ def test_a_hooks_callback_may_wait_for_the_last_bucket(job):
         if bucket.is_last():
             is_last.set()
         future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
-        return future.then(lambda it: is_last.wait() and it.value()[0])
+        own = threading.get_ident()
+
+        def callback(it):
+            # If the call has ended already, this runs in the hook itself.
+            if threading.get_ident() != own:
+                is_last.wait()
+            return it.value()[0]
+
+        return future.then(callback)
 
     def main():
         init()
