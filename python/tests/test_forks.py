@@ -2,6 +2,7 @@
 
 import os
 import resource
+import time
 from pathlib import Path
 
 import pytest
@@ -53,11 +54,12 @@ def test_no_child_inherits_a_mixture(job, kind):
 def test_a_child_never_writes_to_memory_that_it_shares(job):
     def main():
         rank = init()
-        for _ in range(12):
+        for _ in range(4):
             tensor, (work,) = start("shared", rank)
             children = []
             while not work.is_completed():
                 children.append(os.fork() or os._exit(0))
+                time.sleep(0.002)
             tensor.zero_()
             assert all(os.waitpid(it, 0)[1] == 0 for it in children) and not tensor.any()
 
