@@ -157,7 +157,7 @@ impl Origin {
     /// The same for a rank that its wrapper has numbered. Only its script counts, and that only
     /// if one wrapper has come further than another.
     pub fn numbered_by_its_wrapper(self) -> Self {
-        Self { is_renumbered: true, ..self.in_a_larger_job(1) }
+        Self { is_renumbered: true, start: None, ..self.in_a_larger_job(1) }
     }
 
     /// Stands for the command, and for its directory if the wrapper chose that.

@@ -37,7 +37,7 @@ impl<'a> Job<'a> {
             launch: Some(format!("test {}", self.port)),
             ..Settings::new(rank as u32, 2)
         };
-        self.site.hosts[host].within(|| Communicator::init(settings).unwrap())
+        self.site.hosts[host].within(|| Communicator::init(crate::site::anew(settings)).unwrap())
     }
 
     fn replace_on(&mut self, host: usize, meanwhile: impl FnOnce(&Communicator)) {

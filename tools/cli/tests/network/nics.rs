@@ -144,7 +144,8 @@ fn a_replacement_tells_of_a_nic_that_has_its_first_address_again() {
             launch: Some("test".into()),
             ..Settings::new(rank, 2)
         };
-        site.hosts[rank as usize].within(|| Communicator::init(settings).unwrap())
+        site.hosts[rank as usize]
+            .within(|| Communicator::init(crate::site::anew(settings)).unwrap())
     };
     let (first, mut second) = together(|| join(0), || join(1));
     for change in ["add 10.2.0.99/24 dev nic1", "flush dev nic1"] {
@@ -192,7 +193,7 @@ fn a_servers_ranks_can_be_moved_one_by_one() {
             launch: Some("test".into()),
             ..Settings::new(rank, 3)
         };
-        site.hosts[host].within(|| Communicator::connect(settings).unwrap())
+        site.hosts[host].within(|| Communicator::connect(crate::site::anew(settings)).unwrap())
     };
     let join = |[a, b, c]: [&Communicator; 3]| {
         let recover = |it: &Communicator| it.recover().unwrap();
@@ -223,7 +224,7 @@ fn a_replacement_that_is_placed_apart_from_its_server_is_told_so() {
             launch: Some("test".into()),
             ..Settings::new(rank, 2)
         };
-        site.hosts[host].within(|| Communicator::connect(settings).unwrap())
+        site.hosts[host].within(|| Communicator::connect(crate::site::anew(settings)).unwrap())
     };
     let (first, second) = together(|| connect(0, 0), || connect(1, 0));
     together(|| first.recover().unwrap(), || second.recover().unwrap());

@@ -95,3 +95,9 @@ pub fn ends(job: Vec<Process>) -> Vec<(i32, String)> {
     };
     job.into_iter().map(end).collect()
 }
+
+/// The same settings, for a process that stands for a new one and not for its own next job.
+pub fn anew(settings: graywire::Settings) -> graywire::Settings {
+    graywire::Venue::forget(&settings);
+    settings
+}
