@@ -8,8 +8,8 @@
 
 **Cause.** Only the UDP sockets moved. The liveness connections, and their listener, kept the old address.
 
-**Fix.** The rank listens at the new address, on the same port, and dials again from it. Those who watch it dial the new address when they read of the move. The old connections stay open, since to close one would show an exit if the address came back.
+**Fix.** The rank listens at the new address, on the same port, and dials again from it. Those who watch it dial the new address when they read of the move. The old connections are [discarded](CB14-each-new-address-leaks-descriptors.md).
 
 **Test.** `python/tests/test_seen_exits.py`, `test_after_new_addresses`, which failed on the old code. The script that found it then took 0.02 s.
 
-**Cost.** Each move leaves that rail's old connections open until the job ends.
+**Cost.** None.

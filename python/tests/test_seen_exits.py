@@ -57,6 +57,12 @@ def test_after_new_addresses(hosts, moved):
         ip(f"-n {hosts.names[host]} address add 10.91.0.{host + 10}/24 dev eth0")
     assert ask(ranks, "total(comm, 1)") == ["3"] * 3
     time.sleep(4)
+    old, until = f"10.91.0.{moved[-1]}", time.monotonic() + PATIENCE_S / 4
+    listing = f"ss -Htn state established ( src {old} or dst {old} ) not dst 10.91.0.100".split()
+    for host in (1, 2, 3):
+        while left := subprocess.check_output(["ip", "netns", "exec", hosts.names[host], *listing]):
+            assert time.monotonic() < until, left
+            time.sleep(0.1)
     assert_the_last_is_seen_to_exit(ranks)
 
 

@@ -172,13 +172,22 @@ impl Connection {
     fn say_status(&mut self, votes: Votes, goodbye: bool) {
         if self.say(&status(votes, goodbye)).is_err() {
             self.has_failed = true;
-            // The other end must not see it close in good order.
-            let _ = socket::setsockopt(
-                &self.socket,
-                sockopt::Linger,
-                &libc::linger { l_onoff: 1, l_linger: 0 },
-            );
+            self.reset_on_close();
         }
+    }
+
+    /// Closes it in a way that shows nothing: by a reset, which is signed wrongly if at all.
+    pub fn discard(self) {
+        if self.signing_key.is_some() {
+            let _ = sign(&self.socket, [0; 16]);
+        }
+        self.reset_on_close();
+    }
+
+    /// The other end must not see it close in good order.
+    fn reset_on_close(&self) {
+        let at_once = libc::linger { l_onoff: 1, l_linger: 0 };
+        let _ = socket::setsockopt(&self.socket, sockopt::Linger, &at_once);
     }
 
     /// What it shows of the other end, if it was established and has ended in this way.

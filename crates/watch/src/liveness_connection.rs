@@ -110,8 +110,7 @@ impl LivenessConnections {
         self.dial();
     }
 
-    /// Listens and dials at a rail's new address. The old connections stay open, or they would
-    /// show an exit if the old address came back.
+    /// Listens and dials at a rail's new address.
     pub fn renumber(&mut self, rail: usize, ip: IpAddr) {
         let port = self.listeners.get(rail).and_then(|it| it.local_addr().ok()).map(|it| it.port());
         let opened = port.and_then(|port| listen(&[ip], Some(&(port..=port))).ok());
@@ -153,6 +152,7 @@ impl LivenessConnections {
             }
             if let Some(peer) = connection.peer().filter(|_| !was_established) {
                 self.resets.remove(&peer);
+                self.discard_moved(&connection);
             }
             match result {
                 Ok(()) => self.connections.push(connection),
@@ -217,6 +217,24 @@ impl LivenessConnections {
                 false => targets[rail].dial_later(),
             }
         }
+    }
+
+    /// Drops the connections whose place the `newest` has taken, since one end has a new address.
+    fn discard_moved(&mut self, newest: &Connection) {
+        let ends = |it: &Connection| {
+            [it.socket.local_addr(), it.socket.peer_addr()].map(|it| it.ok().map(|it| it.ip()))
+        };
+        let is_listening =
+            |ip| self.listeners.iter().any(|it| it.local_addr().ok().map(|it| it.ip()) == ip);
+        let new = ends(newest);
+        let has_moved = |it: &mut Connection| {
+            (it.peer(), it.target) == (newest.peer(), newest.target) && {
+                let old = ends(it);
+                // One that was accepted at another address that is still in use is of another rail.
+                old != new && (it.target.is_some() || old[0] == new[0] || !is_listening(old[0]))
+            }
+        };
+        self.connections.extract_if(.., has_moved).for_each(Connection::discard);
     }
 
     /// Whether the listener may have dropped it to [make room](Self::make_room_for), and would only drop another.

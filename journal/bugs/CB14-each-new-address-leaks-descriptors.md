@@ -1,0 +1,15 @@
+# CB14: Each change of address leaves the old liveness connections open
+
+**State:** mended. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
+
+**Found by.** The testing of the connectors' fixes.
+
+**How it showed.** After 20 changes of address a rank had 126 descriptors, where it had begun with 46.
+
+**Cause.** They were kept on purpose, since a FIN would show an exit if the address came back.
+
+**Fix.** Once a connection with the new address is established, each end discards the old one. It does so by a reset with a wrong signature, which the other kernel drops.
+
+**Test.** `python/tests/test_seen_exits.py`, `test_after_new_addresses`. Its look at the old connections was not run on the old code.
+
+**Cost.** None.
