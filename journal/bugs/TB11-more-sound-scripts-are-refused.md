@@ -4,7 +4,7 @@
 
 **Found by.** The testing of `train` with a fresh batch of scripts, on `4c32678a`.
 
-**How it showed.** With no fault: a dataclass with slots, an autocast context that is used again, a constant set of parameters, an object that saves an FSDP2 model itself, `PostLocalSGDOptimizer`, a frozen FSDP2 teacher that is not declared, `ZeroRedundancyOptimizer` with bucket views, and `torchdata.nodes`.
+**How it showed.** With no fault: a dataclass with slots, an autocast context that is used again, a constant set of parameters, an object that saves an FSDP2 model itself, `PostLocalSGDOptimizer`, a frozen FSDP2 teacher that is not declared, `ZeroRedundancyOptimizer` with bucket views, `torchdata.nodes`, DDP's `join`, and `vector_to_parameters`.
 
 **Cause.** Each changes something that is neither declared nor brought back by its own load.
 

@@ -97,6 +97,11 @@ def tb19_a_constant_set_has_parameters(_):
     return Run(lambda n: [it.data.neg_().add_(1) for it in decayed if n == 3], pair)
 
 
+def tb19_and_is_the_shortest_way_to_them(_):
+    decayed = set((model := layers()).parameters())
+    return fitting(model, after=lambda n: len(decayed))
+
+
 class Checkpoint:
     """As in PyTorch's tutorial on distributed checkpoints."""
 

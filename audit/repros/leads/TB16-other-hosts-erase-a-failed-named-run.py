@@ -2,12 +2,12 @@
 Started again, it must go on from the last snapshot. In the control every rank raises."""
 import hosts as rig
 
-AFTER = """
-if RANK == 0 or %s:
+AFTER = f"""
+if RANK == 0 or {rig.CONTROL}:
     time.sleep(2)
     raise OSError("the disk is full")
 sys.exit()
-""" % rig.CONTROL
+"""
 
 
 def trial(lab):

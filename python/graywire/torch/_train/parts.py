@@ -14,6 +14,7 @@ import threading
 import types
 import typing
 import weakref
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -80,6 +81,8 @@ class Inspector:
         self.ignored = ignored
         self.saved, self.is_inside = state.saved, is_inside
         self.resizable = state.resizable
+        #: A set's members are sorted by their text, but a declared tensor's would change.
+        self.places = {id(v): k for it in ("shared", "own") for k, v in state.named[it].items()}
         #: By an object's id, what it counts as wherever it is held.
         self.aliases: dict[int, Any] = {}
         #: By an object's id, another that is looked into in its place.
@@ -105,7 +108,7 @@ class Inspector:
         if kind is collections.OrderedDict and it:
             return _members({k: v for k, v in it.items() if not libraries.is_a_recorder(v)})
         if kind in (dict, collections.OrderedDict, list, tuple, set):
-            return _members(it) if it else {}
+            return _members(it, self.places) if it else {}
         if kind is Settings:
             return dict(it.parts(self.ignored))
         if kind is Operators:
@@ -191,7 +194,7 @@ class Inspector:
         if isinstance(it, collections.defaultdict):
             return _members(it) | {"<default_factory>": it.default_factory}
         if isinstance(it, dict | list | tuple | set | frozenset | collections.deque):
-            return _members(it)
+            return _members(it, self.places)
         if not (natives := _native_bases(kind)):
             return {}
         parts = {} if natives <= _LISTED else _digest(libraries.lasting(it))
@@ -240,19 +243,16 @@ def _digest(it: Any) -> dict[Any, Any]:
         return {OPAQUE: None}
 
 
-def _members(it: Any) -> dict[Any, Any]:
+def _members(it: Any, places: Mapping[int, str] = {}) -> dict[Any, Any]:
     if isinstance(it, dict):
         if all(map(is_value, it)):
             return dict(it.items())
         it = [part for item in it.items() for part in item]
     if len(it) > 64 and _VALUES.issuperset(map(type, it)):
         return _digest(it)
-    return dict(enumerate(sorted(it, key=_text) if isinstance(it, set | frozenset) else it))
-
-
-def _text(member: Any) -> str:
-    """A parameter's would change as it learns."""
-    return "" if isinstance(member, torch.nn.Parameter) else repr(member)
+    if isinstance(it, set | frozenset):
+        it = sorted(it, key=lambda member: places.get(id(member)) or repr(member))
+    return dict(enumerate(it))
 
 
 def _globals(namespace: dict[str, Any], names: frozenset[str] | None) -> dict[Any, Any]:
