@@ -11,6 +11,7 @@ use graywire_plan::{Layout, Member};
 use graywire_sum::SumMode;
 use graywire_wire::{Rank, Time};
 
+use self::exit::DriverGuard;
 use crate::driver::record::{Kind, Made, Record, Seat};
 use crate::driver::{CompletionSlot, Driver, Identity};
 use crate::{Error, Handle, Settings, Venue, now};
@@ -34,29 +35,6 @@ pub struct Communicator {
     deadline: Duration,
     sum: SumMode,
     step: Option<u64>,
-}
-
-/// Closes the driver when no communicator is left. Handles keep the driver alive, but not open.
-struct DriverGuard(Arc<Driver>, Arc<Record>);
-
-impl DriverGuard {
-    /// There is no caller left to tell of a loss.
-    fn flush(&self) {
-        let latest = now() + self.0.identity().settings.deadline;
-        if let Some(Err(error)) = self.0.flush(latest, Time::NEVER) {
-            tracing::error!(%error, "the last communicator was dropped");
-        }
-    }
-}
-
-impl Drop for DriverGuard {
-    fn drop(&mut self) {
-        if !std::thread::panicking() {
-            self.flush();
-        }
-        self.1.close();
-        self.0.close();
-    }
 }
 
 /// Lets the engine put a subgroup away when its last clone is dropped.
@@ -428,7 +406,7 @@ impl Communicator {
     }
 
     /// Lets the send or the receive that this communicator has started as `handle` last `time` more at most. It then
-    /// times out as at its deadline.
+    /// times out as at its deadline. This replaces any earlier limit of its own.
     pub fn limit(&self, handle: &Handle, time: Duration) {
         self.driver().limit(self.group, &handle.slot, time);
     }

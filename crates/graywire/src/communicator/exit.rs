@@ -1,13 +1,39 @@
-//! Flushes the jobs of a process that exits well without dropping them, as by `process::exit(0)`,
-//! or by returning from `main` while another thread holds a communicator.
+//! Flushes a job that is not closed: when its last communicator is dropped, or when the process
+//! exits well without that, as by `process::exit(0)`.
 
 use std::ffi::{c_int, c_void};
 use std::sync::{Arc, Once, Weak};
 
 use graywire_os::tuning::SHORT_PATIENCE;
+use graywire_wire::Time;
 use parking_lot::Mutex;
 
-use super::DriverGuard;
+use crate::driver::Driver;
+use crate::driver::record::Record;
+use crate::now;
+
+/// Closes the driver when no communicator is left. Handles keep the driver alive, but not open.
+pub(super) struct DriverGuard(pub Arc<Driver>, pub Arc<Record>);
+
+impl DriverGuard {
+    /// There is no caller left to tell of a loss.
+    fn flush(&self) {
+        let latest = now() + self.0.identity().settings.deadline;
+        if let Some(Err(error)) = self.0.flush(latest, Time::NEVER) {
+            tracing::error!(%error, "the last communicator was dropped");
+        }
+    }
+}
+
+impl Drop for DriverGuard {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.flush();
+        }
+        self.1.close();
+        self.0.close();
+    }
+}
 
 static OPEN: Mutex<Vec<Weak<DriverGuard>>> = Mutex::new(Vec::new());
 
