@@ -408,6 +408,10 @@ impl fmt::Display for FailedRank {
     }
 }
 
+/// What else goes into a call's digest.
+const UNSEEN: &str = "; one of them may have heard an error from before the last resync, and then \
+    every member must call `resync(step)` again";
+
 /// Why a step failed. Every rank is given the same.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, thiserror::Error, Serialize, Deserialize)]
 pub enum Cause {
@@ -428,7 +432,7 @@ pub enum Cause {
     #[error("{0} had not made the call by the deadline")]
     Late(FailedRank),
     /// Ranks made different calls.
-    #[error("{odd} called {called}, but {other} called {expected}")]
+    #[error("{odd} called {called}, but {other} called {expected}{}", if called == expected { UNSEEN } else { "" })]
     Mismatch {
         /// The rank that differs from most.
         odd: FailedRank,

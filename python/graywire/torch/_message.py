@@ -21,6 +21,7 @@ class MessageWork(Work):
         self._native = operation.handle._native
         #: For a receive, its group and its source.
         self.place: Hashable = None
+        self._is_limited = False
 
     def post_ahead(self) -> None:
         """Takes the deadline off a call that has not started, since its wait may be a long way off."""
@@ -29,17 +30,23 @@ class MessageWork(Work):
 
     def wait(self, timeout: timedelta | None = None) -> bool:
         """The call itself times out. If it went on, it would take the message of the next try."""
-        self._native.limit(timeout or self._native.deadline)
+        self._limit(timeout)
         self._operations[0].begin_deadline(timeout)
         return super().wait()
 
     def is_completed(self) -> bool:
-        self._native.limit(self._native.deadline)
+        self._limit()
         return super().is_completed()
 
     def get_future(self) -> Future[Any]:
-        self._native.limit(self._native.deadline)
+        self._limit()
         if self.place and is_posted_again(self.place):
             # The group has been abandoned, so this raises.
             self.wait()
         return super().get_future()
+
+    def _limit(self, timeout: timedelta | None = None) -> None:
+        """The group's timeout begins once, and a ``timeout`` of the caller's takes its place."""
+        if timeout or not self._is_limited:
+            self._is_limited = self._operations[0].has_started
+            self._native.limit(timeout or self._native.deadline)

@@ -18,6 +18,8 @@ pub(super) struct Transfer<Peer> {
     pub buffers: Loan,
     pub called_at: Time,
     pub deadline: Duration,
+    /// The longest that a limit of its own may make that.
+    longest: Duration,
     /// Since when it has had a deadline. It may have been posted long before.
     awaited_since: Option<Time>,
 }
@@ -39,7 +41,17 @@ impl<Peer> Transfer<Peer> {
         (called_at, deadline): (Time, Duration),
     ) -> Self {
         let buffers = Loan::new(buffers);
-        Self { group, ticket, peer, tag, buffers, called_at, deadline, awaited_since: None }
+        Self {
+            group,
+            ticket,
+            peer,
+            tag,
+            buffers,
+            called_at,
+            deadline,
+            longest: deadline,
+            awaited_since: None,
+        }
     }
 
     pub fn expires_at(&self) -> Time {
@@ -54,8 +66,12 @@ impl<Peer> Transfer<Peer> {
     }
 
     pub fn limit(&mut self, ticket: Option<Ticket>, until: Time) {
-        if ticket.is_none_or(|it| it == self.ticket) && until < self.expires_at() {
-            self.deadline = until - self.called_at;
+        let is_sooner = until < self.called_at + self.longest;
+        let limit = if is_sooner { until - self.called_at } else { self.longest };
+        match ticket {
+            None => (self.longest, self.deadline) = (limit, limit.min(self.deadline)),
+            Some(it) if it == self.ticket => self.deadline = limit,
+            Some(_) => {}
         }
     }
 
