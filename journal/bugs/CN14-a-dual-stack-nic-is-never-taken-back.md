@@ -8,9 +8,9 @@
 
 **Cause.** It was given the address that it had, which its peers' sockets could not reach, and never changed family.
 
-**Fix.** A NIC that is listed by name, and has only IPv6 while another of the list has IPv4, moves to IPv4 when it gets such an address. A new process would choose the same. A NIC with no address likewise waits for IPv4.
+**Fix.** A NIC that is listed by name, and has only IPv6 while a peer has IPv4 on that rail, moves to IPv4 when it gets such an address. The first fix went by the process's other NICs, which caused [CB4](CB4-an-ipv6-rail-is-left-for-ipv4.md).
 One family for the whole process would have broken jobs that have a rail of each.
 
 **Test.** The two tests named `…uses_a_dual_stack_nic_once_it_has_ipv4` in `tools/cli/tests/network/late_nics.rs`.
 
-**Cost.** In a job with rails of both families, one host's new IPv4 address on the IPv6 rail takes that NIC out of the rail.
+**Cost.** None.

@@ -22,7 +22,7 @@ pub struct Interface {
     pub address: IpAddr,
     pub prefix_bits: u32,
     pub has_carrier: bool,
-    /// Whether IPv6 was chosen only for want of IPv4, which the process's other interfaces have.
+    /// Whether IPv6 was chosen only for want of IPv4, which a peer has on the same rail.
     pub awaits_ipv4: bool,
 }
 
@@ -96,12 +96,22 @@ pub fn choose_with_dead(settings: &Settings) -> Result<(Vec<Interface>, usize), 
         Err(_) if if_nametoindex(name.as_str()).is_ok() => {
             Ok(Interface { name, address, prefix_bits: 0, has_carrier: false, awaits_ipv4: false })
         }
-        found => found.map(|it| {
-            let awaits_ipv4 = ipv4.is_some() && it.address.is_ipv6() && it.name == name;
-            Interface { awaits_ipv4, ..it }
-        }),
+        found => found,
     });
     Ok((each.collect::<Result<_, _>>()?, turn))
+}
+
+/// Learns from a peer's `nics` which family each rail has: IPv4 if anybody's is, and otherwise IPv6. One of these
+/// `interfaces` that was chosen by its name, and lacks that family, moves to it when it can.
+pub fn follow_peer(interfaces: &mut [Interface], settings: &Settings, nics: &[SocketAddr]) {
+    for (own, far) in interfaces.iter_mut().zip(nics.iter().map(SocketAddr::ip)) {
+        if !far.is_unspecified() && !own.awaits_ipv4 && settings.interfaces.contains(&own.name) {
+            own.awaits_ipv4 = far.is_ipv4();
+            if own.address.is_unspecified() {
+                own.address = unspecified(far);
+            }
+        }
+    }
 }
 
 pub fn unspecified(like: IpAddr) -> IpAddr {

@@ -53,7 +53,7 @@ impl SharedSockets {
     /// Moves the socket of this `index` to its interface's new address, and returns where it listens.
     pub fn rebind(&mut self, index: usize, ip: IpAddr) -> io::Result<SocketAddr> {
         let socket = &mut self.0[index].socket;
-        if !socket.takes_any_address() {
+        if !socket.covers(ip) {
             *socket = socket.moved_to(ip)?;
         }
         Ok((ip, socket.address()?.port()).into())

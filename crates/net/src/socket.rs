@@ -277,9 +277,12 @@ impl DatagramSocket {
         self.awaited.is_none()
     }
 
-    /// Whether it need not be moved when its interface gets an address.
-    pub fn takes_any_address(&self) -> bool {
-        self.is_bound() && self.address().is_ok_and(|it| it.ip().is_unspecified())
+    /// Whether it need not be moved when its interface gets this address.
+    pub fn covers(&self, ip: IpAddr) -> bool {
+        self.is_bound()
+            && self
+                .address()
+                .is_ok_and(|it| it.ip().is_unspecified() && (it.is_ipv6() || ip.is_ipv4()))
     }
 
     /// How much payload the socket holds. The kernel reports double, to allow for its own overhead.

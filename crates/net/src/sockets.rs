@@ -124,7 +124,7 @@ impl SocketSet {
     /// preferred one, it must be in no poller.
     pub fn rebind(&mut self, index: usize, ip: IpAddr) -> std::io::Result<SocketAddr> {
         let nic = &mut self.nics[index];
-        if !nic.socket.takes_any_address() {
+        if !nic.socket.covers(ip) {
             let socket = nic.socket.moved_to(ip)?;
             if index != self.preferred {
                 self.others.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;

@@ -62,6 +62,15 @@ impl CarrierMonitor {
         Ok(presence)
     }
 
+    /// Learns which family each of the `interfaces` now waits for, and says whether that is news.
+    pub fn await_like(&mut self, interfaces: &[Interface]) -> bool {
+        self.links.iter_mut().zip(interfaces).fold(false, |is_news, (link, new)| {
+            let old = (link.address, link.awaits_ipv4);
+            (link.address, link.awaits_ipv4) = (new.address, new.awaits_ipv4);
+            is_news || old != (new.address, new.awaits_ipv4)
+        })
+    }
+
     fn follow_addresses(&mut self, interfaces: &[Interface], inbox: &Inbox<impl From<Sighting>>) {
         for (index, link) in self.links.iter_mut().enumerate() {
             if let Some(new) = link.renumbered(interfaces) {

@@ -4,7 +4,7 @@
 //! keep-alive, as with TCP's user timeout (RFC 5482).
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
@@ -67,12 +67,17 @@ impl Session {
     ) -> Self {
         let (config, peer) = (&terms.config, 1 - terms.config.rank);
         let board = PrivateBoard::new(config.rank);
+        let far = config.map.endpoints_of(peer).iter().map(|&it| terms.addresses[it as usize].ip());
         let route = Route {
             session: number,
             key: terms.authenticate_data.then_some(config.key),
             // A GPU may be polling the buffer for flags, so none of its lines is written in two parts.
             piece_bytes: config.network.piece_bytes() / 128 * 128,
-            peer: terms.addresses[config.map.homes_of(peer)[0] as usize].ip().to_string().into(),
+            peer: far
+                .min_by_key(IpAddr::is_unspecified)
+                .map(|it| it.to_string())
+                .unwrap_or_default()
+                .into(),
             is_unreachable: Arc::default(),
         };
         Self {

@@ -169,6 +169,9 @@ impl Driver {
                 if !is_posing {
                     ports.pin();
                 }
+                for contact in membership.contacts() {
+                    interface::follow_peer(&mut ports.interfaces, &settings, &contact.nics);
+                }
                 Map::of_membership(membership, rank, is_posing)
             }
             (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,

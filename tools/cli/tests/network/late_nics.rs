@@ -153,3 +153,28 @@ fn on_ipv6_a_link_that_cannot_send_is_left() {
     site.filter("iifname \"h1-nic0\" meta l4proto udp drop");
     site.status_with(0, "link s1.n0 carries nothing");
 }
+
+/// The first rail has only IPv6, and the second has IPv4 too.
+fn site_with_a_rail_of_each_family(is_late: bool) -> Site {
+    let site = site_with_a_late_nic(true);
+    site.hosts[0].shell("ip -4 address flush dev nic0");
+    if is_late {
+        site.hosts[1].shell("ip address delete fd00::2/64 dev nic0");
+    }
+    site
+}
+
+#[test]
+fn a_nic_keeps_to_the_ipv6_of_its_rail_though_it_gets_ipv4_too() {
+    for is_late in [false, true].into_iter().filter(|_| can_run(&["nft"])) {
+        let site = site_with_a_rail_of_each_family(is_late);
+        let _job = site.launch(1, 0..2, "", STEP_FOR_EVER);
+        eventually("the job steps", watch_for_payload(&site, 1));
+        let nodes = nodes(&site, |it| it);
+        let mut ends = connect(&nodes);
+        leave_only_the_late_nic(&site);
+        site.hosts[1].shell("ip address replace fd00::2/64 dev nic0 nodad");
+        eventually("it carries payload", watch_for_payload(&site, 0));
+        pass(&mut ends);
+    }
+}

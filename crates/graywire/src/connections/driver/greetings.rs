@@ -182,6 +182,7 @@ impl Driver {
         other: &Greeting,
         key: Key,
     ) -> &mut Peer {
+        interface::follow_peer(&mut self.interfaces, &self.settings, &other.nics);
         let (number, terms) = (greeting.number, Terms::agree(&greeting, other, key));
         let (names, heap) =
             (self.interfaces.iter().map(|it| it.name.clone()), Arc::new(self.heap.clone()));

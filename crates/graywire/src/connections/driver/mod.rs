@@ -157,7 +157,12 @@ impl Driver {
             let ready = self.poller.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
             for event in &events[..ready] {
                 match event.data() {
-                    GREETINGS => self.read_greetings(),
+                    GREETINGS => {
+                        self.read_greetings();
+                        if self.carrier.as_mut().is_some_and(|it| it.await_like(&self.interfaces)) {
+                            self.read_addresses();
+                        }
+                    }
                     COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
                     ADDRESSES => self.read_addresses(),
                     NICS => {}
