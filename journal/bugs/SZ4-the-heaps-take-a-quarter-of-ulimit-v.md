@@ -8,7 +8,7 @@
 
 **Cause.** The heaps took a quarter of the limit, however little of it was left.
 
-**Fix.** They take a quarter of what is left when the rank starts. Neighbours that then differ are served by [F5](F5-unequal-ulimit-v.md)'s fix. A program that later uses up its address space still cannot map a neighbour's replacement, and is told so.
+**Fix.** They take a quarter of what is left when the rank starts. Neighbours that then differ are served by [F5](F5-unequal-ulimit-v.md)'s fix. [CB13](CB13-arenas-take-a-neighbours-window.md) keeps that room free.
 
 **Test.** `a_program_may_have_used_most_of_its_address_space` in `crates/graywire/tests/limits.rs`.
 

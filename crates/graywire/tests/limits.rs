@@ -112,6 +112,24 @@ fn a_program_may_have_used_most_of_its_address_space() {
 }
 
 #[test]
+fn a_neighbour_is_replaced_after_the_address_space_has_been_used_up() {
+    if is_rank() {
+        setrlimit(Resource::RLIMIT_AS, 16 << 30, 16 << 30).unwrap();
+    }
+    Job::of(&[2]).run(|world| {
+        let take = || {
+            let mut block = Vec::<u8>::new();
+            block.try_reserve_exact(256 << 20).ok().map(|()| block)
+        };
+        // Under a gibibyte is left, and a heap has nearly two.
+        let has_room = |_: &_| status_of("VmSize:", 10) < (15 << 20) + (512 << 10);
+        let _used =
+            std::hint::black_box(Vec::from_iter(std::iter::from_fn(take).take_while(has_room)));
+        job::die_in_turn(&world, 1000, || ());
+    });
+}
+
+#[test]
 fn workers_end_with_their_job() {
     Job { adjust: |it| it.workers = Some(8), ..Job::of(&[1, 1]) }.run(|world| {
         let workers = || {

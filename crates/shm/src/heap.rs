@@ -53,6 +53,8 @@ pub struct WeakHeap(ProcessLocal<Weak<Inner>>);
 struct Space {
     mapping: Mapping,
     window_bytes: usize,
+    /// Address space that is held for neighbours' heaps, since under `ulimit -v` the allocator would take it.
+    windows: Mutex<Vec<Mapping>>,
     /// Everything from here on is untouched.
     frontier: Mutex<usize>,
     /// Whether blocks are no longer freed.
@@ -110,10 +112,14 @@ impl SharedHeap {
         let space = Space {
             mapping,
             window_bytes: bytes as usize,
+            windows: Mutex::default(),
             frontier: HEADER_BYTES.into(),
             is_retired: false.into(),
         };
-        Ok((Self::within(Arc::new(space), page_bytes), file))
+        let heap = Self::within(Arc::new(space), page_bytes);
+        // There is one to spare, for a replacement.
+        heap.hold_windows(if ranks > 1 && address_space < 1 << 47 { ranks } else { 0 });
+        Ok((heap, file))
     }
 
     /// A heap for another thread, in the same file. Each reuses only its own blocks, which are in
@@ -134,6 +140,18 @@ impl SharedHeap {
     /// How much of each neighbour's heap this process has the address space for.
     pub fn window_bytes(&self) -> usize {
         self.0.space.window_bytes
+    }
+
+    /// Holds the address space for so many neighbours' heaps, as far as there is any.
+    pub fn hold_windows(&self, count: usize) {
+        let mut windows = self.0.space.windows.lock();
+        let lacking = windows.len()..count;
+        windows.extend(lacking.flat_map(|_| Mapping::private(self.window_bytes())));
+    }
+
+    /// Address space in which to [`show`](Mapping::show) a neighbour's heap.
+    pub fn take_window(&self) -> io::Result<Mapping> {
+        self.0.space.windows.lock().pop().map_or_else(|| Mapping::private(self.window_bytes()), Ok)
     }
 
     pub fn downgrade(&self) -> WeakHeap {

@@ -28,6 +28,8 @@ const STEP_BYTES: usize = 16 << 20;
 pub struct Mapping {
     base: NonNull<u8>,
     bytes: usize,
+    /// How much address space it has, which may be more.
+    held_bytes: usize,
     accessible_bytes: AtomicUsize,
     protection: ProtFlags,
     /// How its pages are given back.
@@ -53,10 +55,17 @@ impl Mapping {
         Ok((mapping, read_only.unwrap_or(file).into()))
     }
 
-    /// Maps a neighbour's file for reading, or its first `most_bytes`.
-    pub fn open(file: &File, most_bytes: usize) -> io::Result<Self> {
-        let bytes = usize::try_from(file.metadata()?.len()).map_err(io::Error::other)?;
-        Self::map(file, bytes.min(most_bytes), ProtFlags::PROT_READ)
+    /// Maps as much of a neighbour's file as fits in the place of this unused mapping, for reading.
+    pub fn show(self, file: &File) -> io::Result<Self> {
+        let bytes = file.metadata()?.len().min(self.bytes as u64) as usize;
+        let length = NonZeroUsize::new(bytes).ok_or(io::ErrorKind::InvalidData)?;
+        let flags = MapFlags::MAP_SHARED | MapFlags::MAP_NORESERVE | MapFlags::MAP_FIXED;
+        // SAFETY: the addresses are this mapping's own, and no view of it is left.
+        let base =
+            unsafe { mmap(Some(self.base.addr()), length, ProtFlags::PROT_NONE, flags, file, 0)? };
+        let mut shown = Self::at(base, bytes, ProtFlags::PROT_READ, MmapAdvise::MADV_REMOVE);
+        shown.held_bytes = std::mem::ManuallyDrop::new(self).held_bytes;
+        Ok(shown)
     }
 
     fn map(file: &File, bytes: usize, protection: ProtFlags) -> io::Result<Self> {
@@ -78,7 +87,14 @@ impl Mapping {
             // SAFETY: neither changes any contents.
             let _ = unsafe { madvise(base, bytes, advice) };
         }
-        Self { base: base.cast(), bytes, accessible_bytes: 0.into(), protection, discarding }
+        Self {
+            base: base.cast(),
+            bytes,
+            held_bytes: bytes,
+            accessible_bytes: 0.into(),
+            protection,
+            discarding,
+        }
     }
 
     /// Memory that no neighbour can map. Unlike a file's, most kernels will give it huge pages.
@@ -203,7 +219,7 @@ impl Drop for Mapping {
                 unsafe { madvise(self.base.add(start).cast(), bytes, MmapAdvise::MADV_DONTNEED) };
         }
         // SAFETY: as above.
-        let _ = unsafe { munmap(self.base.cast(), self.bytes) };
+        let _ = unsafe { munmap(self.base.cast(), self.held_bytes) };
     }
 }
 

@@ -71,7 +71,7 @@ impl Table {
 fn a_full_table_forgets_keys_and_confuses_none() {
     let (heap, file) = SharedHeap::create(2).unwrap();
     let (table, theirs) =
-        (Table::reserve(&heap).unwrap(), Mapping::open(&file.into(), usize::MAX).unwrap());
+        (Table::reserve(&heap).unwrap(), heap.take_window().unwrap().show(&file.into()).unwrap());
     assert!(
         Table::at(&theirs, table.offset).is_some() && Table::at(&theirs, usize::MAX - 7).is_none()
     );

@@ -233,6 +233,8 @@ impl LocalPeers {
                 }
                 self.gpu.iter().for_each(|gpu| gpu.remove_neighbour(process));
                 inbox.post(Sighting::NeighbourExit(process));
+                self.heap
+                    .hold_windows(self.ranks.len() + 1 - self.mappings.len().min(self.ranks.len()));
                 false
             }
             (Err(Errno::EAGAIN | Errno::EINTR), _) | (_, Some(_)) => true,
@@ -296,7 +298,7 @@ impl LocalPeers {
 
 /// Maps a neighbour's heap beside this rank's `own`. In it the halves of its `threads` are said to begin at `half`.
 fn map_heap(file: &File, own: &SharedHeap, half: usize, threads: usize) -> io::Result<Mapping> {
-    let mapping = Mapping::open(file, own.window_bytes())?;
+    let mapping = own.take_window()?.show(file)?;
     let is_sound = half >= HEADER_BYTES
         && half.is_multiple_of(8)
         && mapping.covers(half, HALF_BYTES * threads);

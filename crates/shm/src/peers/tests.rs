@@ -18,7 +18,14 @@ fn connect(a: &mut End, b: &mut End) {
     let halves = [&a, &b].map(|end| end.peers.heap.reserve(HALF_BYTES).unwrap());
     let link = |to: &End, ours, theirs| Link {
         process: to.process,
-        mapping: Mapping::open(&to.file.try_clone().unwrap().into(), usize::MAX).unwrap().into(),
+        mapping: to
+            .peers
+            .heap
+            .take_window()
+            .unwrap()
+            .show(&to.file.try_clone().unwrap().into())
+            .unwrap()
+            .into(),
         eventfd: File::create("/dev/null").unwrap(),
         ring_pair: RingPair::new(ours, theirs),
         reach: None,
