@@ -53,6 +53,8 @@ pub(super) struct Session {
     ends_at: Time,
     /// How often this side's sockets have moved, and how often the peer's are known to have.
     moves: (u32, u32),
+    /// The latest move's announcement, and how many more times it may be repeated.
+    announcement: (Bytes, u32),
     /// Where the peer's sockets now are, if that has changed and the driver has yet to take it.
     pub peer_addresses: Vec<(EndpointId, SocketAddr)>,
 }
@@ -104,6 +106,7 @@ impl Session {
             leaves_by: Time::NEVER,
             ends_at: Time::NEVER,
             moves: (0, 0),
+            announcement: Default::default(),
             peer_addresses: Vec::new(),
         }
     }
@@ -142,7 +145,16 @@ impl Session {
     pub fn announce_move(&mut self, now: Time, addresses: &[SocketAddr]) {
         self.moves.0 += 1;
         let body = postcard::to_allocvec(addresses).unwrap_or_default();
-        self.send(now, (0, 0), Message::Moved(self.moves.0), body.into());
+        self.announcement = (body.into(), 4 * self.rails.len() as u32);
+        self.announce(now);
+    }
+
+    /// A copy may take a NIC that has just died, and is not sent again by the new one, which is silent until it arrives.
+    fn announce(&mut self, now: Time) {
+        if let Some(left) = self.announcement.1.checked_sub(1) {
+            self.announcement.1 = left;
+            self.send(now, (0, 0), Message::Moved(self.moves.0), self.announcement.0.clone());
+        }
     }
 
     /// Takes this machine's agent's verdict on the interface of this index.
@@ -268,6 +280,10 @@ impl Session {
             }
             self.asked_at = now;
             self.send(now, (0, 0), Message::KeepAlive, Bytes::from_static(&[0]));
+        }
+        match self.multipath.undelivered_bytes(CONTROL) > 0 && self.ends_at == Time::NEVER {
+            true => self.announce(now),
+            false => self.announcement.1 = 0,
         }
         // A path may carry small frames and lose every large one.
         let waiting_bytes = self.multipath.undelivered_bytes(PIECES) as u64;

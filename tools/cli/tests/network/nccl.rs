@@ -249,6 +249,7 @@ fn payload_that_is_altered_on_its_way_is_not_delivered() {
     let Some(ring) = Ring::new() else { return };
     ring.filter(crate::strangers::ALTER_PAYLOAD);
     step(&ring.start("", 256 << 10), 3);
+    crate::strangers::assert_altered(&ring.site);
 }
 
 #[test]

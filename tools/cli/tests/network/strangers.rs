@@ -22,8 +22,22 @@ use crate::machine::{Machine, Process, can_run, eventually};
 use crate::site::{STEP_FOR_EVER, Site, ends};
 
 /// Adds the CRC32C's polynomial to the payload of one full datagram in twenty, which leaves its checksum right.
-pub const ALTER_PAYLOAD: &str = "udp length > 1000 numgen random mod 20 0 \
+pub const ALTER_PAYLOAD: &str = "udp length > 1000 numgen random mod 20 0 counter \
     @th,4000,32 set @th,4000,32 xor 0xf176ec05 @th,4032,8 set @th,4032,8 xor 1";
+
+#[track_caller]
+pub fn assert_altered(site: &Site) {
+    let rules = site.switch.shell("nft list ruleset");
+    assert!(rules.contains("counter packets") && !rules.contains("packets 0 "), "{rules}");
+}
+
+#[test]
+fn that_alteration_passes_a_frames_check() {
+    let mut frame = [0; 1400];
+    graywire_wire::frame::seal(&mut frame, graywire_wire::FrameKind::Data, 0, 1, 1390);
+    frame[500..505].copy_from_slice(&[0xf1, 0x76, 0xec, 0x05, 1]);
+    assert!(graywire_wire::Frame::parse(&frame).is_some());
+}
 
 #[test]
 fn payload_that_is_altered_on_its_way_changes_no_sum() {
@@ -34,7 +48,9 @@ fn payload_that_is_altered_on_its_way_changes_no_sum() {
         let site = Site::new(2, 1);
         site.filter(ALTER_PAYLOAD);
         let job = site.launch(1, 0..2, variables, "perf all-reduce -b 256K -e 256K -d int32 -n 3");
-        Vec::from_iter(ends(job).into_iter().map(|(status, _)| status))
+        let statuses = Vec::from_iter(ends(job).into_iter().map(|(status, _)| status));
+        assert_altered(&site);
+        statuses
     };
     assert_eq!(statuses(""), [0, 0]);
     assert_eq!(statuses("GRAYWIRE_AUTHENTICATE_DATA=false"), [0, 0]);
