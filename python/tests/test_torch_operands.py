@@ -199,29 +199,26 @@ def test_the_calls_of_a_hooks_callbacks_come_before_the_next_buckets(job):
     assert first == second
 
 
-def test_a_hooks_callback_may_wait_for_the_last_bucket(job):
-    def hook(is_last, bucket):
-        if bucket.is_last():
-            is_last.set()
-        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
-        own = threading.get_ident()
+def test_so_do_those_of_one_that_sleeps_on_one_rank(job):
+    def hook(_, bucket):
+        buffer = bucket.buffer().fill_(bucket.index())
 
-        def callback(it):
-            # If the call has ended already, this runs in the hook itself.
-            if threading.get_ident() != own:
-                is_last.wait()
-            return it.value()[0]
+        def again(_):
+            time.sleep(dist.get_rank() * (not bucket.is_last()))
+            dist.all_reduce(buffer)
+            return buffer
 
-        return future.then(callback)
+        time.sleep(0.1 * (1 - dist.get_rank()))
+        return dist.all_reduce(buffer, async_op=True).get_future().then(again)
 
     def main():
         init()
         layers = torch.nn.Sequential(*(torch.nn.Linear(64, 64, bias=False) for _ in range(2)))
         model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=0.01)
-        model.register_comm_hook(is_last := threading.Event(), hook)
+        model.register_comm_hook(None, hook)
         for _ in range(3):
-            is_last.clear()
             model(torch.ones(64)).sum().backward()
+        return sorted(it.grad.max().item() for it in layers.parameters())
 
     job.size = 2
-    job.run(main)
+    assert job.run(main) == [[0, 4]] * 2

@@ -1,5 +1,6 @@
 """A named run under torchrun on three hosts. After `train`, rank 0 raises as it saves.
 Started again, it must go on from the last snapshot. In the control every rank raises."""
+
 import hosts as rig
 
 AFTER = f"""

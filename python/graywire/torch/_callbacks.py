@@ -5,18 +5,16 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Hashable, Iterator, Sequence
+from collections.abc import Hashable, Iterator, Sequence
 
 from torch.futures import Future
 
 from graywire import Communicator, TimedOut
-from graywire.torch._completer import is_stuck_test, run_callbacks
+from graywire.torch._completer import run_callbacks
 from graywire.torch._operation import Operation
 from graywire.torch._stream import Stream
 
 _POLL_S = 0.002
-#: To ask whether a callback is stuck takes 50 ms or more.
-_PATIENCE_S = 0.5
 
 #: Each is held by the thread or the queue that is to run it.
 _pending: set[weakref.ref["Callbacks"]] = set()
@@ -41,11 +39,10 @@ class Callbacks:
         self._thread: int | None = None
         self._is_over = False
         self._sequence = _current.sequence
-        self._is_stuck: Callable[[], bool] = lambda: False
 
     def __call__(self) -> None:
         self._thread = threading.get_ident()
-        _current.sequence, self._is_stuck = self._sequence, is_stuck_test()
+        _current.sequence = self._sequence
         try:
             self._stream.see_through(self._operations)
             run_callbacks(lambda: self._future.set_result(None))
@@ -71,11 +68,15 @@ def in_sequence() -> Iterator[None]:
     try:
         yield
         for callbacks in sequence:
-            began = time.monotonic()
+            callbacks._stream.wait(callbacks._operations, None)
+            patience = callbacks._stream._communicator._native.join_timeout
+            until = time.monotonic() + patience.total_seconds()
             while not callbacks._is_over:
-                # It may be waiting for what its caller does next.
-                if time.monotonic() - began > _PATIENCE_S and callbacks._is_stuck():
-                    break
+                if time.monotonic() > until:
+                    callbacks._stream.abandon()
+                    raise TimedOut(
+                        "a hook's callback has not returned: it may not wait for a later bucket"
+                    )
                 time.sleep(_POLL_S / 10)
     finally:
         _current.sequence = outer

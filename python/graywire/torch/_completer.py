@@ -268,11 +268,6 @@ def _run_for(askers: frozenset[_Lane], job: Callable[[], None]) -> None:
     job()
 
 
-def is_stuck_test() -> Callable[[], bool]:
-    """For another thread to ask about the job that this one is running."""
-    return _current.worker.is_stuck if _current.worker else lambda: False
-
-
 def run_callbacks(complete: Callable[[], None]) -> None:
     _calling.add(clock := time.pthread_getcpuclockid(threading.get_ident()))
     try:
