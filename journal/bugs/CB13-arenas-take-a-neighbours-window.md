@@ -10,6 +10,6 @@
 
 **Fix.** A rank holds address space for each neighbour from the making of its heap, and maps the neighbour's over it. A first try took it later and freed it just before the mapping, and still failed with 450 and 600 MiB. It holds one more for a replacement, and asks for another at each exit.
 
-**Test.** `a_neighbour_is_replaced_after_the_address_space_has_been_used_up` in `crates/graywire/tests/limits.rs`.
+**Test.** `crates/shm/tests/windows.rs`. `a_neighbour_is_replaced_after_the_address_space_has_been_used_up` in `crates/graywire/tests/limits.rs` also passes without the fix.
 
 **Cost.** One more heap's address space, and no memory.
