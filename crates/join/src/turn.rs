@@ -44,6 +44,8 @@ pub struct Tries {
     /// Ranks that began at one site have the same code around it, and so treat a failure alike.
     pub first_site: u64,
     pub failed: u32,
+    /// How many starts came before these, whatever became of them.
+    pub earlier: u32,
 }
 
 /// A child that a program has made of itself, perhaps for each of its jobs.
@@ -109,7 +111,10 @@ impl Turn {
     /// Why this start must fail, if it has already failed on the `other` rank.
     pub fn lateness(self, other: Rank, theirs: Self) -> Option<String> {
         let (own, others) = self.tries.zip(theirs.tries)?;
-        let is_same = (own.first_site, self.jobs.joined) == (others.first_site, theirs.jobs.joined);
+        // An earlier join may have succeeded on some ranks only.
+        let follow_one_job =
+            self.jobs.joined == theirs.jobs.joined || own.earlier == others.earlier;
+        let is_same = own.first_site == others.first_site && follow_one_job;
         (is_same && own.failed < others.failed).then(|| {
             format!("this start came too late: it has failed on rank {other}, which has gone on")
         })
@@ -123,5 +128,28 @@ impl fmt::Display for Jobs {
             [first, last] if first == last => write!(f, "{first}"),
             [first, last] => write!(f, "{first} to {last}"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(joined: u32, earlier: u32, failed: u32) -> Turn {
+        let tries = Some(Tries { first_site: 1, failed, earlier });
+        Turn { jobs: Jobs { finished: 1, joined }, tries, ..Turn::default() }
+    }
+
+    #[test]
+    fn a_rank_is_late_though_an_earlier_join_succeeded_only_on_the_other() {
+        assert!(after(2, 3, 0).lateness(0, after(3, 3, 1)).is_some());
+        assert_eq!(after(2, 2, 0).lateness(0, after(1, 1, 1)), None);
+    }
+
+    /// SC22: a replacement that has tried again has the same counts.
+    #[test]
+    #[should_panic(expected = "it is late")]
+    fn known_issue_a_rank_that_is_late_straight_after_such_a_join_is_missed() {
+        after(1, 1, 1).lateness(0, after(2, 2, 1)).expect("it is late");
     }
 }

@@ -37,6 +37,7 @@ pub(crate) trait Job: Send + Sync {
 #[derive(Default)]
 struct Past {
     jobs: Jobs,
+    starts: u32,
     by_site: BTreeMap<Site, Jobs>,
     /// The first part that the next start may go to, and the latest start's.
     part: u32,
@@ -107,7 +108,11 @@ impl Venue {
             past.open.take_if(|it| {
                 !(it.is_open)() || it.job.as_ref().and_then(|it| it.ends_in_error()) != Some(false)
             });
-            past.tries = past.tries.or(site.map(|first_site| Tries { first_site, failed: 0 }));
+            past.tries = past.tries.or(site.map(|first_site| Tries {
+                first_site,
+                failed: 0,
+                earlier: past.starts,
+            }));
             let here = past.by_site.get(&site).copied().unwrap_or_default();
             let tries = past.tries.filter(|_| !past.has_lost_count);
             Turn {
@@ -160,6 +165,7 @@ impl Venue {
 
 impl Past {
     fn count_latest(&mut self) {
+        self.starts += u32::from(self.latest.is_some());
         match self.latest.take().map(|(site, job)| (site, job.and_then(|it| it.ends_in_error()))) {
             Some((site, Some(has_errors))) => {
                 let is_over = u32::from(self.goes_on || !has_errors);
