@@ -1,7 +1,8 @@
 """A hand-written all-reduce hook, unused parameters, and a backward collective on another group.
 The control has PyTorch's own `allreduce_hook`."""
 
-import rig, hooks
+import rig
+import hooks
 
 want = rig.need(rig.run(hooks.experts(hooks.own), backend="gloo"))
 got = rig.run(

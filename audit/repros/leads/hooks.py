@@ -1,5 +1,8 @@
 import rig
-import sys, time, torch, torch._dynamo, torch.distributed as dist
+import time
+import torch
+import torch._dynamo
+import torch.distributed as dist
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel as DDP
 from torch.distributed.algorithms.ddp_comm_hooks import default_hooks as H
@@ -59,7 +62,7 @@ def slow(pause):
             return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(again)
 
         m.register_comm_hook(None, hook)
-        for n in range(4):
+        for _ in range(4):
             m.zero_grad()
             m(torch.ones(2, 8) + rank).sum().backward()
         return [round(p.grad.sum().item(), 4) for p in m.parameters()]
