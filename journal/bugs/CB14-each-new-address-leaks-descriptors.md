@@ -10,6 +10,6 @@
 
 **Fix.** Once a connection with the new address is established, each end discards the old one. It does so by a reset with a wrong signature, which the other kernel drops.
 
-**Test.** `python/tests/test_seen_exits.py`, `test_after_new_addresses`. Its look at the old connections was not run on the old code.
+**Test.** `python/tests/test_seen_exits.py`, `test_once_the_connections_of_an_old_address_have_gone`, which was not run on the old code.
 
 **Cost.** None.

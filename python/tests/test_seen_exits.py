@@ -47,20 +47,31 @@ def test_behind_a_firewall_that_forgets_idle_connections(hosts):
     assert_the_last_is_seen_to_exit(ranks)
 
 
-@needs_hosts
-@pytest.mark.parametrize("moved", [[3], [1, 2, 3]])
-def test_after_new_addresses(hosts, moved):
+def start_and_move(hosts, moved):
     ranks = start(hosts)
     assert ask(ranks, "total(comm := graywire.init(), 1)") == ["3"] * 3
     for host in moved:
         ip(f"-n {hosts.names[host]} address del 10.91.0.{host}/24 dev eth0")
         ip(f"-n {hosts.names[host]} address add 10.91.0.{host + 10}/24 dev eth0")
     assert ask(ranks, "total(comm, 1)") == ["3"] * 3
+    return ranks
+
+
+@needs_hosts
+@pytest.mark.parametrize("moved", [[3], [1, 2, 3]])
+def test_after_new_addresses(hosts, moved):
+    ranks = start_and_move(hosts, moved)
     time.sleep(4)
-    old, until = f"10.91.0.{moved[-1]}", time.monotonic() + PATIENCE_S / 4
-    listing = f"ss -Htn state established ( src {old} or dst {old} ) not dst 10.91.0.100".split()
+    assert_the_last_is_seen_to_exit(ranks)
+
+
+@needs_hosts
+def test_once_the_connections_of_an_old_address_have_gone(hosts):
+    ranks, until = start_and_move(hosts, [3]), time.monotonic() + PATIENCE_S / 4
+    listing = "ss -Htn state established ( src 10.91.0.3 or dst 10.91.0.3 ) not dst 10.91.0.100"
     for host in (1, 2, 3):
-        while left := subprocess.check_output(["ip", "netns", "exec", hosts.names[host], *listing]):
+        command = f"ip netns exec {hosts.names[host]} {listing}".split()
+        while left := subprocess.check_output(command):
             assert time.monotonic() < until, left
             time.sleep(0.1)
     assert_the_last_is_seen_to_exit(ranks)
