@@ -208,7 +208,7 @@ def test_a_named_run_is_resumed_on_the_hosts_that_have_its_newest_copies():
 
 def test_a_named_run_is_resumed_though_a_quorum_of_empty_spares_comes_first():
     network = Network(0, 2, 3)
-    network.kept_at = {3: 1000, 4: 1000}
+    network.kept_at = network.kept_steps = {3: 1000, 4: 1000}
     network.start(0, 1, 2)
     network.run(5)
     network.start(3, 4)

@@ -168,22 +168,19 @@ def test_q5_a_drawn_seed_and_a_drawn_name_do_not(attempt, tmp_path):
         random.seed(number), torch.manual_seed(number)
 
     def script():
-        sow(random.randint(1, 10**9))
+        sow(number=random.randint(1, 10**9))
         log = secrets.token_hex(4)
         return fit(tmp_path, log=log)
 
     assert [attempt(script) for _ in range(2)] == [0, 8]
 
 
-def test_bu6_a_step_that_is_doubted_and_sound_leaves_the_living_run_alone(tmp_path):
+def test_tc3_a_doubted_step_that_writes_a_file_runs_once(tmp_path):
     def script(_):
         model = DistributedDataParallel(layers(), gradient_as_bucket_view=True)
         return fitting(model, lambda n: torch.randn(4, 8) * (time.time() > 0))
 
-    trial = Trial(tmp_path, script)
-    assert trial.run("plain") == trial.run("calm") == [None, None]
-    for calm, plain in zip(trial.log("calm"), trial.log("plain"), strict=True):
-        assert calm == plain[:3] + plain[2:]
+    Trial(tmp_path, script).check_calm()
 
 
 def test_bu6_a_clock_that_is_only_logged_raises_no_doubt(tmp_path):

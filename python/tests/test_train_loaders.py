@@ -39,6 +39,19 @@ def ta2_a_sampler_has_read_a_value_that_has_since_changed(_):
     return feeding({"stages": (stages := [])}, stages.append, sampler=Curriculum())
 
 
+def test_a_sampler_that_remembers_what_it_read_later_is_refused(tmp_path):
+    def script(_):
+        class Summing(data.Sampler):
+            def __iter__(self):
+                total = 0
+                while True:
+                    yield (total := total + len(stages)) % 64
+
+        return feeding({"stages": (stages := [])}, stages.append, sampler=Summing())
+
+    assert "Give the loader's sampler" in Trial(tmp_path, script).run("calm")[0]
+
+
 class Shuffled(data.IterableDataset):
     def __init__(self):
         self.epoch = 0

@@ -32,7 +32,7 @@ class Machine:
         #: How long the rank takes to end when it is asked to, and when it will have.
         self.network, self.saving_s, self.saved_at = network, 0, None
         report = Report(f"h{index}", 2)
-        kept = Kept(network.kept_at.get(index, 0), network.kept_at.get(index, 0))
+        kept = Kept(network.kept_at.get(index, 0), network.kept_steps.get(index, 0))
         contact = [1, *(f"10.{way}.{index}" for way in range(network.ways))]
         self.host = Host(
             self.id, report, 1, False, self, lambda plan, _: {"job": plan.job}, lambda _: kept
@@ -83,6 +83,7 @@ class Network:
         self.rules = Rules(hosts, spares, max_restarts, join_timeout, 30)
         self.indexes, self.endpoints = list(range(hosts + spares)), [0]
         self.machines, self.ended, self.kept_at = {}, [], {}
+        self.kept_steps = {}
         #: Pairs of a source and a target; hosts; and pairs of a host and a way.
         self.cut, self.paused, self.dead_nics = set(), set(), set()
         self.loss, self.replays_a_tick, self.sent = 0.02, 0, 0
@@ -230,10 +231,10 @@ class Network:
             it.tell("joining", False)
         if not self.is_training:
             return
-        old = [it for it in members if self.kept_at.pop(it.index, 0)]
-        if old and len(old) >= self.rules.hosts - 1:
+        old = [self.kept_steps.get(it.index, 0) for it in members]
+        if max(old) > self.snapshot and old.count(max(old)) >= self.rules.hosts - 1:
             # They have an earlier start's snapshot, which is further.
-            self.snapshot += 1
+            self.snapshot = max(old)
         elif not self._has_snapshot(members):
             self.returns_to_start += 1
             staying = [it for it in self.machines.values() if not it.launcher.ending]

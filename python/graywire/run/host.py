@@ -80,7 +80,7 @@ class Host:
             self.forker.stop(self.start, number)
 
     def follow(self, plan: Plan, kill_at: float) -> None:
-        if plan.run != self._run:
+        if plan.run != self.report.run:
             self._take_stock(plan.run)
         report = self.report
         if (plan.restarts, plan.job) == (report.restarts, report.job):
@@ -136,8 +136,8 @@ class Host:
 
     def _take_stock(self, run: str) -> None:
         """A run that the user has not named gets its name from the plan."""
-        self._run, kept = run, self._kept(run)
-        self.note(kept_at=kept.at, kept_step=kept.step)
+        kept = self._kept(run)
+        self.note(kept_at=kept.at, kept_step=kept.step, run=run)
 
     def _kill(self) -> None:
         self.forker.kill()

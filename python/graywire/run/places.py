@@ -109,7 +109,7 @@ class Hosts:
                 )
             return plan._replace(awaited=("",))
         if any(_needs(plan, it, missing) for it in missing):
-            if len(free) < len(self.staying):
+            if any(it.run != plan.run for it in self.staying.values()):
                 # A launcher that has just come has yet to say what its host has.
                 return plan
             plan = plan._replace(call=0)

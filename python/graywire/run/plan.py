@@ -19,6 +19,8 @@ class Report(NamedTuple):
     #: furthest step of a first call's. Both are 0 if it kept none.
     kept_at: float = 0.0
     kept_step: int = 0
+    #: The name under which it has looked for them.
+    run: str = ""
     #: Whether it has had a place, so that ranks have searched its memory.
     has_served: bool = False
     #: Whether it has been told to drain, or to end.

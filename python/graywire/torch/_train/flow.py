@@ -21,6 +21,11 @@ _OUTPUTS = "save", "async_save", "write", "print", "barrier", "synchronize"
 #: These are of Python's own library, and do change state.
 _CHANGERS = {"setattr", "delattr", "next", "exec", "random", "heapq", "bisect", "operator"}
 _ORDERLESS = {"len", "sorted", "min", "max", "sum", "bool", "set", "frozenset", "print"}
+_FILES = (
+    *("open", "write", "save", "async_save", "dump", "mkdir", "makedirs", "rename", "replace"),
+    *("remove", "unlink", "rmtree", "symlink", "shutil", "subprocess", "system", "popen", "Popen"),
+    *("socket", "send", "execute"),
+)
 _OUTSIDE = str, os.PathLike, io.IOBase, logging.Logger, logging.LoggerAdapter
 
 
@@ -35,14 +40,28 @@ class Flow:
         self._names, self._ignored = names, ignored
         self._seen: set[tuple[Body, ast.AST | None]] = set()
 
-    def computes_with(self, name: str, is_text: bool) -> bool:
+    def computes_with(self, name: str, is_text: bool, is_code: bool) -> bool:
         """A text names files and fills logs, so it counts only where it chooses something."""
         self._seen.clear()
         return any(
             self._carries(body, it)
             for body, it in self._uses(name, self._bodies.values())
-            if not is_text or _chooses(it, body.parents[it])
+            if not is_text or self._chooses(body, it)
+            if is_code or getattr(body.parents[it], "func", None) is not it
         )
+
+    def may_use_files(self) -> bool:
+        """Or other processes. A step that does may not be the same after it has run once."""
+        nodes = (it for body in self._bodies.values() for it in body.parents)
+        return any(word(it).startswith(_FILES) or getattr(it, "arg", "") == "file" for it in nodes)
+
+    def _chooses(self, body: Body, node: ast.AST, depth: int = 4) -> bool:
+        parent = body.parents[node]
+        if isinstance(parent, ast.Call) and depth and (callee := self._callee(body, parent)):
+            pairs = zip(callee.code.co_varnames, parent.args, strict=False)
+            uses = (x for name, it in pairs if it is node for x in self._uses(name, [callee]))
+            return any(self._chooses(*it, depth - 1) for it in uses)
+        return isinstance(parent, ast.Compare | ast.Match) or getattr(parent, "slice", None) is node
 
     def iterates(self, name: str) -> bool:
         """Whether the order of the set that has this name may show."""
@@ -197,10 +216,6 @@ def _is_an_exit(statement: ast.AST) -> bool:
 def _home(function: Any) -> str:
     is_native = type(function) is types.BuiltinFunctionType
     return str(function.__module__) if is_native else module_of(function)
-
-
-def _chooses(node: ast.AST, parent: ast.AST) -> bool:
-    return isinstance(parent, ast.Compare | ast.Match) or getattr(parent, "slice", None) is node
 
 
 def _made_for_effect(node: ast.AST) -> Iterator[ast.Call]:

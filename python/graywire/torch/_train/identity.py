@@ -105,8 +105,10 @@ class Judge:
             not is_data and self.origins.is_a_place(last_name(path))
         ):
             return False
+        if type(it) is float and self.origins.is_a_time(last_name(path)):
+            return False
         is_text = isinstance(it, str | os.PathLike) and not is_data
-        return self.session.flow.computes_with(last_name(path), is_text)
+        return self.session.flow.computes_with(last_name(path), is_text, callable(it))
 
     @functools.cached_property
     def _values(self) -> dict[str, tuple[Any, Any]]:

@@ -5,7 +5,6 @@ import builtins
 import contextlib
 import functools
 import linecache
-import re
 import types
 from collections import ChainMap
 from collections.abc import Iterator, Mapping
@@ -23,8 +22,6 @@ _FRESH |= {"SystemRandom", "randbits", "randbelow", "token_bytes", "token_hex", 
 _UNSEEDED = {"default_rng", "Random", "RandomState", "SeedSequence", "seed"}
 #: These differ from one process to the next.
 _OWN = {"getpid", "getppid", "gethostname", "uname", "strftime", "mkdtemp", "TemporaryDirectory"}
-#: The calls that seed PyTorch, with those of Transformers, Accelerate and Lightning.
-_SEEDING = r"^(torch\.(random\.)?)?manual_seed$|(set_seed|set_random_seed|seed_everything)$"
 _DRAWS = {"randint", "randrange", "getrandbits", "random"}
 
 
@@ -90,7 +87,11 @@ class Origins:
                 it = lookup(node.func, body.scope)
                 if type(it) is not types.FunctionType or not is_foreign(it):
                     continue
-                for name, argument in zip(it.__code__.co_varnames, node.args, strict=False):
+                named = ((x.arg or "", x.value) for x in node.keywords)
+                for name, argument in (
+                    *zip(it.__code__.co_varnames, node.args, strict=False),
+                    *named,
+                ):
                     self._values.setdefault(name, []).append(argument)
                     self._arguments.setdefault(name, []).append(argument)
                 if it.__code__ not in bodies and is_beside(it.__code__, caller.f_code):
@@ -98,16 +99,21 @@ class Origins:
         self._sources = _OWN
         # A generator that has been given a chosen seed draws nothing of the process's own.
         seeds = [it for it in self._calls if word(it.func) == "seed"]
-        if all(self._has(it, _OWN | _DRAWS, set()) for it in seeds):
+        chosen = (it for it in seeds if not self._has(it, _OWN | _DRAWS, set()))
+        parts = (part for it in chosen for part in ast.walk(it))
+        if not any(it in self._numbers or isinstance(it, ast.Constant) for it in parts):
             self._sources = _OWN | _DRAWS
 
     def is_seed_drawn(self) -> bool:
-        calls = [it for it in self._calls if it.args or it.keywords]
-        seeds = [it for it in calls if re.search(_SEEDING, ast.unparse(it.func))]
-        return bool(seeds) and all(self._has(it, self._sources, set()) for it in seeds)
+        """Whether something drawn is given to any call that speaks of a seed."""
+        calls = (it for it in self._calls if "seed" in ast.unparse(it).lower())
+        given = (argument for it in calls for argument in (*it.args, *it.keywords))
+        return any(self._has(it, self._sources, set()) for it in given)
 
     def seeds(self) -> dict[str, int]:
         """The variables from which the script has computed the seeds that it has chosen."""
+        if self.is_seed_drawn():
+            return {}
         calls = (it for it in self._calls if word(it.func) in ("seed", "manual_seed"))
         chosen = (it for it in calls if not self._has(it, self._sources, set()))
         queue: list[ast.AST] = [argument for it in chosen for argument in it.args]
@@ -123,6 +129,11 @@ class Origins:
     def is_drawn(self, name: str) -> bool:
         return self._has(ast.Name(name), self._sources, set())
 
+    def is_a_time(self, name: str) -> bool:
+        """Whether it is counted from a clock's reading, as a deadline is."""
+        parts = (it for value in self._values.get(name, ()) for it in ast.walk(value))
+        return any(isinstance(it, ast.Call) and word(it.func) in _CLOCKS for it in parts)
+
     def is_a_place(self, name: str) -> bool:
         """Whether it follows from where the rank runs, as its GPU does."""
         return self._has(ast.Name(name), {"LOCAL_RANK", "local_rank"}, set(), are_calls=False)
@@ -132,7 +143,12 @@ class Origins:
     ) -> bool:
         for it in ast.walk(root):
             if isinstance(it, ast.Call) and are_calls:
-                if is_fresh(it) or word(it.func) in sources:
+                # A generator of the script's own is drawn only if its seed is.
+                is_own = (
+                    word(it.func) in _DRAWS
+                    and word(getattr(it.func, "value", it.func)) not in _DRAWS
+                )
+                if is_fresh(it) or (word(it.func) in sources and not is_own):
                     return True
             elif (name := word(it)) and name not in seen:
                 seen.add(name)

@@ -103,6 +103,7 @@ class Twin:
         state = {id(it) for it in living.state.known if not is_value(it) and type(it) is not tuple}
         # The compiler's kernels are shared too, and it keeps only a few for each function.
         is_apart = not saved.compiled and state.isdisjoint(id(it) for _, it, _ in reached)
+        is_apart &= not twin.flow.may_use_files()
         catch_up()
         return all(gather(is_apart))
 
