@@ -54,7 +54,7 @@ def test_no_child_inherits_a_mixture(job, kind):
 def test_a_child_never_writes_to_memory_that_it_shares(job):
     def main():
         rank = init()
-        for _ in range(4):
+        for _ in range(12):
             tensor, (work,) = start("shared", rank)
             children = []
             while not work.is_completed():

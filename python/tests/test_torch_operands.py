@@ -222,3 +222,24 @@ def test_so_do_those_of_one_that_sleeps_on_one_rank(job):
 
     job.size = 2
     assert job.run(main) == [[0, 4]] * 2
+
+
+def test_one_that_waits_for_a_later_bucket_is_told_so(job):
+    def hook(_, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        future = future.then(lambda _: threading.Event().wait())
+        is_chained.set()
+        return future
+
+    def main():
+        rank = init()
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1, bias=False))
+        if rank == 1:
+            assert is_chained.wait(PATIENCE_S)
+            return model(torch.ones(1)).backward()
+        model.register_comm_hook(None, hook)
+        with pytest.raises(RuntimeError, match="may not wait for a later bucket"):
+            model(torch.ones(1)).backward()
+
+    job.size, job.variables["GRAYWIRE_JOIN_TIMEOUT"], is_chained = 2, "10", fork.Event()
+    job.run(main)

@@ -35,7 +35,7 @@ def experts(hook):
 
         m = DDP(Net(), find_unused_parameters=True, bucket_cap_mb=1)
         m.register_comm_hook(None, hook)
-        for _ in range(3):
+        for n in range(3):  # noqa: B007
             m(torch.ones(2, 600)).sum().backward()
         return sum(p.grad.sum().item() for p in m.parameters())
 
@@ -62,7 +62,7 @@ def slow(pause):
             return dist.all_reduce(bucket.buffer(), async_op=True).get_future().then(again)
 
         m.register_comm_hook(None, hook)
-        for _ in range(4):
+        for n in range(4):  # noqa: B007
             m.zero_grad()
             m(torch.ones(2, 8) + rank).sum().backward()
         return [round(p.grad.sum().item(), 4) for p in m.parameters()]
