@@ -1,6 +1,6 @@
 # CB14: Each change of address leaves the old liveness connections open
 
-**State:** mended. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
+**State:** partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 
 **Found by.** The testing of the connectors' fixes.
 
@@ -10,6 +10,6 @@
 
 **Fix.** Once a connection with the new address is established, each end discards the old one. It does so by a reset with a wrong signature, which the other kernel drops.
 
-**Test.** `python/tests/test_seen_exits.py`, `test_once_the_connections_of_an_old_address_have_gone`, which was not run on the old code.
+**Test.** `python/tests/test_seen_exits.py`, `test_once_the_connections_of_an_old_address_have_gone`, which was not run on the old code. It waits for the handshakes first. With a change just after `init`, an unfinished one was left in 2 runs of 6, which has no test.
 
 **Cost.** None.

@@ -1,6 +1,7 @@
 """An exit is seen long before the deadline, whatever the hosts' networks have been through."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -47,33 +48,47 @@ def test_behind_a_firewall_that_forgets_idle_connections(hosts):
     assert_the_last_is_seen_to_exit(ranks)
 
 
-def start_and_move(hosts, moved):
-    ranks = start(hosts)
-    assert ask(ranks, "total(comm := graywire.init(), 1)") == ["3"] * 3
+def move(hosts, ranks, moved):
     for host in moved:
         ip(f"-n {hosts.names[host]} address del 10.91.0.{host}/24 dev eth0")
         ip(f"-n {hosts.names[host]} address add 10.91.0.{host + 10}/24 dev eth0")
     assert ask(ranks, "total(comm, 1)") == ["3"] * 3
-    return ranks
 
 
 @needs_hosts
 @pytest.mark.parametrize("moved", [[3], [1, 2, 3]])
 def test_after_new_addresses(hosts, moved):
-    ranks = start_and_move(hosts, moved)
+    ranks = start(hosts)
+    assert ask(ranks, "total(comm := graywire.init(), 1)") == ["3"] * 3
+    move(hosts, ranks, moved)
     time.sleep(4)
     assert_the_last_is_seen_to_exit(ranks)
 
 
-@needs_hosts
-def test_once_the_connections_of_an_old_address_have_gone(hosts):
-    ranks, until = start_and_move(hosts, [3]), time.monotonic() + PATIENCE_S / 4
-    listing = "ss -Htn state established ( src 10.91.0.3 or dst 10.91.0.3 ) not dst 10.91.0.100"
+def await_connections(hosts, condition):
+    """Waits until each host's listing of those with the third's first address meets it."""
+    listing = "ss -Htni state established ( src 10.91.0.3 or dst 10.91.0.3 ) not dst 10.91.0.100"
+    until = time.monotonic() + PATIENCE_S / 4
     for host in (1, 2, 3):
         command = f"ip netns exec {hosts.names[host]} {listing}".split()
-        while left := subprocess.check_output(command):
-            assert time.monotonic() < until, left
+        while not condition(found := subprocess.check_output(command, text=True)):
+            assert time.monotonic() < until, found
             time.sleep(0.1)
+
+
+@needs_hosts
+def test_once_the_connections_of_an_old_address_have_gone(hosts):
+    ranks = start(hosts)
+    assert ask(ranks, "total(comm := graywire.init(), 1)") == ["3"] * 3
+
+    def have_shaken_hands(found):
+        # Each end has then had more than the dialler's hello.
+        whole = [it for it in re.findall(r"bytes_received:(\d+)", found) if int(it) > 32]
+        return len(whole) == found.count(" cwnd:") >= 2
+
+    await_connections(hosts, have_shaken_hands)
+    move(hosts, ranks, [3])
+    await_connections(hosts, lambda found: not found)
     assert_the_last_is_seen_to_exit(ranks)
 
 
