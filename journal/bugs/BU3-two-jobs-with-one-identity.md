@@ -1,4 +1,4 @@
-# BU3, SA8 and SC12: Two jobs with one identity are summed
+# BU3 and SA8: Two jobs with one identity are summed
 
 **State:** partly mended.
 
@@ -14,7 +14,7 @@
 - One launch or one store, by hand, and two static torchruns of one script that start together on one port.
 - One command with the same variables that a wrapper runs twice, and the next child of a parent whose last has failed. Both are how a supervisor replaces a rank.
 - A trial that differs only in a variable, and ends before it has imported Graywire. So does a wrapper's preparation on one rank.
-- Children that run trials side by side, since one may be a helper. A `--seed 1` on rank 1 whose trial 0 took too few page faults to be noticed (SC12).
+- Children that run trials side by side, since one may be a helper. A `fold1.yaml` on rank 1 whose trial 0 took too few page faults to be noticed.
 - Two `mpirun`s of version 5 across machines, with one host name, process id, key and `MASTER_ADDR`.
 
 These differ, but are still missed: the variables of a container, which cannot see its wrapper, and one that a later trial only adds.

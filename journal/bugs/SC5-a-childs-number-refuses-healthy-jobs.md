@@ -1,6 +1,6 @@
 # SC5 and SC7: A child's number refuses healthy jobs
 
-**State:** mended.
+**State:** partly mended.
 
 **Found by.** The testing of the fixes for sweeps. The fix of SA8 caused it.
 

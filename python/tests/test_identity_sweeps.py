@@ -21,9 +21,10 @@ def site(tmp_path):
         "SEED=$it $PYTHON script.py",
         "export SEED=$it; timeout 300 $PYTHON script.py",
         "export SEED=$it; [ $it = 1 ] && exec $PYTHON script.py; $PYTHON script.py",
+        "[ $it = $R ] && $PYTHON script.py --seed $it",
         f"{CONTAINER} $PYTHON script.py --seed $it",
     ],
-    ids=["a variable", "and a profiler", "and exec", "containers"],
+    ids=["a variable", "and a profiler", "and exec", "no trace", "containers"],
 )
 def test_a_trial_that_fails_on_one_rank_is_not_summed_with_the_next(site, way):
     if way.startswith("unshare") and subprocess.call(f"{CONTAINER} true", shell=True):

@@ -115,7 +115,7 @@ impl Origin {
         let place = directory.clone().or_else(|| shells_directory(own));
 
         let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
-        let text = format!("{}\0{directory:?}", words.join("\0"));
+        let text = format!("{}\0{directory:?}", spell(words));
         Self {
             task: task.pid,
             is_named,
@@ -231,6 +231,18 @@ fn wrappers_directory(
 /// A shell says in `PWD` where it runs a command, whatever the program has done since.
 fn shells_directory(process: &Ancestor) -> Option<PathBuf> {
     fs::canonicalize(process.environment.get("PWD")?).ok()
+}
+
+/// The `words` as one text, in which the value of an option such as `--seed` is no rank's own number.
+fn spell(words: &[String]) -> String {
+    let (mut text, mut previous) = (String::new(), "");
+    for word in words.iter().flat_map(|it| it.split_inclusive('=')) {
+        let is_fixed =
+            previous.starts_with('-') && !is_placing(previous) && word.parse::<u16>().is_ok();
+        text.extend([word, if is_fixed { "x\0" } else { "\0" }]);
+        previous = word;
+    }
+    text
 }
 
 fn is_placing(name: &str) -> bool {
