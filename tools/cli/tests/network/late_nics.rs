@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use graywire::Striping;
-use graywire::connections::Node;
 use nix::sys::signal::Signal;
 
 use crate::kill_link;
@@ -45,20 +44,11 @@ fn a_job_takes_the_late_nic(is_dual_stack: bool, variables: &str) {
     eventually("it carries payload", watch_for_payload(&site, 0));
 }
 
-/// Until the second host's `node` listens at `address`, and has told its peers.
-fn await_move(site: &Site, node: &Node, address: &str) {
-    let own = format!("pid={},", std::process::id());
-    let is_there = |line: &str| line.contains(address) && line.contains(&own);
-    eventually("it moves", || site.hosts[1].shell("ss -Huanp").lines().any(is_there));
-    (0..5).for_each(|_| node.flush());
-}
-
 fn a_connection_takes_the_late_nic(is_dual_stack: bool) {
     let site = site_with_a_late_nic(is_dual_stack);
     let nodes = nodes(&site, |it| graywire::Settings { ports: Some(20000..=20001), ..it });
     let mut ends = connect(&nodes);
     site.hosts[1].shell("ip address add 10.1.0.2/24 dev nic0");
-    await_move(&site, &nodes[1], "10.1.0.2");
     site.filter(&kill_link("h1-nic1"));
     pass(&mut ends);
 }
@@ -181,7 +171,6 @@ fn a_nic_keeps_to_the_ipv6_of_its_rail_though_it_gets_ipv4_too() {
         let mut ends = connect(&nodes);
         site.hosts[1].shell("ip address add 10.1.0.2/24 dev nic0");
         site.hosts[1].shell("ip address replace fd00::2/64 dev nic0 nodad");
-        await_move(&site, &nodes[1], "fd00::2");
         site.filter(&kill_link("h1-nic1"));
         eventually("it carries payload", watch_for_payload(&site, 0));
         pass(&mut ends);
