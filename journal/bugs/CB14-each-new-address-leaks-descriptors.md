@@ -10,6 +10,6 @@
 
 **Fix.** Once a connection with the new address is established, each end discards the old one. It does so by a reset with a wrong signature, which the other kernel drops.
 
-**Test.** `python/tests/test_seen_exits.py`, `test_once_the_connections_of_an_old_address_have_gone`, which was not run on the old code. It waits for the handshakes first. With a change just after `init`, an unfinished one was left in 2 runs of 6, which has no test.
+**Test.** `python/tests/test_seen_exits.py`, `test_once_the_connections_of_an_old_address_have_gone`, which was not run on the old code. It waits for the handshakes first. With a change just after `init`, an unfinished one was left in 2 runs of 6, as `known_issue_a_handshake_that_a_new_address_interrupts_stays_open` shows, in `crates/watch`.
 
 **Cost.** None.

@@ -487,3 +487,20 @@ fn a_reset_is_no_exit_though_the_next_handshake_is_never_finished() {
     }
     assert!(inbox.is_empty() && !dialler.resets.is_empty());
 }
+
+#[test]
+#[should_panic = "it stays open"]
+fn known_issue_a_handshake_that_a_new_address_interrupts_stays_open() {
+    let ((mut dialler, _), (_silent, old)) = (end(DIALLER), end(LISTENER));
+    let new = Ipv4Addr::new(127, 0, 0, 2);
+    let (sockets, port) = listen(&[new.into()], None).unwrap();
+    let mut listener = LivenessConnections::new(KEY, LISTENER, sockets);
+    let (inbox, began) = (Inbox::<Sighting>::new().unwrap(), now());
+    dialler.watch(LISTENER, &[old]);
+    dialler.watch(LISTENER, &[(new, port).into()]);
+    while !dialler.connections.iter().any(|it| it.peer().is_some()) {
+        assert!(now() - began < Duration::from_secs(30));
+        [&mut listener, &mut dialler].into_iter().for_each(|it| it.serve(&|_| true, &inbox));
+    }
+    assert_eq!(dialler.connections.len(), 1, "it stays open");
+}
