@@ -3,6 +3,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::sync::{Arc, Once, Weak};
+use std::time::Duration;
 
 use graywire_os::tuning::SHORT_PATIENCE;
 use graywire_wire::Time;
@@ -55,7 +56,21 @@ extern "C" fn flush_all(status: c_int, _: *mut c_void) {
     // A forked child may find the lock held.
     let Some(open) = OPEN.try_lock_for(SHORT_PATIENCE).filter(|_| status == 0) else { return };
     for job in open.iter().filter_map(Weak::upgrade).filter(|it| it.1.is_open()) {
-        // This thread's own variables have been destroyed by now.
-        _ = std::thread::Builder::new().spawn(move || job.flush()).map(|it| it.join());
+        let (driver, deadline) = (job.0.clone(), job.0.identity().settings.deadline);
+        // An exit is also the way out of an engine that is stuck.
+        if ends_within(SHORT_PATIENCE, move || _ = driver.command(|_, _| ())) {
+            ends_within(deadline.saturating_add(SHORT_PATIENCE), move || job.flush());
+        }
     }
+}
+
+/// The `work` has a thread of its own, which may be left behind. The exiting thread's variables
+/// have been destroyed, so that only sleeps.
+fn ends_within(time: Duration, work: impl FnOnce() + Send + 'static) -> bool {
+    let Ok(thread) = std::thread::Builder::new().spawn(work) else { return false };
+    let until = now() + time;
+    while !thread.is_finished() && now() < until {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    thread.is_finished()
 }
