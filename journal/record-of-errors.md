@@ -15,10 +15,10 @@ Bindings have `peek` for an outcome that they will not pass on. A healthy call p
 |---|---|---|
 | When does an error count? | At its end; at the handover; at both | At the handover. Both would keep the needless failures. `abandon` counts too if it ends anything, since its caller need never wait |
 | What of a thread that waits while another resyncs? | Count its error; do not | Do not. The caller has ended that call itself, and the mark would race with the resync |
-| Which jobs share errors? | All of a process; those that a binding links; those that one thread has used | The last. Test programs run unrelated jobs, and ranks, as threads of one process. A binding's links alone would leave out Rust. Python links all its jobs as well |
+| Which jobs share errors? | All of a process; those that a binding links; those that one thread has used | At first the last, since test programs run unrelated jobs and ranks as threads. That [mixed steps](bugs/VA3-a-later-job-mixes-steps.md), so now the first, but for processes that hold several ranks of a job, and lone ranks |
 | What answers an error, for a second `init`? | Only a resync; also a later collective in that communicator | Both. A program of one communicator never resyncs |
 
-In Rust, two jobs that no thread has in common share nothing, even if the program's threads tell each other of errors.
+To count an error only when it is heard was not enough. A caller can act on one that it has not heard: by sending the stream's next message, by a flush, or by `abandon`. So the engine keeps those errors (`engine/unheard.rs`), and each of the three looks there.
 
 ## Old handles
 

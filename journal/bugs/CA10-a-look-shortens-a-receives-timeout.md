@@ -1,12 +1,15 @@
 # CA10: A look shortens a receive's timeout
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the Python client and the PyTorch backend, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the PyTorch backend, at 7c2265bb.
 
-- **Breaks** pytorch.md's "`is_completed()` only looks" and "As on Gloo"; D65. The same page says that the timeout runs from when it is first "asked about", but not that `wait(timeout)` is then ignored.
-- **Trigger:** `if not work.is_completed(): work.wait(30 s)` on an `irecv` times out after the group's 3 s. Without the look, and on Gloo, it gets its message.
-- **Cause:** `torch/_message.py:37` sets the group's deadline, and the `limit` at line 32 can only shorten it.
-- **Fix:** let an explicit `wait(timeout)` replace a deadline that a look began.
+**How it showed.** After `is_completed()`, an `irecv`'s `wait(30 s)` timed out at the group's 3 s.
 
-**Test.** `audit/repros/clients/CA10-a-look-shortens-a-receives-timeout.py`.
+**Cause.** A limit could only be shortened.
+
+**Fix.** A later one replaces it, and the group's is set once.
+
+**Test.** `python/tests/test_message_waits.py`, `test_a_look_does_not_shorten_the_timeout_that_a_wait_gives`. It is the script that showed the bug, and was not itself run on the old code.
+
+**Cost.** None.

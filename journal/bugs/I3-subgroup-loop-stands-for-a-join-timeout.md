@@ -1,17 +1,15 @@
-# I3: The loop for subgroups stands for a whole join timeout, and a healthy replacement dies (like BU13 and BU15)
+# I3, BU15, VB5: Survivors that wait in a subgroup keep a replacement out
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of clients' records, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of clients' records, at 7c2265bb.
 
-**Lost job or needless failure.** Breaks D16 and D78. With the default timeout the job stands for ten minutes.
+**How it showed.** A rank died between the job's resync and its subgroups'. The job stood for a whole join timeout, and the next replacement's `init` timed out. Callers that retried only subgroups' calls met it after one kill (BU15).
 
-**Trigger.** A rank dies after the job's resync and before its subgroups'; here, a replacement that crashes as it loads its state. BU15 was put down to a stubborn caller, but the loop of `docs/python.md:99-109` does it too.
+**Cause.** Survivors waited in the subgroup for the replacement, which waited in the job for them.
 
-**Seen** 3 of 3, and the control 0 of 3. With a join timeout of 30 s the job stood for 30 s, and the next replacement's `init` timed out.
+**Fix.** [The subgroup's join gives way](../joins-that-cannot-end.md), with `ResyncNeeded`. The job now stood for 1.5 s in place of 30. The first fix also gave way to a peer's plain recovery on another thread (VB5).
 
-**Cause.** A join is carried into the next epoch when a member exits, and its caller is never told (`join_next_epoch`). Survivors wait in the subgroup for the replacement, which waits in `init` for them. `python/graywire/_recovery.py` describes this deadlock, and avoids it for PyTorch alone. A caller with `retry_in_place` met it after single kills, and lost 6 replacements in 90 s.
+**Test.** `crates/engine/tests/job/impasses.rs`, `a_wait_in_a_subgroup_gives_way_to_a_member_that_waits_in_the_job` and `it_waits_on_for_one_that_is_only_late`. `python/tests/test_documented_loops.py` strikes the printed loops.
 
-**Fix.** End a subgroup's join with `ResyncNeeded` when a member exits or is replaced. Or make `recover_all` public, and document it.
-
-**Test.** `audit/repros/history/I3-subgroup-loop-stands-for-a-join-timeout.py`.
+**Cost.** Where the job needs a resync and one thread of a peer waits in it, a subgroup does not wait for that peer's other threads.

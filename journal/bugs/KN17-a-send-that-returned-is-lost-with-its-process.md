@@ -1,15 +1,17 @@
 # KN17: A send that has returned is lost with its process
 
-**State:** open.
+**State:** impossible for a process that is killed. A Rust process that exits with status 0 is mended.
 
 **Found by.** A reading of the documented limits.
 
-**How it showed.** A rank sent 64 MiB to a paused one, and was killed. The receive raised `StepFailed`. In Rust, dropping the last communicator only logs such a loss.
+**How it showed.** A rank sent 64 MiB and was killed, or called `process::exit(0)`. The receive raised `StepFailed`.
 
-**Cause.** A send returns once its message is copied. `flush` and `close` are what confirm it, and a drop has no way to return an error.
+**Cause.** A send returns once its message is copied. `flush` and `close` are what confirm it.
 
-**Fix.** None was kept. Python's sends were made to wait for the receiver's process, as PyTorch's do. Twelve of the 13 tests of messages passed, and the one that sends to a paused rank failed, since the documents promise that such a send returns at once. A send cannot both do that and outlive its machine. The receiver is always told.
+**Fix.** An exit with status 0 flushes, as Python's does. The first version had no bound, and hung a process whose engine was stuck.
 
-**Test.** `python/tests/test_limits.py`, `test_a_message_outlives_a_sender_that_is_killed_before_a_flush`, which is expected to fail.
+For a kill, cut the sender's host off, send, and take its power away. No byte has left it, so only a send that waits could be safe, and the documents promise that one returns at once. Python's sends were once made to wait, and the test of that promise failed. The receiver is always told.
 
-**Cost.** None.
+**Test.** `crates/graywire/tests/errors.rs`, `a_message_outlives_a_sender_that_exits_without_a_close`. `python/tests/test_limits.py`, `test_a_message_outlives_a_sender_that_is_killed_before_a_flush`, is expected to fail.
+
+**Cost.** Such an exit may take a deadline, if a receiver is silent.

@@ -1,16 +1,15 @@
 # RA6: A replacement in a shrunk job can never rejoin the job's subgroups (lost job)
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of outcomes, shrinks and messages, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of outcomes, shrinks and messages, at 7c2265bb.
 
-This widens the first lead of `views`.
+**How it showed.** A rank that joined by `init(without_servers=...)` opened a subgroup from before the shrink, and never met its neighbour there.
 
-- **Breaks** D77 ("this covers subgroups and shrinks"), D24 and D78.
-- **Trigger.** Each host has a subgroup of its ranks. One host is lost and shrunk away, and the others go on with their subgroups. One rank is then replaced by `init(without_servers=[2])`, resyncs, and opens its subgroup by the same name and ranks. It and its neighbour time out, naming nobody.
-- **Showed** 3 of 3; control, with no shrink, 0 of 3. It first stalled two random runs at their first such kill. Both passed once all subgroups were opened from the shrunk communicator.
-- **Cause.** A subgroup's name includes its parent's id (`crates/graywire/src/communicator/subgroups.rs:24`). `start_world` returns only the shrunk communicator, and drops the job's (`python/graywire/_communicator.py`, `return world.shrink(...)`).
-- **Fix.** Give Python the parent, such as `comm.origin`, or a `connect` like Rust's. Mind `engine/requests.rs:58`: that parent has never joined.
-- **Elsewhere.** By reading, such a process cannot take part in a regrowth either. Nor can a replacement enter a shrunk *subgroup*, since Python's `subgroup` waits for all of its first members.
+**Cause.** A subgroup is named by its parent, and Python dropped the job's communicator.
 
-**Test.** `audit/repros/views/RA6-a-shrunk-jobs-replacement-has-no-parent.py`.
+**Fix.** `comm.origin` gives it. To name a shrunk job's subgroups as the job's was rejected: a program that opens new ones after a shrink would find the old ones' messages.
+
+**Test.** `python/tests/test_documented_loops.py`, `test_a_shrunk_jobs_replacement_joins_earlier_subgroups_and_a_regrowth`. It was not run on the old code, which lacks that name.
+
+**Cost.** The replacement must open such a subgroup from `comm.origin`.

@@ -1,16 +1,15 @@
-# V4: A shrink that has its quorum never succeeds (lost job)
+# V4, VB9: A shrink that has its quorum never succeeds
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of outcomes, shrinks and messages, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of outcomes, shrinks and messages, at 7c2265bb.
 
-- **Breaks** D100 and D24.
-- **Trigger.** (a) One fault: rank 0's host is cut off between calls, in a job of four hosts. The job shrinks, but the subgroup (0, 2) cannot, though three of four deciders answer.
-  (b) Two of four hosts are cut off while a broadcast waits for a straggler. The store and four of six deciders are left, and the job cannot shrink.
-- **Showed** 5 of 5, in both forms, with three tries each; control 0 of 5.
-- **Cause.** `engine/shrinks.rs:175` waits for the old epoch's close (`group/joins.rs:211`), which needs that communicator's own deciders and not the job's.
-  In (a) it needs the store or the lost side; in (b) a call is in doubt, so `group/termination.rs:206` never closes. X3902 has this root, but lists neither case.
-- **Fix.** Leave with a frozen vote and no close, and fence the member until a resync.
-- **Elsewhere.** Under etcd, one fault does it to a subgroup of two servers whose first is cut off in mid-commit (2 of 2; 0 of 1 between calls).
+**How it showed.** A subgroup of two could not shrink away its first host. Nor could a job whose call was in doubt, though most of the job's deciders answered.
 
-**Test.** `audit/repros/views/V4-a-lost-host-blocks-a-shrink.py`.
+**Cause.** A shrink waited for the end of the epoch that it left, which needs that communicator's own deciders.
+
+**Fix.** [It leaves with a frozen vote](../joins-that-cannot-end.md) after 2 s. The first fix never learnt how its fenced calls had ended, even if the record came later (VB9). `acknowledge` now reads that.
+
+**Test.** `crates/engine/tests/job/impasses.rs`, `a_subgroup_shrinks_without_its_own_deciders_and_keeps_its_doubts` and `a_rank_that_shrinks_while_it_is_cut_off_still_learns_how_its_call_ended`.
+
+**Cost.** A member whose call stays in doubt is fenced until a resync.

@@ -1,13 +1,15 @@
 # V8: A communicator that has ended for good comes back (other)
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of outcomes, shrinks and messages, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of outcomes, shrinks and messages, at 7c2265bb.
 
-- **Breaks** D213.
-- **Trigger.** Shrink, regrow, a collective; then shrink and regrow again. The first small communicator's `resync` now succeeds, and shrinks the job.
-- **Showed** 5 of 5; control 0 of 5.
-- **Cause.** `engine/shrinks.rs:86-94` asks only whether the present roster has been used.
-- **Fix.** Remember the retirement.
+**How it showed.** After two shrinks and regrowths, the first small communicator's `resync` succeeded, and shrank the job.
 
-**Test.** `audit/repros/views/V8-an-ended-communicator-comes-back.py`.
+**Cause.** Only the present view was asked whether it had ended.
+
+**Fix.** That is remembered before each new view.
+
+**Test.** `crates/engine/tests/job/impasses.rs`, `a_communicator_that_has_ended_stays_so_through_later_views`.
+
+**Cost.** None.

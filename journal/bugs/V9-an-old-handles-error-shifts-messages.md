@@ -14,4 +14,4 @@
 
 **Cost.** With that alone the program that showed this got no wrong message, but never finished. The old error needs a second resync, which fails the call that a peer has just started, and that peer then has an old handle.
 So a caller with such an error unheard has its first messages held for up to 100 ms, and that program now ends rightly. One that receives or computes for long before it waits may still not settle, and must drop its handles at the resync. After 16 such resyncs in a row the handle says so by `ValueError`.
-A thread that polls a receive which `recover` has ended, and then waits for it, calls for another recovery too (VA10), as does `is_success()` of an old work. A program of one communicator is spared. A future that only C++ waits for is not seen.
+`is_success()` of an old work calls for another recovery too. A program of one communicator is spared. A future that only C++ waits for is not seen.

@@ -1,6 +1,6 @@
 # VA3: A job that is joined after another's error, or on another thread, mixes steps
 
-**State:** partly mended.
+**State:** mended.
 
 **Found by.** An attempt to break the record of errors.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A new job inherited only from those whose place it took, and jobs shared errors only through a thread.
 
-**Fix.** A new job of several ranks inherits the unanswered errors of the caller's open jobs. In Python all of a process's jobs have one caller.
+**Fix.** A new job of several ranks inherits the unanswered errors of the process's open jobs, and all of those share errors. In Rust, threads still tell callers apart in a process that holds several ranks of one job, and for a job of one rank. Without the second exception, one test's error stopped another test's lone rank.
 
-**Test.** `python/tests/test_errors.py`, `test_an_error_stops_a_job_of_another_thread_and_one_that_is_joined_later`.
+**Test.** `python/tests/test_errors.py`, `test_an_error_stops_a_job_of_another_thread_and_one_that_is_joined_later`; `crates/graywire/tests/errors.rs`, `an_error_stops_the_other_jobs_of_every_thread`.
 
-**Cost.** A failed job must be closed before an unrelated one is joined. In Rust, jobs with no thread in common still share nothing.
+**Cost.** A failed job must be closed before an unrelated one is joined, and unrelated jobs on other threads need a resync.

@@ -13,3 +13,5 @@
 **Test.** `crates/engine/tests/job/heard.rs`, `one_that_follows_no_error_lets_the_subgroups_calls_end`.
 
 **Cost.** None.
+
+A second healthy resync still ended them, since the first had made the subgroup need a step. Only an error does now: `crates/engine/tests/job/refusals.rs`, `resyncs_that_follow_no_error_end_no_receive_in_a_subgroup`.

@@ -13,3 +13,5 @@ With etcd the lost ranks can still be replaced.
 **Test.** `crates/engine/tests/job/succession.rs`, `known_issue_the_second_of_two_servers_cannot_leave_out_a_first_that_is_silent`.
 
 **Cost.** None.
+
+**A second look.** The proof holds for half of a job or less. It does not cover a job of over nine ranks that loses most of its deciders, and few ranks. There the silent set that may win is five deciders, by choice, so 507 servers of 512 wait if those very five are silent. One run of servers must be 228 long to hold them. A fix would make every shrink need most of the ranks too, and has not been tried, so that case is open: `crates/engine/tests/job/impasses.rs`, `known_issue_most_of_a_large_job_cannot_shrink_without_most_of_its_deciders`.

@@ -24,3 +24,5 @@ It was then sought by reading `recover_all`, the join and the message's work, an
 so ranks may have been in either. A test that only ran the ring would pass nearly always, and would show nothing, so none was added.
 
 [V1](V1-the-documented-loop-spins-for-ever.md) has since been found and mended. It stalls such a ring on the same trigger, and as rarely, so it is the likely cause. That is not proved, since its log was not silent.
+
+`python/tests/test_documented_loops.py` now kills ranks at each call of the printed loops, once and twice. It found [one more silent stall](../catching-up.md), of a deadline, which is mended. That is not shown to be this one either.

@@ -12,3 +12,5 @@ The record shows that it did so after the check had given up, and that the job t
 **Fix.** The caller also resyncs once it has had no good step and no resync for 12 s. Shorter runs of retries are as they were, and the check still waits 25 s.
 
 **Test.** `audit/check/run --only steps-chaos` shows it if a kill finds no survivor in a call of the whole job.
+
+The limit of 12 s [has since been removed](BU49-the-stubborn-caller-was-cut-short.md).

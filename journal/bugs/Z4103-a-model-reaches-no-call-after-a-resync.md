@@ -9,3 +9,5 @@
 **Fix.** None yet.
 
 **Test.** `cargo test -p graywire-engine --test model -- --ignored such_callers_with_two_calls`
+
+**Traced by reading.** The model allows one freeze. One ends the old process's epoch, and the resync needs a second, to end that in which the replacement first joins. So the bound is too small, and jobs of engines do reach such calls. With two freezes the search had not ended after 40 minutes of processor time, so the check is unchanged.

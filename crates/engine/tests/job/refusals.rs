@@ -174,3 +174,33 @@ fn a_step_from_before_its_own_is_not_taken_for_a_ranks_old_state() {
     replace(&mut job, 0);
     assert!(matches!(give(&mut job, [0, 3, 3])[2], Err(Error::StepMismatch { .. })));
 }
+
+#[test]
+#[should_panic(expected = "Outlived")]
+fn known_issue_a_step_that_comes_round_again_is_taken_for_it() {
+    let mut job = regrown();
+    assert_sums(&mut job, WORLD, &ALL);
+    replace(&mut job, 0);
+    assert_ne!(give(&mut job, [0, 20, 20])[2], Err(Error::Outlived));
+}
+
+#[test]
+#[should_panic(expected = "it was not warned")]
+fn known_issue_with_a_constant_step_any_call_passes_for_the_handover() {
+    let mut job = Job::new(3, 1);
+    shrink(&mut job, WORLD, &[0]).unwrap();
+    resync(&mut job, WORLD, &ALL);
+    assert_sums(&mut job, WORLD, &ALL);
+    replace(&mut job, 0);
+    assert_eq!(give(&mut job, [0; 3])[2], Err(Error::Outlived), "it was not warned");
+}
+
+#[test]
+#[should_panic(expected = "Outlived")]
+fn known_issue_a_quorum_that_ends_unseen_is_taken_to_have_gone_on() {
+    let mut job = Job::new(3, 1);
+    (1..3).for_each(|rank| job.power_off(rank));
+    (1..3).for_each(|rank| job.start(rank));
+    job.run_for(MOMENT);
+    resync(&mut job, WORLD, &ALL);
+}

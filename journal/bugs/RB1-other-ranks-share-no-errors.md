@@ -1,0 +1,15 @@
+# RB1: Two jobs in which a process has different ranks share no errors
+
+**State:** mended.
+
+**Found by.** The testing of the record of errors.
+
+**How it showed.** Two jobs had one launch and key, and ports of their own. After a pause in one, the other summed steps 5 and 6.
+
+**Cause.** They were taken for two ranks of one job.
+
+**Fix.** Ranks of one job must also have its port and store.
+
+**Test.** Its script held on real processes. No ordinary test has two ports under one launch.
+
+**Cost.** None.
