@@ -10,6 +10,8 @@ from plain_loop import Trial
 from test_train_internals import feeding, fitting, layers
 from torch.utils import data
 
+from graywire.torch._train import workers
+
 Loader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
 pytestmark = pytest.mark.filterwarnings("ignore")
 
@@ -102,3 +104,13 @@ def tb7_an_inner_data_sets_transform_has_a_generator(_):
 @pytest.mark.parametrize("name", [it for it in dir() if it.startswith(("ta", "tb"))])
 def test_every_step_has_a_plain_loops_bits(tmp_path, name):
     Trial(tmp_path, globals()[name]).check([8])
+
+
+def test_tc8_a_worker_finds_generators_in_slots_defaults_and_bound_methods():
+    class Slotted:
+        __slots__ = ("generator",)
+
+    first, second, third = wanted = [random.Random(it) for it in range(3)]
+    (holder := Slotted()).generator = first
+    found = workers._generators_in([holder, lambda it=second: it, third.random])
+    assert set(found) == set(wanted)

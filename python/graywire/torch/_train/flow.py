@@ -61,7 +61,9 @@ class Flow:
             pairs = zip(callee.code.co_varnames, parent.args, strict=False)
             uses = (x for name, it in pairs if it is node for x in self._uses(name, [callee]))
             return any(self._chooses(*it, depth - 1) for it in uses)
-        return isinstance(parent, ast.Compare | ast.Match) or getattr(parent, "slice", None) is node
+        if isinstance(parent, ast.Compare):
+            return not isinstance(parent.ops[0], ast.Is | ast.IsNot)
+        return isinstance(parent, ast.Match) or getattr(parent, "slice", None) is node
 
     def iterates(self, name: str) -> bool:
         """Whether the order of the set that has this name may show."""

@@ -102,8 +102,11 @@ def _parts(it: Any) -> list[Any]:
         return [*vars(it).values(), *it.__bases__] if is_foreign(it) else []
     if kind is types.FunctionType:
         names = sorted(words_in(it.__code__)) if is_foreign(it) else ()
-        return [*gc.get_referents(*it.__closure__ or ()), *map(it.__globals__.get, names)]
-    if kind in (functools.partial, types.MethodType):
+        own = *gc.get_referents(*it.__closure__ or ()), it.__defaults__, it.__kwdefaults__
+        return [*own, *map(it.__globals__.get, names)]
+    if kind is types.BuiltinMethodType:
+        return [it.__self__]
+    if kind in (functools.partial, types.MethodType) or vars(kind).get("__slots__"):
         return gc.get_referents(it)
     is_open = kind.__dictoffset__ and not issubclass(kind, types.ModuleType | logging.Logger)
     return [*getattr(it, "__dict__", {}).values(), kind] if is_open else []
