@@ -255,6 +255,12 @@ def test_a_launcher_can_tell_that_its_host_has_a_named_runs_copies(attempt, tmp_
         assert last_kept(tmp_path).step == 6 * (name == "a")
 
 
+def test_tc12_no_job_is_ended_for_a_call_that_has_returned(attempt, tmp_path, monkeypatch):
+    attempt(lambda: trial(tmp_path), GRAYWIRE_RUN="a")
+    monkeypatch.setenv("GRAYWIRE_RUN", "a")
+    assert last_kept(tmp_path).at and not last_kept(tmp_path).step
+
+
 def test_under_torchrun_one_ranks_good_exit_does_not_erase_a_named_run(tmp_path):
     (tmp_path / "program.py").write_text(SAVER)
     command = "-m torch.distributed.run --standalone --nproc-per-node=2 --max-restarts=1 program.py"

@@ -67,7 +67,9 @@ def last_kept(memory: Path | None = None, run: str = "") -> Kept:
             is_wanted = name.removeprefix(_LINK).startswith(stem_of(run))
             for folder in _private_folders(memory / name) if is_wanted else ():
                 at = max([at, *(it.stat().st_mtime for it in folder.glob(f"{PREFIX}*"))])
-                step = max([step, *(it.step for it in records_in(folder) if it.is_first)])
+                # A call that has returned is not worth the job that may have followed it.
+                if RETURNED not in marks(folder):
+                    step = max([step, *(it.step for it in records_in(folder) if it.is_first)])
     return Kept(at, step)
 
 
