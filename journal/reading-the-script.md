@@ -24,7 +24,7 @@ It is asked only about values that are known to differ, so a script that keeps t
 
 ## Wrong guesses
 
-- Any drawn call with "seed" in its name was taken to make the seed drawn. A `torch.seed()` before `manual_seed(trial)` then hid the trial. Now every call that seeds PyTorch must have a drawn argument.
+- Any drawn call with "seed" in its name was taken to make the seed drawn. A `torch.seed()` before `manual_seed(trial)` then hid the trial. To ask a drawn argument of every seeding call [refused sound scripts](bugs/TC4-a-drawn-seed-counts-as-chosen.md). Now one drawn argument is enough.
 - A value that ended in a statement's result was taken to be dropped. `(weight * rate).sum().backward()` is such a statement.
 - The call's number was thought to be needed whole. It is needed only among calls that nothing else tells apart.
 
@@ -34,4 +34,4 @@ A value that is fetched by a computed name, or that only a library's code reads;
 
 ## The tests on the old code
 
-The new tests of these fixes, and of the bugs from TB1 on, fail on `4c32678a`, but for two that guard against needless doubt.
+The new tests of these fixes, and of the bugs named TB, fail on `4c32678a`, but for two that guard against needless doubt.

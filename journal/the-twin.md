@@ -22,7 +22,7 @@ A wrong answer is worse than a late refusal, so at first no step ran twice.
 That left a step which reads a clock to end its run at the first fault ([BU6](bugs/BU6-refused-only-at-the-first-fault.md)). To run every script's third step on the twin would again spoil those that count in a file.
 To refuse on the source's word alone would refuse sound scripts. So [the source](reading-the-script.md) only raises the doubt, as does a GPU outside deterministic mode, and the twin's step decides.
 It runs before the living step, so that the living one's files stay. It is left out if a fresh walk from it reaches the living state, or if anything is compiled, since both builds would share Dynamo's few kernels.
-A script that both is doubted and counts in a file can still differ from a plain loop with no fault.
+The guess was that hardly any script is both doubted and reads its own files. A tester wrote one at once ([TC3](bugs/TC3-the-twins-step-changes-a-run-with-no-fault.md)), so a step that may use files is left out too.
 
 ## Which build trains
 

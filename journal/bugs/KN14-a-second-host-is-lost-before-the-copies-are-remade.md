@@ -9,7 +9,7 @@
 **Cause.** Not every such loss had destroyed both copies. A killed launcher's watcher erased its host's copies at once, and a launcher that came back would have looked under another name.
 
 **Fix.** The directory is named after the run, and outlives a launcher by a minute. Every return to `start` is logged. The benchmark gives each host its own memory, and checks each return against the files.
-It now shows [2 returns in 504 kills](../life-of-snapshots.md#returns-to-start). In one, both copies were destroyed. In the other a copy was on the spare, which no recovery searched. Each launcher now looks for the run's copies once the plan has told it the run's name, and free places go first to the hosts that have the newest. The 504 kills were not run again. A piece still has one copy until the next job has entered `train`.
+It now shows [2 returns in 504 kills](../life-of-snapshots.md#returns-to-start). In one, both copies were destroyed. In the other a copy was on the spare, which no recovery searched. Each launcher now looks for the run's copies once the plan has told it the run's name, and free places go first to the hosts that have the newest. At first a launcher that had yet to learn that name could be passed over, so the plan now waits for it. The 504 kills were not run again. A piece still has one copy until the next job has entered `train`.
 
 **Test.** `python/tests/test_snapshot_calls.py`, `test_launchers_that_come_back_find_their_hosts_copies`, `python/tests/test_snapshot_oracle.py`, and `test_kn14_` in `test_run_spares.py`. `test_known_issue_kn14_` there is expected to fail.
 
