@@ -177,3 +177,10 @@ The older entries use names that the code has since exchanged for the field's ow
 - [launchers-agreement.md](launchers-agreement.md): numbered plans, leases and drains among launchers.
 - [orders-and-devices.md](orders-and-devices.md): how a drain stays with its NIC.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): every run behind the README's figures.
+- [trials-that-look-alike.md](trials-that-look-alike.md): what tells one trial of a sweep from the next, and what cannot.
+- [joins-that-cannot-end.md](joins-that-cannot-end.md): ranks that wait for each other in different communicators.
+- [pace-of-settling.md](pace-of-settling.md): why healthy ranks were fenced, and the margins that end that.
+- [hints.md](hints.md): what an error says when every rank answered.
+- [reading-the-script.md](reading-the-script.md): which of a script's values are its settings.
+- [leaving-last.md](leaving-last.md): when a Python process leaves its jobs.
+- [forks-and-buffers.md](forks-and-buffers.md): how a forked child gets whole outputs.
