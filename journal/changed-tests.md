@@ -1741,3 +1741,40 @@ A reader who wrote none of these changes ruled on each, at `3f68a28c`.
 | `test_callbacks.py`, `connections.rs`, `etcd.rs`, the tests of loans and of launchers' settings, and the command's tests | Stricter: they only gain tests |
 
 Two of the three were then tightened as the reader asked: the test of a held-back call checks its retry, and the first job has 3 s again.
+
+## Since 4c32678a
+
+A model that wrote none of these changes ruled on each, at `82ea8b53`. It read the differences, and ran no test. The first four rows are about tests that are themselves newer than `4c32678a`.
+
+| Test | Change | Ruling |
+|---|---|---|
+| `test_forks.py`, `test_a_child_never_writes_to_memory_that_it_shares` | It pauses for 2 ms between forks | **Looser.** With no pause, forks starve the call on busy cores. That bug is open and has no test (CB16) |
+| `test_snapshot_trials.py`, `..._doubted_and_sound_leaves_the_living_run_alone` | It now asserts that its step, which writes a file, runs once (TC3) | **Looser.** The behaviour changed on purpose, but nothing now checks that a second build's step leaves the living run's bits alone |
+| `test_snapshot_trials.py`, `test_q5_...` | The drawn seed is passed by keyword | **Looser.** A seed that is passed by position is no longer tried |
+| `test_torch_operands.py` | A hook's callback that waits for a later bucket must raise, where it had to finish | Follows an intended change (TC2) |
+| `lab/judge` | `starved_patience` follows the new margin, and its test's 720 ms became 735 | **Looser** in places, on purpose. After a wait for a core of 5% to 16% of the deadline, it excuses a failure sooner by up to 7 ms of 1 s, or 72 ms of 30 s. Over 50 s it follows a margin that is up to 10 s longer. It is stricter after the longest waits |
+| `deadlines.rs` | A wait of 5 s of 6 leaves 3 s, and not 1.25. The margin's start includes its growth | Follows an intended change. The values are still exact, with one more row |
+| `settling.rs` | A silent store brings no earlier fence | Follows an intended change, and is as exact |
+| `errors.rs` | An error stops the jobs of other threads too | Follows an intended change. The old assertion was the bug (VA3) |
+| `test_restarts.py` | A second `init` is the launch's next part, and no replacement | Follows an intended change. The old assertion was the bug (X9405) |
+| `store.rs`, `builds.rs`, `drains.rs`, `nics.rs`, `strangers.rs`, `test_keys.py`, `test_identity_names.py` | A process or thread that stands for a new process forgets its earlier starts | As strict: no assertion changed |
+| `native.rs`, and the outside check's oracle | An average of integers does not wrap | Follows an intended change, and is as exact |
+| `strangers.rs`, `nccl.rs` | Altered payload changes no sum on a trusted network either | Stricter. The wrong sum was the only proof that the fault worked, so a counter and a test of the CRC now show that |
+| `ring.rs`, `test_failures.py` | 16 servers for 8 and 9, and 12 for 8 in X6002's expected failure | Follows an intended change: up to eleven are all connected. The case of 8 must pass in `test_seen_exits.py` |
+| The liveness connection's tests | A reset's peer has a closed port to dial, and a paused rank wakes after five graces | Follows an intended change (X7004). Both ends are now paused in turn. An exit behind a silent port is an open bug (VB10) |
+| `recoveries.rs` | X5901's expected failure expects no name, and not a healthy one | As strict: the same cut and assertion. A new test forbids a healthy name |
+| `path.rs` | X5603's expected failure reaches its path by two losses | As strict: the limit is still 4 probes |
+| `test_identity_names.py` | SA8's expected failure must pass, with a join timeout of 3 s, and BU3's moved | Stricter: no sum at all may come out, by `fork` or `spawn`. BU3's body is the same |
+| `virtual_run.py` | A job may leave its snapshot for a further one of an earlier start | Follows an intended change (QA4). All hosts but one must hold that same step, and one test uses it |
+| `test_train_sound.py` | The tests of TA2 and TA3 gave way to those in `test_train_loaders.py` | Stricter: every step is compared through kills. The refusal of a sampler has a new script |
+| `test_train_scripts.py` | `a_clock` is refused with no fault | Stricter. A later clock tests the replay's refusal |
+| Expected failures in `doubles.rs`, `messages.rs`, `test_identity_*.py`, `test_rendezvous.py`, `test_run_plans.py`, `test_snapshot_calls.py` and `test_torch_extras.py` | They must pass | Stricter |
+| `test_orphans.py` | X8601's expected failure is strict | Stricter |
+| `heard.rs`, `trains.rs`, `origin.rs`, `test_snapshot_calls.py` | More cases or assertions, beside the old ones | Stricter |
+| `audit/check` | X1406 and Z1001 are known only in named trials, Z1001 and Z3302 need their causes' words, and a stubborn caller retries for over 12 s | Stricter |
+| `audit/check/lies.py` | False weights come from another step | As strict. The old lie could change nothing |
+| `lab/sim` | `Slow` is judged as `Silent` is, and `Crowded` is never just | As strict |
+| `lateness.rs`, `launchers.py`, `test_train_runs.py`, and unit tests of `ofi`, `nccl`, `net`, `shm` and `watch` | They follow the code, move, or share a helper. A race in a rig's file names is gone | As strict: no assertion changed |
+| 51 scripts of `audit/repros` | Removed | Each bug has an ordinary test, which its file in `bugs/` names; LD17's is under PY6, and PR12's under PY11. Most were matched by name, not read. Many use a simulated network, where the script ran real processes |
+
+Seven other changes were looser, and were tightened as the reader asked: the proof that payload is altered, ST7's deleted expected failure, a wider excuse in `virtual_run.py`, the untested refusal of a sampler, new waits before the faults in `late_nics.rs` and in `test_seen_exits.py`, and 4 rounds of forks for 12.

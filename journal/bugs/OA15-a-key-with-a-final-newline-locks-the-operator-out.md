@@ -1,4 +1,4 @@
-# OA15: A key with a final newline locks `status --store` out
+# OA15 and SC19: A key with a final newline locks `status --store` out
 
 **State:** mended.
 

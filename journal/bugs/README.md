@@ -6,33 +6,20 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 
 ## Open
 
-- [CA8: Beside Gloo, a split ends with its parent](CA8-a-split-ends-with-its-parent.md).
-- [CA9: Calls that are missing before 2.16](CA9-calls-are-missing-before-pytorch-2-16.md).
-- [CA10: A look shortens a receive's timeout](CA10-a-look-shortens-a-receives-timeout.md).
-- [CN2: The plugin's RDMA stays at a NIC's old address](CN2-rdma-stays-at-a-nics-old-address.md).
-- [CN3: Two verdicts of light loss stop a GPU's messages](CN3-verdicts-stop-a-gpus-messages.md).
-- [CN4: One communicator's abort stalls another, over verbs](CN4-an-abort-stalls-other-communicators.md).
-- [CN5: libfabric refuses a replacement that has its predecessor's process id](CN5-libfabric-refuses-a-replacement.md).
-- [CN7: Such a NIC is never taken back, over UDP too](CN7-a-nic-that-was-down-at-the-start-is-never-used.md).
-- [CN8: One NIC that is down takes RDMA from every rail](CN8-one-dead-nic-takes-rdma-from-every-rail.md).
-- [CN9: A NIC with no address needs more ports than documented](CN9-a-nic-without-an-address-needs-more-ports.md).
-- [CN10: A forked child keeps libfabric's ports](CN10-a-forked-child-keeps-libfabrics-ports.md).
-- [CN11: Static striping never leaves a dead NIC](CN11-static-striping-never-leaves-a-dead-nic.md).
-- [CN14: A dual-stack NIC that starts without IPv4 is never used](CN14-a-dual-stack-nic-is-never-taken-back.md).
+- [BU13: Three jobs on a loaded machine did not go on](BU13-jobs-on-a-loaded-machine-did-not-go-on.md). Open. It has not been seen again.
+- [BU24: A GPU's message has no way but a queue pair](BU24-a-gpus-message-needs-a-queue-pair.md). Open. No fix has been tried, since it needs a GPU to test.
+- [BU32: Badly starved ranks put a lost server down to a healthy rank](BU32-starved-ranks-name-a-healthy-one.md).
+- [CB9: On Python 3.13 a forked rank's exception is missed](CB9-a-forked-ranks-exception-is-missed-on-3-13.md).
+- [CB15: `status` loses a rank whose NICs all have new addresses](CB15-status-loses-a-renumbered-rank.md).
+- [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md).
+- [DL1: An exit after a failure in a subgroup is given two causes](DL1-an-exit-after-a-failure-elsewhere-has-two-causes.md).
+- [DL2: When most servers have been silent, each survivor puts an exit down to itself](DL2-survivors-of-most-servers-name-themselves.md).
 - [E7: gNMI refuses a trusted certificate of X.509 version 1](E7-version-1-certificate.md).
-- [E10: `GRAYWIRE_LAUNCHER=slurm` stops NCCL's plugin](E10-plugin-with-a-named-launcher.md).
-- [F1: One short pause of a peer uses up a rank's descriptors](F1-a-pause-uses-up-the-descriptors.md).
-- [F2: A replacement that gets a neighbour's old port is never heard](F2-a-reused-port-is-never-heard.md).
-- [F3: Workers outlive `close`, with their ports and memory](F3-workers-outlive-close.md).
-- [F4: Under `ulimit -f`, ranks with workers cannot meet their neighbours](F4-neighbours-never-meet-under-ulimit-f.md).
-- [F5: A rank under `ulimit -v` breaks down beside a neighbour without one](F5-unequal-ulimit-v.md).
 - [G3: `LinkFlaps` names the healthy cable](G3-the-flap-alert-names-the-healthy-cable.md).
 - [G4: `drain` and `status --all` miss a job that shares a key](G4-drain-misses-a-job-with-the-same-key.md).
 - [G5: A stuck pipeline is HEALTHY](G5-a-stuck-pipeline-is-healthy.md).
 - [G6: A rank that holds up a recovery is not named](G6-a-stuck-recovery-names-nobody.md).
 - [G7: A machine that loses power pages nobody](G7-a-lost-machine-pages-nobody.md).
-- [G8: With the last release's store, a job starts but takes no replacement](G8-the-last-releases-store-takes-no-replacement.md).
-- [G9: Mixed releases name no build](G9-mixed-releases-name-no-build.md).
 - [G11: `status` says that traffic has left a link that carries all of it](G11-status-hides-payload-on-a-link-that-is-out.md).
 - [G12: A restarted agent forgets a link with no carrier](G12-slurm-resumes-a-node-with-a-dead-link.md).
 - [G14: `doctor` gives no report if a NIC has lost its address](G14-doctor-gives-no-report-for-a-nic-without-its-address.md).
@@ -41,18 +28,11 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [G17: The last rail is drained if each rank lists only its own NIC](G17-the-last-rail-is-drained.md).
 - [G18: A cancelled `doctor` spoils the next](G18-an-interrupted-doctor-spoils-the-next.md).
 - [GA2: A new card inherits the drain for good](GA2-a-new-card-inherits-the-drain-for-good.md).
-- [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md).
-- [I2: When the first server stops receiving, the healthy ranks are told that a healthy server failed](I2-deaf-first-server-has-a-healthy-one-blamed.md).
-- [I3: The loop for subgroups stands for a whole join timeout, and a healthy replacement dies (like BU13 and BU15)](I3-subgroup-loop-stands-for-a-join-timeout.md).
-- [I4: A healthy rank is fenced because idle deciders keep another call's pace](I4-short-deadline-fences-a-healthy-rank.md).
-- [I5: A small receive ends late behind large ones](I5-small-receive-ends-late.md).
-- [KN3: A GPU that fails after the commit raises on its rank alone](KN3-a-gpu-fails-after-the-commit.md). Open. No fix has been tried.
-- [KN9: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md). Open. No fix has been built.
-- [KN10: CRC32C alone passes one corrupt frame in four billion](KN10-crc32c-alone.md). Open. No fix has been tried.
-- [KN11: RDMA trusts a NIC not to write after its queue pair is destroyed](KN11-a-nic-that-writes-after-its-fence.md). Open. It needs hardware, and none has shown it.
-- [KN17: A send that has returned is lost with its process](KN17-a-send-that-returned-is-lost-with-its-process.md).
 - [KN21: Forged LLDP, or the agents' key, takes another host's link out](KN21-forged-lldp-and-the-agents-key.md). Open. No fix has been tried, and no test shows it.
-- [LD17: On 2.8, a functional collective's result crashes the rank](LD17-a-functional-result-crashes-pytorch-2-8.md).
+- [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
+- [KN26: A rank that is paused alone costs the deadline and the join timeout](KN26-a-paused-rank-costs-the-join-timeout.md).
+- [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
+- [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [LD22: A paused rank 0 keeps its store down](LD22-a-paused-rank-keeps-the-store-down.md).
 - [LK1: gNMI does not name a link whose job has long steps](LK1-gnmi-never-names-a-link-of-a-job-with-long-steps.md).
 - [LK2: A link returns though a second watcher holds it out](LK2-a-link-returns-though-a-watcher-holds-it-out.md).
@@ -65,7 +45,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md).
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md).
 - [LK11: A dead leaf beside a short last group costs 1.27](LK11-a-dead-leaf-beside-a-short-group-is-dear.md).
-- [LK12: The same on IPv6 rails, with default settings](LK12-on-ipv6-a-link-that-cannot-send-is-never-left.md).
 - [LK13: `fault clear` does not end a stall](LK13-a-stall-outlives-its-event.md).
 - [LK14: A verdict never crosses a shrunk job](LK14-a-verdict-never-crosses-a-shrunk-job.md).
 - [LK15: With a NIC for each rank, a link that loses what it sends is never left](LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.md).
@@ -78,50 +57,25 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [OA7: `drain` silently skips a job whose store is down](OA7-drain-skips-a-job-whose-store-is-down.md).
 - [OA9: A second job restarts the first's alerts](OA9-a-second-job-resolves-the-firsts-alerts.md).
 - [OA10: A lost store pages for every healthy rank](OA10-a-lost-store-pages-for-every-healthy-rank.md).
-- [OA11: A replacement that reaches a restored store first is `Superseded`](OA11-a-replacement-on-a-restored-store-is-superseded.md).
 - [OA14: `--clear` at the link's other end says "withdrawn", and the verdict stands](OA14-clear-at-the-other-end-withdraws-nothing.md).
-- [OA15: A key with a final newline locks `status --store` out](OA15-a-key-with-a-final-newline-locks-the-operator-out.md).
-- [OA16: A Kubernetes service named `graywire` stops every rank's `init`](OA16-a-kubernetes-service-named-graywire-stops-every-rank.md).
-- [PR5: torchft never heals a model with tied weights in place](PR5-torchft-never-heals-tied-weights.md).
-- [PR8: `ShardedTensor.gather` of CPU shards asks for a GPU](PR8-a-sharded-tensor-asks-for-a-gpu.md).
-- [PR12: Ranks that have finished fence a healthy one](PR12-a-finished-rank-fences-a-healthy-one.md).
-- [PY6: Under torchft, a tensor subclass is refused or crashes the rank](PY6-torchft-crashes-on-a-functional-collectives-result.md).
-- [PY7: A running callback aborts the exit](PY7-a-running-callback-aborts-the-exit.md).
-- [PY8: A chain of callbacks leaks two threads a call](PY8-a-chain-of-callbacks-leaks-threads.md).
-- [PY10: An earlier `atexit` handler finds the job closed](PY10-an-earlier-atexit-handler-finds-the-job-closed.md).
-- [PY11: A `multiprocessing` rank that returns counts as crashed](PY11-a-multiprocessing-rank-that-returns-counts-as-crashed.md).
-- [RA1: After any earlier replacement, a shrink or a new subgroup may need the store (lost job)](RA1-an-old-replacement-blocks-a-shrink.md).
-- [RA4: A send waits with only 240 to 256 MiB unread, and the job stands until the deadline (needless failure)](RA4-a-send-waits-below-256-mib.md).
-- [RA6: A replacement in a shrunk job can never rejoin the job's subgroups (lost job)](RA6-a-shrunk-jobs-replacement-has-no-parent.md).
-- [ST9: A stateful firewall hides exits](ST9-an-exit-behind-a-stateful-firewall.md).
-- [ST15: Survivors miss a store at its other port](ST15-survivors-never-find-the-store-at-its-other-port.md).
+- [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md).
+- [SC15: Accelerate's recipe for Slurm is refused](SC15-accelerates-recipe-is-refused.md).
 - [ST16: A rootless container ignores root's agent](ST16-a-rootless-container-ignores-the-agent.md).
-- [ST22: So does a NIC's new address](ST22-an-exit-after-a-new-address.md).
-- [ST32: On one machine, a wrong launch is not explained](ST32-a-wrong-launch-is-not-explained-on-one-machine.md).
-- [SZ4: The heaps take a quarter of `ulimit -v`, however little is free](SZ4-the-heaps-take-a-quarter-of-ulimit-v.md).
-- [V3: One rank shrinks the job by an old vote, and the majority is left out (lost job)](V3-one-rank-shrinks-by-an-old-vote.md).
-- [V4: A shrink that has its quorum never succeeds (lost job)](V4-a-lost-host-blocks-a-shrink.md).
-- [V8: A communicator that has ended for good comes back (other)](V8-an-ended-communicator-comes-back.md).
-- [VA10: A listener that polls undoes each recovery](VA10-a-polling-listener-undoes-a-recovery.md). Open. It came with [V9](V9-an-old-handles-error-shifts-messages.md)'s fix, and mixed steps were worse.
+- [TB16: Under torchrun, the other hosts erase a named run that has failed on one](TB16-other-hosts-erase-a-failed-named-run.md).
+- [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
+- [TC11: A stream with no `state_dict` that changes declared state is refused](TC11-a-bare-stream-with-declared-state-is-refused.md).
+- [VB10: An exit that only a reset shows waits for the deadline if its host answers no dial](VB10-a-reset-exit-is-unseen-if-the-port-is-silent.md). Open. It is what the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md) cost. That bug was worse, since the rules against two jobs trust exits.
 - [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
-- [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md). Open. It narrows [K3](K3-no-shrink-while-the-first-host-is-away.md).
-- [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Open. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
-- [X7006: A later call's short deadline fails an earlier call that had time left](X7006-a-short-deadline-fails-an-earlier-call.md).
 - [X8802: In one seed, a recovery times out after every fault has ended](X8802-a-recovery-times-out-after-all-faults.md). Open. It costs one join timeout.
 - [X8901: A shrunk job ends with its last founder, while a rank that it left out is silent](X8901-a-shrunk-job-ends-with-its-last-founder.md). Open. It is the cost of [X2401](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md)'s fix, and two jobs were worse. One attempt has failed.
 - [X9104: Hosts alone do not take a mended link back while a tenant keeps it full](X9104-no-return-beside-a-tenant.md).
-- [X9307: DDP's built-in `FP16_COMPRESS` hook fails an assertion](X9307-ddps-built-in-fp16-hook.md). Open. Nothing wrong is returned.
-- [X9405: With `GRAYWIRE_STORE` and no torchrun, a second `init_process_group` is no new job](X9405-a-second-init-is-no-new-job.md).
 - [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md).
-- [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Open. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [Z2601: A loss of the whole network excuses a gray link, even after it has ended](Z2601-a-loss-that-has-ended-excuses-a-gray-link.md).
 - [Z3202: Work that is queued on the GPU after a call can hold that call up](Z3202-later-gpu-work-holds-up-a-call.md).
-- [Z3302: Ranks that lack cores run out of time, and the error blames the network](Z3302-crowded-ranks-blame-the-network.md).
 - [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
 - [Z4103: A model with a restart reaches no OK call after a resync](Z4103-a-model-reaches-no-call-after-a-resync.md).
 - [Z4201: A launch that loses every process and its store runs anew, and a backup of its first run then bars replacements](Z4201-one-launch-that-runs-twice.md).
-- [Z4202: A healthy rank is fenced where its call should fail](Z4202-two-needless-fences.md).
 
 ## Partly mended
 
@@ -129,15 +83,23 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
 - [BU3 and SA8: Two jobs with one identity are summed](BU3-two-jobs-with-one-identity.md).
 - [BU6: Some scripts are refused only at their first fault](BU6-refused-only-at-the-first-fault.md).
+- [BU58: Frames for an earlier predecessor count as forged](BU58-frames-of-earlier-predecessors.md). Partly mended. A frame that is five restarts old still counts as forged.
+- [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 - [G1, G2, G19: A replacement erases a drain, loses one, or takes one to another machine](G1-an-order-belongs-to-a-device.md). Partly mended. A spare that takes over the first machine's IP addresses passes for it.
 - [G13: A replacement with a fresh `TMPDIR` calls a dead link fit](G13-a-replacement-calls-a-dead-link-fit.md). Partly mended. On a machine to which the rank had moved, it still does so for a moment.
+- [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
+- [J1, Q15: A restarted sweep's next trial ends with the last one's weights](J1-a-restarted-sweep-resumes-the-finished-trial.md).
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
 - [KN2 (and BU1, KN1): State that cannot be seen spoils a run](KN2-state-that-cannot-be-seen.md).
+- [KN9, CB5: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md). Partly mended. A strided tensor that the main thread is writing can still be caught by another thread's fork.
+- [KN10: CRC32C alone passes one corrupt frame in four billion](KN10-crc32c-alone.md). Partly mended. What goes by RDMA still has only the NIC's CRC if its user turns the tag off.
+- [KN11: RDMA trusts a NIC not to write after its queue pair is destroyed](KN11-a-nic-that-writes-after-its-fence.md). Partly mended. The library no longer trusts the fence, unless tags are off. NCCL's plugin must.
 - [KN14, BU5: A second host is lost before the first one's copies are made again](KN14-a-second-host-is-lost-before-the-copies-are-remade.md).
+- [KN27: In the outside check, steps fail with no grave fault, and blame a healthy rank](KN27-steps-fail-with-no-grave-fault.md). Partly mended. The errors give the true cause. A step whose work does not fit its deadline still fails, and the check still reports it.
+- [KN31: A step that fails beside a very slow NIC names nobody](KN31-a-very-slow-nic-is-not-named.md). Partly mended. Nobody is named if only one server sends to the slow one, if the call has a root, or if only its sending is slow.
 - [LD21: A restart compiles other kernels](LD21-a-restart-compiles-other-kernels.md).
-- [QA4: A resumed run seats the empty hosts](QA4-a-resumed-run-seats-the-empty-hosts.md).
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS`, libfabric or NCCL's plugin.
@@ -148,12 +110,18 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [R14: Two leaves with no clean spine in common go on using gray uplinks](R14-crossed-uplinks.md). Partly mended. Payload leaves them, dead or lossy, and the repro's steps then cost 1.145. Longer steps cost 1.22 to 1.24, and the attempts at that failed.
 - [R15: Duplicates hide loss](R15-duplicates-hide-loss.md). Partly mended. Neither copies nor late frames now hide a loss of all frames. They still hide one of large frames alone, and links that reorder together are judged in turn.
 - [R16: A rank that was out of touch sends into a link that has been left](R16-stale-sender.md). Partly mended. Cuts of under 100 ms are left, and two servers in direct mode. The attempts at both failed.
-- [SA1: A sweep's next trial replaces its own rank in the first](SA1-the-next-trial-goes-back-into-the-first.md).
-- [SA9: Workers of two torchruns never meet at a store of their own](SA9-two-torchruns-workers-never-meet.md).
-- [ST7: A restarted sweep meets the next trial](ST7-a-restarted-sweep-meets-the-next-trial.md).
-- [TA2: An order is drawn again from later state](TA2-an-order-is-redrawn-from-later-state.md).
-- [TA3 (and TA7): More sound scripts are refused](TA3-more-sound-scripts-are-refused.md).
-- [VA3: A job that is joined after another's error, or on another thread, mixes steps](VA3-a-later-job-mixes-steps.md).
+- [RB3: A lower step is taken for lost state](RB3-a-lower-step-is-taken-for-lost-state.md).
+- [RB13: A shrink loses the last holders' steps unsaid](RB13-a-shrink-loses-the-last-holders-steps.md).
+- [RB17: A failed job is counted as finished](RB17-a-failed-job-is-counted-as-finished.md).
+- [SB6, SC9 and SC21: Two threads' trials are summed](SB6-two-threads-trials-are-summed.md).
+- [SC5 and SC7: A child's number refuses healthy jobs](SC5-a-childs-number-refuses-healthy-jobs.md).
+- [SC22: A late rank slips a trial, after a join that some ranks missed](SC22-late-ranks-slip-a-trial.md).
+- [ST7, SB16 and SC16: A restarted sweep meets the next trial](ST7-a-restarted-sweep-meets-the-next-trial.md).
+- [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
+- [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
+- [TC4: A drawn seed counts as chosen](TC4-a-drawn-seed-counts-as-chosen.md).
+- [TC7, TC10: Workers or a stream start from a later declared value](TC7-workers-start-from-a-later-declared-value.md). Partly mended. TC10 is, and TC7 is open.
+- [TC9: A replacement with another setting is taken](TC9-a-replacement-with-another-setting-is-taken.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -170,23 +138,26 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X4602: Where a kernel cannot sign, the loss of a whole server is told only at the deadline](X4602-no-exit-is-seen-where-kernels-cannot-sign.md). Partly mended. It is still so if every process of that server is killed at once, as when a container or a control group ends, or if `tail` cannot be run.
 - [X4603: A pause that ends just before the margin can fail the step](X4603-a-pause-just-before-the-margin.md). Partly mended. It is a cost of the fix of [R16](R16-stale-sender.md). The rest is impossible: a pause of all other servers at once, in direct mode.
 - [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Partly mended. About one forgetful seed in 7,000 still gives two causes. Sums, outcomes and steps were right.
-- [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Partly mended. It remains for a dead link with no verdict and a very short deadline, and beyond about a hundred servers. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
-- [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Partly mended. The last failure's cause is no longer given, but the error may name a rank that had stopped waiting.
-- [X6002: Of neighbouring servers that exit together, the inner ones are never known to have exited](X6002-exits-at-once-are-never-seen.md). Partly mended. It remains in communicators of over six servers.
+- [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Partly mended. It remains beyond about a hundred servers, for one that reaches only one other. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
+- [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Partly mended. Each NIC still stalls for about 0.6 s once in 100 s. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
+- [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Partly mended. No healthy rank is blamed, but the server that was cut off may go unnamed.
+- [X6002: Of neighbouring servers that exit together, the inner ones are never known to have exited](X6002-exits-at-once-are-never-seen.md). Partly mended. It remains among twelve servers or more, for one that exits together with both of its neighbours and those half way round the ring.
 - [X6209: A backup from a history that an earlier restore had dropped makes healthy ranks `Superseded`](X6209-a-backup-of-a-lost-branch-evicts-healthy-ranks.md). Partly mended. It remains for a rank that cannot see the end of the dropped history's process, as on another machine, and for a job of which only some ranks had been restarted in that history.
 - [X6703: A loss in both directions passes for a full queue, and the link stays](X6703-a-loss-both-ways-passes-for-a-full-queue.md). Partly mended. On busy cores a loss of 5% or more each way is still at times late, or missed.
-- [X7004: A running rank whose sockets are destroyed is taken to have exited](X7004-a-destroyed-socket-passes-for-an-exit.md). Partly mended. A rank that does not run within 200 ms is still taken so.
 - [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Partly mended. A port is now held for an hour at most, where connections are signed. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
 - [X9101: Hosts alone leave a healthy link with a long queue if their reflectors pause](X9101-a-peers-pause-beside-a-queue.md). Partly mended. It is still open for queues of over 120 ms.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
+- [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Partly mended. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
-- [Z1002: On busy cores, `train` spends all its retries on one fault](Z1002-train-spends-its-retries-on-busy-cores.md). Partly mended. Its likely cause is gone, but the trial has not been repeated.
 - [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Verdicts no longer pile up. The detector has changed since, and the run has not been repeated.
 - [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md). Partly mended. Repeated cargo that is mostly zeros, or is forged to match, still costs its train.
 
 ## Impossible
 
+- [BU20: After a loss of power, one host's ranks are not replaced without the launcher's word](BU20-a-lost-quorum-needs-the-launchers-word.md).
+- [BU22: Survivors get `LeftOut` though nothing had shrunk](BU22-survivors-are-warned-though-nothing-had-shrunk.md).
 - [K8: A straggler in the last part of the deadline fails the step](K8-a-straggler-in-the-margin.md). Impossible. The margin is stated, and is limit 2.
+- [K15, K36: What cannot be had by design](K15-what-cannot-be-had-by-design.md). Impossible. Each is said where the promise is made.
 - [K34: An idle rank takes more than 1% of a core](K34-an-idle-rank-is-not-cheap.md). Impossible. With a kernel's sockets, no rate of probes keeps both that and the 200 ms, which come first.
 - [KN4: A step that is repeated after the program's own exception is summed with the next](KN4-a-step-is-repeated-after-the-programs-own-exception.md).
 - [KN5 and BU2: A second set of processes commits a step again, if the store has lost the first](KN5-a-second-set-of-processes.md).
@@ -196,12 +167,14 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [KN12: With more launchers than the command counts, nothing promises one leader](KN12-more-launchers-than-counted.md).
 - [KN13: `recover`'s count of commits can be too low](KN13-the-count-of-commits-can-be-too-low.md).
 - [KN16: A shrunk job's steps end with its members](KN16-a-shrunk-jobs-steps-end-with-it.md).
+- [KN17: A send that has returned is lost with its process](KN17-a-send-that-returned-is-lost-with-its-process.md). Impossible for a process that is killed. A Rust process that exits with status 0 is mended.
 - [X1408: A job of two servers that loses one of them and the store is fenced](X1408-two-servers-lose-one-and-the-store.md). Impossible. That is, without breaking another promise; it was so before A5's fix too.
 - [X2406: Half of a job or less cannot leave out ranks that are silent](X2406-a-minority-cannot-leave-out-the-silent.md). Impossible. It is a cost of [X1501](X1501-a-store-that-forgets-lets-two-shrinks-win.md)'s fix, and narrows D24: at 5ce9171 any ranks could shrink, and so both sides of a cut did.
+- [X7006: A later call's short deadline fails an earlier call that had time left](X7006-a-short-deadline-fails-an-earlier-call.md). Impossible. That is, without breaking another promise.
 
 ## By design
 
-- [K15, K26, K36: What cannot be had by design](K15-what-cannot-be-had-by-design.md). By design. Each is said where the promise is made.
+- [BU21 and SC17: A keyless job cannot be joined again beside a restarted script](BU21-a-keyless-job-is-not-joined-again.md). By design. It is now refused at once, with the reason.
 - [KN19, KN20, KN22: What a stranger can still do](KN19-what-a-stranger-can-still-do.md).
 - [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). By design. Its fix let one step commit twice, and [was taken out](../one-step-once.md) with its tests. Such a host's replacements need the launcher's word.
 - [X9712: Two kinds of replacement now need `GRAYWIRE_LAUNCH`](X9712-two-starts-need-a-launch.md). By design. It is the cost of [X9707](X9707-a-requeue-whose-tasks-are-not-ranks.md) and [X9708](X9708-two-jobs-share-the-next-attempt.md), which were wrong sums.
@@ -218,6 +191,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
 - [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
 - [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
+- [BU49: The check's stubborn caller was cut short](BU49-the-stubborn-caller-was-cut-short.md).
 - [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md).
 - [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md).
 - [CA1: Before PyTorch 2.16, `wait_tensor` does not wait for an eager call](CA1-wait-tensor-does-not-wait.md).
@@ -225,18 +199,52 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [CA4: The tensor of a call that is held back is not guarded](CA4-a-held-back-call-is-not-guarded.md).
 - [CA5: After a recovery, `all_reduce` returns and does nothing](CA5-coalescing-outlives-a-recovery.md).
 - [CA6: Before PyTorch 2.16, a traced function loses its collective](CA6-a-trace-loses-its-collective.md).
+- [CA8: Beside Gloo, a split ends with its parent](CA8-a-split-ends-with-its-parent.md).
+- [CA9: Four calls are missing before PyTorch 2.16](CA9-calls-are-missing-before-pytorch-2-16.md).
+- [CA10: A look shortens a receive's timeout](CA10-a-look-shortens-a-receives-timeout.md).
 - [CA11: Under torchft, an old quorum's receive writes in the next quorum](CA11-an-old-quorums-receive.md).
+- [CB1: A dying rank's handler is summed with a peer's step](CB1-a-handlers-call-runs-with-a-peers-step.md).
+- [CB2: A rank that a pool's thread forked loses its last message](CB2-a-pools-child-loses-its-message.md).
+- [CB3: A blocked callback holds the exit for a join timeout](CB3-a-blocked-callback-holds-the-exit.md).
+- [CB4: A NIC leaves its IPv6 rail for a new IPv4 address](CB4-an-ipv6-rail-is-left-for-ipv4.md).
+- [CB6: An endless chain of callbacks holds the exit](CB6-an-endless-chain-holds-the-exit.md).
+- [CB7: A strided result cannot land under `torch.func.grad`](CB7-a-result-cannot-land-under-a-transform.md).
+- [CB8: A fork aborts a rank that is short of address space](CB8-a-fork-aborts-under-ulimit-v.md).
+- [CB10, CB11: A `multiprocessing` child's end is misjudged](CB10-a-childs-end-is-misjudged.md).
+- [CB12, TC2: DDP's PowerSGD hook sums different tensors](CB12-powersgd-sums-different-tensors.md).
+- [CB13: The allocator takes the room for a neighbour's heap](CB13-arenas-take-a-neighbours-window.md).
 - [CN1: A polled buffer gets its flag before its data](CN1-a-polled-flag-before-its-data.md).
+- [CN2: The plugin's RDMA stays at a NIC's old address](CN2-rdma-stays-at-a-nics-old-address.md).
+- [CN3: Two verdicts of light loss stop a GPU's messages](CN3-verdicts-stop-a-gpus-messages.md).
+- [CN4: One communicator's abort stalls another, over verbs](CN4-an-abort-stalls-other-communicators.md).
+- [CN5: libfabric refuses a replacement that has its predecessor's process id](CN5-libfabric-refuses-a-replacement.md).
 - [CN6: `flush` and `close` confirm a message that was lost](CN6-flush-confirms-a-lost-message.md).
+- [CN7: Such a NIC is never taken back, over UDP too](CN7-a-nic-that-was-down-at-the-start-is-never-used.md).
+- [CN8: One NIC that is down takes RDMA from every rail](CN8-one-dead-nic-takes-rdma-from-every-rail.md).
+- [CN9: A NIC with no address needs more ports than documented](CN9-a-nic-without-an-address-needs-more-ports.md).
+- [CN10: A forked child keeps libfabric's ports](CN10-a-forked-child-keeps-libfabrics-ports.md).
+- [CN11: Static striping never leaves a dead NIC](CN11-static-striping-never-leaves-a-dead-nic.md).
 - [CN12: A second `init` forgets a receive that timed out](CN12-a-second-init-forgets-a-timeout.md).
 - [CN13: A second `init` from `settings()` forgets the error](CN13-a-second-init-from-the-settings-forgets-the-error.md).
+- [CN14: A dual-stack NIC that starts without IPv4 is never used](CN14-a-dual-stack-nic-is-never-taken-back.md).
 - [CN15: A success in one subgroup erases another's error](CN15-an-overlapping-success-erases-the-error.md).
+- [CN16: The plugin's new address is lost with a NIC that has just died](CN16-a-move-needs-another-nic.md).
+- [E2: With GPUDirect, a short message crashes the receiver on mlx5](E2-mlx5-copies-a-short-message-to-a-gpu.md). Mended, by the specification. It has not been run on hardware.
 - [E3, PR3: What a script saves after its last line, or leaves open, is lost](E3-a-checkpoint-after-the-last-line-is-lost.md).
 - [E4: A script's `__file__` is relative](E4-file-is-relative.md).
 - [E5, Q20: Launchers never meet if the head calls itself 127.0.1.1](E5-the-head-resolves-to-its-loopback.md).
 - [E6: One cut-off pod ends a healthy Kubernetes Job](E6-a-cut-off-pod-fails-the-job.md).
 - [E8: A wrapped rank outlives its launcher](E8-a-wrapped-rank-outlives-its-launcher.md).
 - [E9: `PET_NODE_RANK` is ignored](E9-pet-node-rank-is-ignored.md).
+- [E10: `GRAYWIRE_LAUNCHER=slurm` stops NCCL's plugin](E10-plugin-with-a-named-launcher.md).
+- [E11: InfiniBand ports that require a GRH get none](E11-infiniband-without-a-global-header.md). Mended, by the specification. It has not been run on InfiniBand.
+- [F1: One short pause of a peer uses up a rank's descriptors](F1-a-pause-uses-up-the-descriptors.md).
+- [F2: A replacement that gets a neighbour's old port is never heard](F2-a-reused-port-is-never-heard.md).
+- [F3: Workers outlive `close`, with their ports and memory](F3-workers-outlive-close.md).
+- [F4: Under `ulimit -f`, ranks with workers cannot meet their neighbours](F4-neighbours-never-meet-under-ulimit-f.md).
+- [F5: A rank under `ulimit -v` breaks down beside a neighbour without one](F5-unequal-ulimit-v.md).
+- [G8: With the last release's store, a job starts but takes no replacement](G8-the-last-releases-store-takes-no-replacement.md).
+- [G9: Mixed releases name no build](G9-mixed-releases-name-no-build.md).
 - [G10: `doctor` ends the store of a running job](G10-doctor-ends-a-running-jobs-store.md).
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
@@ -251,7 +259,10 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [H14 (threads): A rank that cannot start a thread never reads the log again](H14-a-shortage-of-threads-is-for-good.md).
 - [H15: A dead neighbour's heap is freed inside a turn](H15-a-dead-neighbours-heap-is-freed-in-a-turn.md).
 - [H18, L3: A healthy etcd fences ranks, with many communicators or one silent follower](H18-etcd-is-slow-to-settle.md). Mended. This is also the store's half of L4.
-- [J1, Q15: A restarted sweep's next trial ends with the last one's weights](J1-a-restarted-sweep-resumes-the-finished-trial.md).
+- [I2: When the first server stops receiving, the healthy ranks are told that a healthy server failed](I2-deaf-first-server-has-a-healthy-one-blamed.md). Mended. The deaf server's own ranks may still be given another cause, as in [X1405](X1405-two-causes-for-one-failure.md).
+- [I3, BU15, VB5: Survivors that wait in a subgroup keep a replacement out](I3-subgroup-loop-stands-for-a-join-timeout.md).
+- [I4: A healthy rank is fenced because idle deciders keep another call's pace](I4-short-deadline-fences-a-healthy-rank.md).
+- [I5: A small receive ends late behind large ones](I5-small-receive-ends-late.md).
 - [J2, Q10: A wrapper's next program resumes the one that failed](J2-a-wrappers-next-program-resumes-the-last.md).
 - [J3, Q9, J15: An old record outranks a whole snapshot](J3-an-old-record-outranks-a-whole-snapshot.md).
 - [J4: A run cannot resume from a `torch.load` checkpoint](J4-a-checkpoint-cannot-be-resumed.md).
@@ -278,14 +289,17 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [K21: A Rust program with no store command serves it on a thread, whose pause fences all](K21-the-store-on-a-ranks-thread.md). Mended. A rank that is alone on one of two servers takes that server with it, which is A5's unavoidable case.
 - [K23: At 4,096 ranks and 12 Mbit/s, uplinks left service 2,521 times](K23-the-storm-at-4096-ranks.md). Mended as far as one machine shows. A storm like it was reproduced, and its cause is gone. 4,096 real ranks have not been run again.
 - [K24: With every link far slower than declared, go-back-N collapses](K24-collapse-on-slow-links.md). Mended. The job goes on, though the step in which the links slow down takes twice as long as the later ones.
+- [K26: An average of integers wraps before it is divided](K26-an-average-of-integers-wraps.md). Mended for averages. `ordered` is [the caller's choice](K15-what-cannot-be-had-by-design.md).
 - [K27, and the handshake of H11: A liveness connection that never opened tells of an exit](K27-an-exit-is-faked-in-the-handshake.md).
 - [K28: Another user can keep a job from starting, and read its flight records](K28-another-user-keeps-a-job-from-starting.md). Mended. A fixed port can still be taken first, as from any program.
 - [K30: An error may name a healthy rank](K30-an-error-names-a-healthy-rank.md). Mended. A name is still only the likeliest, as limit 6 says.
 - [K32: Path reports are filed by the far NIC alone](K32-reports-filed-by-the-far-nic.md).
 - [K35: One death pages as several failures](K35-one-death-pages.md). Mended. Its other half, the clock that is behind, is with S16.
 - [K37: `doctor` calls a sound path slow when its machine is busy](K37-doctor-blames-a-sound-nic.md).
+- [KN3: A GPU that fails after the commit raises on its rank alone](KN3-a-gpu-fails-after-the-commit.md).
 - [KN18: Whoever reaches PyTorch's store can join a keyless job](KN18-anyone-joins-a-keyless-job.md).
 - [KN18, BU8: With no key, anyone who reaches the launchers can join them](KN18-anyone-joins-keyless-launchers.md).
+- [KN42 = BU44: The outside check's known findings could hide new bugs](KN42-known-findings-could-hide-new-ones.md). Mended. An entry can still hide a like finding in its own trials, up to its count.
 - [L2: `launch` exits with 0 though a rank died before it had finished](L2-launch-exits-0-though-a-rank-died.md).
 - [L5, K6: The store runs out of descriptors, to its own ranks or to a stranger](L5-the-store-runs-out-of-descriptors.md).
 - [L6: `run` exits with 0 for a job that stood still](L6-run-exits-0-for-a-job-that-stood-still.md).
@@ -310,6 +324,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [LD19: A restart loads each tensor into another](LD19-a-restart-loads-by-position.md).
 - [LD24: A snapshot commits on a lapsed lease](LD24-a-snapshot-commits-on-a-lapsed-lease.md).
 - [LD25: A woken spare leads by an old plan](LD25-a-woken-spare-leads-by-an-old-plan.md).
+- [LK12: On IPv6 rails, a link that cannot send is never left](LK12-on-ipv6-a-link-that-cannot-send-is-never-left.md).
 - [M1: A child forked after a close loses its own memory](M1-a-forked-child-loses-its-memory.md).
 - [M2 = U5: A close or a breakdown leaves all or half of a result behind an error](M2-a-stop-leaves-a-result-behind-an-error.md).
 - [M3: `allocate` after `close` wipes a neighbour's committed result](M3-allocating-after-a-close-wipes-a-loan.md).
@@ -348,13 +363,18 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [O15: The default store deletes a live job's log](O15-the-store-deletes-a-live-log.md).
 - [OA1, GA1: A drain is confirmed before its machine has it](OA1-a-drain-is-confirmed-too-soon.md).
 - [OA8: A restarted agent forgets a submitted verdict](OA8-a-restarted-agent-forgets-a-submission.md).
+- [OA11: A replacement that reaches a restored store first is `Superseded`](OA11-a-replacement-on-a-restored-store-is-superseded.md).
 - [OA12: To withdraw a submission erases a dead link's record](OA12-a-withdrawal-erases-a-dead-links-record.md).
 - [OA13: A dead link's record that met a full disk is never written](OA13-a-record-that-met-a-full-disk.md).
+- [OA15 and SC19: A key with a final newline locks `status --store` out](OA15-a-key-with-a-final-newline-locks-the-operator-out.md).
+- [OA16: A Kubernetes service named `graywire` stops every rank's `init`](OA16-a-kubernetes-service-named-graywire-stops-every-rank.md).
 - [PR1: Two jobs under one torchrun are summed together](PR1-two-jobs-under-one-torchrun.md).
 - [PR2, KN15: One host's memory is briefly full, and every host erases its snapshots](PR2-a-full-host-erases-every-snapshot.md).
 - [PR4: Spawned ranks never meet in a shell of `srun`](PR4-no-start-in-a-shell-of-srun.md).
+- [PR5: torchft never heals tied weights in place](PR5-torchft-never-heals-tied-weights.md).
 - [PR6: The first `save_pretrained` ends the run](PR6-save-pretrained-ends-the-run.md).
 - [PR7: A step that calls psutil crashes `train`](PR7-psutil-crashes-train.md).
+- [PR8: `ShardedTensor.gather` of CPU shards asks for a GPU](PR8-a-sharded-tensor-asks-for-a-gpu.md).
 - [PR9: `/dev/shm` is emptied, and a healthy run begins again](PR9-an-emptied-memory-restarts-a-healthy-run.md).
 - [PR10, QA6: A Gloo group stalls every rank after one kill](PR10-a-gloo-group-stalls-the-replacement.md).
 - [PR11, LD20: With `--log-dir /dev/null`, torchrun's restart forgets the snapshots](PR11-torchrun-without-logs-loses-the-snapshots.md).
@@ -364,11 +384,17 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [PY3: DDP's hooks in Python outlive a recovery](PY3-ddps-python-hooks-outlive-a-recovery.md).
 - [PY4: `new_group` leaves a join behind, which ends the job](PY4-new-group-leaves-a-join-that-ends-the-job.md).
 - [PY5, CA7: A receive that nobody waits for ends the job, or stops the next](PY5-a-receive-that-nobody-waits-for-ends-the-job.md).
+- [PY6, LD17: A functional collective's result crashes the rank](PY6-torchft-crashes-on-a-functional-collectives-result.md).
+- [PY7: A running callback aborts the exit](PY7-a-running-callback-aborts-the-exit.md).
+- [PY8: A chain of callbacks leaks two threads a call](PY8-a-chain-of-callbacks-leaks-threads.md).
 - [PY9: A sparse tensor in open calls of two groups is not refused](PY9-a-sparse-tensor-in-two-groups.md).
+- [PY10: An earlier `atexit` handler finds the job closed](PY10-an-earlier-atexit-handler-finds-the-job-closed.md).
+- [PY11, PR12: A rank that `multiprocessing` forked counts as crashed when it returns](PY11-a-multiprocessing-rank-that-returns-counts-as-crashed.md).
 - [PY12: The start ignores a longer join timeout](PY12-the-start-ignores-a-longer-join-timeout.md).
 - [PY13: A forked child's future never ends](PY13-a-forked-childs-future.md).
 - [PY14: A retry raises the failure from before `recover`, on one rank](PY14-a-retry-raises-an-old-failure.md).
 - [PY15: An interrupted `recover` leaves FSDP2 as it was](PY15-an-interrupted-recover-leaves-fsdp2-as-it-was.md).
+- [PY16: A call that outlasts the profiler writes into freed memory](PY16-a-call-outlasts-the-profiler.md).
 - [Q1, E1: The 30 s after SIGTERM last 0.05 s](Q1-no-time-to-save-after-sigterm.md).
 - [Q2: A switch's restart sends the job back to `start`](Q2-an-outage-replaces-healthy-hosts.md).
 - [Q3: Two drains lose the snapshot](Q3-two-drains-lose-the-snapshot.md).
@@ -386,6 +412,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Q21: No spare replaces a host that is lost while Gloo ranks join](Q21-a-host-is-lost-while-gloo-ranks-join.md).
 - [QA1: A restart disowns its snapshot, for unwritten memory or a drawn seed](QA1-a-restart-disowns-its-snapshot.md).
 - [QA3, QA7: A host that is done leaves while rank 0 still saves](QA3-a-done-host-leaves-too-soon.md).
+- [QA4: A resumed run seats the empty hosts](QA4-a-resumed-run-seats-the-empty-hosts.md).
 - [QA5: Two drains lose a second call's snapshot](QA5-two-drains-lose-a-second-calls-snapshot.md).
 - [QA8: A spare that missed a run's end fails the next run](QA8-an-old-spare-ends-the-next-run.md).
 - [QA9: A spare disowns a second call's snapshot](QA9-a-spare-disowns-a-second-calls-snapshot.md).
@@ -398,9 +425,28 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [R12: Incast takes a healthy uplink out](R12-incast-silences-an-uplink.md).
 - [R13: A link at 1% is kept beside a slow one that loses nothing](R13-gray-kept-beside-slow.md). Mended. Beside one with under a fifth of its rate, P3's two halves cannot both be had, and the gray link is kept.
 - [R17, R18, R19: The judge says "held", or exits with 0, when P3 or P4 broke](R17-the-judge-flatters.md).
+- [RA1: After any earlier replacement, a shrink or a new subgroup may need the store (lost job)](RA1-an-old-replacement-blocks-a-shrink.md).
 - [RA2: A rank that is fenced until a resync still sends, and calls in subgroups](RA2-a-fenced-rank-still-sends.md).
 - [RA3: After a shrink, `flush` and `close` raise for good](RA3-flush-fails-for-good-after-a-shrink.md).
+- [RA4: A send waits with only 240 to 256 MiB unread, and the job stands until the deadline (needless failure)](RA4-a-send-waits-below-256-mib.md).
 - [RA5: A receive behind a refused one takes its message](RA5-a-receive-takes-a-refused-ones-message.md).
+- [RA6: A replacement in a shrunk job can never rejoin the job's subgroups (lost job)](RA6-a-shrunk-jobs-replacement-has-no-parent.md).
+- [RB1: Two jobs in which a process has different ranks share no errors](RB1-other-ranks-share-no-errors.md).
+- [RB2, RB19, VB6: A refused send or receive leaves no gap](RB2-a-refused-send-leaves-no-gap.md).
+- [RB4: An answered error lets a reopening discard a message](RB4-an-answered-error-lets-a-reopening-discard.md).
+- [RB5: A subgroup's resync answers for the whole job](RB5-a-subgroups-resync-answers-for-the-job.md).
+- [RB6: A subgroup that is opened after an error mixes steps](RB6-a-subgroup-opened-after-an-error.md).
+- [RB7, VB1: `flush` fails for good after a regrowth](RB7-flush-fails-for-good-after-a-regrowth.md).
+- [RB8: A future hears a refusal for its caller](RB8-a-future-hears-a-refusal.md).
+- [RB9, VB4: Closing a side job stops the main one](RB9-closing-a-side-job-stops-the-main-one.md).
+- [RB10: An old future's error is not counted after a shrink or a new default group](RB10-an-old-future-after-a-shrink.md).
+- [RB11: Equal calls are said to differ](RB11-equal-calls-are-said-to-differ.md).
+- [RB12, VB7: Abandoning a call that has just failed is not counted](RB12-abandoning-a-failed-call-is-not-counted.md).
+- [RB14: A job in between uses up the error](RB14-a-job-in-between-uses-up-the-error.md).
+- [RB15, VB2: `flush` and `close` confirm a refused send](RB15-flush-confirms-a-refused-send.md).
+- [RB16: A side group's ranks recover differently](RB16-side-groups-recover-differently.md).
+- [RB18: `shrink_group` discards a confirmed message](RB18-a-shrink-discards-a-message.md).
+- [RB20, VB8: A failed `init` is not counted](RB20-a-failed-init-is-not-counted.md).
 - [S1 = T5, S2 = K14, T6 = S11: Under PyTorch the key protects nothing, and groups share it](S1-the-key-under-pytorch.md).
 - [S3: VLAN-tagged traffic with DSCP 5 or 7 condemns a healthy link](S3-tagged-traffic-condemns.md).
 - [S4: The agent erases DSCP 5 and 7 from other people's traffic](S4-dscp-erased.md). Mended, but for the first frames of a clash, which is impossible.
@@ -414,10 +460,30 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [S14: Another user can hang a replacement](S14-another-user-hangs-a-replacement.md).
 - [S15: Another user can mislead `graywire status`](S15-another-user-misleads-status.md).
 - [S16, K35: A verdict outlives its agent, and a clock that is behind voids a verdict or a drain](S16-a-verdict-outlives-its-agent.md).
+- [SA1: A sweep's next trial replaces its own rank in the first](SA1-the-next-trial-goes-back-into-the-first.md).
 - [SA2: The directory is missed if the wrapper is no shell](SA2-a-wrappers-directory-is-missed.md).
 - [SA3: Rank 0 is not replaced, despite `GRAYWIRE_STORE`](SA3-rank-0-is-not-replaced.md).
 - [SA4: `--seed 1` passes for rank 1 after a preparation](SA4-a-seed-passes-for-a-rank.md).
 - [SA7: `GRAYWIRE_LAUNCH` does nothing under `graywire.run`](SA7-the-remedy-does-nothing-under-graywire-run.md).
+- [SA9: Workers of two torchruns never meet at a store of their own](SA9-two-torchruns-workers-never-meet.md).
+- [SB1 and SB15: Seeds pass for ranks, side by side or in containers](SB1-seeds-pass-for-ranks.md).
+- [SB2: A wrapper's directory is still missed](SB2-a-wrappers-directory-is-still-missed.md).
+- [SB3: The master's name in a command splits the job](SB3-the-masters-name-splits-a-job.md).
+- [SB4: A new `MASTER_PORT` forgets the count of jobs](SB4-a-new-port-forgets-the-count.md).
+- [SB5: `python -um` hides the module](SB5-python-um-hides-the-module.md).
+- [SB7: An orphan joins a group of two torchruns](SB7-an-orphan-joins-a-larger-group.md).
+- [SB8 and SC20: A replacement misses the next trial, or its own job](SB8-a-replacement-misses-its-job.md).
+- [SB9: A rank that answers has not kept the drain](SB9-a-rank-that-answers-has-not-kept-the-drain.md).
+- [SB10: A replacement erases another job's drain](SB10-a-replacement-erases-another-jobs-drain.md).
+- [SB11 and SC18: A step for each node never starts](SB11-a-step-for-each-node-never-starts.md).
+- [SB12: The backend with a store excuses nothing](SB12-the-backend-with-a-store-excuses-nothing.md).
+- [SB13: A wrapper that numbers its ranks is not compared](SB13-a-numbering-wrapper-is-not-compared.md).
+- [SB14: A rank that gave up vouches for its launcher](SB14-a-rank-that-gave-up-vouches.md).
+- [SC1, SC2, SC3, SC6, SC10 and SC11: A wrapper's variables are judged by page faults](SC1-variables-are-judged-by-page-faults.md).
+- [SC8: A side job closes the main one to replacements](SC8-a-side-job-closes-the-main-one.md).
+- [SC12: A cheap failure leaves no trace](SC12-a-cheap-failure-leaves-no-trace.md).
+- [SC13: One rank's bad setting fails the others' start](SC13-a-bad-setting-fails-the-others.md).
+- [SC14: A task with several ranks is refused](SC14-a-task-with-several-ranks-is-refused.md).
 - [ST1: A killed torchrun's worker joins the next run](ST1-the-last-runs-worker-joins-the-next.md).
 - [ST2: On one node a restart joins the last attempt](ST2-a-restart-joins-the-last-attempt.md).
 - [ST3: A second static torchrun evicts a healthy rank](ST3-a-second-torchrun-evicts-a-rank.md).
@@ -425,16 +491,19 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [ST5: The command line does not tell programs apart](ST5-the-command-line-does-not-tell-programs-apart.md).
 - [ST6: The backend ignores `GRAYWIRE_ATTEMPT`](ST6-the-attempt-is-ignored.md).
 - [ST8: Another user holds up a replacement](ST8-another-user-holds-up-a-replacement.md).
+- [ST9: A stateful firewall hides exits](ST9-an-exit-behind-a-stateful-firewall.md).
 - [ST10: Any user gets the key of a job that runs as `nobody` in a user namespace](ST10-any-user-passes-for-nobody.md).
 - [ST11: Two containers' `mpirun`s are one job](ST11-two-containers-mpiruns-are-one-job.md).
 - [ST12: Jobs that tasks fork evict each other](ST12-jobs-that-tasks-spawn-evict-each-other.md).
 - [ST13 and SA5: A profiler or a `tee` on one rank splits the job](ST13-a-profiler-splits-the-job.md).
 - [ST14: A keyless `init` that is tried again never meets](ST14-a-retried-init-never-meets.md).
+- [ST15: Survivors miss a store at its other port](ST15-survivors-never-find-the-store-at-its-other-port.md).
 - [ST17: An orphan passes for the new round's worker](ST17-an-orphan-passes-for-a-worker.md).
 - [ST18: A stranger joins a job of one machine](ST18-a-stranger-joins-a-job-of-one-machine.md).
 - [ST19: Two masters share one log](ST19-two-masters-share-one-log.md).
 - [ST20: Consecutive ports split a job](ST20-consecutive-ports-split-a-job.md).
 - [ST21: The documented replacement misses an `mpirun` of one machine](ST21-a-replacement-misses-mpiruns-job.md).
+- [ST22: A NIC's new address hides exits](ST22-an-exit-after-a-new-address.md).
 - [ST23: `--run-path` hides a living agent](ST23-run-path-hides-the-agent.md).
 - [ST24: Removing a variable makes jobs of one rank](ST24-an-unset-variable-makes-jobs-of-one.md).
 - [ST25 and ST33: torchrun's name and a given launch replace each other](ST25-torchrun-discards-a-given-launch.md).
@@ -442,9 +511,11 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [ST27: A master that comes back at another address is never found](ST27-a-master-at-another-address.md).
 - [ST28: Another user hides a paused rank](ST28-another-user-hides-a-paused-rank.md).
 - [ST29, ST30 and ST31: Connections to etcd stay open](ST29-connections-to-etcd-stay-open.md).
+- [ST32: On one machine, a wrong launch is not explained](ST32-a-wrong-launch-is-not-explained-on-one-machine.md).
 - [SZ1: Hosts that stay off make the leader mute](SZ1-hosts-that-stay-off-mute-the-leader.md).
 - [SZ2: `train` holds a descriptor for each piece](SZ2-each-piece-holds-a-descriptor.md).
 - [SZ3: At 66 hosts a healthy job is restarted again and again](SZ3-dozens-of-launchers-drown-their-leader.md).
+- [SZ4: The heaps take a quarter of `ulimit -v`, however little is free](SZ4-the-heaps-take-a-quarter-of-ulimit-v.md).
 - [SZ5: Two ranks serve each piece to every replica](SZ5-two-ranks-serve-every-replica.md).
 - [T1, W5, W10: `train` loses buffers, or cannot roll them back](T1-buffers-are-not-handed-over-or-rolled-back.md).
 - [T2: Replicas part for good after a replacement](T2-replicas-part-after-a-catch-up.md).
@@ -463,8 +534,25 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [T20: `train` applies a step twice](T20-a-step-is-applied-twice.md).
 - [T21: A replacement's first call of `train` pairs with the survivors' second](T21-replacement-joins-another-call-of-train.md).
 - [TA1: The twin fills `build`'s cache](TA1-the-twin-fills-builds-cache.md).
+- [TA2: An order is drawn again from later state](TA2-an-order-is-redrawn-from-later-state.md).
+- [TA3 (and TA7, KN28): More sound scripts are refused](TA3-more-sound-scripts-are-refused.md).
 - [TA4: A snapshot makes tensors unresizable](TA4-a-snapshot-makes-tensors-unresizable.md).
 - [TA5 (and TA6, TA8): A redraw misses some of what an order was drawn from](TA5-a-redraw-misses-some-generators.md).
+- [TB1, TB2: A load loses which object an attribute holds, a deque's bound or a set's order](TB1-a-load-loses-which-object-an-attribute-holds.md).
+- [TB3, TB20: A trial whose options are a `Namespace` gets the last trial's weights](TB3-a-trial-gets-the-last-trials-weights.md).
+- [TB4: A sweep runs out of restarts though it makes snapshots](TB4-a-sweep-runs-out-of-restarts.md).
+- [TB5: An error and `os._exit` lose the snapshot](TB5-an-error-and-os-exit-lose-the-snapshot.md).
+- [TB6, TB7: A loader's workers start from other values and generators](TB6-workers-start-before-the-state-is-loaded.md).
+- [TB8, TB10: Some values are refused only at the fault](TB8-an-empty-shard-cannot-be-loaded.md).
+- [TB12: A failed named run is erased under torchrun](TB12-a-failed-named-run-is-erased-under-torchrun.md).
+- [TB13, TB14: A `state_dict` changes a run with no fault](TB13-a-state-dict-changes-a-run-with-no-fault.md).
+- [TB17, TB18: A new interpreter disowns or refuses its snapshot](TB17-every-restart-of-a-llama-goes-back-to-start.md).
+- [TB21: A second call's snapshot from the last release is refused](TB21-an-old-second-calls-snapshot-is-refused.md).
+- [TC3: The twin's step changes a run with no fault](TC3-the-twins-step-changes-a-run-with-no-fault.md).
+- [TC5: A log's value counts as a setting](TC5-a-logs-value-counts-as-a-setting.md).
+- [TC6: A random search gets the last trial's weights](TC6-a-random-search-gets-the-last-trials-weights.md).
+- [TC8: A worker's generator is lost](TC8-a-workers-generator-is-lost.md).
+- [TC12: A finished trial's hosts displace the living run](TC12-a-finished-trials-hosts-displace-the-living-run.md).
 - [U1: `resync` does nothing on a communicator that has not failed](U1-resync-is-no-rendezvous.md).
 - [U2: A join that has timed out still votes](U2-a-timed-out-join-votes.md).
 - [U3 = U4: Both sides of a cut shrink each other away, and a second shrink reopens the first](U3-both-sides-shrink.md).
@@ -474,19 +562,26 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [U9 = H12 = A6 = K16: A rank that misses a join's commit is not told of the failure after it](U9-a-joiner-misses-the-commit.md).
 - [V1, I1, I6: The documented loop spins for ever after two replacements](V1-the-documented-loop-spins-for-ever.md).
 - [V2: A flush that fails shifts every later message](V2-a-failed-flush-shifts-messages.md).
+- [V3: One rank shrinks the job by an old vote, and the majority is left out (lost job)](V3-one-rank-shrinks-by-an-old-vote.md).
+- [V4, VB9: A shrink that has its quorum never succeeds](V4-a-lost-host-blocks-a-shrink.md).
 - [V5: The first message or subgroup after a shrink fails](V5-the-first-message-after-a-shrink-fails.md).
 - [V6: Committed steps are lost unsaid if their last holder dies in a regrowth](V6-committed-steps-are-lost-unsaid.md).
 - [V7: Going back to the whole job is not fenced after steps of messages](V7-going-back-is-not-fenced.md).
+- [V8: A communicator that has ended for good comes back (other)](V8-an-ended-communicator-comes-back.md).
 - [V9, LD5, VA4: An old handle's error shifts every later message](V9-an-old-handles-error-shifts-messages.md).
 - [V10: In the loop for subgroups, a kill costs the whole deadline](V10-an-exit-costs-the-whole-deadline.md).
 - [V11: After a resync, a dropped subgroup's name never works again](V11-a-dropped-subgroup-never-works-again.md).
 - [VA1: Beside Gloo, recoveries circle a mesh for ever](VA1-recoveries-circle-a-mesh.md).
 - [VA2: In a chain of two callbacks, the second ones overtake each other](VA2-nested-callbacks-overtake.md).
+- [VA3: A job that is joined after another's error, or on another thread, mixes steps](VA3-a-later-job-mixes-steps.md).
 - [VA5: A resync with no error fails a subgroup's earlier calls](VA5-a-healthy-resync-fails-a-subgroups-calls.md).
 - [VA6: Opening a subgroup again discards a message unsaid](VA6-opening-a-subgroup-again-discards-a-message.md).
 - [VA7: `get_future` waits for a callback that waits for a peer](VA7-a-future-waits-for-peers.md).
 - [VA8: A DDP is refused because another shares a frozen layer](VA8-a-shared-frozen-layer.md).
 - [VA9: A leader that keeps its step holds back a laggard's mismatch](VA9-a-leader-passes-for-an-echo.md).
+- [VA10: A listener that polls undoes each recovery](VA10-a-polling-listener-undoes-a-recovery.md). Mended. It came with [V9](V9-an-old-handles-error-shifts-messages.md)'s fix.
+- [VB3: After a reset, a lost handshake or a firewall's refusal passes for an exit](VB3-a-live-rank-passes-for-exited.md). Mended. It was a hole in the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md).
+- [VB11: An idle side group refuses a recovery with no step](VB11-an-idle-side-group-needs-a-step.md).
 - [W1, W2, W3: A transfer that times out shifts those behind it, or steals the next](W1-W2-W3-timeouts-shift-messages.md).
 - [W4: Ctrl-C is swallowed](W4-ctrl-c-is-swallowed.md).
 - [W6, K31: A full window deadlocks tags that are received out of order, and ranks that all send first](W6-K31-full-window-deadlocks.md).
@@ -576,6 +671,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X3501: Hosts alone take a link that only reorders for silent](X3501-reordering-passes-for-silence.md). Mended. The fix of X1001 had caused it.
 - [X3601: One end of a cut is named alone, for a shorter trouble beside it](X3601-one-end-of-a-cut-is-named-alone.md).
 - [X3901: Callers that recover a communicator which they had left add up different calls](X3901-callers-come-back-to-counts-that-are-out-of-date.md). Mended. It is what [X3003](X3003-a-regrowth-by-recover-adds-up-different-steps.md)'s fix had missed.
+- [X3902: Most of a job cannot shrink without the store if it is all on one server](X3902-one-server-cannot-shrink-without-the-store.md).
 - [X4101: A replacement that comes while the job's files are gone begins another job](X4101-a-replacement-comes-while-the-files-are-gone.md).
 - [X4201: An exception in a debugger's or a profiler's function does not fence](X4201-an-exception-in-a-trace-function.md). Mended. It is a case that K10's fix missed.
 - [X4301: The emulated wire holds a late frame behind a later copy](X4301-late-frames-wait-for-copies.md).
@@ -650,6 +746,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X7001: A replacement that skips a call of `train` leaves it with a blank optimizer](X7001-a-skipped-call-leaves-a-blank-optimizer.md).
 - [X7002: Ranks train different models if they go back to an optimizer whose call a replacement skipped](X7002-a-skipped-calls-optimizer-is-used-again.md).
 - [X7003: Thousands of receives into strided tensors never end](X7003-waiting-receives-starve-the-interpreter.md).
+- [X7004: A running rank whose sockets are destroyed is taken to have exited](X7004-a-destroyed-socket-passes-for-an-exit.md). Mended. A paused rank whose listening socket is destroyed too, as by `ss -Ka`, or whose firewall then answers dials with resets, cannot be told from a dead one.
 - [X7005: NCCL's plugin waits out the deadline to connect to a peer that has exited](X7005-the-plugin-greets-a-peer-that-has-gone.md).
 - [X7007: Replacements fail for ever if the script makes a collective call between calls of `train`](X7007-replacements-fail-between-calls-for-ever.md).
 - [X7101: A backup from before all ranks had come gives two runs one key](X7101-a-first-process-has-no-salt.md).
@@ -717,6 +814,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9304: Weights that part in an update after a hand-over are not caught](X9304-weights-are-compared-before-the-update.md).
 - [X9305: A hand-over cuts the optimizer off from the script's learning rate](X9305-the-scripts-learning-rate-is-cut-off.md).
 - [X9306: A group that is made between two calls of `train` keeps every replacement out](X9306-a-group-made-between-calls-bars-a-replacement.md).
+- [X9307: DDP's built-in `FP16_COMPRESS` hook fails an assertion](X9307-ddps-built-in-fp16-hook.md).
 - [X9308: An asynchronous sparse sum takes a later label](X9308-a-sparse-sum-takes-a-later-label.md).
 - [X9309: With one survivor, a replacement misses `eval()`](X9309-two-ranks-lose-eval-and-dropout.md).
 - [X9310: Buffers that `after_step` moves die with rank 0](X9310-buffers-that-after-step-moves.md).
@@ -728,6 +826,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X9402: Under `torchrun --log-dir /dev/null`, a job with a key and a store cannot restart](X9402-torchrun-with-no-logs-cannot-restart.md). Mended. It was a hole in the fix of [X6214](X6214-torchrun-cannot-restart-with-etcd.md).
 - [X9403: A backup of an earlier run bars every replacement, and `status --store` shows the dead run](X9403-a-backup-of-an-earlier-run.md).
 - [X9404: Builds that differ only in the Python package join each other](X9404-builds-that-differ-in-python-join.md).
+- [X9405: With `GRAYWIRE_STORE` and no torchrun, a second `init_process_group` is no new job](X9405-a-second-init-is-no-new-job.md).
 - [X9406: A job that Slurm requeues sums the inputs of its last run's lingering rank](X9406-a-requeued-job-sums-a-lingering-rank.md).
 - [X9407: After a restart by torchrun, a script that calls `graywire.init()` sums a lingering rank's inputs](X9407-a-restart-by-torchrun-sums-a-lingering-rank.md). Mended. [X6214](X6214-torchrun-cannot-restart-with-etcd.md) had mended only PyTorch's backend.
 - [X9408: If etcd wants a login, `graywire status` on the job's machine calls a healthy job degraded](X9408-status-lacks-the-login-for-etcd.md).
@@ -800,6 +899,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z803: libfabric's `verbs` provider crashes at exit](Z803-libfabrics-verbs-provider-crashes-at-exit.md).
 - [Z901: Survivors that make a new default group are added to a restarted script's first step](Z901-a-new-default-group-after-an-error.md).
 - [Z902: A shared search may keep a worse answer, so payload enters a link that is out](Z902-a-shared-search-keeps-a-worse-answer.md).
+- [Z1002: On busy cores, `train` spends all its retries on one fault](Z1002-train-spends-its-retries-on-busy-cores.md). Mended. The trial held in one run with its seed, on cores that were less busy than when it failed.
 - [Z1101: A stage that leaves after a fault is blamed for leaving](Z1101-a-stage-that-leaves-after-a-fault-is-blamed.md).
 - [Z1201: A restarted stage of a pipeline is given a later step's messages](Z1201-a-restarted-stage-takes-later-messages.md).
 - [Z1202: A recovery with no step adds up different steps, with no rank replaced](Z1202-a-recovery-with-no-step.md).
@@ -822,6 +922,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z2903: Each job probes by itself, and forgets its verdicts and drains](Z2903-each-job-probes-by-itself.md).
 - [Z3201: `train` raises `TypeError` if its seal reaches a type variable](Z3201-the-seal-fails-on-a-type-variable.md).
 - [Z3301: `close` returns before an overwritten input has been restored](Z3301-close-returns-before-an-input-is-restored.md).
+- [Z3302: Ranks that lack cores run out of time, and the error blames the network](Z3302-crowded-ranks-blame-the-network.md). Mended. The step still fails, since its work does not fit its deadline.
 - [Z3304: The check's stubborn caller can retry for longer than the check waits](Z3304-a-stubborn-caller-outlasts-the-check.md). Mended. It was a fault of the check.
 - [Z3305: A rank that missed a regrowth is told that its old shrink has won again](Z3305-a-stale-shrink-is-told-ok.md).
 - [Z3401: a shrunk job that has outlived its deciders cannot go back](Z3401-a-warned-shrunk-job-cannot-go-back.md).
@@ -831,3 +932,4 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z4100: The fuzzer's insider forges no segment that is accepted](Z4100-the-insiders-forgeries-are-refused.md).
 - [Z4101: A receipt that names no rank of the job panics an engine](Z4101-a-receipt-for-no-rank-panics.md).
 - [Z4102, BU16: `status` believes any size that a rank claims](Z4102-status-believes-any-size.md).
+- [Z4202: A healthy rank is fenced where its call should fail](Z4202-two-needless-fences.md). Mended. The cause of the second case is inferred.

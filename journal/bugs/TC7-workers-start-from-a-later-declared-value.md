@@ -1,6 +1,6 @@
 # TC7, TC10: Workers or a stream start from a later declared value
 
-**State:** open.
+**State:** partly mended. TC10 is, and TC7 is open.
 
 **Found by.** The testing of the mended `train`.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Only plain containers are noted for workers, and nothing is noted for a stream's pass.
 
-**Fix.** None yet. Both need the notes that `conditions.Inputs` takes for samplers.
+**Fix.** A stream's pass has the notes that `conditions.Inputs` takes for samplers. Nothing was tried for workers.
 
-**Test.** The scripts TC7 and TC10 in `audit/repros/leads` are expected to fail.
+**Test.** `tc10_` in `python/tests/test_train_loaders.py`. TC7's script in `audit/repros/leads` is expected to fail.
 
-**Cost.** None.
+**Cost.** Such a stream's snapshot has two more copies of the declared containers.

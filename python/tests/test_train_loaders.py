@@ -94,6 +94,24 @@ def tb6_workers_have_inherited_a_value_that_has_since_changed(_):
     return run
 
 
+class Levelled(data.IterableDataset):
+    def __init__(self, level):
+        self.level = level
+
+    def __iter__(self):
+        level = self.level()
+        for at in range(400):
+            yield torch.ones(8) * (at / 80 + level * (at // 4 % 4 == 3))
+
+
+def tc10_a_stream_has_read_a_value_that_has_since_changed(_):
+    batches = iter(loader := Loader(Levelled(lambda: len(notes)), 4))
+    notes = []
+    return fitting(
+        layers(), lambda n: (next(batches), notes.append(n))[0], loader=loader, notes=notes
+    )
+
+
 def tb7_an_inner_data_sets_transform_has_a_generator(_):
     generator = np.random.default_rng(0)
     rows = data.Subset(Rows(lambda: generator.random()), range(64))
@@ -101,7 +119,7 @@ def tb7_an_inner_data_sets_transform_has_a_generator(_):
     return fitting(layers(), lambda n: next(batches) if n % 2 else None, loader=loader)
 
 
-@pytest.mark.parametrize("name", [it for it in dir() if it.startswith(("ta", "tb"))])
+@pytest.mark.parametrize("name", [it for it in dir() if it.startswith(("ta", "tb", "tc"))])
 def test_every_step_has_a_plain_loops_bits(tmp_path, name):
     Trial(tmp_path, globals()[name]).check([8])
 

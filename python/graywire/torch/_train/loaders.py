@@ -66,6 +66,7 @@ def feed(loader: Any, inputs: conditions.Inputs) -> None:
     if (iterator := loader._iterator) is not None and not vars(iterator).get(conditions.INPUTS):
         noted = inputs.note()
         vars(iterator).update({conditions.INPUTS: inputs, workers.INHERITED: noted})
+        streams.feed(iterator, noted)
         if draw := vars(iterator).get(_DRAW):
             draw.inputs = dict.fromkeys([-1, *draw.batches], noted)
 

@@ -22,10 +22,17 @@ class _Pass:
     batches: int = 0
     #: By a batch's number, those of the generators that it drew from which others had used too.
     generators: dict[int, dict[int, bytes]] = field(default_factory=dict)
+    #: The declared values when it began, under -1, and before the first batch.
+    inputs: dict[int, Any] = field(default_factory=dict)
 
 
 def save(iterator: Any) -> list[Any]:
     return [vars(it) for it in getattr(iterator, PASSES, ())]
+
+
+def feed(iterator: Any, noted: Any) -> None:
+    for it in getattr(iterator, PASSES, ()):
+        it.inputs = dict.fromkeys([-1, 0], noted)
 
 
 def is_long(iterator: Any) -> bool:
@@ -43,7 +50,9 @@ def _make(loader: Any, make: Any) -> Any:
         return _repeat(loader, make, passes)
     if not conditions.is_a_bare_stream(loader):
         return make(loader)
-    first, iterator = _Pass(conditions.note(loader), loader.next_iter_state), make(loader)
+    first = _Pass(conditions.note(loader), loader.next_iter_state)
+    first.inputs[-1] = conditions.note_inputs(loader)
+    iterator = make(loader)
     if not _saves_its_place(iterator):
         vars(iterator)[PASSES] = [first]
     return iterator
@@ -63,13 +72,15 @@ def _repeat(loader: Any, make: Any, passes: list[_Pass]) -> Any:
         conditions.impose(loader, it.made)
         loader.next_iter_state = it.checkpoint
         if iterator is None:
-            iterator = make(loader)
+            with conditions.earlier_inputs(loader, it.inputs.get(-1)):
+                iterator = make(loader)
         else:
             iterator._reset(loader)
         for number in range(it.batches):
             if noted := it.generators.get(number):
                 chance.impose_some(conditions.holders(loader), noted)
-            next(iterator, None)
+            with conditions.earlier_inputs(loader, it.inputs.get(number)):
+                next(iterator, None)
     vars(iterator)[PASSES] = passes
     return iterator
 
@@ -85,6 +96,8 @@ def _next(iterator: Any, take: Any) -> Any:
         return take(iterator)
     holders, it = conditions.holders(iterator), passes[-1]
     before, left = chance.note_each(holders), vars(iterator).get(_LEFT, {})
+    if not it.batches:
+        it.inputs[0] = conditions.note_inputs(iterator)
     try:
         return take(iterator)
     finally:
