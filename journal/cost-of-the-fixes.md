@@ -17,3 +17,24 @@ No cost shows. One run beside the dead NIC took 83 ms, and three runs cannot tel
 Neither commit came near the 128 ms of [the last comparison](last-comparison.md), which was of a patched build on another machine.
 
 `train`'s start and snapshots, the launcher and the plugin are not in these races. Their bugs' records give what was measured of them.
+
+
+## At `865f73bc`
+
+`benchmarks/readme/tables.py --only hosts --rounds 1` ran three times on `7c2265bb` (the start) and on `865f73bc` (the candidate), in turn, the start first and with no warm-up.
+The machine was an otherwise idle virtual AMD EPYC of 32 cores. Its processors waited 0.07, 1.89 and 1.14 s for their host in the start's runs, and 1.67, 1.76 and 1.68 s in the candidate's.
+
+| All-reduce, ms; runs 1, 2, 3 | Graywire, start | Graywire, candidate | Gloo, start | Gloo, candidate | Open MPI, start | Open MPI, candidate |
+|---|--:|--:|--:|--:|--:|--:|
+| 25 MiB | 18, 17, 17 | 19, 18, 18 | 36, 46, 42 | 50, 50, 47 | 20, 22, 24 | 25, 25, 25 |
+| 256 MiB | 156, 148, 166 | 176, 173, 165 | 319, 376, 332 | 353, 343, 359 | 229, 234, 249 | 254, 246, 241 |
+| 4 KiB | 0.49, 0.53, 0.47 | 0.63, 0.61, 0.44 | 7.92, 8.09, 7.81 | 8.33, 8.18, 8.39 | 0.04, 0.04, 0.04 | 0.04, 0.04, 0.04 |
+| 25 MiB, 2 hosts of 4 ranks | 29, 36, 29 | 30, 31, 29 | 55, 58, 57 | 55, 55, 57 | 27, 35, 32 | 34, 33, 34 |
+| 8 MiB on links of 1 Gbit/s | 55, 55, 55 | 54, 54, 55 | 101, 101, 103 | 101, 104, 101 | 69, 71, 69 | 71, 73, 68 |
+| ... and one NIC loses 0.5% | 69, 69, 69 | 70, 69, 69 | 101, 106, 101 | 104, 105, 101 | 82, 83, 82 | 82, 82, 81 |
+| ... and one NIC is dead | 75, 78, 72 | 75, 73, 73 | all stall | all stall | all stall | all stall |
+
+Graywire's median is above the start's range at 256 MiB (173 ms against 156, up 11%) and at 4 KiB (0.61 against 0.49, up 24%), as are the whole command's wall time (up 3%) and CPU time (up 4%);
+at 25 MiB it was 1 ms slower in each pair of runs, and no cost shows in the other four rows, where the 83 ms beside the dead NIC did not recur.
+Three runs neither establish a cost nor rule one out: Gloo and Open MPI were also slower in the candidate's runs (by 5 to 6% at 256 MiB and 14 to 19% at 25 MiB), and the start itself took 166 to 204 ms at 256 MiB in the earlier table.
+The runs say nothing of `train`'s start and snapshots, the launcher or the plugin.
