@@ -7,7 +7,6 @@ import os
 import queue
 import re
 import sys
-import sysconfig
 import threading
 import traceback
 from types import CodeType, FrameType
@@ -72,7 +71,8 @@ def caller() -> tuple[int, int, int]:
 
 def is_one_of_several_threads() -> bool:
     """Whether another thread is or was doing the same work as this one, as in a pool that runs trials."""
-    library = sysconfig.get_path("stdlib")
+    # `sysconfig` would import a module, which a rank that has dropped its privileges may not read.
+    library = os.path.dirname(threading.__file__)
     plumbing = tuple(
         os.path.join(library, it) for it in ("threading", "concurrent", "multiprocessing")
     )

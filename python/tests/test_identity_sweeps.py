@@ -198,6 +198,13 @@ def test_trials_on_threads_must_be_named(site):
     assert site.hear("named-0-0", "named-1-1") == ["2", "2000"]
 
 
+def test_a_rank_that_can_import_nothing_more_starts(site):
+    """As after it has dropped the privileges with which it read its interpreter's files."""
+    site.program("script.py", 'import graywire, numpy; sys.meta_path.clear(), job("sum", 1)')
+    site.launch("hand", "exec $PYTHON script.py")
+    assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
 def test_an_orphan_of_torchruns_joins_no_group_that_is_larger_than_its_own(tmp_path):
     with Site(tmp_path, "backend") as site:
         site.program(
