@@ -17,11 +17,12 @@ Only the last was built.
 | **Halt the writing, and copy what is missing for the child** | |
 
 A loan is the only way to a caller's memory, so it knows what would make the output whole: the originals before the commit, and the unwritten pieces after it.
-The fork's handler waits for the writes that have begun, copies those pieces, and keeps the buffers from going back to the caller until the fork has returned.
+The fork's handler waits for the writes that have begun, and keeps the buffers from going back to the caller until the fork has returned. It [finishes a committed result itself](bugs/CB16-forks-starve-a-call.md), and otherwise copies those pieces [to a file in memory](bugs/CB8-a-fork-aborts-under-ulimit-v.md).
 
 The child must not write to memory that it shares with its parent, which may have gone on by then, nor to memory that it lacks. `/proc/self/smaps` tells both, and is read only if something is half written.
 
 ## Limits
 
-Shared memory is not a copy, so a child sees it change. A strided tensor is written by PyTorch, under a lock that a fork takes. The main thread does not take that lock, since a signal handler could deadlock on it.
-So another thread's fork can catch that copy, as it can any `copy_`. A process with no address space for the copy [forks as it did before](bugs/CB8-a-fork-aborts-under-ulimit-v.md).
+Shared memory is not a copy, so a child sees it change. A process with no descriptor left can neither make the copy nor read `smaps`, and forks as it did before.
+
+A strided tensor is written by PyTorch, under a lock that a fork takes. With one lock for all threads, a signal handler could deadlock on it, so at first the main thread took none. It now has its own, which a fork takes first.

@@ -8,8 +8,8 @@
 
 **Cause.** KN9's fix copies up to the whole output.
 
-**Fix.** The copy is made only if it leaves 64 MB. A first fix left no such room, and the rank still died in one run of two.
+**Fix.** The copy is a file in memory, which takes no address space. A first fix tried to allocate it, and the rank still died in one run of two. A second made no copy unless 64 MB were left, so the child could inherit a mixture.
 
-**Test.** `python/tests/test_forks.py`, `test_a_fork_with_no_room_for_a_copy_does_not_end_the_rank`.
+**Test.** `python/tests/test_forks.py`, `test_a_fork_with_no_room_for_a_copy_harms_neither_the_rank_nor_the_child`.
 
-**Cost.** Such a child can inherit a mixture, as before KN9's fix.
+**Cost.** A descriptor for each half-written output, during the fork.

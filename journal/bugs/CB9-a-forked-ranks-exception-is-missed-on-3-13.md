@@ -1,6 +1,6 @@
 # CB9: On Python 3.13 a forked rank's exception is missed
 
-**State:** open.
+**State:** mended.
 
 **Found by.** The testing of the fixes for the clients' exits and forks.
 
@@ -8,8 +8,8 @@
 
 **Cause.** From that version on, the finalizers of `multiprocessing` run after the exception has been handled.
 
-**Fix.** None was tried.
+**Fix.** The exit reads the status that the child is about to exit with.
 
-**Test.** `audit/repros/clients/CB9-*.py`, which needs that Python.
+**Test.** `python/tests/test_exits.py`, `test_a_child_that_raises_does_not_wait_for_its_open_call`, under `scripts/test-versions`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # KN9, CB5: A child that is forked during a call inherits a mixture
 
-**State:** partly mended. A strided tensor that the main thread is writing can still be caught by another thread's fork.
+**State:** mended, unless the process has no descriptor left as it forks.
 
 **Found by.** A reading of the documents.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A result is written in pieces, and a fork could come between them.
 
-**Fix.** The fork halts the writing, and the child finishes or undoes it in its own copy: see [forks-and-buffers.md](../forks-and-buffers.md), which has the limits.
+**Fix.** The fork halts the writing, and the child finishes or undoes it in its own copy: see [forks-and-buffers.md](../forks-and-buffers.md), which has the limits. At first the main thread wrote strided tensors under no lock (CB5), and a process that was short of address space made no copy.
 
-**Test.** `python/tests/test_forks.py`. `audit/repros/clients/CB5-*.py` shows what is left.
+**Test.** `python/tests/test_forks.py`. Its tests of another thread's child and of a lack of room both failed before those two were mended.
 
 **Cost.** Each call takes one more lock. A fork in the middle of a write copies up to the size of that buffer twice, and open calls cannot return until the fork has.

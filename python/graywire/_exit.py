@@ -13,6 +13,8 @@ from collections.abc import Callable
 
 Action = Callable[[], None]
 
+_FORKERS = {"multiprocessing.popen_fork", "multiprocessing.forkserver"}
+
 
 class _Exit:
     """Of one process. A forked child has no engine's thread, and must not speak for its parent."""
@@ -45,7 +47,7 @@ class _Exit:
     def _end_child(self) -> None:
         """A child that ``multiprocessing`` has forked waits for its threads, and calls ``os._exit``."""
         callers = {it.f_globals.get("__name__") for it, _ in traceback.walk_stack(sys._getframe())}
-        if callers & {"multiprocessing.popen_fork", "multiprocessing.forkserver"}:
+        if callers & _FORKERS:
             try:
                 threading._shutdown()  # type: ignore[attr-defined]
             finally:
@@ -90,4 +92,15 @@ def not_at_exit(action: Action) -> None:
 
 def has_raised() -> bool:
     """Whether it is an exception that ends the program."""
-    return _own().has_raised or (hasattr(sys, "last_value") and not hasattr(sys, "ps1"))
+    is_uncaught = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
+    return _own().has_raised or is_uncaught or bool(_childs_status())
+
+
+def _childs_status() -> object:
+    """From Python 3.13 on, a forked child's handlers run once its exception has become a status."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_name == "_bootstrap":
+            break
+        if frame.f_globals.get("__name__") in _FORKERS:
+            return frame.f_locals.get("code")
+    return None

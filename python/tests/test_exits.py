@@ -112,6 +112,26 @@ def test_a_forked_rank_that_returns_has_not_crashed(run, method):
     assert run(program, size=3) == ["", "", "7.0"]
 
 
+@pytest.mark.parametrize("method", ["fork", "forkserver", "spawn"])
+def test_a_child_that_raises_does_not_wait_for_its_open_call(run, method):
+    program = f"""
+        def main():
+            graywire.torch.init_process_group()
+            dist.barrier()
+            if rank == 0:
+                dist.all_reduce(one, async_op=True)
+                raise OSError
+            dist.recv(torch.ones(1), 0)
+
+        if __name__ == "__main__":
+            os.environ["GRAYWIRE_DEADLINE"] = "600"
+            (child := multiprocessing.get_context("{method}").Process(target=main)).start()
+            child.join()
+            print(child.exitcode)
+    """
+    assert run(program) == ["1"] * 2
+
+
 def test_a_rank_that_a_pools_thread_has_forked_leaves_too(run):
     program = """
         from concurrent.futures import ThreadPoolExecutor

@@ -2,7 +2,7 @@
 
 import os
 import resource
-import time
+import threading
 from pathlib import Path
 
 import pytest
@@ -53,15 +53,53 @@ def test_no_child_inherits_a_mixture(job, kind):
 
 def test_a_child_never_writes_to_memory_that_it_shares(job):
     def main():
-        rank = init()
-        for _ in range(12):
+        rank, struck = init(), torch.zeros(1)
+        while struck < 24:
             tensor, (work,) = start("shared", rank)
-            children = []
+            children, values = [], tensor.numpy()[::4096]
+            while values.max() == 1:
+                pass
+            is_half_written = torch.tensor([float(values.min() == 1)])
             while not work.is_completed():
                 children.append(os.fork() or os._exit(0))
-                time.sleep(0.002)
             tensor.zero_()
             assert all(os.waitpid(it, 0)[1] == 0 for it in children) and not tensor.any()
+            dist.all_reduce(is_half_written.mul_(bool(children)))
+            struck += is_half_written
+
+    job.size = 2
+    job.run(main)
+
+
+def test_nor_does_the_child_of_another_thread_inherit_a_mixture(job):
+    def main():
+        init()
+        seen, tensor = set(), torch.ones(1)
+
+        def fork_all_the_time():
+            while (current := tensor) is not None:
+                seen.add(seen_by_a_child(current))
+
+        (thread := threading.Thread(target=fork_all_the_time)).start()
+        for _ in range(12):
+            dist.all_reduce(tensor := torch.ones(COUNT)[::2])
+        tensor = None
+        thread.join()
+        return seen | {1, 2}
+
+    job.size = 2
+    assert job.run(main) == [{1, 2}] * 2
+
+
+@pytest.mark.xfail(strict=True, reason="CB16: a fork holds up every thread that writes to memory")
+def test_known_issue_a_call_ends_beside_forks_with_no_pause(job):
+    def main():
+        values = torch.ones(4 * COUNT).share_memory_()
+        comm = graywire.init(deadline=1)
+        handle = comm.start.all_reduce(values.numpy())
+        while not handle.done():
+            os.fork() or os._exit(0)
+        handle.wait()
 
     job.size = 2
     job.run(main)
@@ -83,7 +121,7 @@ def test_a_fork_waits_for_no_other_rank(job):
     assert job.run(main) == [2, 2]
 
 
-def test_a_fork_with_no_room_for_a_copy_does_not_end_the_rank(job):
+def test_a_fork_with_no_room_for_a_copy_harms_neither_the_rank_nor_the_child(job):
     def main():
         init()
         dist.all_reduce(tensor := torch.ones(8 * COUNT))
@@ -92,7 +130,7 @@ def test_a_fork_with_no_room_for_a_copy_does_not_end_the_rank(job):
         for _ in range(3):
             work = dist.all_reduce(tensor, async_op=True)
             while not work.is_completed():
-                os.waitpid(os.fork() or os._exit(0), 0)
+                assert seen_by_a_child(tensor) != 99
         return tensor.min().item(), tensor.max().item()
 
     job.size = 2

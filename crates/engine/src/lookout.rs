@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::ptr::NonNull;
 use std::sync::{Arc, Weak};
@@ -9,7 +10,7 @@ use std::sync::{Arc, Weak};
 /// What writes an output in pieces.
 pub(crate) trait Haltable: Send + Sync {
     fn halt(self: Arc<Self>);
-    fn repair(self: Arc<Self>) -> Option<Repair>;
+    fn repair(self: Arc<Self>, copy: &mut dyn Write) -> Option<Repair>;
     fn resume(self: Arc<Self>);
 }
 
@@ -23,8 +24,6 @@ pub struct Halted(Arc<dyn Haltable>);
 pub struct Repair {
     pub(crate) output: NonNull<[u8]>,
     pub(crate) places: Vec<Range<usize>>,
-    /// What belongs in those, end to end. It is a copy, since the pieces lie in shared memory.
-    pub(crate) bytes: Vec<u8>,
 }
 
 impl Lookout {
@@ -40,9 +39,10 @@ impl Lookout {
 }
 
 impl Halted {
-    /// Waits for the writes that have begun. `None` if the output is whole, or there is no memory for a copy.
-    pub fn repair(&self) -> Option<Repair> {
-        self.0.clone().repair()
+    /// Waits for the writes that have begun, and makes a `copy` of what the output lacks, since the
+    /// pieces lie in shared memory. `None` if the output is whole, or the copy fails.
+    pub fn repair(&self, copy: &mut impl Write) -> Option<Repair> {
+        self.0.clone().repair(copy)
     }
 }
 
@@ -62,13 +62,9 @@ impl Repair {
     /// # Safety
     /// This must be a copy of the process that was made while the loan was halted, with the
     /// output mapped and no other thread.
-    pub unsafe fn apply(&self) {
+    pub unsafe fn apply(&self, mut copy: impl Read) -> io::Result<()> {
         // SAFETY: the caller vouches for it.
         let output = unsafe { &mut *self.output.as_ptr() };
-        let mut rest = &self.bytes[..];
-        for place in &self.places {
-            output[place.clone()].copy_from_slice(&rest[..place.len()]);
-            rest = &rest[place.len()..];
-        }
+        self.places.iter().try_for_each(|place| copy.read_exact(&mut output[place.clone()]))
     }
 }

@@ -43,13 +43,20 @@ PLAIN_OPS = {
     hash(ReduceOp(getattr(ReduceOp, name))): op for name, op in _OPS.items() if name != "PREMUL_SUM"
 }
 
-#: Keeps a child from inheriting a tensor that another thread has half written.
-_no_fork: Any = threading.RLock()
-os.register_at_fork(
-    before=_no_fork.acquire,
-    after_in_parent=_no_fork.release,
-    after_in_child=_no_fork._at_fork_reinit,
-)
+
+def _lock_against_forks() -> Any:
+    """Keeps a child from inheriting a tensor that another thread has half written."""
+    lock: Any = threading.RLock()
+    os.register_at_fork(
+        before=lock.acquire, after_in_parent=lock.release, after_in_child=lock._at_fork_reinit
+    )
+    return lock
+
+
+_other_writes = _lock_against_forks()
+#: A signal handler may wait for another thread's result while this is held. So that thread does not
+#: need it, and a fork takes it first, as it does the newest.
+_main_writes = _lock_against_forks()
 
 
 def op_for(options: Any, tensor: Tensor) -> Op:
@@ -170,9 +177,9 @@ class Flat:
         emptied in place, and what the handler has interrupted finds nothing left to write.
         """
         if self._runs:
-            # A signal handler must not find it held, since its calls may need another thread's result.
             is_main = threading.get_ident() == threading.main_thread().ident
-            with contextlib.nullcontext() if is_main or self.is_on_gpu else _no_fork:
+            no_fork = _main_writes if is_main else _other_writes
+            with contextlib.nullcontext() if self.is_on_gpu else no_fork:
                 self._move(self._runs, to_buffer=False)
             self._runs.clear()
 

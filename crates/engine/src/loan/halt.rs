@@ -1,19 +1,17 @@
 //! What a [lookout](crate::Lookout) can do to a loan.
 
+use std::io::Write;
 use std::sync::{Arc, Mutex};
 
-use super::{Claim, Output, State};
+use super::{Claim, Output, Phase, State};
 use crate::lookout::{Haltable, Repair};
-
-/// What a copy must leave of the address space, since any other allocation that fails ends the process.
-const SPARE_BYTES: usize = 64 << 20;
 
 impl Haltable for Mutex<State> {
     fn halt(self: Arc<Self>) {
         Claim(self).state().halts += 1;
     }
 
-    fn repair(self: Arc<Self>) -> Option<Repair> {
+    fn repair(self: Arc<Self>, copy: &mut dyn Write) -> Option<Repair> {
         let claim = Claim(self);
         let mut state = claim.state();
         while state.writers + state.overwriters > 0 {
@@ -22,17 +20,23 @@ impl Haltable for Mutex<State> {
             state = claim.state();
         }
         state.is_touched.then_some(())?;
+        let in_place = state.in_place;
+        let is_whole = state.originals.is_empty() && state.unwritten.is_empty();
+        let buffers = state.buffers.as_mut().filter(|_| !is_whole)?;
+        let output = in_place.unwrap_or_else(|| Output(buffers.output().into()));
+        if state.phase == Phase::Committed && state.readers == 0 {
+            // This costs no more than a copy, and one fork after another cannot put it off.
+            for (offset, piece) in std::mem::take(&mut state.unwritten) {
+                // SAFETY: the halt keeps the buffers, and there is no other reader or writer.
+                unsafe { output.put(offset, &piece) };
+            }
+            return None;
+        }
         // The commit empties the first, and fills the second.
         let pieces = state.originals.iter().chain(&state.unwritten);
-        let (mut bytes, length) = (Vec::new(), pieces.clone().map(|it| it.1.len()).sum());
-        bytes.try_reserve_exact(length + SPARE_BYTES).ok()?;
-        bytes.shrink_to(length);
-        pieces.clone().for_each(|it| bytes.extend_from_slice(&it.1));
+        pieces.clone().try_for_each(|it| copy.write_all(&it.1)).ok()?;
         let places = Vec::from_iter(pieces.map(|(offset, piece)| *offset..offset + piece.len()));
-        let in_place = state.in_place;
-        let buffers = state.buffers.as_mut().filter(|_| !places.is_empty())?;
-        let Output(output) = in_place.unwrap_or_else(|| Output(buffers.output().into()));
-        Some(Repair { output, places, bytes })
+        Some(Repair { output: output.0, places })
     }
 
     fn resume(self: Arc<Self>) {

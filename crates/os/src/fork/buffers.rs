@@ -3,10 +3,13 @@
 //! The fork waits for no other rank. It halts the writing, and the child finishes or undoes it in its own copy.
 
 use std::cell::Cell;
+use std::fs::File;
+use std::io::{self, Seek, Write};
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
 
 use graywire_engine::{Halted, Lookout, Repair};
+use nix::sys::memfd::{MFdFlags, memfd_create};
 
 static LOANS: Mutex<Vec<Lookout>> = Mutex::new(Vec::new());
 
@@ -18,13 +21,37 @@ struct Fork {
     /// No call begins while this is held.
     loans: MutexGuard<'static, Vec<Lookout>>,
     halted: Vec<Halted>,
-    repairs: Vec<Repair>,
+    repairs: Vec<(Repair, File)>,
+}
+
+/// A file in memory, made at the first write. Unlike a buffer, it needs no address space.
+#[derive(Default)]
+struct Spill(Option<File>);
+
+impl Write for Spill {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match &mut self.0 {
+            Some(file) => file,
+            none => none.insert(memfd_create(c"fork", MFdFlags::MFD_CLOEXEC)?.into()),
+        }
+        .write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn repair(halted: &Halted) -> Option<(Repair, File)> {
+    let mut spill = Spill::default();
+    let (repair, mut file) = (halted.repair(&mut spill)?, spill.0?);
+    file.rewind().ok().map(|()| (repair, file))
 }
 
 /// Covers this loan's output for as long as it lasts.
 pub fn keep_whole(lookout: Lookout) {
     static HANDLERS: Once = Once::new();
-    // SAFETY: the child's handler only copies and frees memory, and releases a lock that its thread holds.
+    // SAFETY: the child's handler only reads files and frees memory, and releases a lock that its thread holds.
     HANDLERS.call_once(|| unsafe {
         libc::pthread_atfork(Some(prepare), Some(in_parent), Some(in_child));
     });
@@ -40,11 +67,11 @@ pub fn keep_whole(lookout: Lookout) {
 extern "C" fn prepare() {
     let loans = LOANS.lock().unwrap_or_else(PoisonError::into_inner);
     let halted = Vec::from_iter(loans.iter().filter_map(Lookout::halt));
-    let mut repairs = Vec::from_iter(halted.iter().filter_map(Halted::repair));
+    let mut repairs = Vec::from_iter(halted.iter().filter_map(repair));
     if !repairs.is_empty() {
         let areas = std::fs::read("/proc/self/smaps").unwrap_or_default();
         let areas = copied_areas(&String::from_utf8_lossy(&areas));
-        repairs.retain(|it| is_within(it.addresses(), &areas));
+        repairs.retain(|it| is_within(it.0.addresses(), &areas));
     }
     FORK.set(Some(Fork { loans, halted, repairs }));
 }
@@ -55,9 +82,9 @@ extern "C" fn in_parent() {
 
 extern "C" fn in_child() {
     let Some(Fork { mut loans, halted, repairs }) = FORK.take() else { return };
-    for repair in &repairs {
+    for (repair, file) in &repairs {
         // SAFETY: this is such a copy, and the output lies in memory that it has its own copy of.
-        unsafe { repair.apply() };
+        unsafe { repair.apply(file) }.expect("the file has what was written to it");
     }
     // Threads that the child lacks may have held the loans' locks.
     std::mem::forget((halted, std::mem::take(&mut *loans)));
