@@ -23,7 +23,7 @@ struct Link {
 }
 
 impl Link {
-    fn new(recovery: Recovery, authenticate_data: bool, loss: f32) -> Self {
+    fn new(recovery: Recovery, authenticate_data: bool, loss: f32, has_trains: bool) -> Self {
         let map = Arc::new(NicMap::one_each(Arc::new(Layout::uniform(2, 1, 2))));
         let end = |rank| {
             let config = TransportConfig {
@@ -42,7 +42,9 @@ impl Link {
             };
             let heap = Arc::new(PrivateHeap);
             let mut end = FrameCarrier::new(config, Monitoring::Off, &map, heap, Time::ZERO);
-            end.allow_trains();
+            if has_trains {
+                end.allow_trains();
+            }
             end
         };
         let (ends, random) = ([0, 1].map(end), fastrand::Rng::with_seed(1));
@@ -87,7 +89,9 @@ impl Rig for Link {
 fn frames_keep_the_contract() {
     for recovery in [Recovery::Selective, Recovery::GoBackN] {
         for (authenticate_data, loss) in [(false, 0.0), (true, 0.0), (false, 0.05), (true, 0.05)] {
-            contract::check(|| Link::new(recovery, authenticate_data, loss));
+            for has_trains in [false, true] {
+                contract::check(|| Link::new(recovery, authenticate_data, loss, has_trains));
+            }
         }
     }
 }

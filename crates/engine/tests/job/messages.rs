@@ -234,17 +234,26 @@ fn whole_messages_outlive_their_sender_and_its_replacements_wait_for_the_step() 
 /// Whatever the survivor has been told so far, and whether or not anything had come.
 #[test]
 fn no_earlier_error_lets_a_replacements_messages_pass() {
-    let errors: [fn(&mut Job); 4] = [
+    let errors: [fn(&mut Job); 5] = [
         |_| {},
         |job| job.fail_a_step(1),
         |job| assert!(job.receive(1, 0, 0).is_err()),
         |job| assert!(job.receive(1, 0, 1).is_err()),
+        |job| assert!(job.receive(1, 2, 0).is_err()),
     ];
-    for (error, has_come) in errors.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+    let cases = [[false, false], [true, false], [false, true], [true, true]];
+    for (error, [has_come, is_abandoned]) in
+        errors.iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
         let mut job = Job::new(3, 1);
         job.deaf.extend([1, 2].into_iter().filter(|_| !has_come));
         job.send(0, 1, 2, 0).unwrap();
         job.run_for(MOMENT);
+        if is_abandoned {
+            let now = job.now;
+            job.engine(2).abandon(now, WORLD);
+            job.run_for(MOMENT);
+        }
         job.kill(0);
         job.run_for(MOMENT);
         job.deaf.clear();
