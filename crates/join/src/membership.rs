@@ -3,7 +3,7 @@
 //! If every rank read every other's [`RankInfo`], 4,096 ranks would read 16 million. Instead rank 0
 //! reads them, and publishes one entry of some 15 bytes a rank.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,8 +51,8 @@ pub struct RankInfo {
     /// Its [network namespace](graywire_os::host::network_namespace).
     pub network: u64,
     pub server: u64,
-    /// The length of its subnet's prefix, if it was told which interface to use.
-    pub rail_bits: Option<u32>,
+    /// The length of its subnets' longest prefix.
+    pub rail_bits: u32,
     pub datagram_bytes: usize,
     pub queue_bytes: usize,
     pub size: u32,
@@ -202,15 +202,14 @@ impl JobMembership {
             |of: fn(&RankInfo) -> usize| rank_infos.iter().map(of).min().unwrap_or_default();
         let queue_bytes = least(|rank_info| rank_info.queue_bytes);
         // Rails that are separate subnets may have no route between them.
-        let is_near = |rank_info: &RankInfo| {
-            let is_near = |nic: &SocketAddr, bits| {
+        let with_rails = servers_with_rails(&slots);
+        let cross_rail = rank_infos.iter().zip(&slots).all(|(it, slot)| {
+            let is_near = |nic: &SocketAddr| {
                 nic.ip().is_unspecified()
-                    || same_subnet(nic.ip(), first.contact.liveness_connection.ip(), bits)
+                    || same_subnet(nic.ip(), first.contact.liveness_connection.ip(), it.rail_bits)
             };
-            rank_info
-                .rail_bits
-                .is_none_or(|bits| rank_info.contact.nics.iter().all(|nic| is_near(nic, bits)))
-        };
+            !with_rails.contains(&slot.server) || it.contact.nics.iter().all(is_near)
+        });
         let nonces = Vec::from_iter(rank_infos.iter().map(|it| &it.nonce[..]));
         Ok(Self {
             salt: bytemuck::cast(["salt", "salt 2"].map(|it| Key(first.nonce).tag(it, &nonces))),
@@ -219,7 +218,7 @@ impl JobMembership {
             datagram_bytes: least(|rank_info| rank_info.datagram_bytes)
                 .min(queue_bytes / MIN_QUEUE_FRAMES),
             queue_bytes,
-            cross_rail: rank_infos.iter().all(is_near),
+            cross_rail,
             libfabric: first.libfabric.clone(),
             policy: first.policy,
         })
@@ -303,6 +302,11 @@ impl JobMembership {
         self.slots.iter().map(|slot| &slot.contact)
     }
 
+    /// Whether the ranks of `rank`'s server have several NICs between them.
+    pub fn has_several_nics(&self, rank: Rank) -> bool {
+        servers_with_rails(&self.slots).contains(&self.slots[rank as usize].server)
+    }
+
     /// How many workers every rank has.
     pub fn workers(&self) -> usize {
         self.contacts().next().map_or(0, |it| it.workers.len())
@@ -313,6 +317,16 @@ impl JobMembership {
         let cores = self.slots[rank as usize].cores;
         self.slots.iter().filter(|slot| slot.cores == cores).count()
     }
+}
+
+/// The servers that have several NICs, though each of their ranks may have opened only one.
+fn servers_with_rails(slots: &[RankSlot]) -> BTreeSet<u32> {
+    let mut firsts = BTreeMap::new();
+    let shows_another = |slot: &&RankSlot| match slot.contact.nics[..] {
+        [only] => *firsts.entry(slot.server).or_insert(only.ip()) != only.ip(),
+        _ => true,
+    };
+    slots.iter().filter(shows_another).map(|slot| slot.server).collect()
 }
 
 fn tell_of(Absence { count, text }: &Absence, store: &Client, size: u32, countdown: Countdown) {
@@ -379,7 +393,7 @@ mod tests {
             threads: None,
             network: 0,
             server: nonce.into(),
-            rail_bits: Some(24),
+            rail_bits: 24,
             datagram_bytes: 1472,
             queue_bytes: 1 << 20,
             size: 2,
@@ -391,6 +405,20 @@ mod tests {
     fn runs_that_share_a_secret_share_no_key() {
         let key_of = |nonce| JobMembership::of(&[rank_info(nonce)]).unwrap().run_key(Key([1; 16]));
         assert_ne!(key_of(1), key_of(2));
+    }
+
+    #[test]
+    fn subnets_are_separate_rails_only_where_a_server_has_several_nics() {
+        let job = |servers: [u64; 2]| {
+            let ranks = [0, 1].map(|rank| {
+                let mut it = RankInfo { server: servers[rank], ..rank_info(rank as u8) };
+                it.contact.nics = vec![([10, rank as u8, 0, 1], 9).into()];
+                it
+            });
+            let job = JobMembership::of(&ranks).unwrap();
+            (job.has_several_nics(0), job.cross_rail)
+        };
+        assert_eq!([job([0, 0]), job([0, 1])], [(true, false), (false, true)]);
     }
 
     #[test]

@@ -6,7 +6,8 @@
 //!
 //! A rank that hears news from outside its server tells its local peers, and one rank in each of the
 //! servers 1, 2, 4, ... places further on. News reaches all of `S` servers in at most `log2 S` hops and
-//! by `log2 S` routes, and nobody needs to be in charge.
+//! by `log2 S` routes, and nobody needs to be in charge. The next rank stands in for one that has gone, so that
+//! the servers which remain still form a ring.
 //!
 //! That depends on no rank but the one that has the news, but 512 servers are nine hops. So the ranks
 //! of a server also share out *shortcuts*: with eight, each takes one digit of the distance in base
@@ -19,6 +20,8 @@
 //! A leaf's verdict usually comes sooner still, in a broadcast that the switches copy to every host. But
 //! that may be lost, so it is passed on like any other news. A dead leaf cannot speak, so a host's verdict is
 //! broadcast by the next two NICs of its server.
+
+use std::collections::BTreeSet;
 
 use graywire_topology::{Layout, NicMap};
 use graywire_wire::{Rank, VerdictSource};
@@ -57,18 +60,20 @@ pub(crate) fn audience(layout: &Layout, health: &Health, rank: Rank) -> Vec<Rank
 /// The ranks that `rank` passes news to, wherever it heard it.
 pub(crate) fn shortcuts(layout: &Layout, health: &Health, rank: Rank) -> Vec<Rank> {
     if layout.servers() <= FEW_SERVERS {
-        return further_on(layout, health, rank).collect();
+        return further_on(layout, health, rank);
     }
     let base = layout.members_of(layout.server_of(rank)).len() as u32 + 1;
     powers(layout.place_of(rank) as u32 + 1, base, layout)
         .filter(|far| !far.is_power_of_two())
-        .filter_map(|far| contact(layout, health, rank, far))
+        .flat_map(|far| contacts(layout, health, rank, far))
         .collect()
 }
 
 /// One rank in each of the servers 1, 2, 4, ... places further on.
-fn further_on(layout: &Layout, health: &Health, rank: Rank) -> impl Iterator<Item = Rank> {
-    powers(1, 2, layout).filter_map(move |far| contact(layout, health, rank, far))
+fn further_on(layout: &Layout, health: &Health, rank: Rank) -> Vec<Rank> {
+    let mut seen = BTreeSet::new();
+    let ranks = powers(1, 2, layout).flat_map(|far| contacts(layout, health, rank, far));
+    ranks.filter(|&it| seen.insert(it)).collect()
 }
 
 /// `digit` in each position of a distance between servers that is written in `base`.
@@ -77,16 +82,21 @@ fn powers(digit: u32, base: u32, layout: &Layout) -> impl Iterator<Item = u32> {
         .take_while(|&far| far < layout.servers())
 }
 
-/// A running rank `far` servers further on, at best on `rank`'s own rail.
-fn contact(layout: &Layout, health: &Health, rank: Rank, far: u32) -> Option<Rank> {
-    let ranks = layout.members_of((layout.server_of(rank) + far) % layout.servers());
-    let from_own_place = ranks.iter().copied().cycle().skip(layout.place_of(rank));
-    from_own_place.take(ranks.len()).find(|peer| !health.exited().contains(peer))
+/// A running rank `far` servers further on, at best on `rank`'s own rail, and one that stands in for it if need be.
+/// A rank that was left out is still told, since it may be taken back.
+fn contacts(layout: &Layout, health: &Health, rank: Rank, far: u32) -> impl Iterator<Item = Rank> {
+    let ranks_at = |far| {
+        let ranks = layout.members_of((layout.server_of(rank) + far) % layout.servers());
+        ranks.iter().copied().cycle().skip(layout.place_of(rank)).take(ranks.len())
+    };
+    let usual = ranks_at(far).find(|peer| !health.exited().contains(peer));
+    let stand_in = (far..layout.servers()).flat_map(ranks_at).find(|&it| health.takes_part(it));
+    usual.into_iter().chain(stand_in.filter(|_| stand_in != usual))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::{BTreeSet, VecDeque};
+    use std::collections::VecDeque;
     use std::sync::Arc;
 
     use super::*;
@@ -126,6 +136,26 @@ mod tests {
                     assert_all_hear(servers, nics, paused, |to| to >= nics);
                 }
             }
+        }
+    }
+
+    #[test]
+    fn news_reaches_whichever_servers_remain() {
+        let layout = Arc::new(Layout::uniform(8, 1, 8));
+        for (gone, have_exited) in (0..128).flat_map(|it| [(it << 1, false), (it << 1, true)]) {
+            let mut told = BTreeSet::from_iter((0..8).filter(|rank| gone >> rank & 1 == 1));
+            let mut health = Health::new(Arc::new(NicMap::one_each(Arc::clone(&layout))), false);
+            match have_exited {
+                true => told.iter().for_each(|&rank| health.set_exited(rank, true)),
+                false => _ = health.set_left_out(told.clone()),
+            }
+            let mut send = vec![0];
+            while let Some(to) = send.pop() {
+                send.extend(
+                    told.insert(to).then(|| audience(&layout, &health, to)).iter().flatten(),
+                );
+            }
+            assert_eq!(told.len(), 8, "without {gone:#b}");
         }
     }
 

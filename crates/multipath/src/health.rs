@@ -42,6 +42,8 @@ pub struct Health {
     verdicts: BTreeMap<(NicId, VerdictSource), Heard>,
     excluded: BTreeSet<NicId>,
     exited: BTreeSet<Rank>,
+    /// The ranks that the job has shrunk away. A host that loses its power shows no exit.
+    left_out: BTreeSet<Rank>,
     without_clean_link: BTreeSet<u32>,
     /// The links that are to be left unless their verdicts are withdrawn, and when at the earliest.
     debounced: BTreeMap<NicId, Time>,
@@ -69,6 +71,7 @@ impl Health {
             verdicts: BTreeMap::new(),
             excluded: BTreeSet::new(),
             exited: BTreeSet::new(),
+            left_out: BTreeSet::new(),
             without_clean_link: BTreeSet::new(),
             debounced: BTreeMap::new(),
             behind_until: if is_newcomer { Time::NEVER } else { Time::ZERO },
@@ -113,6 +116,16 @@ impl Health {
     /// The ranks that have exited and not been replaced.
     pub fn exited(&self) -> &BTreeSet<Rank> {
         &self.exited
+    }
+
+    /// Whether `rank` can be counted on to echo probes and pass news on.
+    pub(crate) fn takes_part(&self, rank: Rank) -> bool {
+        !self.exited.contains(&rank) && !self.left_out.contains(&rank)
+    }
+
+    /// Records which ranks the job goes on without, and returns those for whom that has changed.
+    pub(crate) fn set_left_out(&mut self, ranks: BTreeSet<Rank>) -> BTreeSet<Rank> {
+        &std::mem::replace(&mut self.left_out, ranks) ^ &self.left_out
     }
 
     /// Every source's latest verdict on every link, with when this rank first heard of that fault.

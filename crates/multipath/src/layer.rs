@@ -137,9 +137,19 @@ impl<C: Carrier> Multipath<C> {
 
     /// Learns that a rank's process has ended.
     pub fn handle_exit(&mut self, now: Time, rank: Rank) {
-        self.health.set_exited(rank, true);
-        self.router.forget(now, rank, &self.health);
-        self.review(now, self.nics_of(rank));
+        let audience = self.audience();
+        self.forget(now, rank);
+        self.tell_stand_ins(now, &audience);
+    }
+
+    /// Learns which ranks the job goes on without. They may be running or not.
+    pub fn set_left_out(&mut self, now: Time, ranks: impl IntoIterator<Item = Rank>) {
+        let audience = self.audience();
+        let changed = self.health.set_left_out(ranks.into_iter().collect());
+        if !changed.is_empty() {
+            self.review(now, Vec::from_iter(changed.into_iter().flat_map(|it| self.nics_of(it))));
+            self.tell_stand_ins(now, &audience);
+        }
     }
 
     /// Learns that a new process holds `rank`, which may be this one.
@@ -147,13 +157,11 @@ impl<C: Carrier> Multipath<C> {
         if rank == self.rank {
             return self.health.note_announcement(now, TOLD_FRESH_FOR);
         }
-        self.handle_exit(now, rank);
+        self.forget(now, rank);
         self.router.duplicates.forget_long_before(rank, incarnation);
         self.health.set_exited(rank, false);
         self.review(now, self.nics_of(rank));
-        if !self.is_follower
-            && gossip::audience(self.map.ranks(), &self.health, self.rank).contains(&rank)
-        {
+        if !self.is_follower && self.audience().contains(&rank) {
             self.tell_all(now, vec![rank]);
         }
     }
@@ -299,6 +307,26 @@ impl<C: Carrier> Multipath<C> {
         self.router.counters
     }
 
+    fn forget(&mut self, now: Time, rank: Rank) {
+        self.health.set_exited(rank, true);
+        self.router.forget(now, rank, &self.health);
+        self.review(now, self.nics_of(rank));
+    }
+
+    fn audience(&self) -> Vec<Rank> {
+        gossip::audience(self.map.ranks(), &self.health, self.rank)
+    }
+
+    /// Tells those who were not in the `earlier` audience. Their news may have been lost with the
+    /// ranks that they stand in for.
+    fn tell_stand_ins(&mut self, now: Time, earlier: &[Rank]) {
+        let mut ranks = self.audience();
+        ranks.retain(|it| !earlier.contains(it));
+        if !self.is_follower && !ranks.is_empty() && self.health.verdicts().next().is_some() {
+            self.tell_all(now, ranks);
+        }
+    }
+
     fn nics_of(&self, rank: Rank) -> Vec<NicId> {
         self.map.endpoints_of(rank).iter().map(|&it| self.map.nic_of(it)).collect()
     }
@@ -324,7 +352,7 @@ impl<C: Carrier> Multipath<C> {
         }
         if self.health.finish_catching_up(now) {
             // A rank that restarted after this one may have had no complete list from anyone.
-            self.tell_all(now, gossip::audience(self.map.ranks(), &self.health, self.rank));
+            self.tell_all(now, self.audience());
             self.router.reroute(now, &self.health);
             self.health_revision += 1;
         }
@@ -453,8 +481,8 @@ impl<C: Carrier> Multipath<C> {
     }
 
     fn note_suspicion(&mut self, link: NicId) {
-        let is_suspect = self.health.loss_ppm(link).is_some()
-            || self.health.exited().contains(&self.map.rank_of(link));
+        let is_suspect =
+            self.health.loss_ppm(link).is_some() || !self.health.takes_part(self.map.rank_of(link));
         self.router.carriers.iter_mut().for_each(|it| it.set_suspect(link, is_suspect));
     }
 

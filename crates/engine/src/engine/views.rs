@@ -164,6 +164,7 @@ impl Engine {
         self.views.asked.clear();
         let members = view.roster(GroupId::WORLD).into_iter().flat_map(|it| it.members());
         members.filter(|it| it.1 > 0).for_each(|(rank, it)| self.processes.admit(rank, it));
+        self.links.multipath.set_left_out(self.effects.now, self.left_out());
         self.end_term();
         self.review_processes();
         true

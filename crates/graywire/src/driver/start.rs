@@ -166,7 +166,7 @@ impl Driver {
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
                 let is_posing = ports.is_posing(membership, rank);
-                if !is_posing {
+                if !is_posing && membership.has_several_nics(rank) {
                     ports.pin();
                 }
                 for contact in membership.contacts() {
@@ -312,7 +312,7 @@ impl Ports {
             threads: settings.workers,
             network: graywire_os::host::network_namespace(),
             server: membership::server(settings),
-            rail_bits: prefix_bits.filter(|_| settings.interfaces.len() > 1),
+            rail_bits: prefix_bits.unwrap_or(0),
             datagram_bytes,
             queue_bytes,
             size: settings.size,
@@ -348,9 +348,6 @@ impl Ports {
 
     /// Keeps a rail's traffic on its own interface.
     fn pin(&self) {
-        if self.rank_info.rail_bits.is_none() {
-            return;
-        }
         let threads = self.workers.iter().chain([&self.sockets]);
         for (socket, interface) in threads.flat_map(|it| it.iter().zip(&self.interfaces)) {
             socket.leave_by(Some(&interface.name));
