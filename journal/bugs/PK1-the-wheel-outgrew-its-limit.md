@@ -1,0 +1,15 @@
+# PK1: The wheel outgrew its limit
+
+**State:** mended.
+
+**Found by.** Running `scripts/package`.
+
+**How it showed.** It refused its wheel, of 10,545,639 bytes. So `scripts/test-versions` and `scripts/test-frameworks` could not build one either.
+
+**Cause.** The fixes since 7c2265bb, whose wheel was 1% under the limit.
+
+**Fix.** The whole program is optimised at the link, which alone gave 10,066,429 bytes. More of the tools are compiled for size, which gave 9,738,118.
+
+**Test.** `scripts/package`.
+
+**Cost.** A build takes about 8 minutes on a busy machine, where it took 5. The wheel's speed was not measured.
