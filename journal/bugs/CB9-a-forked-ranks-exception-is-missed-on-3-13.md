@@ -8,7 +8,7 @@
 
 **Cause.** From that version on, the finalizers of `multiprocessing` run after the exception has been handled.
 
-**Fix.** The exit reads the status that the child is about to exit with.
+**Fix.** As the child shuts its threads down, the exit reads the status that it is about to exit with. A first fix read it in the exit handler, which missed a child that was spawned.
 
 **Test.** `python/tests/test_exits.py`, `test_a_child_that_raises_does_not_wait_for_its_open_call`, under `scripts/test-versions`.
 

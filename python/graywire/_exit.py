@@ -13,8 +13,6 @@ from collections.abc import Callable
 
 Action = Callable[[], None]
 
-_FORKERS = {"multiprocessing.popen_fork", "multiprocessing.forkserver"}
-
 
 class _Exit:
     """Of one process. A forked child has no engine's thread, and must not speak for its parent."""
@@ -28,6 +26,8 @@ class _Exit:
         if processes and processes.parent_process():
             processes.util.Finalize(None, self._note_childs_error, exitpriority=sys.maxsize)
             processes.util.Finalize(None, self._end_child, exitpriority=-sys.maxsize)
+            with contextlib.suppress(RuntimeError):  # The child's function has already ended.
+                threading._register_atexit(self._note_childs_status)  # type: ignore[attr-defined]
 
     def run(self) -> None:
         if self.pid == os.getpid():
@@ -44,10 +44,17 @@ class _Exit:
         if self.has_raised:
             self.run()
 
+    def _note_childs_status(self) -> None:
+        """From Python 3.13 on, the finalizers run only once the error has become a status."""
+        for frame, _ in traceback.walk_stack(sys._getframe()):
+            if frame.f_code.co_name == "_bootstrap" and frame.f_locals.get("exitcode"):
+                self.has_raised = True
+                self.run()
+
     def _end_child(self) -> None:
         """A child that ``multiprocessing`` has forked waits for its threads, and calls ``os._exit``."""
         callers = {it.f_globals.get("__name__") for it, _ in traceback.walk_stack(sys._getframe())}
-        if callers & _FORKERS:
+        if callers & {"multiprocessing.popen_fork", "multiprocessing.forkserver"}:
             try:
                 threading._shutdown()  # type: ignore[attr-defined]
             finally:
@@ -92,15 +99,4 @@ def not_at_exit(action: Action) -> None:
 
 def has_raised() -> bool:
     """Whether it is an exception that ends the program."""
-    is_uncaught = hasattr(sys, "last_value") and not hasattr(sys, "ps1")
-    return _own().has_raised or is_uncaught or bool(_childs_status())
-
-
-def _childs_status() -> object:
-    """From Python 3.13 on, a forked child's handlers run once its exception has become a status."""
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_code.co_name == "_bootstrap":
-            break
-        if frame.f_globals.get("__name__") in _FORKERS:
-            return frame.f_locals.get("code")
-    return None
+    return _own().has_raised or (hasattr(sys, "last_value") and not hasattr(sys, "ps1"))
