@@ -1710,7 +1710,7 @@ The reader wrote none of these changes, and read the differences. No seed, limit
 Another reader took the checker's own changes. The 12 s of [Z3304](bugs/Z3304-a-stubborn-caller-outlasts-the-check.md) were accepted, though longer runs of retries are no longer tried.
 That reader read the account of [the moved trials](one-check.md), not their code, and found three things looser. All three were restored, which nobody else has read.
 
-**The stricter limits are not in `audit/check` yet.** It still has [the three looser places](../journal/one-check.md), whatever the last run above used.
+Those stricter limits [were committed only later](bugs/BU45-the-check-was-loosened.md).
 
 ## Since 7c2265bb
 

@@ -633,4 +633,4 @@ The older trials of shrinks then ran on `961441d0`, with seed 420015. No shrink 
 | 440322 | 18 | 29 | `a_step_leaves_the_weights_of_the_last`, of 122 |
 | 440433 | 201 | 66 | `a_healthy_rank_is_fenced`, of 117 |
 
-**The stricter limits are not in `audit/check` yet.** It still has [the three looser places](../journal/one-check.md), whatever the last run above used.
+Those stricter limits [were committed only later](bugs/BU45-the-check-was-loosened.md).

@@ -30,7 +30,7 @@ The first was seldom run, and so what only it tried went unchecked. The last who
 
 ## What differs
 
-- **Looser.** A call has the check's 50 ms to wake, where the first audit gave 10, and its unruly callers none. A needless failure is unsure after a stall of 0.1 s, where it took a quarter of the deadline.
+- **Looser,** [until that was undone](bugs/BU45-the-check-was-loosened.md). A call has the check's 50 ms to wake, where the first audit gave 10, and its unruly callers none. A needless failure is unsure after a stall of 0.1 s, where it took a quarter of the deadline.
   `heirs-*` replace members of a shrunk job with `graywire store` and etcd, and no longer with the default store. The four minutes of `long-congestion`, which no whole run included, are gone.
 - **Stricter.** A slow etcd excuses no fence. A rank that wakes after a flap may not leave a link that all have taken back. Joins are timed, and a pause excuses a late call by 50 ms, and not 100 or 250.
 

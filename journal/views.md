@@ -45,7 +45,7 @@ The properties are in `main.rs`. A step may be repeated only after a caller has 
 | Two ranks and the arbiter (long); progress is tried from every state | Two changes, a kill, an exit and a new process | 460,777 |
 | Three ranks and a subgroup, with calls (long) | Three changes of the subgroup; or two of either, and a new process | 547,328; 5,742,379 |
 
-Checks of elections have every message and no calls. Checks of calls run each election in one step, which one process may miss. Three changes with calls and a new process did not end in 130 s, and were cut to two. The check of progress did not end in 240 s with a retry, which was taken out.
+Checks of elections have every message and no calls. Checks of calls run each election in one step, which one process may miss. Three changes with calls and a new process did not end in 130 s, and were cut to two. The check of progress did not end in 240 s with a retry, which was taken out. [Both were later run to their ends.](bugs/BU52-model-checks-were-cut-down.md)
 
 **Random runs** have all of it at once, in jobs of 1 to 24 ranks with up to two subgroups, for 600 events. The faults then stop, and every communicator must commit a step. 100,000 seeds took 103 s, and had 781,104 views and 192,876 commits before that.
 76,122 went on. In the other 23,878 most electors had ended, and a new start went on. None was stuck.

@@ -6,6 +6,8 @@ from unruly import oracle
 
 
 class Judge(judge.Judge):
+    GRACE = 0
+
     def __init__(self, job, events, tellings=12):
         """One thread's `close` stops the other thread's calls."""
         quits = {event["pid"]: event["t"] for event in reversed(events) if event["what"] == "quit"}

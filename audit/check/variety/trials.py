@@ -139,8 +139,9 @@ def heirs(w, rounds):
         with w.apart(), w.kill([rest.pop()], exits=False):
             w.order([rest := sorted(rest)])
             w.shrunk([rest])
+            can_return = w.kind != "default" or 0 in rest  # Only a rank of the first host restarts the default store.
             for rank in w.dice.sample(rest, 2):
-                with w.dice.choice([contextlib.nullcontext, w.kill_store])():
+                with w.dice.choice([contextlib.nullcontext, w.kill_store][:1 + can_return])():
                     hold(lambda: w.kill([rank], exits=False), 0.1, w.dice.uniform(0.05, 0.2))
                 w.shrunk([rest], 12)
         if not w.whole():
@@ -151,6 +152,11 @@ def heirs(w, rounds):
 @trial(2)
 def heirs_own(*where):
     return heirs(Forgetful(*where, 4, 1, 2, store="own", habit="retry", heirs=True, groups=groups(4), **EVERY), 6)
+
+
+@trial(2)
+def heirs_default(*where):
+    return heirs(Direct(*where, 4, 1, 2, habit="retry", heirs=True, groups=groups(4), **EVERY), 6)
 
 
 @trial(2)

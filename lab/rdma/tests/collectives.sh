@@ -1,6 +1,6 @@
 # Every kind of call by the verbs carrier, with every element checked, through each kind of fault.
 
-SHORT+=(the_carrier_alone)
+SHORT+=(healthy_links the_carrier_alone dead_late_and_killed)
 
 test_healthy_links() {
     start_job rdma-rank

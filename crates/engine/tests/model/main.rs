@@ -225,6 +225,9 @@ impl Protocol {
         let closes_this_epoch =
             |fact: &Fact| matches!(*fact, Fact::Closed(epoch, _) if epoch == ledger.epoch());
         let may_act = may_write && state.freezes < self.freezes;
+        // A restart uses up a freeze, so a resync that follows it has one more.
+        let has_restarted = state.processes.len() > self.layout.size() as usize;
+        let may_resync = may_write && state.freezes < self.freezes + u8::from(has_restarted);
         let may_freeze = may_act && !(participant.has_quit() && process.has_evidence);
         let known = participant.evidence();
         let told = state.told.iter().enumerate();
@@ -266,7 +269,7 @@ impl Protocol {
             ),
             (Step::Refill, is_first && state.forgotten.as_ref().is_some_and(|it| !it.is_empty())),
             (Step::Rejoin, has_dropped && !process.resyncs && ledger.epoch() < self.epochs),
-            (Step::Resync, self.rejoins && may_act && may_call && !process.resyncs),
+            (Step::Resync, self.rejoins && may_resync && may_call && !process.resyncs),
             (Step::Withdraw, self.rejoins && may_act && is_joining && !participant.has_quit()),
             (
                 Step::BeTakenOver,

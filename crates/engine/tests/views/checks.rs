@@ -107,7 +107,9 @@ holds! {
     #[ignore = "takes minutes"]
     two_ranks_meet_every_fault_and_can_finish: Check::new(two_with_an_arbiter(), Budget { asks: 2, starts: 1, kills: 1, exits: 1, ..NONE }).finishing();
     #[ignore = "takes minutes"]
-    calls_go_through_two_changes: calls_in_flight(2);
+    and_can_finish_after_a_retry: Check::new(two_with_an_arbiter(), Budget { asks: 2, ticks: 1, starts: 1, kills: 1, exits: 1, ..NONE }).finishing();
+    #[ignore = "takes minutes"]
+    calls_go_through_three_changes: calls_in_flight(3);
     #[ignore = "takes minutes"]
     a_subgroup_is_called_while_ranks_are_replaced: subgroups(2, 1);
     #[ignore = "takes minutes"]
