@@ -26,6 +26,31 @@ tests:
           - exp_labels: { severity: page, rank: "2", state: exited }
             exp_annotations: { summary: "Rank 2 exited, and nothing has taken its place" }
 
+  - name: a lost machine and a stopped job page, and a lost store is a ticket
+    interval: 1m
+    input_series:
+      - { series: 'graywire_rank_trouble{rank="2", host="node2", state="silent"}', values: 1x6 }
+      - { series: 'graywire_rank_trouble{rank="3", state="unreachable"}', values: 1x6 }
+      - { series: 'graywire_job_unasked{job_name="a", reason="silent"}', values: 1x6 }
+      - { series: 'graywire_job_unasked{job_name="old", reason="unreadable"}', values: 1x6 }
+      - { series: 'graywire_store_up{job_name="b"}', values: 0x6 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: GraywireRankSilent
+        exp_alerts:
+          - exp_labels: { severity: page, rank: "2", host: node2, state: silent }
+            exp_annotations: { summary: Rank 2 on node2 does not answer }
+      - eval_time: 1m
+        alertname: GraywireJobSilent
+        exp_alerts:
+          - exp_labels: { severity: page, job_name: a, reason: silent }
+            exp_annotations: { summary: "Job a has processes, and none answers" }
+      - eval_time: 6m
+        alertname: GraywireStoreDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, job_name: b }
+            exp_annotations: { summary: "The store of job b does not answer, so no rank can be replaced" }
+
   - name: one failure is no alert, and a series is
     interval: 1m
     input_series:

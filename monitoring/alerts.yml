@@ -6,7 +6,7 @@ groups:
       - alert: GraywireRankHoldsJobUp
         # The wait is the library's own measure, so ranks that are briefly late at every step, or
         # that end before the others, never match.
-        expr: graywire_rank_trouble and on (instance, job_name) graywire_waiting_seconds > 30
+        expr: graywire_rank_trouble{state!="unreachable"} and on (instance, job_name) graywire_waiting_seconds > 30
         labels: { severity: page }
         annotations:
           summary: "Rank {{ $labels.rank }} on server {{ $labels.server }}{{ with $labels.host }} ({{ . }}){{ end }} is {{ $labels.state }}"
@@ -17,6 +17,21 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Rank {{ $labels.rank }} exited, and nothing has taken its place"
+
+      - alert: GraywireRankSilent
+        # The others may have stopped waiting for it, or be waiting outside the library.
+        expr: graywire_rank_trouble{state="silent"}
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Rank {{ $labels.rank }}{{ with $labels.host }} on {{ . }}{{ end }} does not answer"
+
+      - alert: GraywireJobSilent
+        expr: graywire_job_unasked{reason="silent"}
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Job {{ $labels.job_name }} has processes, and none answers"
 
       - alert: GraywireStepsKeepFailing
         expr: increase(graywire_failures_total[10m]) >= 3
@@ -59,8 +74,15 @@ groups:
         annotations:
           summary: "Link {{ $labels.link }}{{ with $labels.interface }} ({{ $labels.host }}:{{ . }}){{ end }}{{ with $labels.switch }} to {{ . }} port {{ $labels.port }}{{ end }} is still drained"
 
+      - alert: GraywireStoreDown
+        expr: graywire_store_up == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The store of job {{ $labels.job_name }} does not answer, so no rank can be replaced"
+
       - alert: GraywireJobNotSeen
-        expr: graywire_job_found == 0 or up{job="graywire"} == 0
+        expr: graywire_job_found == 0 or graywire_job_unasked{reason="unreadable"} or up{job="graywire"} == 0
         for: 10m
         labels: { severity: ticket }
         annotations:

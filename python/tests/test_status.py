@@ -40,6 +40,16 @@ if world.rank > 0:
 pair.all_reduce(numpy.ones(1))
 """
 
+#: Rank 0 hangs after a step. The others wait for a message, or else in a resync.
+HANG = """
+import graywire, numpy, os, sys, time
+os.environ.update(GRAYWIRE_LAUNCH="one", MASTER_PORT="9100", WORLD_SIZE="3", RANK=sys.argv[1])
+world = graywire.init()
+world.barrier()
+if world.rank == 0:
+    time.sleep(600)
+"""
+
 
 @pytest.fixture
 def start(tmp_path):
@@ -101,3 +111,10 @@ def test_a_wait_is_followed_into_another_job_and_a_drain_reaches_both(start):
 def test_a_wait_is_followed_through_receives(start):
     ask = start(PIPELINE, 4)
     eventually(lambda: [rank for _, rank in late_ranks(ask)] == [3])
+
+
+@pytest.mark.parametrize("wait", ["receive(numpy.ones(1), world.rank - 1)", "resync(1)"])
+def test_a_rank_is_named_though_no_collective_is_open(start, wait):
+    ask = start(f"{HANG}world.{wait}", 3)
+    eventually(lambda: [rank for _, rank in late_ranks(ask)] == [0])
+    assert json.loads(ask("status", "--json"))["waiting_ms"] >= 250

@@ -4,8 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Error, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use graywire_join::directory::Directory;
+use graywire_net::interface;
 use graywire_os::tuning::{QUEUE_BYTES, RETRY, SHORT_PATIENCE};
 use graywire_settings::fresh_key;
 use graywire_store::Access;
@@ -14,10 +17,19 @@ use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 
-use crate::Question;
-use crate::discovery::{choose, choose_launch, enter, list_launches, unread, visit};
+use crate::discovery::{Scope, choose, enter, latest, list_launches, only, unread, visit};
 use crate::listener::{ControlListener, job_name, launch_mark};
 use crate::packet::{ANSWER, MAX_BYTES, Packet, QUESTION};
+use crate::{DIRECTORY_PAGE, Host, JobId, Question, Vitals};
+
+/// How many of a store's earlier launches are tried if its latest does not answer.
+const EARLIER_LAUNCHES: usize = 32;
+
+/// Bounds the search for a store where many machines have one name.
+const MOST_RANKS_OF_A_HOST: usize = 8;
+
+/// A job, or why it could not be reached.
+pub type Found = (JobId, Result<Job, Error>);
 
 /// A running job, from the outside.
 #[derive(Clone, Debug)]
@@ -26,9 +38,11 @@ pub struct Job {
     pub name: String,
     /// Where each rank that could be found listens.
     pub ranks: BTreeMap<Rank, SocketAddr>,
+    /// Each rank's machine and cards, which are known even if it does not answer.
+    pub hosts: BTreeMap<Rank, Arc<Host>>,
     /// Where this machine's monitors of switches listen.
     pub monitors: BTreeSet<SocketAddr>,
-    /// Why the ranks on other machines could not be found, if they could not.
+    /// Why its store could not be read, if it could not.
     pub store_trouble: Option<String>,
     /// For the address of a rank with several NICs, those of its others.
     alternates: BTreeMap<SocketAddr, Vec<SocketAddr>>,
@@ -61,94 +75,153 @@ impl Job {
     /// `wanted` is its name, or the id of one of its processes. Without that there must be only one
     /// job, or only one that runs in the current directory.
     pub fn find(wanted: Option<&str>) -> Result<Self, Error> {
-        let jobs = choose(ControlListener::all()?, wanted, false)?;
-        let [(name, listeners)] =
-            jobs.try_into().map_err(|jobs: Vec<(_, Vec<ControlListener>)>| {
-                let each =
-                    jobs.iter().map(|(name, all)| format!("{name} (process {})", all[0].pid));
-                let listed = each.collect::<Vec<_>>().join(", ");
-                let problem = format!("several jobs are running; pick one with --job: {listed}");
-                Error::new(ErrorKind::InvalidInput, problem)
-            })?;
-        Self::reach(name, listeners, wanted)
+        Self::found(wanted)?.1
     }
 
-    /// All the jobs among which [`find`](Self::find) would have to choose, or if it is to look `everywhere`, also
-    /// those of other directories. Each is reached on a thread of its own, and may fail by itself.
-    pub fn find_all(
-        wanted: Option<&str>,
-        everywhere: bool,
-    ) -> Result<Vec<Result<Self, Error>>, Error> {
-        let jobs = choose(ControlListener::all()?, wanted, everywhere)?;
-        std::thread::scope(|scope| {
-            let reach =
-                |(name, listeners)| scope.spawn(move || Self::reach(name, listeners, wanted));
-            let threads = Vec::from_iter(jobs.into_iter().map(reach));
-            threads.into_iter().map(|it| it.join().map_err(|_| ErrorKind::Other.into())).collect()
-        })
+    /// The same, with what tells it from other jobs.
+    pub fn found(wanted: Option<&str>) -> Result<Found, Error> {
+        let (id, listeners) = only(choose(ControlListener::all()?, wanted, false)?)?;
+        let job = Self::reach(&id, &listeners);
+        Ok((id, job))
     }
 
-    fn reach(
-        name: String,
-        mut listeners: Vec<ControlListener>,
-        wanted: Option<&str>,
-    ) -> Result<Self, Error> {
-        let (access, store) = enter(&listeners).ok_or_else(|| {
+    /// All the jobs in this `scope` that are `wanted`.
+    /// Each is reached on a thread of its own, and may fail by itself.
+    pub fn find_all(wanted: Option<&str>, scope: Scope) -> Result<Vec<Found>, Error> {
+        let jobs = choose(ControlListener::all()?, wanted, scope == Scope::Everywhere)?;
+        let jobs = if scope == Scope::Latest { latest(&jobs) } else { jobs };
+        let reached = at_once(&jobs, |(id, listeners)| Self::reach(id, listeners));
+        Ok(jobs.into_iter().map(|it| it.0).zip(reached).collect())
+    }
+
+    fn reach(id: &JobId, listeners: &[ControlListener]) -> Result<Self, Error> {
+        let (access, store) = enter(listeners).ok_or_else(|| {
             let pids: Vec<_> = listeners.iter().take(8).map(|listener| listener.pid).collect();
             Error::new(
                 ErrorKind::TimedOut,
-                format!("no process of job {name} on this machine answers: {pids:?}"),
+                format!("no process of job {} on this machine answers: {pids:?}", id.name),
             )
         })?;
-        let launch = choose_launch(&listeners, wanted, &store, &access)?;
-        listeners.retain(|it| it.rank.is_none() || it.launch == launch);
-        let mut job = Self::new(name, access.key);
-        if listeners.iter().any(|listener| !listener.address.ip().is_loopback()) {
-            let is_its = |name: &String| Some(launch_mark(access.key, name)) == launch;
-            let name = launch.map(|_| {
-                let name = list_launches(&store, &access)?.into_iter().rfind(is_its);
+        let mut job = Self::new(id.name.clone(), access.key);
+        let locals = Vec::from_iter(listeners.iter().map(|it| job.add_local(it)));
+        if locals.iter().all(|it| it.ip().is_loopback()) {
+            return Ok(job);
+        }
+        let read = |store: &str| {
+            let is_its = |name: &String| Some(launch_mark(access.key, name)) == id.launch;
+            let name = id.launch.map(|_| {
+                let name = list_launches(store, &access)?.into_iter().rfind(is_its);
                 name.ok_or_else(|| unread("the store does not list its launch"))
             });
-            match name.transpose().and_then(|name| job.consult(&store, &access, name)) {
-                Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
-                result => job.store_trouble = result.err().map(|error| error.to_string()),
-            }
-        }
-        for ControlListener { rank, address, .. } in listeners {
-            match rank {
-                Some(rank) => drop(job.ranks.insert(rank, address)),
-                None => drop(job.monitors.insert(address)),
+            Directory::read(&visit(store, &access, name.transpose()?)?, SHORT_PATIENCE)
+        };
+        match read(&store) {
+            Ok(directory) => job.learn(directory),
+            Err(error) if error.kind() == ErrorKind::InvalidData => return Err(error),
+            Err(error) => {
+                job.learn(job.copy_directory()?);
+                let others = job.other_ways_to(&store);
+                let is_lost = at_once(&others, |it| read(it)).iter().all(Result::is_err);
+                job.store_trouble = is_lost.then(|| error.to_string());
             }
         }
         Ok(job)
     }
 
-    /// The latest launch with this store and key, from any machine that can reach its ranks.
+    /// The latest launch with this store and key that has a rank which answers, from any machine.
     pub fn at(store: &str, key: Key) -> Result<Self, Error> {
-        let (mut job, access) = (Self::new(job_name(None, key), key), Access::new(key));
-        job.consult(store, &access, list_launches(store, &access)?.pop()).map(|()| job)
+        Self::found_at(store, key)?.1
+    }
+
+    /// The same, with what tells it from that key's other launches.
+    pub fn found_at(store: &str, key: Key) -> Result<Found, Error> {
+        let (name, access) = (job_name(None, key), Access::new(key));
+        let reach = |launch: Option<&String>| {
+            let (mut job, client) =
+                (Self::new(name.clone(), key), visit(store, &access, launch.cloned())?);
+            job.learn(Directory::read(&client, SHORT_PATIENCE)?);
+            let everyone = Vec::from_iter(job.ranks.values().copied());
+            if job
+                .ask_until::<Vitals>(1, &everyone, Question::Vitals, 2 * SHORT_PATIENCE)?
+                .is_empty()
+            {
+                let problem = "no rank that the store lists answers: the job has ended, or this machine is cut off from it";
+                return Err(Error::new(ErrorKind::NotFound, problem));
+            }
+            let launch = launch.map(|it| launch_mark(key, it));
+            Ok((JobId { name: name.clone(), mark: 0, launch }, Ok(job)))
+        };
+        let mut launches = list_launches(store, &access)?;
+        match reach(launches.pop().as_ref()) {
+            Err(error) if error.kind() != ErrorKind::InvalidData => {
+                let earlier = &launches[launches.len().saturating_sub(EARLIER_LAUNCHES)..];
+                at_once(earlier, |it| reach(Some(it))).into_iter().flatten().last().ok_or(error)
+            }
+            latest => latest,
+        }
     }
 
     #[doc(hidden)]
     pub fn new(name: String, key: Key) -> Self {
-        let (ranks, monitors, alternates) = Default::default();
-        Self { name, ranks, monitors, store_trouble: None, alternates, key }
+        let (ranks, hosts, monitors, alternates) = Default::default();
+        Self { name, ranks, hosts, monitors, store_trouble: None, alternates, key }
     }
 
-    fn consult(
-        &mut self,
-        store: &str,
-        access: &Access,
-        launch: Option<String>,
-    ) -> Result<(), Error> {
-        let client = visit(store, access, launch)?;
-        for (rank, (address, alternates)) in
-            graywire_join::control_addresses(&client, SHORT_PATIENCE)?
-        {
-            self.ranks.insert(rank, address);
-            self.alternates.insert(address, alternates);
+    /// Adds a process of this machine, and returns its address.
+    pub(crate) fn add_local(&mut self, listener: &ControlListener) -> SocketAddr {
+        let &ControlListener { rank, address, .. } = listener;
+        match rank {
+            Some(rank) => drop(self.ranks.insert(rank, address)),
+            None => drop(self.monitors.insert(address)),
         }
-        Ok(())
+        if !address.ip().is_loopback() {
+            // A listener's name has the address with which its process began.
+            let here = Vec::from_iter(interface::all().into_iter().map(|it| it.address));
+            if !here.contains(&address.ip()) {
+                let others = here.into_iter().map(|it| (it, address.port()).into());
+                self.alternates.insert(address, others.collect());
+            }
+        }
+        address
+    }
+
+    /// This machine's own processes come before what a directory says.
+    fn learn(&mut self, directory: Directory) {
+        for (rank, listing) in directory.0 {
+            self.ranks.entry(rank).or_insert(listing.control);
+            self.alternates.entry(listing.control).or_default().extend(listing.alternates());
+            self.hosts.insert(rank, listing.host);
+        }
+    }
+
+    /// The copy of the first of the known ranks to answer. A job that has not gathered has none.
+    fn copy_directory(&self) -> Result<Directory, Error> {
+        let (whom, mut all) = (Vec::from_iter(self.ranks.values().copied()), Directory::default());
+        loop {
+            let known = all.0.len();
+            let question = Question::Directory { from: known as Rank };
+            let pages = self.ask_until::<Directory>(1, &whom, question, SHORT_PATIENCE)?;
+            all.0.extend(pages.into_values().flat_map(|it| it.answer.0));
+            if all.0.len() < known + DIRECTORY_PAGE {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// A `store` on one of a rank's NICs listens on that machine's others too.
+    fn other_ways_to(&self, store: &str) -> Vec<String> {
+        let Ok(store) = interface::resolve(store) else { return Vec::new() };
+        let addresses = |rank| {
+            let first = &self.ranks[rank];
+            self.alternates.get(first).into_iter().flatten().chain([first]).map(SocketAddr::ip)
+        };
+        let host = self.hosts.iter().find(|it| addresses(it.0).any(|it| it == store.ip()));
+        let ranks =
+            self.hosts.iter().filter(|it| host.is_some_and(|host| host.1.name == it.1.name));
+        let others =
+            BTreeSet::from_iter(ranks.take(MOST_RANKS_OF_A_HOST).flat_map(|it| addresses(it.0)));
+        let others = others.into_iter().filter(|&it| it != store.ip());
+        others.map(|it| SocketAddr::new(it, store.port()).to_string()).collect()
     }
 
     /// Asks all of `whom` at once, and returns the answers that come within `patience`. A rank that does not
@@ -159,12 +232,24 @@ impl Job {
         question: Question,
         patience: Duration,
     ) -> Result<BTreeMap<SocketAddr, Reply<T>>, Error> {
+        self.ask_until(usize::MAX, whom, question, patience)
+    }
+
+    /// The same, but it returns once `enough` have answered.
+    fn ask_until<T: DeserializeOwned>(
+        &self,
+        enough: usize,
+        whom: &[SocketAddr],
+        question: Question,
+        patience: Duration,
+    ) -> Result<BTreeMap<SocketAddr, Reply<T>>, Error> {
         let whom = BTreeSet::from_iter(whom.iter().copied());
+        let enough = enough.min(whom.len());
         let body = postcard::to_allocvec(&question).map_err(Error::other)?;
         let mut round = Poll::new(self.key, body, whom.iter().any(SocketAddr::is_ipv6))?;
         let mut is_retry = false;
         let until = Instant::now() + patience;
-        while round.replies.len() < whom.len() && Instant::now() < until {
+        while round.replies.len() < enough && Instant::now() < until {
             for &to in &whom {
                 let alternates =
                     self.alternates.get(&to).filter(|_| is_retry).into_iter().flatten();
@@ -174,13 +259,24 @@ impl Job {
             }
             is_retry = true;
             let retry_at = until.min(Instant::now() + RETRY);
-            while round.replies.len() < whom.len() && Instant::now() < retry_at {
+            while round.replies.len() < enough && Instant::now() < retry_at {
                 let _ = poll(&mut [PollFd::new(round.socket.as_fd(), PollFlags::POLLIN)], 10_u8);
                 round.receive();
             }
         }
         round.replies.into_iter().map(|(from, reply)| Ok((from, reply?))).collect()
     }
+}
+
+/// Does the `work` for each of the `items` on a thread of its own.
+fn at_once<I: Sync, T: Send>(
+    items: &[I],
+    work: impl Fn(&I) -> Result<T, Error> + Sync,
+) -> Vec<Result<T, Error>> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.iter().map(|it| scope.spawn(|| work(it))));
+        threads.into_iter().map(|it| it.join().map_err(|_| ErrorKind::Other)?).collect()
+    })
 }
 
 /// One question, to many.

@@ -9,25 +9,52 @@ use graywire_join::launches;
 use graywire_os::tuning::SHORT_PATIENCE;
 use graywire_store::{Access, Client};
 
-use crate::listener::{self, ControlListener, launch_mark, listed_name};
+use crate::listener::{self, ControlListener, JobId, launch_mark, listed_name};
 
 /// Any one welcome will do, but some of a machine's processes may be stopped.
 const MAX_KNOCKS: usize = 64;
 
-/// The jobs that are `wanted`, of which there is at least one, each with its name and listeners. Unless it is to
+/// Which of a machine's jobs are meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The latest launch of each key, among those of [`Here`](Self::Here).
+    Latest,
+    /// Those that run in the current directory, or all if none does.
+    Here,
+    /// All.
+    Everywhere,
+}
+
+/// Each launch is a job. A monitor of switches has no launch, and belongs to all of its key.
+pub fn group(listeners: Vec<ControlListener>) -> BTreeMap<JobId, Vec<ControlListener>> {
+    let (ranks, monitors): (Vec<_>, Vec<_>) =
+        listeners.into_iter().partition(|it| it.rank.is_some());
+    let mut jobs: BTreeMap<_, Vec<ControlListener>> = BTreeMap::new();
+    for rank in ranks {
+        jobs.entry(rank.job_id()).or_default().push(rank);
+    }
+    for monitor in monitors {
+        let is_its = |id: &JobId| (&id.name, id.mark) == (&monitor.job, monitor.mark);
+        if !jobs.keys().any(is_its) {
+            jobs.insert(monitor.job_id(), Vec::new());
+        }
+        jobs.iter_mut().filter(|it| is_its(it.0)).for_each(|it| it.1.push(monitor.clone()));
+    }
+    jobs
+}
+
+/// The jobs that are `wanted`, of which there is at least one, each with its listeners. Unless it is to
 /// look `everywhere`, those that run in the current directory are preferred.
 pub fn choose(
     listeners: Vec<ControlListener>,
     wanted: Option<&str>,
     everywhere: bool,
-) -> Result<Vec<(String, Vec<ControlListener>)>, Error> {
-    let mut jobs: BTreeMap<_, Vec<ControlListener>> = BTreeMap::new();
-    for listener in listeners {
-        jobs.entry((listener.job.clone(), listener.mark)).or_default().push(listener);
-    }
+) -> Result<Vec<(JobId, Vec<ControlListener>)>, Error> {
+    let mut jobs = group(listeners);
     if let Some(wanted) = wanted {
-        jobs.retain(|(name, _), listeners| {
-            *name == listed_name(wanted) || listeners.iter().any(|it| it.pid.to_string() == wanted)
+        jobs.retain(|id, listeners| {
+            id.name == listed_name(wanted)
+                || listeners.iter().any(|it| it.pid.to_string() == wanted)
         });
     }
     let is_here =
@@ -37,7 +64,7 @@ pub fn choose(
     }
     let missing =
         "found no such job of yours on this machine; for one elsewhere, give --store and its key";
-    let jobs = Vec::from_iter(jobs.into_iter().map(|((name, _), listeners)| (name, listeners)));
+    let jobs = Vec::from_iter(jobs);
     Some(jobs).filter(|it| !it.is_empty()).ok_or(Error::new(ErrorKind::NotFound, missing))
 }
 
@@ -51,29 +78,37 @@ pub fn enter(listeners: &[ControlListener]) -> Option<(Access, String)> {
     turns.filter_map(welcome).next()
 }
 
-/// The mark of the launch that is meant, since ranks of an earlier one may linger: that of the process that is `wanted`,
-/// or else the latest that has a rank here.
-pub fn choose_launch(
-    listeners: &[ControlListener],
-    wanted: Option<&str>,
-    store: &str,
-    access: &Access,
-) -> Result<Option<u16>, Error> {
-    let is_wanted = |it: &&ControlListener| wanted == Some(&it.pid.to_string());
-    if let Some(rank) = listeners.iter().filter(|it| it.rank.is_some()).find(is_wanted) {
-        return Ok(rank.launch);
+/// Leaves out the launches that are known not to be their key's latest.
+pub fn latest(jobs: &[(JobId, Vec<ControlListener>)]) -> Vec<(JobId, Vec<ControlListener>)> {
+    let keys =
+        jobs.chunk_by(|(one, _), (other, _)| (&one.name, one.mark) == (&other.name, other.mark));
+    keys.flat_map(|it| only(it.to_vec()).map_or(it.to_vec(), |only| vec![only])).collect()
+}
+
+/// The one of these `jobs` that is meant. Ranks of an earlier launch may linger, so of one key's
+/// launches that is the latest.
+pub fn only(
+    mut jobs: Vec<(JobId, Vec<ControlListener>)>,
+) -> Result<(JobId, Vec<ControlListener>), Error> {
+    if jobs.len() == 1 {
+        return Ok(jobs.remove(0));
     }
-    let pids = BTreeMap::from_iter(listeners.iter().filter_map(|it| Some((it.launch?, it.pid))));
-    if pids.len() < 2 {
-        return Ok(pids.into_keys().next());
+    let refusal = |problem: String| Error::new(ErrorKind::InvalidInput, problem);
+    if BTreeSet::from_iter(jobs.iter().map(|(id, _)| (&id.name, id.mark))).len() != 1 {
+        let each = jobs.iter().map(|(id, all)| format!("{} (process {})", id.name, all[0].pid));
+        let listed = Vec::from_iter(each).join(", ");
+        return Err(refusal(format!("several jobs are running; pick one with --job: {listed}")));
     }
-    let listed = list_launches(store, access).unwrap_or_default();
-    let latest =
-        listed.iter().map(|it| launch_mark(access.key, it)).rfind(|it| pids.contains_key(it));
-    latest.map(Some).ok_or_else(|| {
-        let pids = BTreeSet::from_iter(pids.values());
+    let listeners = Vec::from_iter(jobs.iter().flat_map(|it| it.1.clone()));
+    let latest = enter(&listeners).and_then(|(access, store)| {
+        let listed = list_launches(&store, &access).ok()?;
+        let mut marks = listed.iter().rev().map(|it| Some(launch_mark(access.key, it)));
+        marks.find_map(|mark| jobs.iter().position(|it| it.0.launch == mark))
+    });
+    let pids = BTreeSet::from_iter(jobs.iter().map(|it| it.1[0].pid));
+    latest.map(|it| jobs.remove(it)).ok_or_else(|| {
         let problem = "several launches of the job have ranks here, and the store does not say which is the latest";
-        Error::new(ErrorKind::InvalidInput, format!("{problem}; pick a process with --job: {pids:?}"))
+        refusal(format!("{problem}; pick a process with --job: {pids:?}"))
     })
 }
 

@@ -1,10 +1,11 @@
 //! A rank's end of the control protocol: a thread that answers questions, at a limited rate.
 
-use std::io;
+use std::io::{self, Read};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::RangeInclusive;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use graywire_os::fork::Unshared;
@@ -13,13 +14,17 @@ use graywire_os::tuning::MAX_READS;
 use graywire_settings::fresh_key;
 use graywire_wire::{Key, Rank};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{MsgFlags, send};
 
-use crate::Question;
 use crate::listener::{ControlListener, job_name, launch_mark};
 use crate::packet::{ANSWER, MAX_BYTES, PART_BYTES, Packet, QUESTION};
+use crate::{Question, errands};
 
 /// The pause after each question, which bounds what a flood of them can take from the job.
 const PAUSE: Duration = Duration::from_millis(1);
+
+/// An address that has gone may come back, so its socket is kept until there are this many.
+const MOST_SOCKETS: usize = 16;
 
 /// A bound port that does not answer yet.
 pub struct ControlSocket {
@@ -31,11 +36,23 @@ pub struct ControlSocket {
 /// Answers on a thread of its own, until it is dropped.
 pub struct ControlEndpoint {
     /// The thread watches the other end.
-    _presence: Unshared<UnixStream>,
+    presence: Unshared<UnixStream>,
+    addresses: mpsc::Sender<IpAddr>,
+}
+
+impl ControlEndpoint {
+    /// Has it answer on an `address` that a NIC has been given.
+    pub fn listen_on(&self, address: IpAddr) {
+        let _ = self.addresses.send(address);
+        let _ =
+            send(self.presence.as_raw_fd(), &[0], MsgFlags::MSG_NOSIGNAL | MsgFlags::MSG_DONTWAIT);
+    }
 }
 
 struct ControlServer<F> {
-    sockets: Vec<Unshared<UdpSocket>>,
+    sockets: Vec<Arc<Unshared<UdpSocket>>>,
+    new_addresses: mpsc::Receiver<IpAddr>,
+    own: ControlListener,
     listener: Unshared<UnixListener>,
     owner: Unshared<UnixStream>,
     key: Key,
@@ -69,8 +86,7 @@ impl ControlSocket {
         range: Option<&RangeInclusive<u16>>,
     ) -> io::Result<Self> {
         let (sockets, port) = ports::bind_all(addresses, range, |address| {
-            let socket = Unshared::new(UdpSocket::bind(address)?);
-            socket.set_nonblocking(true)?;
+            let socket = bind(address)?;
             socket.local_addr().map(|it| (socket, it.port()))
         })?;
         Ok(Self { sockets, address: (preferred, port).into(), launch: None })
@@ -97,7 +113,7 @@ impl ControlSocket {
         answer: impl FnMut(Question) -> Option<Vec<u8>> + Send + 'static,
     ) -> io::Result<ControlEndpoint> {
         let Self { sockets, address, launch } = self;
-        let listener = ControlListener {
+        let own = ControlListener {
             job: job_name(job, key),
             mark: key.tag("job mark", &[]) as u16,
             pid: std::process::id(),
@@ -107,12 +123,24 @@ impl ControlSocket {
             salt: hex::encode(&fresh_key().map_err(io::Error::other)?.0[..8]),
         };
         let (presence, owner) = UnixStream::pair()?;
-        let (listener, owner) = (Unshared::new(listener.listen()?), Unshared::new(owner));
+        let (listener, owner) = (Unshared::new(own.listen()?), Unshared::new(owner));
         let ticket = fresh_key().map_err(io::Error::other)?.tag("ticket", &[]);
-        let mut server = ControlServer { sockets, listener, owner, key, store, ticket, answer };
+        let (addresses, new_addresses) = mpsc::channel();
+        let sockets = sockets.into_iter().map(Arc::new).collect();
+        let mut server = ControlServer {
+            sockets,
+            new_addresses,
+            own,
+            listener,
+            owner,
+            key,
+            store,
+            ticket,
+            answer,
+        };
         let thread = std::thread::Builder::new().name("graywire-control".into());
         thread.spawn(move || while server.serve() {})?;
-        Ok(ControlEndpoint { _presence: Unshared::new(presence) })
+        Ok(ControlEndpoint { presence: Unshared::new(presence), addresses })
     }
 }
 
@@ -124,14 +152,29 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
         let mut sources =
             Vec::from_iter(sources.map(|source| PollFd::new(source, PollFlags::POLLIN)));
         let _ = poll(&mut sources, PollTimeout::NONE);
-        if sources[0].any() == Some(true) {
+        if sources[0].any() == Some(true) && !matches!((&*self.owner).read(&mut [0]), Ok(1)) {
             return false;
+        }
+        while let Ok(address) = self.new_addresses.try_recv() {
+            self.renumber(address);
         }
         let admit = |_| ControlListener::admit(&self.listener, self.key, &self.store);
         let _ = (0..MAX_READS).try_for_each(admit);
         (0..self.sockets.len()).for_each(|index| _ = self.reply(index));
         std::thread::sleep(PAUSE);
         true
+    }
+
+    /// If the port is taken on the new `address`, the rank
+    /// answers only by its other NICs.
+    fn renumber(&mut self, address: IpAddr) {
+        let here = graywire_net::interface::all();
+        let is_here =
+            |at: SocketAddr| at.ip().is_loopback() || here.iter().any(|it| it.address == at.ip());
+        if self.sockets.len() >= MOST_SOCKETS {
+            self.sockets.retain(|it| it.local_addr().is_ok_and(is_here));
+        }
+        self.sockets.extend(bind((address, self.own.address.port()).into()).map(Arc::new));
     }
 
     fn reply(&mut self, index: usize) -> Option<()> {
@@ -152,15 +195,41 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
             }
             self.ticket = ticket.wrapping_add(1);
         }
-        let answer = (self.answer)(question)?;
-        let parts = u16::try_from(answer.len().div_ceil(PART_BYTES).max(1)).ok()?;
-        let mut bodies = answer.chunks(PART_BYTES);
-        for part in 0..parts {
-            let packet =
-                Packet { nonce, ticket, part, parts, body: bodies.next().unwrap_or_default() };
-            // The operator asks again for an answer that does not arrive whole.
-            socket.send_to(&packet.seal(self.key, ANSWER), from).ok()?;
+        let key = self.key;
+        if question.is_errand() {
+            // Others must be answered meanwhile, since two jobs may be asking each other.
+            let (own, socket) = (self.own.clone(), socket.clone());
+            let run = move || {
+                send_answer(&socket, key, (from, nonce), &errands::run(&own, key, question)?)
+            };
+            return std::thread::Builder::new()
+                .name("graywire-errand".into())
+                .spawn(run)
+                .ok()
+                .map(drop);
         }
-        Some(())
+        send_answer(socket, key, (from, nonce), &(self.answer)(question)?)
     }
+}
+
+fn bind(address: SocketAddr) -> io::Result<Unshared<UdpSocket>> {
+    let socket = Unshared::new(UdpSocket::bind(address)?);
+    socket.set_nonblocking(true).map(|()| socket)
+}
+
+fn send_answer(
+    socket: &UdpSocket,
+    key: Key,
+    (to, nonce): (SocketAddr, u64),
+    answer: &[u8],
+) -> Option<()> {
+    let parts = u16::try_from(answer.len().div_ceil(PART_BYTES).max(1)).ok()?;
+    let mut bodies = answer.chunks(PART_BYTES);
+    for part in 0..parts {
+        let packet =
+            Packet { nonce, ticket: 0, part, parts, body: bodies.next().unwrap_or_default() };
+        // The operator asks again for an answer that does not arrive whole.
+        socket.send_to(&packet.seal(key, ANSWER), to).ok()?;
+    }
+    Some(())
 }

@@ -13,25 +13,37 @@
 mod client;
 mod discovery;
 mod endpoint;
+mod errands;
 mod listener;
+mod needs;
 mod packet;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use graywire_engine::{Cause, NicId, NicMap, Snapshot};
+use graywire_engine::{Cause, GroupId, NicId, NicMap, Snapshot};
 use graywire_wire::{Rank, Time, Topology, Verdict};
 use serde::{Deserialize, Serialize};
 
-pub use client::{Job, Reply};
+pub use client::{Found, Job, Reply};
+pub use discovery::Scope;
 pub use endpoint::{ControlEndpoint, ControlSocket};
+pub use graywire_join::host::Host;
 pub use graywire_os::local;
+pub use listener::JobId;
 #[doc(hidden)]
 pub use listener::{describe_store, stores_here};
+pub use needs::Needs;
 
 /// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
 pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";
+
+/// The name of the job that a machine's processes under NCCL's plugin form.
+pub const NCCL_JOB: &str = "nccl";
+
+/// How many ranks an answer to [`Question::Directory`] lists, unless it has the last.
+pub const DIRECTORY_PAGE: usize = 128;
 
 /// The version for a [`Question::Drain`] that is ordered now. A rank raises it above any that it knows of,
 /// so the wall clock ranks only orders that have not heard of each other.
@@ -60,18 +72,97 @@ pub enum Question {
     },
     /// Has the rank write its flight record now. Answered with the path, or why there is none.
     Record,
-    /// Has a rank that has the link write its machine's order down. Answered with whether that is a drain, with
-    /// `None` if the job keeps no orders, or with why it cannot.
+    /// Has a rank that has the link write its machine's order down. Answered with [`Kept`].
     Keep {
         /// The link.
         link: NicId,
     },
+    /// Passes [`Keep`](Self::Keep) on within a machine, since a rank's only link may be the dead one.
+    KeepThrough {
+        /// The link.
+        link: NicId,
+        /// The rank that has it.
+        owner: Rank,
+    },
+    /// Answered with a page of the rank's copy of the job's directory.
+    Directory {
+        /// The page's first rank.
+        from: Rank,
+    },
+    /// Answered with a [`LinkUse`] for each link that the job has on the rank's machine.
+    Uses,
+    /// Answered with an [`OtherJob`] for each of the user's other jobs on the rank's machine.
+    OtherJobs,
+}
+
+/// Whether the order that was written down is a drain, `None` if the job keeps no orders, or why
+/// it could not be written.
+pub type Kept = Result<Option<bool>, String>;
+
+/// What one job wants with one of a machine's links.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkUse {
+    /// The link's interface.
+    pub interface: String,
+    /// Whether the job may send payload on it.
+    pub is_used: bool,
+    /// Why the job cannot give it up, if it cannot.
+    pub objection: Option<String>,
+}
+
+impl LinkUse {
+    /// For a job that can give up none of these `interfaces`, and `why`.
+    pub fn all_needed(interfaces: &[String], why: &str) -> Vec<Self> {
+        let needed = |it: &String| Self {
+            interface: it.clone(),
+            is_used: true,
+            objection: Some(why.into()),
+        };
+        interfaces.iter().map(needed).collect()
+    }
+}
+
+/// A job that shares a machine with the one that was asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OtherJob {
+    /// What `--job` calls it there.
+    pub name: String,
+    /// One of its processes there.
+    pub pid: u32,
+    /// `None` if none of those answered.
+    pub links: Option<Vec<LinkUse>>,
+}
+
+impl OtherJob {
+    /// Whether it may send payload on this `interface`.
+    pub fn may_use(&self, interface: &str) -> bool {
+        self.links.is_none() || self.uses_of(interface).any(|it| it.is_used)
+    }
+
+    /// Why it cannot be counted on to give that up, if it cannot.
+    pub fn objection(&self, interface: &str) -> Option<String> {
+        match self.links {
+            Some(_) => self.uses_of(interface).find_map(|it| it.objection.clone()),
+            None => Some("it is stopped or of another build, so resume it or end it first".into()),
+        }
+    }
+
+    /// A name may be a label such as `eth0:1`, which is the same cable.
+    fn uses_of(&self, interface: &str) -> impl Iterator<Item = &LinkUse> {
+        let links = self.links.iter().flatten();
+        links.filter(move |it| it.interface.split(':').next() == interface.split(':').next())
+    }
 }
 
 impl Question {
     /// Whether it has a rank do something.
     fn is_order(self) -> bool {
-        matches!(self, Self::Drain { .. } | Self::Keep { .. } | Self::Record)
+        matches!(self, Self::Drain { .. } | Self::Keep { .. } | Self::Record) || self.is_errand()
+    }
+
+    /// Whether it has a rank ask others.
+    fn is_errand(self) -> bool {
+        matches!(self, Self::KeepThrough { .. } | Self::OtherJobs)
     }
 }
 
@@ -110,7 +201,7 @@ pub struct FarEnd {
     pub port: String,
 }
 
-/// Running totals of one rank's events.
+/// What one rank has been through.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EventCounts {
     /// Collectives that returned a result.
@@ -123,8 +214,12 @@ pub struct EventCounts {
     pub fencings: u64,
     /// Re-plans.
     pub replans: u64,
-    /// Times that its own link left service.
-    pub reroutes: u64,
+    /// Times that each of its own links left service.
+    pub reroutes: BTreeMap<NicId, u64>,
+    /// When a request of its caller's last succeeded.
+    pub progress_at: Time,
+    /// The communicators that its caller is waiting to join or resync, and since when.
+    pub joins: Vec<(GroupId, Time)>,
     /// When the last failure was, and why.
     pub last_failure: Option<(Time, Cause)>,
 }

@@ -36,6 +36,15 @@ pub struct ControlListener {
     pub salt: String,
 }
 
+/// Tells a job from all others on a machine: its name, and the marks of its key and its launch.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct JobId {
+    /// What `--job` calls it.
+    pub name: String,
+    pub(crate) mark: u16,
+    pub(crate) launch: Option<u16>,
+}
+
 /// What a job is called: by its launcher's name for it, or else by its key.
 pub fn job_name(given: Option<&str>, key: Key) -> String {
     given.map_or_else(|| format!("{:08x}", key.tag("job name", &[]) as u32), listed_name)
@@ -79,6 +88,10 @@ impl ControlListener {
         let mut listeners: Vec<_> = names_after(&prefix())?.iter().filter_map(parse).collect();
         listeners.sort();
         Ok(listeners)
+    }
+
+    pub fn job_id(&self) -> JobId {
+        JobId { name: self.job.clone(), mark: self.mark, launch: self.launch }
     }
 
     fn name(&self) -> String {

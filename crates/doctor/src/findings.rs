@@ -127,7 +127,8 @@ impl Report {
                 continue;
             };
             let findings = [
-                (!nic.has_carrier).then(|| "has no carrier".into()),
+                (nic.has_address() && !nic.has_carrier).then(|| "has no carrier".into()),
+(!nic.has_address()).then(|| "has no address".into()),
                 (nic.mtu < usual_mtu).then(|| {
                     format!("has an MTU of {} where others have {usual_mtu}, and the job uses the least", nic.mtu)
                 }),

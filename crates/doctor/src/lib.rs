@@ -31,7 +31,7 @@ pub use findings::Report;
 use measure::PathResult;
 #[doc(hidden)]
 pub use measure::exercise;
-use rail::{Host, Rail};
+use rail::{Host, Nic, Rail};
 
 /// Longer than any phase of the measuring, however dead the network.
 const PHASE_PATIENCE: Duration = Duration::from_secs(120);
@@ -41,7 +41,7 @@ const PHASE_PATIENCE: Duration = Duration::from_secs(120);
 struct Plan {
     /// Of every rank in it.
     nonces: BTreeSet<u64>,
-    /// The first rank of each server.
+    /// The first rank of each server, with the NICs of all its ranks.
     hosts: Vec<Host>,
     /// Who is missing, if any are.
     absence: Option<String>,
@@ -61,11 +61,7 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
     if settings.fabric.is_some() {
         return Err(Error::Settings("the doctor tests real NICs, not the emulated fabric".into()));
     }
-    // As if in a small job, since in a very large one each rank opens only one interface.
-    let (interfaces, _) = interface::choose(&Settings { size: 1, ..settings.clone() })?;
-    let open = |it| Rail::open(it, &interfaces, settings);
-    let rails: Result<Vec<_>, _> = interfaces.iter().map(open).collect();
-    let rails = rails.during("opening the NIC's sockets")?;
+    let (_, rails) = open_rails(settings)?;
     let own = Host {
         nonce: fresh_key()?.tag("doctor", &[]),
         rank: settings.rank,
@@ -73,6 +69,7 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
         name: nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into(),
         nics: rails.iter().map(|rail| rail.nic.clone()).collect(),
     };
+    drop(rails);
     // It sums nothing, and tells its runs apart by itself, so it needs no identity.
     let launch = settings.launch.clone().or(Some("doctor".into()));
     let settings = &Settings { launch, ..settings.clone() };
@@ -83,9 +80,17 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
     if let Some(absence) = plan.absence {
         return Err(Error::Start(absence));
     }
-    let outcome = run.carry_out(&plan.hosts, settings, (&interfaces, &rails), show);
+    let outcome = run.carry_out(&plan.hosts, settings, show);
     bootstrap.leave(&store, settings.rank, settings.size, Countdown::endless());
     outcome
+}
+
+fn open_rails(settings: &Settings) -> Result<(Vec<Interface>, Vec<Rail>), Error> {
+    // As if in a small job, since in a very large one each rank opens only one interface.
+    let (interfaces, _) = interface::choose_with_dead(&Settings { size: 1, ..settings.clone() })?;
+    let rails: Result<_, _> =
+        interfaces.iter().map(|it| Rail::open(it, &interfaces, settings)).collect();
+    Ok((interfaces, rails.during("opening the NIC's sockets")?))
 }
 
 impl<'a> Run<'a> {
@@ -107,11 +112,29 @@ impl<'a> Run<'a> {
                         None => run.claim("plan", &run.plan(settings)?, PATIENCE)?,
                     }
                 };
-            if plan.nonces.contains(&own.nonce) {
+            if !plan.nonces.contains(&own.nonce) {
+                // The claim on this rank may be a cancelled run's, and the others must not wait for its process.
+                run.claim("begun", &false, patience)?;
+            } else if plan.absence.is_some() || run.begins(settings)? {
                 return Ok((run, plan));
             }
             run.number += 1;
         }
+    }
+
+    /// Whether every rank in the plan is still there.
+    fn begins(&self, settings: &Settings) -> Result<bool, Error> {
+        let (begun, patience) = (self.name("begun"), settings.join_timeout);
+        self.claim(&format!("here/{}", settings.rank), &(), patience)?;
+        let are_all_here = match settings.rank {
+            0 => self
+                .store
+                .wait_all_or(&self.name("here/"), settings.size as usize, &begun, patience)
+                .is_ok(),
+            _ => self.store.wait(&begun, patience).is_ok(),
+        };
+        // The first word stands.
+        self.claim("begun", &are_all_here, patience)
     }
 
     fn plan(&self, settings: &Settings) -> Result<Plan, Error> {
@@ -124,9 +147,17 @@ impl<'a> Run<'a> {
             let named = absence::describe(self.store, &self.name("rank/"), size, waited);
             named.unwrap_or_else(|| format!("some ranks did not arrive in {waited:?}"))
         });
-        let (nonces, mut servers) = (hosts.iter().map(|it| it.nonce).collect(), BTreeSet::new());
+        let nonces = hosts.iter().map(|it| it.nonce).collect();
+        hosts.sort_by_key(|it| (it.server, it.rank));
+        hosts.dedup_by(|later, first| {
+            let is_beside = later.server == first.server;
+            if is_beside {
+                later.nics.retain(|nic| first.nics.iter().all(|it| it.setting() != nic.setting()));
+                first.nics.append(&mut later.nics);
+            }
+            is_beside
+        });
         hosts.sort_by_key(|it| it.rank);
-        hosts.retain(|it| servers.insert(it.server));
         Ok(Plan { nonces, hosts, absence })
     }
 
@@ -134,11 +165,21 @@ impl<'a> Run<'a> {
         &self,
         hosts: &[Host],
         settings: &Settings,
-        (interfaces, rails): (&[Interface], &[Rail]),
         show: impl FnOnce(&Report),
     ) -> Result<bool, Error> {
         let (rank, tests_rdma) = (settings.rank, settings.policy.carrier == CarrierKind::Verbs);
+        let (mut hosts, listening) = (hosts, &mut Vec::new());
         if let Some(own) = hosts.iter().position(|it| it.rank == rank) {
+            let interfaces = hosts[own].nics.iter().map(Nic::setting).collect();
+            let (interfaces, rails) = &open_rails(&Settings { interfaces, ..settings.clone() })?;
+            let nics = rails.iter().map(|rail| rail.nic.clone()).collect();
+            self.claim(
+                &format!("host/{own}"),
+                &(own, Host { nics, ..hosts[own].clone() }),
+                PHASE_PATIENCE,
+            )?;
+            *listening = self.gather_in_order("host/", hosts.len())?;
+            hosts = listening;
             let barrier = |phase: &str| {
                 self.claim(&format!("{phase}/{own}"), &(), PHASE_PATIENCE)?;
                 self.gather::<()>(&format!("{phase}/"), hosts.len()).map(drop)

@@ -123,7 +123,7 @@ pub fn all(
 
 impl Link<'_> {
     fn nic(&self, host: usize) -> Option<&Nic> {
-        self.hosts.get(host)?.nics.get(self.rail)
+        self.hosts.get(host)?.nics.get(self.rail).filter(|it| it.has_address())
     }
 
     /// The machines with this rail that are within `span` places of this one.
@@ -132,7 +132,9 @@ impl Link<'_> {
         let is_near =
             |peer: usize| peer.abs_diff(self.own).min(count - peer.abs_diff(self.own)) <= span;
         let others = (1..count).map(|offset| (self.own + offset) % count);
-        others.filter(|&peer| is_near(peer) && self.nic(peer).is_some()).collect()
+        others
+            .filter(|&peer| is_near(peer) && self.nic(peer).and(self.nic(self.own)).is_some())
+            .collect()
     }
 
     /// Sends `count` packets that each fill `mtu`, or are as small as can be. One that the kernel refuses is lost.

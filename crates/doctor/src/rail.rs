@@ -33,6 +33,17 @@ pub struct Nic {
     pub answers_for_others: bool,
 }
 
+impl Nic {
+    pub fn has_address(&self) -> bool {
+        !self.udp.ip().is_unspecified()
+    }
+
+    /// What chooses it in `GRAYWIRE_INTERFACES`.
+    pub fn setting(&self) -> String {
+        if self.has_address() { self.udp.ip().to_string() } else { self.name.clone() }
+    }
+}
+
 pub struct Rail {
     pub nic: Nic,
     socket: DatagramSocket,
@@ -47,7 +58,8 @@ impl Rail {
         let socket = ports::bind_one(own.address, range, DatagramSocket::bind)?;
         socket.mark(settings.rdma.traffic_class);
         let listener = ports::bind_one(own.address, range, TcpListener::bind)?;
-        let shares_subnet = all.iter().any(|it| it.name != own.name && own.is_near(it.address));
+        let shares_subnet = !own.address.is_unspecified()
+            && all.iter().any(|it| it.name != own.name && own.is_near(it.address));
         // For both of these the kernel uses the greater of the interface's value and that of `all`.
         let is_set = |key: &&str| {
             let read =

@@ -484,20 +484,17 @@ impl Engine {
         let multipath = &self.links.multipath;
         let mut groups = Vec::from_iter(self.groups.iter().map(Group::snapshot));
         groups.sort_by_key(|it| it.group);
-        let (health, carriers, totals) =
-            (multipath.health(), multipath.carriers(), multipath.counters());
+        let (health, totals) = (multipath.health(), multipath.counters());
         self.count_workers(Snapshot {
             groups,
             faulty: health.verdicts().filter(|(verdict, _)| verdict.fault.is_some()).collect(),
             excluded: health.excluded().iter().copied().collect(),
             exited: health.exited().iter().copied().collect(),
             nics: multipath.loads(self.effects.now),
-            transport: carriers.iter().map(|it| it.counters()).sum(),
             bytes_relayed: totals.bytes_relayed,
             bytes_duplicated: totals.bytes_duplicated,
-            frames_invalid: carriers.iter().map(|it| it.frames().frames_invalid).sum(),
-            frames_missed: carriers.iter().map(|it| it.frames().frames_missed).sum(),
             messages_stale: self.effects.stale_messages + totals.messages_duplicate,
+            ..Snapshot::default()
         })
     }
 

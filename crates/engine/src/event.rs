@@ -6,7 +6,7 @@ use graywire_transport::Counters;
 use graywire_wire::{Rank, Time, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cause, GroupId};
+use crate::{Cause, GroupId, RailCarrier};
 
 /// Something that happened in one engine. Logs, metrics, traces and reports are all made from these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,9 @@ pub struct Snapshot {
     pub exited: Vec<Rank>,
     /// How its traffic is spread over its NICs.
     pub nics: Vec<NicLoad>,
+    /// The counters of each of those.
+    #[serde(default)]
+    pub nic_counters: Vec<NicCounters>,
     /// The totals of this rank's NICs.
     pub transport: Counters,
     /// Bytes that this NIC sent for other ranks.
@@ -70,6 +73,42 @@ pub struct Snapshot {
     pub frames_missed: u64,
     /// Whole messages that were duplicates, or of an epoch that has ended.
     pub messages_stale: u64,
+}
+
+/// What has passed between one rank and one of its NICs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields are as in a `Snapshot`")]
+pub struct NicCounters {
+    pub transport: Counters,
+    pub frames_invalid: u64,
+    pub frames_missed: u64,
+}
+
+impl NicCounters {
+    /// Those of each of a thread's NICs.
+    pub fn of_each<'a>(carriers: impl Iterator<Item = &'a dyn RailCarrier>) -> Vec<Self> {
+        let each = carriers.map(|it| Self {
+            transport: it.counters(),
+            frames_invalid: it.frames().frames_invalid,
+            frames_missed: it.frames().frames_missed,
+        });
+        each.collect()
+    }
+}
+
+impl Snapshot {
+    /// Adds one thread's counters, which are in the order of the rank's NICs.
+    pub fn count(&mut self, added: &[NicCounters]) {
+        self.nic_counters.resize(self.nics.len(), NicCounters::default());
+        for (own, added) in self.nic_counters.iter_mut().zip(added) {
+            own.transport = [own.transport, added.transport].into_iter().sum();
+            own.frames_invalid += added.frames_invalid;
+            own.frames_missed += added.frames_missed;
+        }
+        self.transport = self.nic_counters.iter().map(|it| it.transport).sum();
+        self.frames_invalid = self.nic_counters.iter().map(|it| it.frames_invalid).sum();
+        self.frames_missed = self.nic_counters.iter().map(|it| it.frames_missed).sum();
+    }
 }
 
 /// One communicator's state at one rank.

@@ -188,7 +188,9 @@ impl Recorder {
             }
             Event::Replanned { .. } => tally.replans += 1,
             Event::Fenced { .. } => tally.fencings += 1,
-            Event::Excluded { link } if self.links.contains(link) => tally.reroutes += 1,
+            Event::Excluded { link } if self.links.contains(link) => {
+                *tally.reroutes.entry(*link).or_default() += 1
+            }
             Event::Failed { group, committed, cause, .. } => {
                 // Recovery itself ends epochs, as ranks drop their calls and a replacement arrives.
                 // Counting those would make one death look like a job that keeps failing.

@@ -17,6 +17,8 @@ mod build;
 pub mod closing;
 pub mod cores;
 mod countdown;
+pub mod directory;
+pub mod host;
 mod kit;
 pub mod launches;
 mod lease;
@@ -29,9 +31,6 @@ pub mod spawn;
 pub mod store_daemon;
 mod turn;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use graywire_os::error::During;
@@ -73,43 +72,4 @@ pub fn contact_of(store: &Client, process: Process, timeout: Duration) -> Result
         .during(&format!("waiting for rank {}", process.rank))?;
     let rank_info = decode::<RankInfo>(&value, &format!("rank {}", process.rank), "this rank");
     Ok(rank_info.map_err(Error::Settings)?.contact)
-}
-
-/// The replacements that have been admitted. Only the names are read, which every build writes alike.
-fn announced(
-    store: &Client,
-    timeout: Duration,
-) -> Result<BTreeSet<Process>, graywire_store::Error> {
-    let read = |name: &str| {
-        let (rank, incarnation) = name.strip_prefix(ARRIVALS)?.split_once('/')?;
-        Some(Process { rank: rank.parse().ok()?, incarnation: incarnation.parse().ok()? })
-    };
-    Ok(store.logged(ARRIVALS, timeout)?.iter().filter_map(|(name, _)| read(name)).collect())
-}
-
-/// Where the latest process of each rank answers an operator: on the NIC that it prefers, and on its others.
-/// A process that was refused has made a claim too, so a replacement counts only once it has been announced.
-pub fn control_addresses(
-    store: &Client,
-    timeout: Duration,
-) -> io::Result<BTreeMap<Rank, (SocketAddr, Vec<SocketAddr>)>> {
-    let unread = |error| io::Error::other(format!("cannot read the job's directory: {error}"));
-    let claims = store.wait_all("member/", 1, timeout).map_err(unread)?;
-    let announced = announced(store, timeout).map_err(unread)?;
-    let claims = claims.iter().filter_map(|(name, claim)| Some((claimant(name)?, claim)));
-    let mut admitted: BTreeMap<_, _> =
-        claims.filter(|(it, _)| it.incarnation == 0 || announced.contains(it)).collect();
-    // So has one whose rank is beyond the job's size.
-    let first = admitted.values().next().map(|it| build::decode_any::<RankInfo>(it)).transpose()?;
-    admitted.retain(|it, _| first.as_ref().is_some_and(|first| it.rank < first.size));
-    let latest: BTreeMap<_, _> = admitted.into_iter().map(|(it, claim)| (it.rank, claim)).collect();
-    let read = |(rank, claim): (Rank, &Vec<u8>)| {
-        let RankInfo { control, contact, .. } = build::decode_any(claim)?;
-        let others = contact
-            .nics
-            .iter()
-            .filter(|nic| nic.ip() != control.ip() && !nic.ip().is_unspecified());
-        Ok((rank, (control, others.map(|nic| (nic.ip(), control.port()).into()).collect())))
-    };
-    latest.into_iter().map(read).collect()
 }

@@ -1,7 +1,7 @@
 //! Who is where in direct mode, and what the network lets them all do.
 //!
 //! If every rank read every other's [`RankInfo`], 4,096 ranks would read 16 million. Instead rank 0
-//! reads them, and publishes one entry of some 15 bytes a rank.
+//! reads them, and publishes one entry of some 20 bytes a rank.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::absence::{self, Absence};
 use crate::cores::Cores;
+use crate::host::Host;
 use crate::presence::Task;
 use crate::{Countdown, Firsts, Turn, decode, encode};
 
@@ -42,6 +43,7 @@ pub struct RankInfo {
     pub contact: Contact,
     /// Where it answers an operator.
     pub control: SocketAddr,
+    pub host: Arc<Host>,
     pub task: Task,
     pub turn: Turn,
     pub machine: u64,
@@ -71,6 +73,7 @@ pub struct JobMembership {
     /// A digest of every first process's nonce. Some may be an earlier run's, if the store has gone back to a backup.
     salt: [u8; 16],
     slots: Vec<RankSlot>,
+    hosts: Vec<Arc<Host>>,
     pub firsts: Firsts,
     pub datagram_bytes: usize,
     queue_bytes: usize,
@@ -84,6 +87,9 @@ struct RankSlot {
     /// Of its first process's nonce.
     mark: u32,
     contact: Contact,
+    control_port: u16,
+    /// Its place among the job's hosts.
+    host: u32,
     /// The number of its [set of cores](Cores::set).
     cores: u32,
     server: u32,
@@ -176,9 +182,13 @@ impl JobMembership {
             return Err(format!("ranks 0 and {odd} differ in GRAYWIRE_LIBFABRIC"));
         }
         let (mut sets, mut servers) = (BTreeMap::new(), BTreeMap::new());
+        let hosts =
+            Vec::from_iter(BTreeSet::from_iter(rank_infos.iter().map(|it| it.host.clone())));
         let slots = rank_infos.iter().map(|rank_info| RankSlot {
             mark: rank_info.mark(),
             contact: rank_info.contact.clone(),
+            control_port: rank_info.control.port(),
+            host: hosts.binary_search(&rank_info.host).unwrap_or_default() as u32,
             cores: number(&mut sets, rank_info.cores.set),
             server: number(&mut servers, rank_info.server),
         });
@@ -214,6 +224,7 @@ impl JobMembership {
         Ok(Self {
             salt: bytemuck::cast(["salt", "salt 2"].map(|it| Key(first.nonce).tag(it, &nonces))),
             slots,
+            hosts,
             firsts: Firsts::of(rank_infos.iter().map(|it| it.turn)),
             datagram_bytes: least(|rank_info| rank_info.datagram_bytes)
                 .min(queue_bytes / MIN_QUEUE_FRAMES),
@@ -307,6 +318,13 @@ impl JobMembership {
         servers_with_rails(&self.slots).contains(&self.slots[rank as usize].server)
     }
 
+    /// The port at which each of those answers an operator, and its machine.
+    pub fn hosts(&self) -> impl Iterator<Item = (u16, Arc<Host>)> {
+        let host =
+            |slot: &RankSlot| self.hosts.get(slot.host as usize).cloned().unwrap_or_default();
+        self.slots.iter().map(move |slot| (slot.control_port, host(slot)))
+    }
+
     /// How many workers every rank has.
     pub fn workers(&self) -> usize {
         self.contacts().next().map_or(0, |it| it.workers.len())
@@ -386,6 +404,7 @@ mod tests {
                 workers: Vec::new(),
             },
             control: address,
+            host: Arc::default(),
             task: Task::own(&[nonce]),
             turn: Turn::default(),
             machine: 0,

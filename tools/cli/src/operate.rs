@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::Args;
-use graywire::control::Job;
+use graywire::control::{Found, Job, Scope};
 use graywire_console::{Jobs, Status, Survey, drain, live, metrics, trace};
 
 use crate::options::read_key;
@@ -80,18 +80,29 @@ impl Whose {
     }
 
     fn find(&self) -> io::Result<Job> {
+        self.find_one()?.1
+    }
+
+    fn find_one(&self) -> io::Result<Found> {
         match &self.store {
-            Some(store) => Job::at(store, read_key("--store", self.key_file.as_deref())?),
-            None => Job::find(self.wanted().as_deref()),
+            Some(store) => Job::found_at(store, read_key("--store", self.key_file.as_deref())?),
+            None => Job::found(self.wanted().as_deref()),
         }
     }
 
-    /// Every job that these arguments could mean, or else `all` of this machine's.
+    /// Every job in this `scope` that these arguments could mean.
+    fn find_all(&self, scope: Scope) -> io::Result<Vec<Found>> {
+        match self.store {
+            Some(_) => Ok(vec![self.find_one()?]),
+            None => Job::find_all(
+                self.wanted().filter(|_| scope != Scope::Everywhere).as_deref(),
+                scope,
+            ),
+        }
+    }
+
     fn survey(&self, all: bool) -> io::Result<Jobs> {
-        Jobs::survey(match self.store {
-            Some(_) => vec![self.find()],
-            None => Job::find_all(self.wanted().filter(|_| !all).as_deref(), all)?,
-        })
+        Jobs::survey(self.find_all(if all { Scope::Everywhere } else { Scope::Latest })?)
     }
 }
 
@@ -125,7 +136,7 @@ impl Drain {
     pub fn execute(self, drained: bool) -> Result<u8, Failure> {
         let jobs = match drain::are_physical(&self.link) {
             true => self.whose.survey(self.whose.wanted().is_none()),
-            false => Jobs::survey(vec![self.whose.find()]),
+            false => self.whose.find_one().and_then(|it| Jobs::survey(vec![it])),
         };
         say(drain::order(&jobs.map_err(blame)?, &self.link, drained).map_err(blame)?);
         Ok(0)
@@ -139,9 +150,9 @@ impl Metrics {
             None => say(metrics::expose(Some(&whose.survey(all).map_err(blame)?), all)),
             Some(address) => {
                 let announce = |bound| say(format_args!("serving http://{bound}/metrics"));
-                metrics::serve(address, announce, || {
-                    metrics::expose(whose.survey(all).ok().as_ref(), all)
-                })?;
+                // A later launch must not end the alerts of one that still runs.
+                let scope = if all { Scope::Everywhere } else { Scope::Here };
+                metrics::serve(address, announce, || whose.find_all(scope))?;
             }
         }
         Ok(0)

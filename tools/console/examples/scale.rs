@@ -53,7 +53,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let endpoints = (0..RANKS).map(open).collect::<Result<Vec<_>, _>>()?;
         for _ in 0..5 {
             let began = Instant::now();
-            let jobs = Jobs::survey(vec![Job::find(Some(name))])?;
+            let jobs = Jobs::survey(vec![Job::found(Some(name))?])?;
             let (text, took) = (jobs.text().to_string(), began.elapsed());
             let samples = metrics::expose(Some(&jobs), false)
                 .lines()

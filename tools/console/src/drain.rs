@@ -1,15 +1,17 @@
 //! Takes access links out of service on an operator's word, and says so only once it is true.
+//!
+//! A drain binds every job on the link's machine, so a rank there asks them all. The same
+//! questions are asked before the order and after it, since another may be given meanwhile.
 
-use std::collections::BTreeSet;
 use std::io::{Error, ErrorKind, Result};
 use std::time::{Duration, Instant};
 
-use graywire::control::{Job, Question, drain_version};
+use graywire::control::{Job, Kept, Needs, OtherJob, Question, drain_version};
 use graywire_scenario::Link;
-use graywire_wire::Rank;
+use graywire_wire::{Rank, VerdictSource};
 
 use crate::status::Place;
-use crate::survey::FOLLOW_UP;
+use crate::survey::{ERRAND, FOLLOW_UP};
 use crate::{Jobs, Status, Survey};
 
 /// How long the order may take to reach the observers that were not given it.
@@ -28,20 +30,28 @@ pub fn order(jobs: &Jobs, names: &str, drained: bool) -> Result<String> {
             links.extend(link);
         }
         if !is_known {
-            return Err(unknown(&jobs.surveys[0], name));
+            return Err(match jobs.troubles.first() {
+                Some((_, it)) => Error::other(format!("no job that answers has {name}, and {it}")),
+                None => unknown(&jobs.surveys[0], name),
+            });
         }
     }
     let prefix =
         |it: &Survey| if jobs.are_several() { format!("job {}: ", it.name) } else { String::new() };
     let touched = || jobs.jobs.iter().zip(&jobs.surveys).zip(&links).filter(|it| !it.1.is_empty());
     let in_job = |survey, it: Error| Error::new(it.kind(), format!("{}{it}", prefix(survey)));
-    for ((_, survey), links) in touched() {
-        check(survey, links, drained).map_err(|it| in_job(survey, it))?;
+    for (((_, job), survey), links) in touched() {
+        check(job, survey, links, drained).map_err(|it| in_job(survey, it))?;
     }
-    let mut lines = Vec::from_iter(jobs.troubles.iter().map(|it| format!("not told: {it}")));
-    for ((job, survey), links) in touched() {
-        let outcomes = tell(job, survey, links, drained).map_err(|it| in_job(survey, it))?;
-        lines.extend(outcomes.iter().map(|line| format!("{}{line}", prefix(survey))));
+    let mut lines = Vec::new();
+    for (told, (((_, job), survey), links)) in touched().enumerate() {
+        let outcomes = tell(job, survey, links, drained).map_err(|it| in_job(survey, it));
+        if outcomes.as_ref().is_err_and(|it| it.kind() == ErrorKind::InvalidInput) {
+            for (((_, job), survey), links) in touched().take(told + 1) {
+                withdraw(job, survey, links).map_err(|it| in_job(survey, it))?;
+            }
+        }
+        lines.extend(outcomes?.iter().map(|line| format!("{}{line}", prefix(survey))));
     }
     Ok(lines.join("\n"))
 }
@@ -51,15 +61,59 @@ pub fn are_physical(names: &str) -> bool {
     names.split(',').all(|name| name.contains(':'))
 }
 
-fn check(survey: &Survey, links: &[Rank], drained: bool) -> Result<()> {
+fn refusal(why: impl Into<String>) -> Error {
+    Error::new(ErrorKind::InvalidInput, why.into())
+}
+
+/// Refuses a drain to which this job objects, or another on the links' machines. Otherwise it says
+/// why it is not sure that those others have left the links, if it is not.
+fn check(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Option<String>> {
     if survey.overview.is_under_nccl {
-        return Err(Error::new(ErrorKind::InvalidInput, "links cannot be drained under NCCL"));
+        return Err(refusal("links cannot be drained under NCCL"));
     }
-    if drained {
-        spare_a_path(survey, links)?;
-        spare_a_rail(survey, links)?;
+    if !drained {
+        return Ok(None);
     }
-    Ok(())
+    if let Some(objection) = Needs::of(&survey.overview).objection(links) {
+        return Err(refusal(objection));
+    }
+    if survey.overview.topology.is_some() {
+        return Ok(None);
+    }
+    let (others, mut doubt) = (survey.ask_other_jobs(job, links.iter().copied())?, None);
+    for &link in links {
+        let (place, name) = (Place::of(survey, Link::Access(link)), survey.link_name(link));
+        let server = survey.overview.nics.get(link as usize).map(|it| it.server);
+        let Some((others, interface)) = server.and_then(|it| others.get(&it)).zip(place.interface)
+        else {
+            doubt = Some(format!("no rank beside {name} says whether other jobs still use it"));
+            continue;
+        };
+        let who =
+            |it: &OtherJob| format!("job {} (process {}) runs beside {name}", it.name, it.pid);
+        for other in others {
+            if let Some(objection) = other.objection(&interface) {
+                return Err(refusal(format!("{}, and {objection}", who(other))));
+            }
+            if other.may_use(&interface) {
+                doubt = Some(format!("{}, and has not left it", who(other)));
+            }
+        }
+    }
+    Ok(doubt)
+}
+
+/// Ends the drains of those `links` that had none at the `survey`.
+fn withdraw(job: &Job, survey: &Survey, links: &[Rank]) -> Result<()> {
+    let orders =
+        || survey.overview.faulty.iter().filter(|it| it.0.judge == VerdictSource::Operator);
+    let new =
+        Vec::from_iter(links.iter().copied().filter(|&link| orders().all(|it| it.0.link != link)));
+    tell(job, survey, &new, false).map(drop).map_err(|it| {
+        Error::other(format!(
+            "a job needs the link after all, so undrain it; to do so here failed: {it}"
+        ))
+    })
 }
 
 fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec<String>> {
@@ -74,17 +128,21 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
         }
         std::thread::sleep(Duration::from_millis(200));
         let later = Survey::take(job)?;
+        let doubt = check(job, &later, links, drained)?;
         let status = Status::of(&later);
         let outcome = |&link: &Rank| outcome(&status, &survey.link_name(link), drained);
         if let Some(lines) = links.iter().map(outcome).collect::<Option<Vec<_>>>() {
             let unkept =
                 links.iter().find_map(|&it| Some((it, keep(job, &later, it, drained).err()?)));
-            let Some((link, why)) = unkept else { return Ok(lines) };
-            problem = format!(
-                "this job obeys the order for {}, but the next job may not, since {why}; mend \
-                 that, and give the order again",
-                survey.link_name(link)
-            );
+            problem = match (unkept, doubt) {
+                (Some((link, why)), _) => format!(
+                    "this job obeys the order for {}, but the next job may not, since {why}; mend \
+                     that, and give the order again",
+                    survey.link_name(link)
+                ),
+                (None, Some(doubt)) => format!("this job obeys the order, but {doubt}"),
+                (None, None) => return Ok(lines),
+            };
         }
     }
     Err(Error::new(ErrorKind::TimedOut, problem))
@@ -92,12 +150,18 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
 
 /// Only a rank that has the link can write an order down. An emulated fabric keeps none.
 fn keep(job: &Job, survey: &Survey, link: Rank, drained: bool) -> Result<()> {
-    type Kept = std::result::Result<Option<bool>, String>;
     if survey.overview.topology.is_some() {
         return Ok(());
     }
-    let owner = survey.overview.nics.get(link as usize).and_then(|it| job.ranks.get(&it.owner));
-    let replies = job.ask::<Kept>(owner.copied().as_slice(), Question::Keep { link }, FOLLOW_UP)?;
+    let place = survey.overview.nics.get(link as usize).ok_or(ErrorKind::NotFound)?;
+    let (whom, question) = match survey.ranks.contains_key(&place.owner) {
+        true => (job.ranks.get(&place.owner).copied(), Question::Keep { link }),
+        false => (
+            survey.speaker_for(job, place.server),
+            Question::KeepThrough { link, owner: place.owner },
+        ),
+    };
+    let replies = job.ask::<Kept>(whom.as_slice(), question, ERRAND)?;
     match replies.into_values().next().map(|it| it.answer) {
         Some(Ok(kept)) if kept != Some(!drained) => Ok(()),
         Some(Ok(_)) => Err(Error::other("its rank has not taken it")),
@@ -111,7 +175,8 @@ fn resolve(survey: &Survey, name: &str) -> Result<Option<Rank>> {
     let is_named = |&nic: &Rank| {
         survey.link_name(nic) == name || Place::of(survey, Link::Access(nic)).is_called(name)
     };
-    match Vec::from_iter((0..survey.overview.nics.len() as Rank).filter(is_named))[..] {
+    let nics = Needs::of(&survey.overview).servers.into_values().flatten();
+    match Vec::from_iter(nics.filter(is_named))[..] {
         [] => Ok(by_rank.map(|rank| survey.home_of(rank))),
         [nic] => Ok(Some(nic)),
         [one, other, ..] => {
@@ -132,48 +197,6 @@ fn unknown(survey: &Survey, name: &str) -> Error {
     Error::new(ErrorKind::InvalidInput, problem)
 }
 
-/// Ranks never give up a server's last link, so to say that it was drained would be a trap.
-fn spare_a_path(survey: &Survey, links: &[Rank]) -> Result<()> {
-    let is_faulty = |nic| survey.overview.faulty.iter().any(|(verdict, _)| verdict.link == nic);
-    let is_spare = |nic: &Rank| {
-        !links.contains(nic) && !is_faulty(*nic) && !survey.unattended().any(|it| it == *nic)
-    };
-    for (server, nics) in survey.servers() {
-        if nics.iter().any(|nic| links.contains(nic)) && !nics.iter().any(is_spare) {
-            let problem = format!("that would leave server {server} with no clean link");
-            return Err(Error::new(ErrorKind::InvalidInput, problem));
-        }
-    }
-    Ok(())
-}
-
-/// Where no route joins the rails, two servers keep using the last rail that they share, whatever is said of it.
-fn spare_a_rail(survey: &Survey, links: &[Rank]) -> Result<()> {
-    let overview = &survey.overview;
-    if overview.cross_rail {
-        return Ok(());
-    }
-    let avoided = BTreeSet::from_iter(overview.excluded.iter().copied().chain(survey.unattended()));
-    let is_in_job = |nic: &Rank| !overview.left_out.contains(&overview.nics[*nic as usize].owner);
-    let mut servers = survey.servers();
-    servers.retain(|_, nics| nics.iter().any(is_in_job));
-    let touched = servers.iter().filter(|(_, nics)| nics.iter().any(|it| links.contains(it)));
-    for (server, ours) in touched {
-        for (other, theirs) in servers.iter().filter(|(other, _)| *other != server) {
-            let rails = || ours.iter().zip(theirs).map(|(near, far)| [near, far]);
-            let is_working = |ends: &[&Rank; 2]| !ends.iter().any(|it| avoided.contains(it));
-            let is_drained = |ends: [&Rank; 2]| ends.iter().any(|it| links.contains(it));
-            if rails().any(is_drained) && rails().filter(is_working).all(is_drained) {
-                let problem = format!(
-                    "that would leave servers {server} and {other} with no clean rail in common"
-                );
-                return Err(Error::new(ErrorKind::InvalidInput, problem));
-            }
-        }
-    }
-    Ok(())
-}
-
 /// `None` until the job shows the order carried out.
 fn outcome(status: &Status, name: &str, drained: bool) -> Option<String> {
     let faulty = status.faulty_links.iter().find(|faulty| faulty.link == name);
@@ -189,30 +212,5 @@ fn outcome(status: &Status, name: &str, drained: bool) -> Option<String> {
         }
         (None, false) if status.answering > 0 => Some(format!("{name} is in service")),
         _ => None,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use graywire::control::{NicPlace, Overview};
-
-    use super::*;
-
-    /// Three servers of two NICs, of which `s1.n1` is out of service.
-    fn survey(cross_rail: bool, left_out: Vec<Rank>) -> Survey {
-        let nics = NicPlace::one_each(3, 2);
-        let overview =
-            Overview { nics, excluded: vec![3], cross_rail, left_out, ..Overview::default() };
-        Survey { overview, ..Survey::default() }
-    }
-
-    #[test]
-    fn the_last_rail_between_two_servers_is_not_drained() {
-        let error = spare_a_rail(&survey(false, vec![]), &[0]).unwrap_err();
-        assert!(error.to_string().contains("servers 0 and 1"), "{error}");
-        spare_a_rail(&survey(false, vec![]), &[1, 3, 5]).unwrap();
-        spare_a_rail(&survey(true, vec![]), &[0]).unwrap();
-        spare_a_rail(&survey(false, vec![2, 3]), &[0]).unwrap();
-        spare_a_rail(&survey(false, vec![2, 3]), &[0, 5]).unwrap_err();
     }
 }

@@ -8,6 +8,7 @@ pub mod drain;
 mod exercise;
 mod jobs;
 pub mod live;
+mod memory;
 pub mod metrics;
 pub mod page;
 mod status;

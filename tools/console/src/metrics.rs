@@ -8,21 +8,28 @@ use std::fmt::Write;
 use std::io;
 use std::net::{SocketAddr, TcpListener};
 
-use graywire::Snapshot;
-use graywire::control::Vitals;
+use graywire::control::{Found, Needs, Vitals};
+use graywire::{NicCounters, Snapshot};
 use graywire_exporter::label;
 use graywire_scenario::Link;
 
+use crate::memory::Memory;
 use crate::status::Place;
 use crate::{Jobs, Status, Survey};
 
 type Count<T> = (&'static str, &'static str, fn(&T) -> u64);
 
-const NIC_COUNTERS: [Count<Snapshot>; 12] = [
+/// These are a rank's, and have the labels of the NIC that it prefers.
+const RANK_COUNTERS: [Count<Snapshot>; 2] = [
+    ("relayed_bytes", "Payload that its rank sent for other ranks.", |it| it.bytes_relayed),
+    ("duplicated_bytes", "Payload that its rank sent again by a second path.", |it| {
+        it.bytes_duplicated
+    }),
+];
+
+const NIC_COUNTERS: [Count<NicCounters>; 10] = [
     ("sent_bytes", "Payload sent for the first time.", |it| it.transport.bytes_sent),
     ("received_bytes", "Payload received.", |it| it.transport.bytes_received),
-    ("relayed_bytes", "Payload sent for other ranks.", |it| it.bytes_relayed),
-    ("duplicated_bytes", "Payload sent again by a second path.", |it| it.bytes_duplicated),
     ("sent_frames", "Data frames sent, repeats included.", |it| it.transport.frames_sent),
     ("resent_frames", "Data frames sent again.", |it| it.transport.frames_resent),
     ("timeouts", "Retransmission timeouts.", |it| it.transport.timeouts),
@@ -75,15 +82,27 @@ impl Families {
         let wait = status.waiting_ms.unwrap_or(0) as f64 / 1e3;
         self.add("waiting_seconds", "The age of the oldest unfinished call.", "", wait);
         self.add("failures_total", "Failed steps.", "", status.failures as f64);
+        let answers = status.store_trouble.is_none().into();
+        self.add("store_up", "Whether the job's store answers.", "", answers);
+        if status.answering == 0 {
+            self.unasked("silent");
+        }
+    }
+
+    fn unasked(&mut self, reason: &str) {
+        let help = "Present while a job has processes here, and none of its ranks can be asked.";
+        self.add("job_unasked", help, &label("reason", reason), 1.0);
     }
 
     fn troubled_ranks(&mut self, status: &Status) {
+        // Ranks that could not be located may be well.
+        let missing = if status.store_trouble.is_some() { &[] } else { &status.missing[..] };
         let lists = [
-            ("exited", &status.exited),
+            ("exited", &status.exited[..]),
             ("silent", &status.silent),
             ("unreachable", &status.unreachable),
             ("late", &status.late),
-            ("missing", &status.missing),
+            ("missing", missing),
         ];
         for (state, who) in
             lists.iter().flat_map(|(state, ranks)| ranks.iter().map(move |who| (state, who)))
@@ -138,7 +157,7 @@ impl Families {
         for (&rank, reply) in &survey.ranks {
             answers.entry(survey.server_of(rank)).or_default().push(&reply.answer);
         }
-        for (server, nics) in survey.servers() {
+        for (server, nics) in Needs::of(&survey.overview).servers {
             let host = label("host", survey.hosts.get(&server).map_or("", String::as_str));
             let labels = format!(r#"server="{server}",{host}"#);
             let answers = answers.remove(&Some(server)).unwrap_or_default();
@@ -186,19 +205,33 @@ impl Families {
         let Some(snapshot) = &vitals.snapshot else {
             return;
         };
-        let home = survey.home_of(vitals.rank);
-        let (link, place) =
-            (survey.link_name(home), place_labels(&Place::of(survey, Link::Access(home))));
-        let labels = format!(r#"server="{server}",link="{link}",{place},rank="{}""#, vitals.rank);
-        for (name, help, count) in NIC_COUNTERS {
+        let labels_of = |nic| {
+            let (link, place) =
+                (survey.link_name(nic), place_labels(&Place::of(survey, Link::Access(nic))));
+            format!(r#"server="{server}",link="{link}",{place},rank="{}""#, vitals.rank)
+        };
+        let labels = labels_of(survey.home_of(vitals.rank));
+        for (load, counters) in snapshot.nics.iter().zip(&snapshot.nic_counters) {
+            let labels = labels_of(load.nic);
+            for (name, help, count) in NIC_COUNTERS {
+                self.add(&format!("nic_{name}_total"), help, &labels, count(counters) as f64);
+            }
+        }
+        for (name, help, count) in RANK_COUNTERS {
             self.add(&format!("nic_{name}_total"), help, &labels, count(snapshot) as f64);
         }
-        self.add(
-            "nic_reroutes_total",
-            "Times that its link left service.",
-            &labels,
-            vitals.tally.reroutes as f64,
-        );
+        let is_own = |nic: &u32| {
+            survey.overview.nics.get(*nic as usize).is_some_and(|it| it.owner == vitals.rank)
+        };
+        for nic in snapshot.nics.iter().map(|it| it.nic).filter(is_own) {
+            let count = vitals.tally.reroutes.get(&nic).copied().unwrap_or(0) as f64;
+            self.add(
+                "nic_reroutes_total",
+                "Times that its link left service.",
+                &labels_of(nic),
+                count,
+            );
+        }
         self.add(
             "nic_fencings_total",
             "Times that its rank was fenced.",
@@ -264,17 +297,28 @@ pub fn expose(jobs: Option<&Jobs>, always_named: bool) -> String {
         families.servers(survey);
         families.switches(survey);
     }
+    for (name, error) in jobs.iter().flat_map(|it| &it.troubles) {
+        families.job_label = label("job_name", name);
+        families.unasked(if error.kind() == io::ErrorKind::TimedOut {
+            "silent"
+        } else {
+            "unreadable"
+        });
+    }
     families.texts.into_values().collect()
 }
 
-/// Answers scrapes for ever, with a new text each time.
+/// Answers scrapes for ever, with the jobs that it can `find` each time.
 pub fn serve(
     address: SocketAddr,
     announce: impl FnOnce(String),
-    scrape: impl Fn() -> String,
+    find: impl Fn() -> io::Result<Vec<Found>>,
 ) -> io::Result<()> {
     let listener = TcpListener::bind(address)
         .map_err(|error| io::Error::other(format!("{address}: {error}")))?;
     announce(listener.local_addr()?.to_string());
-    graywire_exporter::serve(&listener, scrape)
+    let mut memory = Memory::default();
+    graywire_exporter::serve(&listener, || {
+        expose(find().ok().map(|it| memory.survey(it)).as_ref(), true)
+    })
 }

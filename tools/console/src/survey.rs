@@ -6,17 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use graywire::GroupId;
-use graywire::control::{Job, NicPlace, Overview, Question, Reply, Vitals};
+use graywire::control::{Host, Job, NicPlace, OtherJob, Overview, Question, Reply, Vitals};
 use graywire_lab::monitor::Readings;
 use graywire_link::{PortTelemetry, SwitchId};
 use graywire_wire::{MAX_RANKS, Rank, Time};
 
-/// A rank that takes longer is called silent. With the rest, a survey stays under 2 s.
+/// A rank that takes longer is called silent.
 const ROLL_CALL: Duration = Duration::from_millis(800);
 pub(crate) const FOLLOW_UP: Duration = Duration::from_millis(450);
+/// For a question that a rank passes on, which may be to one that is stopped.
+pub(crate) const ERRAND: Duration = Duration::from_millis(1200);
 
 /// All that a job said.
 #[derive(Clone, Debug, Default)]
@@ -30,7 +33,13 @@ pub struct Survey {
     /// Whether a rank that did not answer has since taken part in a collective, as all ranks did.
     pub(crate) is_stepping: bool,
     pub(crate) overview: Overview,
-    /// Each server's machine, if any of its ranks answered.
+    /// Each rank's machine and cards, as the job's directory has them.
+    pub(crate) listed: BTreeMap<Rank, Arc<Host>>,
+    /// The other jobs of each server that has a link out of service.
+    pub(crate) other_jobs: BTreeMap<u32, Vec<OtherJob>>,
+    /// How many failures the job is known to have had, though their witnesses may be gone.
+    pub(crate) least_failures: u64,
+    /// Each server's machine.
     pub(crate) hosts: BTreeMap<u32, String>,
     /// Each switch's clock and ports.
     pub(crate) switches: BTreeMap<SwitchId, (Time, Vec<PortTelemetry>)>,
@@ -44,6 +53,7 @@ impl Survey {
         let mut survey = Self {
             name: job.name.clone(),
             located: job.ranks.keys().copied().collect(),
+            listed: job.hosts.clone(),
             store_trouble: job.store_trouble.clone(),
             ..Self::of(replies.into_values())
         };
@@ -64,7 +74,33 @@ impl Survey {
         for reply in readings.map_err(|_| io::ErrorKind::Other)??.into_values() {
             survey.read(reply.answer);
         }
+        survey.other_jobs = survey.ask_other_jobs(job, survey.overview.excluded.iter().copied())?;
         Ok(survey)
+    }
+
+    /// The other jobs of each server that has one of these `links`, if any of its ranks answers.
+    pub(crate) fn ask_other_jobs(
+        &self,
+        job: &Job,
+        links: impl Iterator<Item = Rank>,
+    ) -> io::Result<BTreeMap<u32, Vec<OtherJob>>> {
+        let real = links.filter(|_| self.overview.topology.is_none());
+        let servers = BTreeSet::from_iter(
+            real.filter_map(|it| Some(self.overview.nics.get(it as usize)?.server)),
+        );
+        let speakers = servers.into_iter().filter_map(|it| Some((self.speaker_for(job, it)?, it)));
+        // Jobs on loopback share no cable.
+        let (on_loopback, speakers): (BTreeMap<_, _>, _) =
+            speakers.partition(|it| it.0.ip().is_loopback());
+        let replies =
+            job.ask(&Vec::from_iter(speakers.keys().copied()), Question::OtherJobs, ERRAND)?;
+        let answers = replies.into_iter().map(|(from, it)| (speakers[&from], it.answer));
+        Ok(answers.chain(on_loopback.into_values().map(|it| (it, Vec::new()))).collect())
+    }
+
+    /// A rank of this `server` that has answered.
+    pub(crate) fn speaker_for(&self, job: &Job, server: u32) -> Option<SocketAddr> {
+        job.ranks.get(self.ranks.keys().find(|&&it| self.server_of(it) == Some(server))?).copied()
     }
 
     pub(crate) fn of(replies: impl Iterator<Item = Reply<Vitals>>) -> Self {
@@ -127,7 +163,11 @@ impl Survey {
     fn find_hosts(&mut self) {
         let host =
             |it: &Reply<Vitals>| Some((self.server_of(it.answer.rank)?, it.answer.host.clone()));
-        self.hosts = self.ranks.values().filter_map(host).collect();
+        let listed = self
+            .listed
+            .iter()
+            .filter_map(|(&rank, it)| Some((self.server_of(rank)?, it.name.clone())));
+        self.hosts = listed.chain(self.ranks.values().filter_map(host)).collect();
     }
 
     /// `s5.n3`, or `rank43` in a job that has not gathered.
@@ -154,12 +194,6 @@ impl Survey {
             servers.entry(place.server).or_default().push(nic);
         }
         servers
-    }
-
-    /// The NICs whose owners have exited.
-    pub(crate) fn unattended(&self) -> impl Iterator<Item = Rank> {
-        let nics = (0..).zip(&self.overview.nics);
-        nics.filter(|(_, place)| self.overview.exited.contains(&place.owner)).map(|(nic, _)| nic)
     }
 }
 

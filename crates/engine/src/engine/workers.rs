@@ -107,13 +107,14 @@ impl Engine {
         }
     }
 
-    /// Adds what the workers had moved when each last finished a share.
+    /// Adds what the engine has moved, and what the workers had moved when each last finished a share.
     pub(super) fn count_workers(&self, mut snapshot: Snapshot) -> Snapshot {
+        snapshot.count(&crate::NicCounters::of_each(
+            self.links.multipath.carriers().iter().map(|it| &**it),
+        ));
         for totals in &self.effects.orders.totals {
-            snapshot.transport = [snapshot.transport, totals.transport].into_iter().sum();
+            snapshot.count(&totals.counters);
             snapshot.bytes_duplicated += totals.bytes_duplicated;
-            snapshot.frames_invalid += totals.frames_invalid;
-            snapshot.frames_missed += totals.frames_missed;
             for (load, added) in snapshot.nics.iter_mut().zip(&totals.nics) {
                 load.recent_bytes += added.recent_bytes;
             }

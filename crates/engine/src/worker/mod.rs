@@ -271,13 +271,10 @@ impl Worker {
 
     fn totals(&self) -> Totals {
         let multipath = &self.links.multipath;
-        let carriers = || multipath.carriers().iter();
         Totals {
-            transport: carriers().map(|it| it.counters()).sum(),
+            counters: crate::NicCounters::of_each(multipath.carriers().iter().map(|it| &**it)),
             nics: multipath.loads(self.effects.now),
             bytes_duplicated: multipath.counters().bytes_duplicated,
-            frames_invalid: carriers().map(|it| it.frames().frames_invalid).sum(),
-            frames_missed: carriers().map(|it| it.frames().frames_missed).sum(),
         }
     }
 }

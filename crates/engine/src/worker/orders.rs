@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use graywire_multipath::{Health, NicLoad};
 use graywire_plan::{Member, Task};
 use graywire_topology::EndpointId;
-use graywire_transport::Counters;
 use graywire_wire::{Rank, Time};
 
 use super::{Demand, DemandMeter};
@@ -84,11 +83,9 @@ pub(crate) struct Share {
 /// What a worker had moved when it last reported.
 #[derive(Default)]
 pub(crate) struct Totals {
-    pub transport: Counters,
+    pub counters: Vec<crate::NicCounters>,
     pub nics: Vec<NicLoad>,
     pub bytes_duplicated: u64,
-    pub frames_invalid: u64,
-    pub frames_missed: u64,
 }
 
 /// The orders that the driver has yet to take.

@@ -12,8 +12,10 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use graywire_control::{ControlEndpoint, ControlSocket, NicPlace, Overview, Question, Vitals};
-use graywire_engine::{GroupId, GroupSnapshot, NicLoad, RailCarrier, Snapshot};
+use graywire_control::{
+    ControlEndpoint, ControlSocket, LinkUse, NCCL_JOB, NicPlace, Overview, Question, Vitals,
+};
+use graywire_engine::{GroupId, GroupSnapshot, NicCounters, NicLoad, Snapshot};
 use graywire_net::interface::Interface;
 use graywire_os::fork::Unshared;
 use graywire_os::host;
@@ -61,8 +63,9 @@ pub(super) fn snapshot<'a>(
             troubled_paths: Vec::from_iter(is_slow.then_some((link, false))),
         });
     }
-    let carriers = sessions.iter().flat_map(|it| it.multipath.carriers());
-    snapshot.transport = carriers.map(|it| it.counters()).sum();
+    sessions.iter().for_each(|it| {
+        snapshot.count(&NicCounters::of_each(it.multipath.carriers().iter().map(|it| it as _)))
+    });
     snapshot
 }
 
@@ -127,11 +130,20 @@ pub(super) fn serve(
                 };
                 postcard::to_allocvec(&overview).ok()
             }
+            Question::Uses => {
+                let mut uses =
+                    LinkUse::all_needed(&own.interfaces, "links cannot be drained under NCCL");
+                for (link, it) in (0..).zip(&mut uses) {
+                    it.is_used = !snapshot.excluded.contains(&link);
+                    it.objection.take_if(|_| !it.is_used);
+                }
+                postcard::to_allocvec(&uses).ok()
+            }
             _ => None,
         }
     };
     let socket = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "")?;
-    Ok((socket.open(Some("nccl"), Some(rank), key, String::new(), answer)?, place))
+    Ok((socket.open(Some(NCCL_JOB), Some(rank), key, String::new(), answer)?, place))
 }
 
 /// The job's key on this machine, and a number that is this process's while it holds the socket.

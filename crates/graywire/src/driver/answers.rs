@@ -4,11 +4,12 @@ use std::io;
 use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use graywire_control::{
-    ControlEndpoint, ControlSocket, EventCounts, MONITOR_VARIABLE, NicPlace, Overview, Question,
-    Vitals, describe_store,
+    ControlEndpoint, ControlSocket, DIRECTORY_PAGE, EventCounts, LinkUse, MONITOR_VARIABLE, Needs,
+    NicPlace, Overview, Question, Vitals, describe_store,
 };
 use graywire_engine::{Detour, Snapshot};
 use graywire_join::bootstrap::Bootstrap;
+use graywire_join::directory::Directory;
 use graywire_os::error::During;
 use graywire_os::tuning::LINGER;
 use graywire_watch::far_ends::far_ends;
@@ -43,6 +44,10 @@ pub fn open(
     let answer = move |question| match (driver_cell.get(), question) {
         (Some(driver), _) => driver.upgrade()?.answer(&own, question),
         (None, Question::Vitals) => postcard::to_allocvec(&own).ok(),
+        (None, Question::Uses) => {
+            postcard::to_allocvec(&LinkUse::all_needed(&own.interfaces, "it is still starting"))
+                .ok()
+        }
         (None, _) => None,
     };
     let store = describe_store(&bootstrap.store, bootstrap.access(settings));
@@ -93,8 +98,33 @@ impl Driver {
                 let kept = keeper.map(|keep| keep().map_err(|it| it.to_string())).transpose();
                 postcard::to_allocvec(&kept).ok()
             }
-            Question::Switches => None,
+            Question::Directory { from } => {
+                let page = self.with_core(|core| {
+                    let listings = core.directory().0.range(from..).take(DIRECTORY_PAGE);
+                    Directory(listings.map(|(&rank, it)| (rank, it.clone())).collect())
+                });
+                postcard::to_allocvec(&page.ok()?).ok()
+            }
+            Question::Uses => postcard::to_allocvec(&self.uses()?).ok(),
+            Question::Switches | Question::KeepThrough { .. } | Question::OtherJobs => None,
         }
+    }
+
+    /// A job of one server sends nothing over its links.
+    fn uses(&self) -> Option<Vec<LinkUse>> {
+        let (overview, Identity { layout, settings, .. }) = (self.overview()?, self.identity());
+        let (needs, server) = (Needs::of(&overview), layout.server_of(settings.rank));
+        let links = needs.servers.get(&server).filter(|_| needs.servers.len() > 1);
+        let describe = |&link: &u32| {
+            let NicPlace { owner, interface, .. } = overview.nics[link as usize];
+            let host = self.with_core(|core| Some(core.directory().0.get(&owner)?.host.clone()));
+            Some(LinkUse {
+                interface: host.ok()??.cards.get(interface as usize)?.name.clone(),
+                is_used: needs.uses(server, link),
+                objection: needs.objection(&[link]),
+            })
+        };
+        Some(links.into_iter().flatten().filter_map(describe).collect())
     }
 
     fn overview(&self) -> Option<Overview> {

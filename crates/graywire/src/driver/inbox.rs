@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use graywire_engine::{GroupId, Heard, Request};
 use graywire_join::Contact;
+use graywire_join::directory::Listing;
 use graywire_os::inbox::Inbox;
 use graywire_os::{Exit, Process};
 use graywire_shm::peers::Link;
 use graywire_store::Notice;
 use graywire_watch::Sighting;
-use graywire_wire::{LinkFault, Time};
+use graywire_wire::{LinkFault, Rank, Time};
 
 use super::GaveUp;
 use super::slot::Promise;
@@ -39,6 +40,8 @@ pub enum DriverInput {
     Arrival(Process, Contact),
     /// The network namespace that a replacement runs in.
     Namespace(Process, u64),
+    /// Where an operator finds a replacement.
+    Listed(Rank, Listing),
     GaveUp(GaveUp),
     /// A rank has gone on to the launch's next job, which this process `fits` or not.
     PartClosed {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use graywire_join::bootstrap::Bootstrap;
+use graywire_join::directory::{Listing, MOVE, MOVES, read_move};
 use graywire_join::membership::{JobMembership, ROSTER, RankInfo};
 use graywire_join::{
     ARRIVALS, Countdown, Firsts, Turn, check_build, closing, decode, encode, launches, parts,
@@ -28,7 +29,6 @@ use crate::{Error, Settings};
 
 /// Sets the driver's entries apart from the engine's.
 const ARRIVAL: &[u8] = b"graywire arrival";
-const MOVE: &[u8] = b"graywire move";
 const GAVE_UP: &[u8] = b"graywire gave up";
 
 /// A process's place in its job.
@@ -288,12 +288,16 @@ fn sorter(inbox: Arc<DriverInbox>, turn: Turn) -> impl FnMut(Vec<u8>) {
             return inbox
                 .post(DriverInput::PartClosed { fits: turn.problem(0, None, next).is_none() });
         }
-        let moved = entry.strip_prefix(MOVE).and_then(|it| postcard::from_bytes(it).ok());
+        let moved = read_move(&entry);
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());
         inbox.post(match (arrival(&entry), moved, gave_up) {
-            (Some((process, RankInfo { contact, network, .. })), ..) => {
-                inbox.post(DriverInput::Namespace(process, network));
-                DriverInput::Arrival(process, contact)
+            (Some((process, info)), ..) => {
+                inbox.post(DriverInput::Namespace(process, info.network));
+                inbox.post(DriverInput::Listed(
+                    process.rank,
+                    Listing::of(process.incarnation, &info),
+                ));
+                DriverInput::Arrival(process, info.contact)
             }
             (_, Some((process, index, address)), _) => DriverInput::Moved(process, index, address),
             (.., Some(word)) => DriverInput::GaveUp(word),
@@ -321,6 +325,18 @@ pub fn first_namespaces(
     Ok(firsts.zip(claims.during("reading the directory")?).filter_map(namespace).collect())
 }
 
+/// The last replacement to have had the rank before this process.
+pub fn predecessor(
+    store: &Client,
+    own: Process,
+    timeout: Duration,
+) -> Result<Option<Listing>, Error> {
+    let entries = store.logged(&arrivals(own.rank), timeout).during("reading the directory")?;
+    let announced = entries.iter().filter_map(|it| arrival(&it.1));
+    let last = announced.filter(|it| it.0 < own).max_by_key(|it| it.0);
+    Ok(last.map(|(process, info)| Listing::of(process.incarnation, &info)))
+}
+
 /// Tells the job where a replacement is.
 pub fn announce(store: &Client, process: Process, rank_info: RankInfo) -> Result<(), Error> {
     let name = format!("{}{}", arrivals(process.rank), process.incarnation);
@@ -335,7 +351,7 @@ pub fn announce_move(
     news @ (process, index, _): (Process, usize, SocketAddr),
     at: Time,
 ) {
-    let name = format!("move/{}/{}/{index}/{}", process.rank, process.incarnation, at.0);
+    let name = format!("{MOVES}{}/{}/{index}/{}", process.rank, process.incarnation, at.0);
     store.append(name, [MOVE, &postcard::to_allocvec(&news).unwrap_or_default()].concat());
 }
 

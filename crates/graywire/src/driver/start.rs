@@ -8,6 +8,8 @@ use graywire_control::{ControlEndpoint, ControlSocket};
 use graywire_engine::{CarrierKind, Config, Detection, Engine, Network, NicMap};
 use graywire_join::bootstrap::{Bootstrap, follow_to_loopback};
 use graywire_join::cores::{Cores, USUAL_THREADS};
+use graywire_join::directory::{Directory, Listing};
+use graywire_join::host::Host;
 use graywire_join::membership::{self, JobMembership, RankInfo};
 use graywire_join::presence::{Presence, Task};
 use graywire_join::{Contact, Countdown, Turn, parts};
@@ -48,7 +50,7 @@ use super::verbs::{VerbsNics, VerbsRails};
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
 use crate::driver::place::{self, Ended, Place};
 use crate::flight::Recorder;
-use crate::machine::Machine;
+use crate::machine::{Lineage, Machine};
 use crate::{Attachment, Error, Settings, fresh_key, now};
 
 /// Longer than the gaps within a collective, and short beside any real wait. It must be ample: to
@@ -83,8 +85,8 @@ struct Map {
     spin: Duration,
     /// Whether this host poses as several servers.
     is_posing: bool,
-    /// The sockets of this rank's first process.
-    first_nics: Vec<SocketAddr>,
+    /// It is empty on the emulated fabric.
+    directory: Directory,
 }
 
 /// A process that holds its rank, and has no engine yet.
@@ -305,6 +307,7 @@ impl Ports {
                 workers: worker_ports,
             },
             control: control_socket.address(),
+            host: Arc::new(Host::own(&interfaces)),
             task: Task::own(&nonce),
             turn,
             machine: graywire_os::host::machine(),
@@ -374,7 +377,7 @@ impl Map {
             // The emulator needs the cores more, and its links take milliseconds.
             spin: Duration::ZERO,
             is_posing: true,
-            first_nics: Vec::new(),
+            directory: Directory::default(),
         })
     }
 
@@ -398,11 +401,7 @@ impl Map {
             nics,
             network: membership.network(),
             is_posing,
-            first_nics: membership
-                .contacts()
-                .nth(rank as usize)
-                .map(|it| it.nics.clone())
-                .unwrap_or_default(),
+            directory: Directory::of(membership),
             datagram_bytes: membership.datagram_bytes,
             spin: if membership.ranks_beside(rank) <= cores { SPIN } else { Duration::ZERO },
         }
@@ -420,16 +419,8 @@ impl Registration {
     ) -> Result<Driver, Error> {
         let Self { settings, own, ended, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
-        let Map {
-            nics,
-            network,
-            route,
-            worker_routes,
-            datagram_bytes,
-            spin,
-            is_posing,
-            first_nics,
-        } = map;
+        let Map { nics, network, route, worker_routes, datagram_bytes, spin, is_posing, directory } =
+            map;
         let layout = nics.ranks().clone();
         let (key, Process { rank, incarnation }) = (bootstrap.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -468,7 +459,13 @@ impl Registration {
         };
         let watch = Monitor::start(watched, inbox.clone()).during("starting the watch's thread")?;
         let mut placement = Placement::new(rank, ports.rank_info.network, local_ranks);
+        let listing = Listing::of(incarnation, &ports.rank_info);
+        let first = directory.0.get(&rank).unwrap_or(&listing).clone();
+        let mut lineage = Lineage { own: listing, previous: first.clone(), first };
         if incarnation > 0 {
+            if let Some(previous) = place::predecessor(&store, own, countdown.rest())? {
+                lineage.previous = previous;
+            }
             // The log tells only of replacements.
             for (first, network) in place::first_namespaces(&store, local_ranks, countdown.rest())?
             {
@@ -548,7 +545,7 @@ impl Registration {
             let identity = (run_key.tag("machine", &[]), own);
             Machine::join(
                 &mut engine,
-                (&ports.interfaces, &first_nics),
+                (&ports.interfaces, &lineage),
                 &nics,
                 identity,
                 inbox.clone(),
@@ -559,6 +556,7 @@ impl Registration {
         };
         let parts = CoreParts {
             machine,
+            directory,
             first_join: (uses_udp && incarnation == 0).then(|| FirstJoin::new(now())),
             restarts: Restarts::new(own, settings.join_timeout),
             bar: Bar::new(rank, local_ranks, placement),
@@ -577,7 +575,7 @@ impl Registration {
             bootstrap,
             log,
             recorder,
-            _control: control,
+            control,
             _presence: ports.presence,
             own,
             size,

@@ -15,6 +15,7 @@ use std::sync::{Arc, mpsc};
 
 use graywire_os::fork::Unshared;
 use graywire_os::local;
+use graywire_os::tuning::RETRY;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::socket::{
     self, AddressFamily, Backlog, ControlMessage, MsgFlags, SockFlag, SockType, UnixAddr,
@@ -24,7 +25,7 @@ use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SocketFlags, accept_with, recvmsg,
 };
 
-use super::election::{Election, News, Peer, TURN};
+use super::election::{Election, Message, News, Peer, Post, TURN};
 use crate::driver::{DriverInbox, DriverInput, log};
 use crate::{fresh_key, now};
 
@@ -49,6 +50,24 @@ struct Connection {
 /// The number is that of the messages' format.
 fn prefix() -> String {
     format!("graywire-links/1/{}/", nix::unistd::geteuid())
+}
+
+/// What the ranks that run already say of their links. One that is paused is not waited for long.
+pub fn posts_here() -> Vec<Post> {
+    let (names, until) = (local::listeners(&prefix()).unwrap_or_default(), now() + RETRY);
+    let sockets = names.iter().flat_map(|it| local::connect(it, SockType::SeqPacket));
+    let sockets = Vec::from_iter(sockets.filter(local::is_same_user).map(Unshared::new));
+    let hear = |socket: &Unshared<OwnedFd>| {
+        let mut polled = [PollFd::new(socket.as_fd(), PollFlags::POLLIN)];
+        let _ = ppoll(&mut polled, Some((until - now()).into()), None);
+        let mut packet = [0; MAX_BYTES];
+        let length = socket::recv(socket.as_raw_fd(), &mut packet, MsgFlags::empty()).ok()?;
+        match postcard::from_bytes(&packet[..length]).ok()? {
+            Message::Notice(_, posts) => Some(posts),
+            Message::Clues(..) => None,
+        }
+    };
+    sockets.iter().filter_map(hear).flatten().collect()
 }
 
 impl Mesh {

@@ -14,12 +14,12 @@ mod word;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use graywire_control::drain_version;
 use graywire_engine::{Claim, Engine, NicId, NicMap};
+use graywire_join::directory::Listing;
 use graywire_net::interface::Interface;
 use graywire_os::Process;
 use graywire_os::inbox::new_eventfd;
@@ -29,7 +29,6 @@ use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFl
 
 use crate::driver::DriverInbox;
 use crate::now;
-use device::Device;
 pub use election::News;
 use election::{Election, Post, TURN};
 use mesh::Mesh;
@@ -39,7 +38,6 @@ use word::{SOURCES, Word, Words};
 #[derive(Clone, Copy)]
 struct Link {
     nic: NicId,
-    device: Device,
     claim: Option<Claim>,
     words: Words,
     /// What the job's orders call this device.
@@ -50,9 +48,17 @@ struct Link {
     echoed: Option<Word>,
 }
 
+/// This process, and two that have had its rank. The first process is all three.
+pub struct Lineage {
+    pub own: Listing,
+    pub first: Listing,
+    pub previous: Listing,
+}
+
 /// The driver's end. Dropping it ends the thread, and so hands this rank's duties on.
 pub struct Machine {
     links: Vec<Link>,
+    interfaces: Vec<Interface>,
     lease: Arc<TimerFd>,
     lease_until: Time,
     orders: Option<mpsc::Sender<(usize, News)>>,
@@ -61,10 +67,10 @@ pub struct Machine {
 
 impl Machine {
     /// Joins the machine's other ranks, if this one's `interfaces` are so many different devices.
-    /// `job` stands for its job, in which this rank's first process had the sockets `first_nics`.
+    /// `job` stands for its job.
     pub fn join(
         engine: &mut Engine,
-        (interfaces, first_nics): (&[Interface], &[SocketAddr]),
+        (interfaces, lineage): (&[Interface], &Lineage),
         map: &NicMap,
         (job, own): (u64, Process),
         inbox: Arc<DriverInbox>,
@@ -74,12 +80,13 @@ impl Machine {
             return Ok(None);
         }
         let ((orders, received), eventfd) = (mpsc::channel(), Arc::new(new_eventfd()?));
-        let has_moved = own.incarnation > 0
-            && (interfaces.iter().zip(first_nics))
-                .all(|(it, first)| it.address.is_unspecified() || it.address != first.ip());
+        let has_moved = |index| !lineage.own.shares_card(&lineage.previous, index);
+        // The other ranks may know more than this one's files.
+        let heard = if (0..devices.len()).any(has_moved) { mesh::posts_here() } else { Vec::new() };
         let lease = Arc::new(TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_CLOEXEC)?);
         let mut machine = Self {
             links: Vec::new(),
+            interfaces: interfaces.to_vec(),
             lease: lease.clone(),
             lease_until: Time::NEVER,
             orders: Some(orders),
@@ -87,7 +94,10 @@ impl Machine {
         };
         let post = |(index, device)| {
             let (nic, mut words) = (engine.link_of(index), Words::load(device));
-            if has_moved {
+            for post in heard.iter().filter(|it| it.device == device) {
+                words.merge(Words([post.words.0[0], Word::default()]));
+            }
+            if has_moved(index) {
                 // What this machine says must replace what the job has from a predecessor's.
                 words.0[0].version = words.0[0].version.max(drain_version());
             }
@@ -95,10 +105,10 @@ impl Machine {
                 it.begin_from(words.0[0].version, words.0[0].fault);
                 it.claim(now())
             });
-            let mark = if has_moved { DeviceMark::of(device) } else { DeviceMark::FIRST };
+            let is_first = lineage.own.shares_card(&lineage.first, index);
+            let mark = if is_first { DeviceMark::FIRST } else { DeviceMark::of(device) };
             machine.links.push(Link {
                 nic,
-                device,
                 echoed: None,
                 claim,
                 words,
@@ -150,8 +160,13 @@ impl Machine {
 
     /// What writes down the machine's words on this link, and says whether they drain it. A disk may be slow.
     pub fn keeper(&self, nic: NicId) -> Option<impl FnOnce() -> io::Result<bool> + use<>> {
-        let &Link { device, words, .. } = self.links.iter().find(|it| it.nic == nic)?;
-        Some(move || words.save(device).map(|()| words.0[1].fault.is_some()))
+        let index = self.links.iter().position(|it| it.nic == nic)?;
+        let (words, interface) = (self.links[index].words, self.interfaces[index].clone());
+        Some(move || {
+            // The card may have been replaced since the start, and the order is for this one.
+            device::of(&[interface])?.into_iter().try_for_each(|it| words.save(it))?;
+            Ok(words.0[1].fault.is_some())
+        })
     }
 
     /// Passes on what the probers have for the election, and renews their lease. Each turn calls

@@ -1,4 +1,4 @@
-use crate::machine::can_run;
+use crate::machine::{can_run, eventually};
 use crate::site::{Site, ends};
 use crate::{assert_says, kill_link};
 
@@ -121,4 +121,37 @@ fn rails_in_one_subnet_need_their_own_arp_and_routes() {
     assert_finds(&site, &[]);
     site.filter(&kill_link("h1-nic0"));
     assert_finds(&site, &["s1.n0 (nic0, 10.1.0.2) passes nothing"]);
+}
+
+#[test]
+fn it_names_a_nic_that_has_lost_its_address() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    site.hosts[1].shell("ip address flush dev nic1");
+    assert_finds(&site, &["s1.n1 (nic1, 0.0.0.0) has no address"]);
+}
+
+#[test]
+fn it_tests_the_nics_of_all_ranks_even_after_a_run_that_was_cancelled() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    site.filter(&kill_link("h1-nic1"));
+    let store = site.launch(2, [0], "", "store --listen 10.0.0.1:7000 --log log");
+    let logged =
+        || std::fs::metadata(site.hosts[0].folder.path().join("log")).map_or(0, |it| it.len());
+    let start = |rank| {
+        let variables = format!("GRAYWIRE_STORE=10.0.0.1:7000 GRAYWIRE_INTERFACES=nic{}", rank % 2);
+        let (before, process) = (logged(), site.launch(2, [rank], &variables, "doctor"));
+        eventually("it has come to the store", || logged() > before);
+        process
+    };
+    store[0].says("serving");
+    drop([1, 2, 3].map(start));
+    let ends = ends((0..4).flat_map(start).collect());
+    assert_says(&ends[0].1, "nic1, 10.2.0.2) passes nothing");
+    assert!(ends.iter().all(|it| it.0 == 1), "{ends:?}");
 }

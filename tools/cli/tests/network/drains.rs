@@ -185,9 +185,10 @@ fn a_spare_writes_down_no_order_that_was_for_another_machine() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn known_issue_a_spare_with_the_same_addresses_takes_over_the_drain() {
-    assert!(can_run(&[]), "known issue, not run");
+fn a_spare_with_the_same_addresses_takes_over_no_drain() {
+    if !can_run(&[]) {
+        return;
+    }
     let site = Site::new(3, 2);
     let mut job = Job::with_rank_1_on(&site, 1, 20_000);
     job.order(true);
@@ -200,7 +201,45 @@ fn known_issue_a_spare_with_the_same_addresses_takes_over_the_drain() {
         }
         site.hosts[0].shell("ip neighbour flush all");
     });
-    std::thread::sleep(Duration::from_secs(1));
-    let faulty = job.ranks[0].snapshot().unwrap().faulty;
-    assert!(faulty.iter().all(|it| it.0.judge != VerdictSource::Operator), "known issue");
+    job.comes_to(false);
+}
+
+#[test]
+fn a_new_card_ends_a_drain_and_takes_the_next() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let change_card = |number| {
+        site.hosts[1].shell(&format!("ip link set dev nic0 address 2:0:0:0:77:{number}"));
+        site.hosts[1].shell(&format!("ip link set dev nic1 address 2:0:0:0:78:{number}"));
+        site.hosts[0].shell("ip neighbour flush all");
+    };
+    let mut job = Job::with_rank_1_on(&site, 1, 20_000);
+    job.order(true);
+    job.replace_on(1, |_| change_card(1));
+    job.comes_to(false);
+    drop(job);
+    let job = Job::with_rank_1_on(&site, 1, 20_010);
+    job.comes_to(false);
+
+    change_card(2);
+    eventually("it is drained", || site.hosts[0].attempt("$GRAYWIRE drain s1.n0").0 == 0);
+    drop(job);
+    Job::with_rank_1_on(&site, 1, 20_020).comes_to(true);
+}
+
+#[test]
+fn a_rank_that_comes_to_a_spare_does_not_call_its_dead_link_fit() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let resident = site.step(1, "TMPDIR=.");
+    site.filter(&crate::kill_link("h2-nic1"));
+    resident[2].says("link=s2.n1 judge=host state=silent");
+    let mut job = Job::with_rank_1_on(&site, 1, 20_000);
+    job.replace_on(2, |_| ());
+    job.comes_to(false);
+    assert!(!resident[2].log().contains("link=s2.n1 judge=host state=fit"));
 }

@@ -1,6 +1,7 @@
 //! What a job, `status` and `doctor` say of a broken network, as real processes in network namespaces.
 //! These need root, and skip themselves without it.
 
+mod cables;
 mod doctor;
 mod drains;
 mod jobs;
@@ -10,6 +11,7 @@ mod late_nics;
 mod machine;
 mod nccl;
 mod nics;
+mod reports;
 mod site;
 mod store;
 mod strangers;

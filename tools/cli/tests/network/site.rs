@@ -74,6 +74,12 @@ impl Site {
         job
     }
 
+    /// What `status --json` prints at this host, or null if it fails.
+    pub fn json(&self, host: usize, options: &str) -> serde_json::Value {
+        let text = self.hosts[host].attempt(&format!("$GRAYWIRE status --json {options}")).1;
+        serde_json::from_str(&text).unwrap_or_default()
+    }
+
     /// The first status at this host that holds `text`.
     #[track_caller]
     pub fn status_with(&self, host: usize, text: &str) -> String {

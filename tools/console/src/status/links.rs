@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use graywire::control::Needs;
 use graywire_link::SwitchId;
 use graywire_scenario::{Link, Target};
 use graywire_wire::{Direction, LinkFault, Rank, Symptom, Topology, VerdictSource};
@@ -24,8 +25,10 @@ pub struct FaultyLink {
     #[serde(flatten)]
     pub link_problem: LinkProblem,
     pub drained: bool,
-    /// Whether it carries traffic all the same, because there is no better link.
+    /// Whether it carries traffic all the same: this job's, for want of a better link, or another's.
     pub in_use: bool,
+    /// The other jobs on its machine that have not left it, or do not answer.
+    pub used_by: Vec<String>,
     pub traffic_moved_to: Vec<String>,
     /// The faulty switch that explains it.
     pub part_of: Option<String>,
@@ -75,21 +78,30 @@ impl LinkProblem {
 type LinkProblems = BTreeMap<Link, Vec<LinkProblem>>;
 
 pub fn diagnose(survey: &Survey) -> (Vec<FaultySwitch>, Vec<FaultyLink>) {
-    let link_problems = link_problems(survey);
-    let servers = survey.servers();
-    let overview = &survey.overview;
-    let avoided: BTreeSet<_> =
-        overview.excluded.iter().copied().chain(survey.unattended()).collect();
+    let (overview, mut link_problems) = (&survey.overview, link_problems(survey));
+    let needs = Needs::of(overview);
+    // A server that was shrunk away has no rank left to end its verdicts.
+    link_problems.retain(|link, _| match *link {
+        Link::Access(nic) => {
+            overview.nics.get(nic as usize).is_none_or(|it| needs.servers.contains_key(&it.server))
+        }
+        Link::Uplink { .. } => true,
+    });
     let describe = |(&link, own): (&Link, &Vec<LinkProblem>)| {
         let mut faulty = FaultyLink::new(survey, link, own);
         match (link, overview.topology) {
             (Link::Access(rank), _) => {
-                faulty.in_use = !avoided.contains(&rank);
-                if let Some(nics) =
-                    faulty.server.and_then(|it| servers.get(&it)).filter(|_| !faulty.in_use)
-                {
-                    faulty.traffic_moved_to = detour(survey, rank, nics, &avoided);
+                let server = faulty.server.unwrap_or(u32::MAX);
+                faulty.in_use = needs.uses(server, rank);
+                if let Some(nics) = needs.servers.get(&server).filter(|_| !faulty.in_use) {
+                    faulty.traffic_moved_to = detour(survey, rank, nics, &needs.avoided);
                 }
+                let others = survey.other_jobs.get(&server).into_iter().flatten();
+                let users = others.filter(|it| {
+                    faulty.place.interface.as_ref().is_some_and(|name| it.may_use(name))
+                });
+                faulty.used_by = users.map(|it| it.name.clone()).collect();
+                faulty.in_use |= !faulty.used_by.is_empty();
             }
             (Link::Uplink { leaf, .. }, Some(topology)) => {
                 let all = (0..topology.spines).map(|spine| Link::Uplink { leaf, spine });
@@ -167,6 +179,7 @@ impl FaultyLink {
             link_problem: link_problems[0],
             drained: link_problems.iter().any(|it| it.judge == VerdictSource::Operator),
             in_use: false,
+            used_by: Vec::new(),
             traffic_moved_to: Vec::new(),
             part_of: None,
         }

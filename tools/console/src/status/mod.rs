@@ -119,7 +119,7 @@ impl Status {
             links: loads::of(survey, &faulty_links),
             faulty_switches,
             faulty_links,
-            failures: last_failure.map_or(0, |(.., count)| count),
+            failures: last_failure.map_or(0, |(.., count)| count).max(survey.least_failures),
             last_failure: last_failure.map(|(now, (at, cause), _)| Failure {
                 cause: cause.to_string(),
                 ago_ms: millis(now - *at),
@@ -137,6 +137,7 @@ impl Status {
             }
             _ if status.missing.len() + status.unreachable.len() > 0 => Health::Degraded,
             _ if status.faulty_links.len() + status.faulty_switches.len() > 0 => Health::Degraded,
+            _ if status.store_trouble.is_some() => Health::Degraded,
             _ => Health::Healthy,
         };
         status.problems = status.text().problems.into_iter().map(|it| it.headline).collect();

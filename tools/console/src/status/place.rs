@@ -32,13 +32,18 @@ impl Place {
             && let Some(nic) = survey.overview.nics.get(nic as usize)
         {
             place.host = survey.hosts.get(&nic.server).cloned();
-            if let Some(owner) = survey.ranks.get(&nic.owner).map(|it| &it.answer)
-                && let Some(interface) = owner.interfaces.get(nic.interface as usize)
-            {
-                place.interface = Some(interface.clone());
-                if let Some(FarEnd { switch, port }) = owner.far_ends.get(interface).cloned() {
-                    (place.switch, place.port) = (Some(switch), Some(Port::Real(port)));
-                }
+            let index = nic.interface as usize;
+            let answered = survey.ranks.get(&nic.owner).map(|it| &it.answer);
+            let listed = || Some(&survey.listed.get(&nic.owner)?.cards.get(index)?.name);
+            place.interface = answered.map_or_else(listed, |it| it.interfaces.get(index)).cloned();
+            let beside = || {
+                let mut answers = survey.ranks.values().map(|it| &it.answer);
+                answers.find(|it| survey.server_of(it.rank) == Some(nic.server))
+            };
+            let far_end =
+                place.interface.as_ref().and_then(|it| answered.or_else(beside)?.far_ends.get(it));
+            if let Some(FarEnd { switch, port }) = far_end.cloned() {
+                (place.switch, place.port) = (Some(switch), Some(Port::Real(port)));
             }
         }
         if let Some((leaf, port)) = survey.overview.topology.map(|it| link.leaf_port(&it)) {

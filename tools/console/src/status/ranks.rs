@@ -6,14 +6,14 @@ use std::time::Duration;
 use graywire_wire::Rank;
 use serde::Serialize;
 
-use super::waits::groups;
+use super::waits::{groups, longest_wait};
 use crate::Survey;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Who {
     pub rank: Rank,
     pub server: Option<u32>,
-    /// The machine, if any rank of its server answered.
+    /// The machine.
     pub host: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub late_ms: Option<u64>,
@@ -44,10 +44,7 @@ impl Roll {
                 && !survey.ranks.is_empty(),
             ..Self::default()
         };
-        let waits = replies().flat_map(|reply| {
-            groups(reply).filter_map(|it| Some(reply.answer.now - it.waiting_since?))
-        });
-        roll.longest_wait = waits.max();
+        roll.longest_wait = longest_wait(survey);
         let exited = BTreeSet::from_iter(&survey.overview.exited);
         let last_located = survey.located.last().map_or(0, |rank| rank + 1);
         for rank in 0..survey.size.max(last_located) {

@@ -196,3 +196,28 @@ fn traffic_is_not_said_to_move_where_a_server_has_one_nic() {
     assert!(text.contains("link s7.n0"), "{text}");
     assert!(!text.contains("moved to") && !text.contains("other rails"), "{text}");
 }
+
+#[test]
+fn the_verdicts_of_a_server_that_was_shrunk_away_trouble_nobody() {
+    let mut survey = survey(4096, Duration::ZERO);
+    survey.believe(vec![Overview { left_out: (8..16).collect(), ..overview(8..16) }]);
+    assert_eq!(Status::of(&survey).health, Health::Healthy);
+    let jobs = crate::Jobs { jobs: Vec::new(), surveys: vec![survey], troubles: Vec::new() };
+    let text = crate::metrics::expose(Some(&jobs), false);
+    assert!(
+        text.contains(r#"clean_links{server="2""#) && !text.contains(r#"clean_links{server="1""#)
+    );
+}
+
+#[test]
+fn a_long_wait_for_a_message_holds_nothing_up_while_any_rank_gets_on() {
+    let mut survey = survey(4096, Duration::ZERO);
+    let first = &mut survey.ranks.get_mut(&0).unwrap().answer;
+    first.snapshot.as_mut().unwrap().groups[0].awaited_peer =
+        Some((1, NOW - Duration::from_secs(60)));
+    let status = Status::of(&survey);
+    assert_eq!((status.late[0].rank, status.waiting_ms), (1, Some(60_000)));
+    survey.ranks.get_mut(&2).unwrap().answer.tally.progress_at = NOW;
+    let status = Status::of(&survey);
+    assert_eq!((status.health, status.waiting_ms), (Health::Healthy, Some(0)));
+}

@@ -51,6 +51,11 @@ impl Status {
         let unreachable = "stepping, but cannot be reached from here (a firewall, or no route)";
         let unreachable = of_ranks(&self.unreachable, unreachable.into());
         let ranks = ranks.chain(unreachable.map(|it| Problem { is_severe: false, ..it }));
+        let ranks = ranks.chain(self.store_trouble.iter().map(|why| Problem {
+            headline: "the store does not answer, so no rank can be replaced".into(),
+            details: vec![("cause", why.clone())],
+            is_severe: false,
+        }));
         let links = self.faulty_links.iter().filter(|link| link.part_of.is_none());
         let problems =
             ranks.chain(self.faulty_switches.iter().map(of_switch)).chain(links.map(of_link));
@@ -150,6 +155,9 @@ fn of_link(link: &FaultyLink) -> Problem {
         link.place.far_name(),
     ];
     let traffic = match link.in_use {
+        true if !link.used_by.is_empty() && !link.traffic_moved_to.is_empty() => {
+            format!("STILL ON IT, or may be, from job {}", some(&link.used_by, MAX_NAMES))
+        }
         true if !link_problem.symptom.is_failure() => {
             "still on it, since leaving would cost more".into()
         }

@@ -12,6 +12,9 @@ use crate::Survey;
 
 /// Ranks never call at quite the same time, and less than this is not worth a word.
 const LATE_AFTER: Duration = Duration::from_millis(250);
+/// A pipeline's stages wait for messages at every step, and a receive may be posted long before
+/// it is due. So such a wait counts by itself only once no rank has finished anything for this long.
+const STANDSTILL: Duration = Duration::from_secs(5);
 
 /// A job's place among the surveys, and a rank of that job.
 pub type Member = (usize, Rank);
@@ -20,6 +23,8 @@ pub type Member = (usize, Rank);
 enum Wait {
     /// A job, its communicator, that one's epoch, and a collective's number.
     Call(usize, GroupId, u32, u64),
+    /// A job, and the communicator that is to be joined or resynced.
+    Join(usize, GroupId),
     /// A send or a receive, with this peer.
     Message(Member),
 }
@@ -39,7 +44,40 @@ pub fn groups(reply: &Reply<Vitals>) -> impl Iterator<Item = &GroupSnapshot> {
     reply.answer.snapshot.iter().flat_map(|snapshot| &snapshot.groups)
 }
 
-/// The ranks that hold up a collective, each with by how long. One that is itself waiting is left
+/// What this rank of this `job` is waiting in, and for how long.
+fn waits_of(job: usize, reply: &Reply<Vitals>) -> impl Iterator<Item = (Wait, Duration)> {
+    let each = groups(reply).flat_map(move |it| {
+        let call = Wait::Call(job, it.group, it.epoch, it.committed);
+        let message = it.awaited_peer.map(|(peer, at)| (Wait::Message((job, peer)), at));
+        // A job that is still starting has ranks that are missing, and none that is late.
+        let has_begun = it.group != GroupId::WORLD || it.epoch > 0 || it.called > 0;
+        let join = reply.answer.tally.joins.iter().find(|join| join.0 == it.group && has_begun);
+        [
+            it.waiting_since.map(|at| (call, at)),
+            message,
+            join.map(|join| (Wait::Join(job, it.group), join.1)),
+        ]
+    });
+    each.flatten().map(|(wait, at)| (wait, reply.answer.now - at))
+}
+
+/// For how long no rank has finished anything, if that is long.
+fn standstill(survey: &Survey) -> Option<Duration> {
+    let idle = survey.members().map(|it| it.answer.now - it.answer.tally.progress_at);
+    idle.min().filter(|&it| it >= STANDSTILL)
+}
+
+/// The age of the oldest wait that holds the job up.
+pub fn longest_wait(survey: &Survey) -> Option<Duration> {
+    let (waits, standstill) = (survey.members().flat_map(|it| waits_of(0, it)), standstill(survey));
+    let counted = waits.filter_map(|(wait, age)| match wait {
+        Wait::Message(_) => Some(age.min(standstill?)),
+        Wait::Call(..) | Wait::Join(..) => Some(age),
+    });
+    counted.max()
+}
+
+/// The ranks that hold the job up, each with by how long. One that is itself waiting is left
 /// out, unless its waits lead only into a circle.
 pub fn late_ranks(surveys: &[Survey]) -> BTreeMap<Member, Duration> {
     let each = surveys.iter().enumerate();
@@ -54,6 +92,19 @@ pub fn late_ranks(surveys: &[Survey]) -> BTreeMap<Member, Duration> {
             for call in Vec::from_iter(unmade.map(|(&call, _)| call)) {
                 waits.blame(call, member, &replies);
             }
+            let join = Wait::Join(job, group.group);
+            let is_joining = reply.answer.tally.joins.iter().any(|it| it.0 == group.group);
+            if waits.since.contains_key(&join) && !is_joining && !group.joined {
+                waits.blame(join, member, &replies);
+            }
+        }
+    }
+    let standstills = Vec::from_iter(surveys.iter().map(standstill));
+    for wait in Vec::from_iter(waits.since.keys().copied()) {
+        if let Wait::Message(peer @ (job, _)) = wait
+            && standstills[job].is_some()
+        {
+            waits.blame(wait, peer, &replies);
         }
     }
     waits.excuse()
@@ -66,12 +117,7 @@ impl Waits {
             processes.entry((&answer.host, answer.pid)).or_default().push(member);
         }
         for (&member @ (job, _), reply @ Reply { answer, heard, .. }) in replies {
-            let own = groups(reply).flat_map(|it| {
-                let call = Wait::Call(job, it.group, it.epoch, it.committed);
-                let message = it.awaited_peer.map(|(peer, at)| (Wait::Message((job, peer)), at));
-                [it.waiting_since.map(|at| (call, at)), message]
-            });
-            for (wait, age) in own.flatten().map(|(wait, at)| (wait, answer.now - at)) {
+            for (wait, age) in waits_of(job, reply) {
                 let since = heard.checked_sub(age).unwrap_or(*heard);
                 let earliest = self.since.entry(wait).or_insert(since);
                 *earliest = since.min(*earliest);
@@ -84,8 +130,7 @@ impl Waits {
         }
     }
 
-    /// A pipeline's stages wait for messages at every step, so such a wait is followed only from a
-    /// rank that holds up a collective.
+    /// Blames this `member` for that wait, and goes on to the peers of its own messages.
     fn blame(&mut self, call: Wait, member: Member, replies: &BTreeMap<Member, &Reply<Vitals>>) {
         let mut due = vec![(call, member)];
         while let Some((wait, member)) = due.pop() {
@@ -97,7 +142,7 @@ impl Waits {
                 let own = self.of_member.get(&member).into_iter().flatten();
                 due.extend(own.filter_map(|&it| match it {
                     Wait::Message(peer) => Some((it, peer)),
-                    Wait::Call(..) => None,
+                    Wait::Call(..) | Wait::Join(..) => None,
                 }));
                 by
             });

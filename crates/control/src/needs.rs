@@ -1,0 +1,124 @@
+//! Which links a job cannot do without, and which it still sends on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use graywire_engine::NicId;
+use graywire_wire::Symptom;
+
+use crate::Overview;
+
+/// What an [`Overview`] says about that.
+pub struct Needs {
+    /// The NICs of each server that the job has not shrunk away.
+    pub servers: BTreeMap<u32, Vec<NicId>>,
+    /// The links that are out of service, or whose owners have exited.
+    pub avoided: BTreeSet<NicId>,
+    faulty: BTreeSet<NicId>,
+    dead: BTreeSet<NicId>,
+    cross_rail: bool,
+}
+
+impl Needs {
+    /// Those of the job of this `overview`.
+    pub fn of(overview: &Overview) -> Self {
+        let [exited, left_out] = [&overview.exited, &overview.left_out].map(BTreeSet::from_iter);
+        let (mut servers, mut in_job) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+        let mut avoided = BTreeSet::from_iter(overview.excluded.iter().copied());
+        for (nic, place) in (0..).zip(&overview.nics) {
+            servers.entry(place.server).or_default().push(nic);
+            avoided.extend(exited.contains(&place.owner).then_some(nic));
+            in_job.extend((!left_out.contains(&place.owner)).then_some(place.server));
+        }
+        let members = (0..).zip(&overview.homes).filter(|(rank, _)| !left_out.contains(rank));
+        in_job.extend(members.filter_map(|it| Some(overview.nics.get(*it.1 as usize)?.server)));
+        servers.retain(|server, _| in_job.contains(server));
+        let faults = || overview.faulty.iter().filter_map(|(it, _)| Some((it.link, it.fault?)));
+        let dead =
+            faults().filter(|it| matches!(it.1.symptom, Symptom::Silent | Symptom::NoCarrier));
+        Self {
+            servers,
+            avoided,
+            faulty: faults().map(|it| it.0).collect(),
+            dead: dead.map(|it| it.0).collect(),
+            cross_rail: overview.cross_rail,
+        }
+    }
+
+    /// Why the job cannot give up all these `links`, if it cannot. Ranks never give up a server's
+    /// last link, nor the last rail between two servers if no route joins the rails.
+    pub fn objection(&self, links: &[NicId]) -> Option<String> {
+        let is_spare = |nic: &NicId| {
+            !links.contains(nic) && !self.faulty.contains(nic) && !self.avoided.contains(nic)
+        };
+        let is_given_up = |ends: &[NicId]| ends.iter().any(|it| links.contains(it));
+        let mut touched = self.servers.iter().filter(|(_, nics)| is_given_up(nics));
+        touched.find_map(|(&server, nics)| {
+            if !nics.iter().any(is_spare) {
+                return Some(format!("that would leave server {server} with no clean link"));
+            }
+            let (other, _) = self.separate_rails(server).find(|(_, rails)| {
+                rails.iter().any(|it| is_given_up(it))
+                    && rails.iter().all(|it| is_given_up(it) || !self.is_working(it))
+            })?;
+            Some(format!(
+                "that would leave servers {server} and {other} with no clean rail in common"
+            ))
+        })
+    }
+
+    /// Whether the job may send payload on this link of this `server`.
+    pub fn uses(&self, server: u32, link: NicId) -> bool {
+        let is_alive = |ends: &[NicId; 2]| !ends.iter().any(|it| self.dead.contains(it));
+        !self.avoided.contains(&link)
+            || self.separate_rails(server).any(|(other, rails)| {
+                !rails.iter().any(|it| self.is_working(it))
+                    && rails.iter().any(|it| it[0] == link && is_alive(it))
+                    && [server, other].iter().all(|it| self.is_attended(*it))
+            })
+    }
+
+    fn is_attended(&self, server: u32) -> bool {
+        self.servers[&server].iter().any(|it| !self.avoided.contains(it))
+    }
+
+    fn is_working(&self, ends: &[NicId; 2]) -> bool {
+        !ends.iter().any(|it| self.avoided.contains(it))
+    }
+
+    /// Each other server, with both ends of each rail to it. There are none if a route joins the rails.
+    fn separate_rails(&self, server: u32) -> impl Iterator<Item = (u32, Vec<[NicId; 2]>)> {
+        let ours = self.servers.get(&server).filter(|_| !self.cross_rail);
+        let others = self.servers.iter().filter(move |it| *it.0 != server);
+        others.filter_map(move |(&other, theirs)| {
+            Some((other, ours?.iter().zip(theirs).map(|(&near, &far)| [near, far]).collect()))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::NicPlace;
+
+    /// Three servers of two NICs, of which `s1.n1` is out of service.
+    fn needs(cross_rail: bool, left_out: Vec<u32>) -> Needs {
+        let nics = NicPlace::one_each(3, 2);
+        Needs::of(&Overview {
+            nics,
+            excluded: vec![3],
+            cross_rail,
+            left_out,
+            ..Overview::default()
+        })
+    }
+
+    #[test]
+    fn the_last_rail_between_two_servers_is_not_drained() {
+        let error = needs(false, vec![]).objection(&[0]).unwrap();
+        assert!(error.contains("servers 0 and 1"), "{error}");
+        assert_eq!(needs(false, vec![]).objection(&[1, 3, 5]), None);
+        assert_eq!(needs(true, vec![]).objection(&[0]), None);
+        assert_eq!(needs(false, vec![2, 3]).objection(&[0]), None);
+        needs(false, vec![2, 3]).objection(&[0, 5]).unwrap();
+    }
+}

@@ -1,0 +1,40 @@
+//! When a rank's requests last got anywhere, and which joins it waits in. Only an operator reads that.
+
+use std::collections::BTreeMap;
+
+use graywire_engine::{GroupId, Ticket};
+use graywire_wire::Time;
+
+#[derive(Default)]
+pub struct Progress {
+    /// When a request last succeeded.
+    pub at: Time,
+    joins: Vec<(Ticket, GroupId)>,
+    /// When each join was first tried, since one that times out is usually tried again.
+    first_tries: BTreeMap<GroupId, Time>,
+}
+
+impl Progress {
+    pub fn handle_join(&mut self, called_at: Time, ticket: Ticket, group: GroupId) {
+        self.joins.push((ticket, group));
+        self.first_tries.entry(group).or_insert(called_at);
+        self.forget_ended();
+    }
+
+    pub fn handle_completion(&mut self, now: Time, ticket: Ticket, is_ok: bool) {
+        self.joins.retain(|it| it.0 != ticket);
+        if is_ok {
+            self.at = now;
+            self.forget_ended();
+        }
+    }
+
+    /// The communicators that it is waiting to join, and since when.
+    pub fn joins(&self) -> Vec<(GroupId, Time)> {
+        self.joins.iter().map(|(_, group)| (*group, self.first_tries[group])).collect()
+    }
+
+    fn forget_ended(&mut self) {
+        self.first_tries.retain(|group, _| self.joins.iter().any(|it| it.1 == *group));
+    }
+}
