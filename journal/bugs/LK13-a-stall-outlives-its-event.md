@@ -1,8 +1,8 @@
 # LK13: `fault clear` does not end a stall
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links, at `7c2265bb`, whose lines are cited.
 
 **Breaks** scenarios.md:15, beside D72.
 
@@ -12,6 +12,8 @@
 
 **Cause.** `lab/link/src/hazards.rs:116` fixes each frame's release beforehand.
 
-**Fix.** Release frames when the event ends.
+**Fix.** When a stall's event ends, all that it holds is brought forward by the time that was left: frames, copies and keepalives. They keep their order and spacing.
 
-**Test.** `audit/repros/links/LK13-a-stall-outlives-its-event.py`.
+**Test.** `lab/link/tests/faults.rs`: `a_stall_that_is_cleared_releases_its_frames_at_once`. In the finder's script the link returned after 6,552 ms before, and 1,073 after.
+
+**Cost.** A scenario whose `for` ends within a stall now has a shorter stall.

@@ -1,8 +1,8 @@
 # LK6: Graywire's switches are late for a nearly dead link
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links, at `7c2265bb`, whose lines are cited.
 
 **Breaks** B3, D34. X1001 is about hosts alone.
 
@@ -12,6 +12,11 @@
 
 **Cause,** from reading. In `detect/src/silence.rs:110` any stray frame ends the silence. Line 119 counts a tick without a report only if a frame came in it.
 
-**Fix.** Count every tick until a report or a steady run of keepalives arrives.
+**Fix.** A tick with no frame at all now counts as one without a report too. A tick with only keepalives still does not, since the far process may be paused. Once that has been away for half a second, such ticks take the count back down.
+Otherwise short outages would add up for as long as a host is stopped.
 
-**Test.** `audit/repros/links/LK6-switches-are-late-for-a-nearly-dead-link.py`.
+The count's limit allows for a full queue ahead of the report. So where a queue takes over about 150 ms to drain, the verdict can still be late.
+
+**Test.** `lab/link/tests/detection/access.rs`: `a_nearly_dead_link_is_found_in_time` and `rare_outages_do_not_add_up_while_a_host_is_stopped`. The finder's five onsets took 58 to 648 ms before, and 57 to 67 after.
+
+**Cost.** None was seen. A port has no more state.

@@ -1,8 +1,8 @@
 # LK7: A flap that is left at once is ruled broken
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links, at `7c2265bb`, whose lines are cited.
 
 **Breaks** D71.
 
@@ -12,6 +12,8 @@
 
 **Cause.** `lab/judge/src/gray.rs:43` makes the whole pattern gray, as documented, and `rerouting.rs:96` times each return, though the link is then clean.
 
-**Fix.** Time a return from its next lost frame.
+**Fix.** A return is timed from the next moment at which a fault is taking the link's frames. If one is doing so as it returns, nothing changes.
 
-**Test.** `audit/repros/links/LK7-a-flap-that-is-left-at-once-is-ruled-broken.py`.
+**Test.** `lab/sim/tests/rulings.rs`: `a_link_that_returns_between_two_flaps_is_timed_from_the_second`.
+
+**Cost.** None.

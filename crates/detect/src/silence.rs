@@ -14,7 +14,8 @@ use crate::{DetectorTuning, Finding};
 struct Stall {
     /// Ticks with no frame at all.
     empty: u8,
-    /// Ticks with frames, but no report among them: a fault that takes only small frames.
+    /// Ticks with no report, though no keepalive said that the far end had nothing to send: a fault
+    /// that takes only small frames, or nearly all.
     unreported: u16,
 }
 
@@ -116,8 +117,11 @@ impl SilenceDetector {
             }
             let waited = self.outbound.unreported.saturating_add(1);
             self.outbound.unreported = if saw(REPORT_OUT) { 0 } else { waited };
-        } else if saw(COUNTED_IN) {
+        } else if saw(COUNTED_IN) || !saw(FRAME_IN) {
             self.inbound.unreported = self.inbound.unreported.saturating_add(1);
+        } else if self.was_away() {
+            // Short outages must not add up for as long as a process is stopped.
+            self.inbound.unreported = self.inbound.unreported.saturating_sub(1);
         }
         self.seen = seen & NO_CARRIER | if saw(REPORT_OUT) { 0 } else { seen & LOSS };
         saw(REPORT_OUT)

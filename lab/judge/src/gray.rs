@@ -52,6 +52,21 @@ pub(crate) fn list<'a>(scenario: &Scenario, all: &[ActiveInterval<'a>]) -> Vec<G
     grays
 }
 
+/// The first time, `from` this on, at which some fault is taking `link`'s frames.
+pub(crate) fn next_loss(
+    scenario: &Scenario,
+    all: &[ActiveInterval<'_>],
+    link: Link,
+    from: Time,
+) -> Option<Time> {
+    let is_losing = |it: &&ActiveInterval<'_>| {
+        it.until > from
+            && (is_gray(it.event, scenario) || loss(it.event, scenario) > 0.0)
+            && faulted(it.event, &scenario.fabric.topology).contains(&link)
+    };
+    all.iter().filter(is_losing).map(|it| it.from.max(from)).min()
+}
+
 /// The times for which some of `first`'s links stayed gray after it, by other faults that followed without a break.
 fn prolonged<'a>(first: &GrayInterval<'a>, all: &[GrayInterval<'a>]) -> Vec<GrayInterval<'a>> {
     let ActiveInterval { index, from, until: own_until, .. } = first.interval;

@@ -8,7 +8,7 @@ use graywire_wire::Time;
 use crate::attempts::{Attempt, millis};
 use crate::case::Case;
 use crate::faults::{self, FaultWindow, REROUTE_LIMIT};
-use crate::gray::{GRAY_LOSS, GrayInterval};
+use crate::gray::{GRAY_LOSS, GrayInterval, next_loss};
 use crate::impairments::stops_a_rank;
 use crate::recording::ActiveInterval;
 use crate::ruling::Ruled;
@@ -94,7 +94,11 @@ impl<'a> FaultWindow<'a> {
             let first = self.starting_at(self.losing(interval, links), links);
             let outages = self.case.outages.iter().filter(|it| first.links.contains(&it.link));
             let returns = outages.filter_map(|outage| {
-                let from = outage.until.filter(|&at| interval.from < at && at < interval.until)?;
+                let back_at = outage.until.filter(|&at| interval.from < at)?;
+                // Between two flaps there is nothing to detect.
+                let Case { scenario, active_intervals, .. } = self.case;
+                let from = next_loss(scenario, active_intervals, outage.link, back_at);
+                let from = from.filter(|&at| at < interval.until)?;
                 Some(self.starting_at(ActiveInterval { from, ..interval }, &[outage.link].into()))
             });
             let returns = Vec::from_iter(returns);

@@ -1,5 +1,6 @@
 //! The faults at work in one place, and what they do to each frame that passes.
 
+use core::ops::Range;
 use core::time::Duration;
 
 use graywire_wire::{Direction, Frame, FrameKind, Time};
@@ -108,13 +109,8 @@ impl Hazard {
                     _ => false,
                 };
             }
-            Effect::Stall { by, every } => {
-                let since_ns = (passage.at - self.began_at).as_nanos();
-                let phase_ns = since_ns.checked_rem(every.as_nanos()).unwrap_or(since_ns);
-                let left = by.saturating_sub(Duration::from_nanos(phase_ns as u64));
-                if !left.is_zero() {
-                    fate.stalled_until = fate.stalled_until.max(passage.at + left);
-                }
+            Effect::Stall { .. } => {
+                fate.stalled_until = fate.stalled_until.max(self.stalled_until(passage.at));
             }
             Effect::Down => fate.lost = true,
             Effect::Corrupt { rate } if self.rng.chance(rate) => fate.flip = Some(self.rng.roll()),
@@ -123,6 +119,15 @@ impl Hazard {
             Effect::Delay { by } => fate.delay = fate.delay.saturating_add(by),
             _ => {}
         }
+    }
+
+    /// The end of the stall that it is in `at` that time, or else zero.
+    fn stalled_until(&self, at: Time) -> Time {
+        let Effect::Stall { by, every } = self.effect else { return Time::ZERO };
+        let since_ns = (at - self.began_at).as_nanos();
+        let phase_ns = since_ns.checked_rem(every.as_nanos()).unwrap_or(since_ns);
+        let left = by.saturating_sub(Duration::from_nanos(phase_ns as u64));
+        if left.is_zero() { Time::ZERO } else { at + left }
     }
 
     /// Gilbert's model: runs of losses of mean length `burst`, as frequent as `rate` requires.
@@ -159,13 +164,18 @@ impl Hazards {
         Ok(())
     }
 
-    pub(crate) fn remove(&mut self, id: FaultId) {
+    /// Returns the part of a stall that is called off, which is empty if none is.
+    pub(crate) fn remove(&mut self, now: Time, id: FaultId) -> Range<Time> {
+        let stalled_until =
+            |all: &Self| all.iter().map(|it| it.stalled_until(now)).fold(now, Time::max);
+        let planned = stalled_until(self);
         for place in (0..self.count).rev() {
             if self.places[place].take_if(|it| it.id == id).is_some() {
                 self.count -= 1;
                 self.places.swap(place, self.count);
             }
         }
+        stalled_until(self)..planned
     }
 
     /// Rolls the dice for a frame.

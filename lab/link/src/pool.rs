@@ -207,6 +207,16 @@ impl Line {
         }
     }
 
+    /// Gives each frame the time that `retime` makes of its own.
+    pub(crate) fn retime<M: Memory>(&mut self, pool: &mut Pool<M>, retime: impl Fn(Time) -> Time) {
+        let mut line = core::mem::replace(self, Self::EMPTY);
+        while let due = line.first_due()
+            && let Some(slot) = line.pop(pool)
+        {
+            self.push(pool, slot, retime(due));
+        }
+    }
+
     pub(crate) fn pop<M: Memory>(&mut self, pool: &Pool<M>) -> Option<Slot> {
         let (first, last) = self.ends?;
         prefetch(pool.frame(first));

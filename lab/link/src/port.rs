@@ -9,7 +9,7 @@ use crate::background::FrameTimes;
 use crate::hazards::{Hazard, Hazards, Passage};
 use crate::pool::{Line, Pool};
 use crate::rng::Rng;
-use crate::wire::Wire;
+use crate::wire::{Wire, without};
 use crate::{Config, ConfigError, Effect, Fault, FaultId, Memory, Neighbour, Site, SwitchId};
 
 /// How often a quiet neighbour's hardware shows that its wire still works.
@@ -159,10 +159,11 @@ impl Port {
         Ok(())
     }
 
-    pub(crate) fn remove_fault(&mut self, id: FaultId) {
-        self.inside.remove(id);
-        self.on_keepalives.remove(id);
-        self.inbound.hazards.remove(id);
-        self.outbound.hazards.remove(id);
+    pub(crate) fn remove_fault<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, id: FaultId) {
+        self.inside.remove(now, id);
+        let called_off = self.on_keepalives.remove(now, id);
+        self.late_keepalives.retime(pool, |due| without(&called_off, due));
+        self.inbound.remove_fault(pool, now, id);
+        self.outbound.remove_fault(pool, now, id);
     }
 }

@@ -8,13 +8,14 @@
 //! A frame that has priority waits only for the one that is being sent. Those that it passes keep their
 //! times, and the wire's time for it is taken from the next to enter.
 
+use core::ops::Range;
 use core::time::Duration;
 
 use graywire_wire::{FrameKind, Rate, Time, frame};
 
 use crate::hazards::{Fate, Hazards, Passage};
 use crate::pool::{Line, Pool, Slot};
-use crate::{Memory, WireCost, WireStats};
+use crate::{FaultId, Memory, WireCost, WireStats};
 
 /// Serialisation is reckoned in 2^-20 ns, or rounding would change a fast link's rate.
 const FRACTION_BITS: u32 = 20;
@@ -108,11 +109,15 @@ impl Wire {
             at.min(from) + Duration::from_nanos(((at - from).as_nanos() as f64 * stretch) as u64)
         };
         self.free_at = retime(self.free_at, now);
-        let mut line = core::mem::replace(&mut self.line, Line::EMPTY);
-        while let due = line.first_due()
-            && let Some(slot) = line.pop(pool)
-        {
-            self.line.push(pool, slot, retime(due, now + self.delay));
+        self.line.retime(pool, |due| retime(due, now + self.delay));
+    }
+
+    /// Ends a fault, and releases what its stall was holding.
+    pub(crate) fn remove_fault<M: Memory>(&mut self, pool: &mut Pool<M>, now: Time, id: FaultId) {
+        let called_off = self.hazards.remove(now, id);
+        self.released_at = without(&called_off, self.released_at);
+        for line in [&mut self.delayed, &mut self.overtaken, &mut self.copies] {
+            line.retime(pool, |due| without(&called_off, due));
         }
     }
 
@@ -305,6 +310,11 @@ impl Wire {
         line.push(pool, slot, sent_at + self.delay);
         self.stats.add_transit(sent_at + self.delay - now);
     }
+}
+
+/// When something comes that was `due` after a stall, if a part of that is `called_off`.
+pub(crate) fn without(called_off: &Range<Time>, due: Time) -> Time {
+    if due < called_off.end { due } else { called_off.start + (due - called_off.end) }
 }
 
 fn flip_bit(frame: &mut [u8], roll: u64) {

@@ -253,6 +253,17 @@ fn a_stall_holds_frames_and_releases_them_in_order_at_the_links_rate() {
 }
 
 #[test]
+fn a_stall_that_is_cleared_releases_its_frames_at_once() {
+    let mut rig = Rig::with(Effect::Stall { by: 6000 * MS, every: 9000 * MS });
+    rig.stream(0, 1, 10);
+    let cleared_at = rig.now;
+    rig.chassis.clear_fault(cleared_at, 0);
+    rig.stream(0, 1, 10);
+    assert_eq!(rig.numbers(), Vec::from_iter((0..10).chain(0..10)));
+    assert_eq!([0, 1].map(|it| rig.arrivals[it].at), [cleared_at, cleared_at + FRAME_TIME]);
+}
+
+#[test]
 fn a_split_parts_two_sides_and_leaves_each_whole() {
     // Whether a frame passes within the range, out of it, into it, and outside it.
     for (direction, expected) in [

@@ -131,3 +131,14 @@ fn a_slow_link_that_the_job_left_is_still_a_path_to_move_to() {
     );
     assert!(line(&report, "P3").contains("s1.n1 left in"), "{report}");
 }
+
+#[test]
+fn a_link_that_returns_between_two_flaps_is_timed_from_the_second() {
+    let report = report(
+        r#"fabric = { servers = 2, nics = 2, servers_per_leaf = 2, spines = 1, nic_rate = "50Mbit" }
+        job = { steps = 20, buckets = ["f32[4096]"] }
+        event = [{ at = "1s", for = "2600ms", target = "s1.n1", kind = "down", pattern = ["300ms", "2s"] }]"#,
+    );
+    assert_eq!(report.reroutes.len(), 2, "{report}");
+    assert!(line(&report, "P3").contains("left in"), "{report}");
+}

@@ -283,7 +283,7 @@ impl<M: Memory> Chassis<M> {
     /// Ends every fault that was set under `id`.
     pub fn clear_fault(&mut self, now: Time, id: FaultId) {
         for port in 0..self.config.ports() {
-            self.ports[port as usize].remove_fault(id);
+            self.ports[port as usize].remove_fault(&mut self.pool, now, id);
             self.settle(now, port);
         }
     }

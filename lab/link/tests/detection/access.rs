@@ -102,6 +102,32 @@ fn heavy_loss_is_found() {
     }
 }
 
+/// A frame arrives too often for silence, and a report too seldom for any count.
+#[test]
+fn a_nearly_dead_link_is_found_in_time() {
+    for (seed, rate) in (0..60).zip([0.98, 0.99, 0.995, 0.997, 0.999].into_iter().cycle()) {
+        let nic_rate = Rate([25, 100, 400][seed as usize % 3] * MBIT);
+        let (config, load) = (Config { nic_rate, ..pair(seed) }, (seed % 2) as f64);
+        for direction in [Up, Down, Both] {
+            let found = time_to_verdict(config, load, direction, Effect::loss(rate), ms(200));
+            assert!(found.is_some(), "seed {seed}: {rate} {direction:?} at {nic_rate:?}");
+        }
+    }
+}
+
+#[test]
+fn rare_outages_do_not_add_up_while_a_host_is_stopped() {
+    let mut rig = Rig::new(pair(0));
+    rig.hosts[0].port = None;
+    for _ in 0..20 {
+        rig.run(ms(2000));
+        rig.inject(Site::Access(0), Up, Effect::CUT);
+        rig.run(ms(20));
+        rig.heal();
+    }
+    assert_eq!(rig.changes, []);
+}
+
 #[test]
 fn a_lost_carrier_is_found_at_once() {
     let (_, fault) = time_to_verdict(pair(0), 0.0, Both, Effect::Down, ms(2)).unwrap();
