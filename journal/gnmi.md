@@ -55,7 +55,7 @@ its size, which can be off by a whole burst. It now comes from what was proved.
 Both real runs shared their cores with builds and tests, so they are not a clean comparison. In simulation at 10,000 frames a second, that last change moved the median from 2.10 s to 1.77.
 
 The first test demanded 3 s of a link with 1,700 frames a second in bursts, too. That is 9 losses a second, and no threshold tried met it: the median is 2.4 s, and the worst 7.2.
-The case was taken out of the test, and the limit is in the manual. For the same reason the benchmark adds 80 Mbit/s of other traffic.
+The case is [a test of its own that is expected to fail](bugs/BU51-frame-errors-on-a-quiet-link.md), and the limit is in the manual. For the same reason the benchmark adds 80 Mbit/s of other traffic.
 
 The real hour of congestion ran before that last row, and before the two changes to guards above. No frame was taken for lost in it, so no score had any loss to judge. A simulated hour is among the tests.
 

@@ -91,12 +91,12 @@ class Target(gnmi_pb2_grpc.gNMIServicer):
         sample = {"interfaces/interface/state/counters": self.counters, "lldp": self.lldp}.get(path)
         if not sample:
             context.abort(grpc.StatusCode.NOT_FOUND, "no such path")
-        if (wish.mode, subscription.mode) != (wish.STREAM, pb.SAMPLE):
-            context.abort(grpc.StatusCode.UNIMPLEMENTED, "only streams of samples are served")
+        if wish.mode != wish.ONCE and (wish.mode, subscription.mode) != (wish.STREAM, pb.SAMPLE):
+            context.abort(grpc.StatusCode.UNIMPLEMENTED, "only samples are served")
         began, interval_s = time.monotonic(), subscription.sample_interval / 1e9 or 1
         yield from (pb.SubscribeResponse(update=it) for it in sample())
         yield pb.SubscribeResponse(sync_response=True)
-        while context.is_active():
+        while wish.mode == wish.STREAM and context.is_active():
             time.sleep(interval_s - (time.monotonic() - began) % interval_s)
             yield from (pb.SubscribeResponse(update=it) for it in sample())
 

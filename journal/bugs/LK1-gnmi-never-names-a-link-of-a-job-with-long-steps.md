@@ -1,8 +1,8 @@
 # LK1: gNMI does not name a link whose job has long steps
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links, at `7c2265bb`, whose lines are cited.
 
 **Breaks** D105.
 
@@ -12,6 +12,8 @@
 
 **Cause.** `gnmi/src/gauge.rs:44` wants two lossy samples in a row, and five clean frames break the row.
 
-**Fix.** Let only a sample with enough frames break it.
+**Fix.** A run of lossy samples ends only after half as many clean frames as its largest sample had. A fixed number would have been right for only one rate of chatter between the steps.
 
-**Test.** `audit/repros/links/LK1-gnmi-never-names-a-link-of-a-job-with-long-steps.py`.
+**Test.** `crates/gnmi/tests/rack/main.rs`: `errors_in_steps_that_are_seconds_apart_are_named_at_the_second_step`. The finder's script now names the port after 6.8 s.
+
+**Cost.** Two bursts with next to no traffic between them now condemn a link, however far apart they are.

@@ -1,8 +1,8 @@
 # LK2: A link returns though a second watcher holds it out
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links, at `7c2265bb`, whose lines are cited.
 
 **Breaks** D246.
 
@@ -12,6 +12,8 @@
 
 **Cause.** `agent/src/switch_word.rs:40` keeps one lease. Its holder ends it, and the other's ticket is stale.
 
-**Fix.** Keep a lease for each watcher.
+**Fix.** Each watcher has a lease of its own, and the worst verdict counts. A ticket is needed only to begin a lease, and changes only when one ends. Within a lease, the watcher's own clock keeps out replays. The messages are unchanged.
 
-**Test.** `audit/repros/links/LK2-a-link-returns-though-a-watcher-holds-it-out.py`.
+**Test.** `crates/agent/src/switch_word.rs`: `a_link_is_out_for_as_long_as_either_watcher_says` and `a_repeated_inquiry_changes_nothing`.
+
+**Cost.** None.

@@ -1,8 +1,8 @@
 # LK8: A neighbour that LLDP learns again frees a bad link
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links, at `7c2265bb`, whose lines are cited.
 
 **Breaks** D105, D247.
 
@@ -12,6 +12,8 @@
 
 **Cause.** `gnmi/src/lldp.rs:48-53` keeps the old entry for 50 s, and takes two equal entries for two neighbours.
 
-**Fix.** Merge equal entries.
+**Fix.** Entries with one system name and port ID are one neighbour, and the newest gives its address.
 
-**Test.** `audit/repros/links/LK8-a-relearnt-lldp-neighbour-frees-a-bad-link.py`.
+**Test.** `crates/gnmi/src/lldp.rs`: `a_neighbour_under_two_ids_is_one_but_two_neighbours_are_none`.
+
+**Cost.** None.

@@ -11,7 +11,7 @@ The simulator shows the late reroute, 943 ms, but no failed step.
 
 **Fix.** A link that was dead and has worked for 50 ms has *revived*: its verdict stands, but now gives its loss as 0.01% (at first 6%, which led to [X2601](X2601-a-revived-link-goes-gray.md)). The leaf, the host's lease and the prober all say so, since ranks believe the worst.
 If it dies again, that is a fresh verdict, and it is left for its revived sibling, here in 57 ms. Links that revive together do so within the ranks' debounce, so none is left meanwhile.
-A link revives once each time that it is out, so one that flaps still makes no stream of verdicts. If both links have died a second time within their hold-downs, they look alike again.
+A link revives once each time that it is out, so one that flaps still makes no stream of verdicts. If both links have died a second time within their hold-downs, they look alike again. [LK4](LK4-agents-keep-a-job-on-a-gray-link.md) has since lifted that.
 
 **Test.** `lab/sim/tests/gray_links.rs`, `a_link_that_dies_in_its_hold_down_is_left_for_one_that_works`. `audit/check/run --seed 7411 --only fabric-unruly` held when it was run again, once.
 

@@ -7,6 +7,7 @@ import json
 import os
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -15,7 +16,7 @@ from pathlib import Path
 import pytest
 from closed_switch import ADDRESS, PASSWORD, ClosedSwitch, make_credentials
 from conftest import PATIENCE_S
-from network import Way
+from network import Machine, Way, shell
 from programs import stop
 
 GRAYWIRE = str(Path(sys.executable).with_name("graywire"))
@@ -28,6 +29,21 @@ while True:
     world.all_reduce(ones)
     assert (ones == 2).all()
     time.sleep(0.01)
+"""
+
+HANDSHAKE = """
+import socket, ssl, sys
+context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+context.maximum_version = ssl.TLSVersion[sys.argv[1]]
+context.set_alpn_protocols(["h2"])
+context.load_cert_chain("factory.pem", "factory.key")
+listener = socket.create_server(("127.0.0.1", 0))
+print(listener.getsockname()[1], flush=True)
+try:
+    context.wrap_socket(listener.accept()[0], server_side=True)
+    print("accepted")
+except OSError:
+    print("refused")
 """
 
 PYGNMI = f"""
@@ -91,6 +107,14 @@ def eventually(look):
 
 def ask(switch, *words):
     return switch.network.here[1].start([GRAYWIRE, *words]).communicate()[0]
+
+
+def flood(switch, host, to):
+    program = (
+        "import socket, time\nit = socket.socket(type=socket.SOCK_DGRAM)\n"
+        f"while True: [it.sendto(b'', ('{to}', 9)) for _ in range(20)]; time.sleep(0.01)"
+    )
+    return switch.network.here[host].start([sys.executable, "-c", program])
 
 
 def left_links(switch):
@@ -172,17 +196,59 @@ def test_a_silent_loss_toward_a_host_is_found_on_a_port_that_the_map_names(switc
     eventually(lambda: switch.said("watcher", "the port map names p9, but the switch has no such"))
     switch.spoil(Way(1, 1, up=False), 0.5, corrupts=False)
     # The job soon sends little by so bad a link, so another tenant supplies the frames.
-    flood = (
-        "import socket, time\nit = socket.socket(type=socket.SOCK_DGRAM)\n"
-        "while True: [it.sendto(b'', ('10.9.1.1', 9)) for _ in range(20)]; time.sleep(0.01)"
-    )
-    tenant = switch.network.here[2].start([sys.executable, "-c", flood])
+    tenant = flood(switch, 2, "10.9.1.1")
     try:
         [link] = eventually(lambda: left_links(switch))
     finally:
         stop([tenant])
     assert (link["link"], link["direction"]) == ("s0.n1", "down")
     eventually(lambda: switch.said(1, "evidence=switch-counters"))
+
+
+def test_a_host_that_announces_anothers_nic_does_not_take_its_link_out(switch):
+    table = switch.lldp()
+    ports = {it["name"]: it for it in table["openconfig-lldp:interfaces"]["interface"]}
+    # Its owner announces it by its MAC address.
+    forged = {"system-name": "other", "port-id": "n1", "management-address": "10.8.0.2"}
+    ports["p1n0"]["neighbors"]["neighbor"][0]["state"] = forged
+    (switch.folder / "lldp.json").write_text(json.dumps(table))
+    switch.start_agent(2)
+    switch.start_agent("watcher", ["--gnmi-interval", "250ms"])
+    for line in "p1n0: linked to other n1", "p2n1: linked to node2 n1":
+        eventually(lambda line=line: switch.said("watcher", line))
+    switch.spoil(Way(1, 0, up=True), 0.2, corrupts=True)
+    tenant = flood(switch, 1, "10.9.0.2")
+    try:
+        eventually(lambda: switch.said("watcher", "also claims") or switch.said(2, "=sick"))
+        time.sleep(1)
+    finally:
+        stop([tenant])
+    assert not switch.said(2, "=sick")
+
+
+@pytest.mark.parametrize("protocol", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_a_certificate_of_version_1_is_trusted_if_it_is_listed(tmp_path, protocol):
+    if os.geteuid() != 0:
+        pytest.skip("it needs root")
+    make_credentials(tmp_path)
+    for name in "factory", "switch":
+        request = f"openssl req -new -key {name}.key -subj /CN=leaf"
+        shell(f"cd {tmp_path}; {request} | openssl x509 -req -signkey {name}.key -out {name}.pem")
+    if "Version: 1" not in shell(f"openssl x509 -in {tmp_path}/factory.pem -text"):
+        pytest.skip("this openssl makes no certificate of version 1")
+    machine = Machine()
+    started = [machine.holder]
+    try:
+        for trusted, outcome in ("factory.pem", "accepted"), ("switch.pem", "refused"):
+            server = machine.start([sys.executable, "-c", HANDSHAKE, protocol.name], cwd=tmp_path)
+            started.append(server)
+            address = f"127.0.0.1:{int(server.stdout.readline())}"
+            words = f"agent none --key-file key --state . --gnmi {address} --gnmi-ca {trusted}"
+            started.append(machine.start([GRAYWIRE, *words.split()], cwd=tmp_path))
+            assert server.communicate(timeout=PATIENCE_S)[0].strip() == outcome
+            stop([started.pop()])
+    finally:
+        stop(started)
 
 
 def test_both_ends_are_verified_and_the_password_is_never_logged(switch):

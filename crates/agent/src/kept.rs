@@ -2,7 +2,8 @@
 //!
 //! One kind is silence. Agents meet only over their link, so if both restart while it is dead, nothing else would
 //! say that it ever worked. A link between two agents that has lost its carrier is kept as silent too, or it would
-//! pass for an unused port. The other kind is what other telemetry has submitted.
+//! pass for an unused port. With no far agent it is kept as unplugged, which its carrier alone can end.
+//! The last kind is what other telemetry has submitted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
@@ -28,6 +29,7 @@ pub struct Kept {
     /// Tells this network namespace's ports from others of the same name and address.
     namespace: u64,
     silent: Folder,
+    unplugged: Folder,
     submitted: Folder,
 }
 
@@ -35,7 +37,8 @@ impl Kept {
     pub fn open(state: &Path, namespace: u64) -> io::Result<Self> {
         let (silent, submitted) =
             (Folder::open(state.join("silent"))?, Folder::open(state.join("submitted"))?);
-        Ok(Self { namespace, silent, submitted })
+        let unplugged = Folder::open(state.join("unplugged"))?;
+        Ok(Self { namespace, silent, unplugged, submitted })
     }
 
     pub fn is_silent(&self, interface: &Interface) -> bool {
@@ -45,6 +48,16 @@ impl Kept {
     pub fn set_silent(&mut self, interface: &Interface, is_silent: bool) {
         if is_silent || !self.silent.names.is_empty() {
             self.silent.set(self.name(interface), is_silent);
+        }
+    }
+
+    pub fn is_unplugged(&self, interface: &Interface) -> bool {
+        self.unplugged.names.contains(&self.name(interface))
+    }
+
+    pub fn set_unplugged(&mut self, interface: &Interface, is_unplugged: bool) {
+        if is_unplugged || !self.unplugged.names.is_empty() {
+            self.unplugged.set(self.name(interface), is_unplugged);
         }
     }
 

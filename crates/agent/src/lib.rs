@@ -37,7 +37,8 @@ pub use linux::colours::MAX_PORTS;
 #[doc(hidden)]
 pub use linux::netlink::exercise as exercise_netlink;
 pub use message::{
-    Account, Address, Card, Counts, Inquiry, Message, Query, Report, Response, Submission, read_key,
+    Account, Address, Card, Counts, Inquiry, Message, Query, Report, Response, Submission,
+    Withdrawal, read_key,
 };
 pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, TICK};
 pub use submission::{DEFAULT_PORT, resolve, submit};

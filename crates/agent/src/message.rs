@@ -119,6 +119,17 @@ pub enum Message {
     Inquiry(Inquiry),
     /// The answer, if the host watches the interface.
     Account(Account),
+    /// Sent to a neighbour by every way, until it holds nothing against the link.
+    Withdrawal(Withdrawal),
+}
+
+/// Withdraws what was submitted at a link's other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    /// The port at that end.
+    pub to: Address,
+    /// Of its latest query. A submission since that query stands, so a replay changes nothing.
+    pub sequence: u32,
 }
 
 /// Asks for a NIC's counts, and tells what its switch's counters have shown.

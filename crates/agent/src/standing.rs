@@ -41,10 +41,10 @@ impl Trial {
         self.has_far_agent |= self.neighbour.is_some();
     }
 
-    /// Whether it joined two agents and has lost its carrier, which must be remembered.
+    /// Whether it has lost its carrier, which must be remembered.
     pub fn follow_carrier(&mut self, has_carrier: bool) -> bool {
         self.is_unplugged_for_good &= !has_carrier;
-        self.has_far_agent && !has_carrier && !self.is_unplugged_for_good
+        !has_carrier && !self.is_unplugged_for_good
     }
 
     /// The standing of a link against which there is no verdict, if there is anything to say yet.

@@ -16,6 +16,8 @@ const FORGIVE_AFTER: Duration = Duration::from_secs(60);
 const ALL_PPM: u32 = 1_000_000;
 /// A link that was dead has revived once it has worked for this long.
 const REVIVED_AFTER: Duration = Duration::from_millis(50);
+/// Each further revival in one hold-down takes so many times as long.
+const REVIVAL_BACKOFF: u32 = 8;
 /// What it then counts as losing: so much less than any gray link that it is preferred to one, and that going gray is news.
 const REVIVED_PPM: u32 = 100;
 
@@ -70,18 +72,19 @@ impl Finding {
 #[derive(Clone, Copy, Debug)]
 struct PackedFinding(Symptom, Direction, [u8; 3]);
 
-/// A bit of the last byte that no loss needs. It says that the link has revived since it left service.
-const HAS_REVIVED: u8 = 0x80;
+/// No loss needs the last byte's upper half. It counts the link's revivals since it left service.
+const LOSS_BITS: u8 = 4;
+/// After so many, a link would have to work for longer than any hold-down.
+const MOST_REVIVALS: u8 = 5;
 
 impl PackedFinding {
-    fn new(finding: Finding, has_revived: bool) -> Self {
+    fn new(finding: Finding, revivals: u8) -> Self {
         let [low, middle, high, _] = finding.loss_ppm.min(ALL_PPM).to_le_bytes();
-        let flag = if has_revived { HAS_REVIVED } else { 0 };
-        Self(finding.symptom, finding.direction, [low, middle, high | flag])
+        Self(finding.symptom, finding.direction, [low, middle, high | revivals << LOSS_BITS])
     }
 
-    fn has_revived(self) -> bool {
-        self.2[2] & HAS_REVIVED != 0
+    fn revivals(self) -> u8 {
+        self.2[2] >> LOSS_BITS
     }
 
     fn unpack(self) -> Finding {
@@ -89,7 +92,7 @@ impl PackedFinding {
         Finding {
             symptom,
             direction,
-            loss_ppm: u32::from_le_bytes([low, middle, high & !HAS_REVIVED, 0]),
+            loss_ppm: u32::from_le_bytes([low, middle, high % (1 << LOSS_BITS), 0]),
         }
     }
 }
@@ -142,10 +145,11 @@ impl Damping {
         let changed = self.finding.is_none_or(|earlier| finding.is_far_from(&earlier.unpack()));
         if changed {
             // A very slow link's queue can silence it, and it must not then revive as if it were sound.
-            let has_revived = self
-                .finding
-                .is_some_and(|it| it.has_revived() || it.unpack().symptom == Symptom::VerySlow);
-            self.finding = Some(PackedFinding::new(finding, has_revived));
+            let revivals = self.finding.map_or(0, |it| match it.unpack().symptom {
+                Symptom::VerySlow => MOST_REVIVALS,
+                _ => it.revivals(),
+            });
+            self.finding = Some(PackedFinding::new(finding, revivals));
         }
         changed
     }
@@ -183,15 +187,19 @@ impl Damping {
     }
 
     /// Tells a link that was dead and works again from one that still is, for a server that has no better.
-    /// It stays out of service. This is said once, so that a link that flaps makes no more news. Returns whether it was.
+    /// It stays out of service. Each revival takes longer than the last, so a link that flaps soon
+    /// makes no more news. Returns whether it revived.
     pub fn revive(&mut self, tuning: &DetectorTuning) -> bool {
-        let Some(packed) = self.finding.filter(|it| !it.has_revived()) else { return false };
-        let finding = packed.unpack();
-        let has_revived = finding.loss_ppm == ALL_PPM
-            && self.clean_ticks(tuning) >= tuning.ticks_in(REVIVED_AFTER);
+        let Some(packed) = self.finding.filter(|it| it.revivals() < MOST_REVIVALS) else {
+            return false;
+        };
+        let (finding, revivals) = (packed.unpack(), packed.revivals());
+        let wait = REVIVED_AFTER * REVIVAL_BACKOFF.pow(revivals.into());
+        let has_revived =
+            finding.loss_ppm == ALL_PPM && self.clean_ticks(tuning) >= tuning.ticks_in(wait);
         if has_revived {
-            self.finding =
-                Some(PackedFinding::new(Finding { loss_ppm: REVIVED_PPM, ..finding }, true));
+            let revived = Finding { loss_ppm: REVIVED_PPM, ..finding };
+            self.finding = Some(PackedFinding::new(revived, revivals + 1));
         }
         has_revived
     }
@@ -200,7 +208,7 @@ impl Damping {
     pub(crate) fn set(&mut self, finding: Option<Finding>) -> bool {
         let changed = self.is_healthy() != finding.is_none();
         if changed {
-            self.finding = finding.map(|it| PackedFinding::new(it, false));
+            self.finding = finding.map(|it| PackedFinding::new(it, 0));
         }
         changed
     }

@@ -9,20 +9,22 @@ use std::future::ready;
 use std::io;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
 use http::uri::PathAndQuery;
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tonic::client::Grpc;
 use tonic::metadata::MetadataMap;
-use tonic::{Extensions, Request};
+use tonic::{Extensions, Request, Streaming};
 use tonic_prost::ProstCodec;
 
 use crate::credentials::explain;
 use crate::messages::{
-    Path, PathElem, SAMPLE, SubscribeRequest, SubscribeResponse, Subscription, SubscriptionList,
+    ONCE, Path, PathElem, SAMPLE, STREAM, SubscribeRequest, SubscribeResponse, Subscription,
+    SubscriptionList,
 };
-use crate::{Batch, Settings, lldp};
+use crate::{Batch, Leaf, Settings, lldp};
 
 /// For a connection to be made, and for a login.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -30,6 +32,9 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// A stream that has missed so many samples is opened again.
 const MISSED_SAMPLES: u32 = 10;
+/// So many recounts may wait. They are made one at a time, since each costs the switch a login.
+const WAITING_RECOUNTS: usize = 8;
+const SILENT: &str = "it sends no samples";
 
 /// A part of a switch's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,25 +68,58 @@ impl Topic {
         }
     }
 
-    fn request(self, interval: Duration) -> SubscribeRequest {
+    fn request(self, port: &str, mode: i32, interval: Duration) -> SubscribeRequest {
         let elem = self.path().split('/').map(|name| {
-            let all = (name == "interface").then(|| ("name".into(), "*".into()));
-            PathElem { name: name.into(), key: all.into_iter().collect() }
+            let key = (name == "interface").then(|| ("name".into(), port.into()));
+            PathElem { name: name.into(), key: key.into_iter().collect() }
         });
         let path = Some(Path { origin: String::new(), elem: elem.collect() });
         let sample_interval = interval.as_nanos() as u64;
         let subscription = vec![Subscription { path, mode: SAMPLE, sample_interval }];
         let prefix = Some(Path { origin: "openconfig".into(), elem: Vec::new() });
-        SubscribeRequest { subscribe: Some(SubscriptionList { prefix, subscription }) }
+        SubscribeRequest { subscribe: Some(SubscriptionList { prefix, subscription, mode }) }
+    }
+}
+
+/// A request for one port's counts, between two samples.
+pub struct Recount {
+    /// The switch's place in the settings.
+    pub switch: usize,
+    /// The port's name.
+    pub port: String,
+    /// Gets whatever the switch has said within an interval, which may be nothing.
+    pub answer: Box<dyn FnOnce(Vec<Leaf>) + Send>,
+}
+
+impl Recount {
+    async fn make(self, settings: &Settings) {
+        let mut leaves = Vec::new();
+        let mut read = async |topic: Topic| -> Result<(), Box<dyn Error>> {
+            let request = topic.request(&self.port, ONCE, settings.interval);
+            let headers = settings.credentials.headers()?;
+            let mut responses = open(settings, self.switch, headers, request, PATIENCE).await?;
+            while let Some(response) = responses.message().await?.filter(|it| !it.sync_response) {
+                leaves.extend(response.update.iter().flat_map(|it| Batch::of(it).leaves));
+            }
+            Ok(())
+        };
+        let both = async {
+            read(Topic::Counters).await?;
+            read(Topic::Ethernet).await
+        };
+        // The streams report what is wrong with a switch, and their next sample does as well.
+        let _ = timeout(settings.interval, both).await;
+        (self.answer)(leaves);
     }
 }
 
 /// Starts a thread that follows every switch for as long as the process lives. `tell` gets the
-/// switch's place in the settings.
+/// switch's place in the settings. Returns the way to ask for a recount.
 pub fn subscribe(
     settings: Settings,
     tell: impl Fn(usize, Topic, Event) + Send + 'static,
-) -> io::Result<()> {
+) -> io::Result<impl Fn(Recount) + Send> {
+    let (recounts, mut waiting) = mpsc::channel::<Recount>(WAITING_RECOUNTS);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let serve = move || {
         let (settings, tell) = (&settings, &tell);
@@ -95,9 +133,34 @@ pub fn subscribe(
                 failure: None,
             })
         });
-        runtime.block_on(join_all(streams.map(Stream::keep_open)));
+        let recount = async {
+            while let Some(recount) = waiting.recv().await {
+                recount.make(settings).await;
+            }
+        };
+        runtime.block_on(join(join_all(streams.map(Stream::keep_open)), recount));
     };
-    std::thread::Builder::new().name("gnmi".into()).spawn(serve).map(drop)
+    std::thread::Builder::new().name("gnmi".into()).spawn(serve)?;
+    Ok(move |recount| _ = recounts.try_send(recount))
+}
+
+/// Connects to a `switch`, and waits up to `patience` for it to take the `request`.
+async fn open(
+    settings: &Settings,
+    switch: usize,
+    headers: MetadataMap,
+    request: SubscribeRequest,
+    patience: Duration,
+) -> Result<Streaming<SubscribeResponse>, Box<dyn Error>> {
+    let endpoint = settings.credentials.endpoint(&settings.switches[switch].address)?;
+    let channel = timeout(PATIENCE, endpoint.connect()).await.map_err(|_| "no answer")??;
+    let mut grpc = Grpc::new(channel);
+    grpc.ready().await?;
+    let requests = stream::once(ready(request)).chain(stream::pending());
+    let request = Request::from_parts(headers, Extensions::new(), requests);
+    let method = PathAndQuery::from_static("/gnmi.gNMI/Subscribe");
+    let call = grpc.streaming(request, method, ProstCodec::default());
+    Ok(timeout(patience, call).await.map_err(|_| SILENT)??.into_inner())
 }
 
 struct Stream<'a> {
@@ -134,21 +197,12 @@ impl Stream<'_> {
     }
 
     async fn follow(&mut self, headers: MetadataMap) -> Result<Infallible, Box<dyn Error>> {
-        let Settings { switches, credentials, interval, .. } = self.settings;
-        let interval = if self.topic == Topic::Lldp { lldp::INTERVAL } else { *interval };
-        let endpoint = credentials.endpoint(&switches[self.switch].address)?;
-        let channel = timeout(PATIENCE, endpoint.connect()).await.map_err(|_| "no answer")??;
-        let mut grpc = Grpc::new(channel);
-        grpc.ready().await?;
-        let requests = stream::once(ready(self.topic.request(interval))).chain(stream::pending());
-        let request = Request::from_parts(headers, Extensions::new(), requests);
-        let method = PathAndQuery::from_static("/gnmi.gNMI/Subscribe");
-        let (silence, is_silent) = (MISSED_SAMPLES * interval, |_| "it sends no samples");
-        let call = grpc.streaming(request, method, ProstCodec::default());
-        let mut responses =
-            timeout(PATIENCE + silence, call).await.map_err(is_silent)??.into_inner();
+        let Self { settings, switch, topic, .. } = *self;
+        let interval = if topic == Topic::Lldp { lldp::INTERVAL } else { settings.interval };
+        let (request, silence) = (topic.request("*", STREAM, interval), MISSED_SAMPLES * interval);
+        let mut responses = open(settings, switch, headers, request, PATIENCE + silence).await?;
         loop {
-            let response = timeout(silence, responses.message()).await.map_err(is_silent)??;
+            let response = timeout(silence, responses.message()).await.map_err(|_| SILENT)??;
             let SubscribeResponse { update, sync_response } = response.ok_or("it hung up")?;
             if let Some(notification) = update {
                 (self.tell)(self.switch, self.topic, Event::Batch(Batch::of(&notification)));

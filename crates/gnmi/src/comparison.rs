@@ -71,6 +71,8 @@ pub struct Comparison {
     /// The clean frames that would dismiss the last loss.
     owed: i128,
     has_restarted: bool,
+    /// How many of the switch's own counts have been judged.
+    pub samples: u64,
 }
 
 impl Series {
@@ -94,7 +96,7 @@ impl Series {
 impl Comparison {
     pub fn new(sender: End) -> Self {
         let (own, far) = Default::default();
-        Self { sender, own, far, anchor: None, owed: 0, has_restarted: true }
+        Self { sender, own, far, anchor: None, owed: 0, has_restarted: true, samples: 0 }
     }
 
     pub fn restart(&mut self) {
@@ -117,6 +119,7 @@ impl Comparison {
             let (own, far) = (*self.own.fresh.front()?, &mut self.far.fresh);
             let after = *far.iter().find(|it| it.window.earliest >= own.window.latest)?;
             self.own.fresh.pop_front();
+            self.samples += 1;
             let before = far.iter().rposition(|it| it.window.latest <= own.window.earliest);
             let Some(place) = before else { continue };
             far.drain(..place);

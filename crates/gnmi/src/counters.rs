@@ -47,7 +47,7 @@ impl Counter {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Counters {
     values: [Option<u64>; Counter::OutErrors as usize + 1],
     /// When each leading counter was read, if it has not been taken yet.
@@ -71,6 +71,11 @@ impl Counters {
     /// The same for frames sent.
     pub fn take_sent(&mut self, by: Duration) -> Option<Count> {
         self.take(Counter::OutUnicast, &[Counter::OutDiscards, Counter::OutErrors], by)
+    }
+
+    /// The frames that arrived whole.
+    pub fn good(&self) -> Option<u64> {
+        self.values[Counter::InUnicast as usize]
     }
 
     /// The frames that arrived corrupt. `in-errors` also counts those that were only too long, so

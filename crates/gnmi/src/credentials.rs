@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
+use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use tonic::Status;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::transport::{ClientTlsConfig, Endpoint, Identity};
+use webpki::RawPublicKeyEntity;
 
 use crate::table::read_text;
 
@@ -66,6 +68,7 @@ impl Credentials {
 struct Verifier {
     trusted: Vec<CertificateDer<'static>>,
     usual: Arc<WebPkiServerVerifier>,
+    algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl Verifier {
@@ -80,9 +83,19 @@ impl Verifier {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(trusted.iter().cloned());
         #[expect(deprecated, reason = "it is the provider that `tonic` is built with")]
-        let provider = rustls::crypto::ring::default_provider().into();
-        let usual = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
-        Ok(Self { trusted, usual: usual.map_err(|_| format!("{source} has no PEM certificate"))? })
+        let provider = rustls::crypto::ring::default_provider();
+        let algorithms = provider.signature_verification_algorithms;
+        let usual =
+            WebPkiServerVerifier::builder_with_provider(roots.into(), provider.into()).build();
+        let usual = usual.map_err(|_| format!("{source} has no PEM certificate"))?;
+        Ok(Self { trusted, usual, algorithms })
+    }
+
+    /// The key of a certificate that is itself trusted. Its signatures are checked by that alone,
+    /// since the usual verification refuses X.509 version 1.
+    fn trusted_key(&self, own: &CertificateDer<'_>) -> Option<SubjectPublicKeyInfoDer<'static>> {
+        let anchor = webpki::anchor_from_trusted_cert(own).ok();
+        anchor.filter(|_| self.trusted.contains(own)).map(|it| webpki::spki_for_anchor(&it))
     }
 }
 
@@ -107,7 +120,18 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.usual.verify_tls12_signature(message, certificate, signature)
+        let Some(key) = self.trusted_key(certificate) else {
+            return self.usual.verify_tls12_signature(message, certificate, signature);
+        };
+        let key = RawPublicKeyEntity::try_from(&key).map_err(|_| CertificateError::BadEncoding)?;
+        // In TLS 1.2 a scheme does not name the curve, so it may stand for several algorithms.
+        let schemes = self.algorithms.mapping.iter().filter(|it| it.0 == signature.scheme);
+        let mut algorithms = schemes.flat_map(|it| it.1);
+        match algorithms.any(|&it| key.verify_signature(it, message, signature.signature()).is_ok())
+        {
+            true => Ok(HandshakeSignatureValid::assertion()),
+            false => Err(CertificateError::BadSignature.into()),
+        }
     }
 
     fn verify_tls13_signature(
@@ -116,7 +140,12 @@ impl ServerCertVerifier for Verifier {
         certificate: &CertificateDer<'_>,
         signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        self.usual.verify_tls13_signature(message, certificate, signature)
+        match self.trusted_key(certificate) {
+            Some(key) => {
+                verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
+            }
+            None => self.usual.verify_tls13_signature(message, certificate, signature),
+        }
     }
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

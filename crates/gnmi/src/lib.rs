@@ -24,7 +24,7 @@ mod rack;
 mod settings;
 mod table;
 
-pub use client::{Event, Topic, subscribe};
+pub use client::{Event, Recount, Topic, subscribe};
 pub use counters::Counter;
 pub use credentials::Credentials;
 pub use leaves::{Batch, Leaf};

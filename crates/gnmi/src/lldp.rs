@@ -43,13 +43,41 @@ impl Heard {
         }
     }
 
-    /// The one neighbour that names itself. With several, the port leads to no single NIC.
+    /// The one neighbour that names itself. With several, the port leads to no single NIC. One that
+    /// the switch has learnt again, as after a loss of carrier, may be listed under two IDs.
     pub fn neighbour(&mut self, now: Duration) -> Option<Neighbour> {
         self.0.retain(|_, (_, at)| now < *at + INTERVAL * 5 / 2);
-        let mut named = self.0.values().filter_map(|([name, port, address], _)| {
-            let (name, interface) = (name.clone()?, port.clone()?);
-            Some(Neighbour { agent: address.as_ref().unwrap_or(&name).clone(), name, interface })
+        let mut named = self.0.values().filter_map(|([name, port, address], at)| {
+            Some(((name.as_ref()?, port.as_ref()?), at, address))
         });
-        named.next().filter(|_| named.next().is_none())
+        let (nic @ (name, interface), _, address) = named.clone().max_by_key(|it| it.1)?;
+        named.all(|it| it.0 == nic).then(|| Neighbour {
+            agent: address.as_ref().unwrap_or(name).clone(),
+            name: name.clone(),
+            interface: interface.clone(),
+        })
+    }
+
+    /// Whether the latest sample had a neighbour.
+    pub fn is_current(&self, now: Duration) -> bool {
+        self.0.values().any(|(_, at)| now < *at + INTERVAL * 5 / 4)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_neighbour_under_two_ids_is_one_but_two_neighbours_are_none() {
+        let mut heard = Heard::default();
+        let story = [("1", "node1", 0), ("2", "node1", 20), ("3", "node2", 40)];
+        let names = story.map(|(id, name, seconds)| {
+            let now = Duration::from_secs(seconds);
+            heard.set(id.into(), LldpField::SystemName, name.into(), now);
+            heard.set(id.into(), LldpField::PortId, "n0".into(), now);
+            heard.neighbour(now).map(|it| it.name)
+        });
+        assert_eq!(names, [Some("node1".into()), Some("node1".into()), None]);
     }
 }

@@ -11,6 +11,9 @@ use prost::Message;
 
 /// `SubscriptionMode.SAMPLE`.
 pub const SAMPLE: i32 = 2;
+/// Of `SubscriptionList.Mode`.
+pub const STREAM: i32 = 0;
+pub const ONCE: i32 = 1;
 
 #[derive(Clone, Message)]
 pub struct SubscribeRequest {
@@ -18,14 +21,16 @@ pub struct SubscribeRequest {
     pub subscribe: Option<SubscriptionList>,
 }
 
-/// The defaults of the fields that are left out ask for a stream, and for the one encoding that
-/// every target must accept.
+/// The defaults of the fields that are left out ask for the one encoding that every target must
+/// accept.
 #[derive(Clone, Message)]
 pub struct SubscriptionList {
     #[prost(message, optional, tag = "1")]
     pub prefix: Option<Path>,
     #[prost(message, repeated, tag = "2")]
     pub subscription: Vec<Subscription>,
+    #[prost(int32, tag = "5")]
+    pub mode: i32,
 }
 
 #[derive(Clone, Message)]

@@ -57,6 +57,10 @@ pub struct SwitchPort {
     pub(crate) sending: Comparison,
     /// The good and the corrupt frames that have been scored.
     scored: Option<[u64; 2]>,
+    /// How many samples have had a new count of good frames.
+    samples: u64,
+    /// When to ask the switch for this port's counts, ahead of its next sample. The soonest is last.
+    pub(crate) recounts_at: Vec<Duration>,
     /// In the order of `GROUNDS`.
     gauges: [Gauge; 3],
     damping: Damping,
@@ -84,6 +88,8 @@ impl SwitchPort {
             receiving: Comparison::new(End::Far),
             sending: Comparison::new(End::Own),
             scored: None,
+            samples: 0,
+            recounts_at: Vec::new(),
             gauges: Default::default(),
             damping: Damping::default(),
             ground: Ground::Errors,
@@ -109,7 +115,7 @@ impl SwitchPort {
     /// Scores the corrupt frames since the last count of good ones. They wait while that count
     /// stands still, or a healthy link's few errors would be set against no frames at all.
     /// Nothing continues from 0, which a switch may serve while it has no count to give.
-    pub(crate) fn score_errors(&mut self, received: &Count, threshold: u8) {
+    pub(crate) fn score_errors(&mut self, received: &Count, threshold: u8, interval: Duration) {
         let new @ [good, corrupt] = [received.frames, self.counters.corrupt()];
         match self.scored {
             Some([before, _]) if before == good => return,
@@ -118,11 +124,30 @@ impl SwitchPort {
             {
                 let lost = corrupt - corrupt_before;
                 let frames = (good - before).saturating_add(lost);
-                self.gauges[0].add(frames, lost, threshold, received.window.latest);
+                let (gauge, at) = (&mut self.gauges[0], received.window.latest);
+                self.samples += 1;
+                let was_waiting = gauge.awaits_confirmation();
+                gauge.add(self.samples, frames, lost, threshold, at);
+                self.recounts_at.clear();
+                if gauge.awaits_confirmation() && !was_waiting {
+                    self.recounts_at.extend([2, 4, 8].map(|part| at + interval / part));
+                }
             }
             _ => self.gauges[0].forget(),
         }
         self.scored = Some(new);
+    }
+
+    /// Takes counts that were read after the last sample. They can only confirm a verdict, so they
+    /// do no harm if they are stale.
+    pub(crate) fn handle_recount(&mut self, counters: &Counters) {
+        if let Some(([good_before, corrupt_before], good)) = self.scored.zip(counters.good())
+            && good > good_before
+        {
+            let lost = counters.corrupt().saturating_sub(corrupt_before);
+            self.gauges[0].confirm((good - good_before).saturating_add(lost), lost);
+        }
+        self.recounts_at.retain(|_| self.gauges[0].awaits_confirmation());
     }
 
     /// Condemns for what has been proved since the last tick, or else credits this one.
@@ -132,7 +157,7 @@ impl SwitchPort {
             while let Some(outcome) = comparison.poll() {
                 match outcome {
                     Outcome::Loss { frames, lost } => {
-                        gauge.add(frames, lost, tuning.threshold, now)
+                        gauge.add(comparison.samples, frames, lost, tuning.threshold, now)
                     }
                     Outcome::Dismissal => gauge.forget(),
                 }

@@ -142,13 +142,43 @@ impl Rack {
         }
     }
 
+    /// The place of a port whose switch should now be asked for its counts. Without an answer, a
+    /// verdict waits for the next sample.
+    pub fn poll_recount(&mut self, now: Duration) -> Option<usize> {
+        self.ports.iter_mut().position(|it| it.recounts_at.pop_if(|at| *at <= now).is_some())
+    }
+
+    /// Takes the answer.
+    pub fn handle_recount(&mut self, place: usize, leaves: Vec<Leaf>) {
+        let own = &mut self.ports[place];
+        let mut counters = own.counters.clone();
+        let unused = Window { earliest: Duration::ZERO, latest: Duration::MAX };
+        for leaf in leaves {
+            if let Leaf::Count { port, counter, value } = leaf
+                && port == own.name
+            {
+                counters.set(counter, value, unused);
+            }
+        }
+        own.handle_recount(&counters);
+    }
+
+    /// Whether it is only a host's own word, by LLDP, that it is on the port at `place`, and the port
+    /// at `rival` has as good a claim to its own neighbour.
+    pub fn yields_to(&self, place: usize, rival: usize, now: Duration) -> bool {
+        let is_mapped =
+            |it: &SwitchPort| self.settings.ports.contains_key(&(it.switch, it.name.clone()));
+        let rival = &self.ports[rival];
+        !is_mapped(&self.ports[place]) && (is_mapped(rival) || rival.heard.is_current(now))
+    }
+
     /// Judges the samples that are whole by `now`.
     pub fn tick(&mut self, now: Duration) {
         let (whole_by, interval) = (now.saturating_sub(TICK), self.settings.interval);
         for place in 0..self.ports.len() {
             if let Some(received) = self.ports[place].counters.take_received(whole_by) {
                 self.review_neighbour(place, now);
-                self.ports[place].score_errors(&received, self.tuning.threshold);
+                self.ports[place].score_errors(&received, self.tuning.threshold, interval);
                 self.ports[place].receiving.add(End::Own, received, interval);
             }
             if let Some(sent) = self.ports[place].counters.take_sent(whole_by) {

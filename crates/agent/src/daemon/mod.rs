@@ -235,10 +235,13 @@ impl Daemon {
             port.tick(&mut device, liveness, submitted, &self.port_config);
             watched.trial.tick(&watched.port);
             let is_unplugged = watched.trial.follow_carrier(watched.interface.has_carrier);
-            self.kept.set_silent(&watched.interface, watched.port.is_silent() || is_unplugged);
+            let is_silent = watched.port.is_silent() || is_unplugged && watched.trial.has_far_agent;
+            self.kept.set_silent(&watched.interface, is_silent);
+            self.kept.set_unplugged(&watched.interface, is_unplugged && !is_silent);
         }
         if self.ticks.is_multiple_of(REPORT_TICKS) {
             self.send_reports();
+            self.send_withdrawals();
         }
         if self.ticks.is_multiple_of(SUBSCRIBER_TICKS) {
             self.subscribers.serve();
@@ -314,6 +317,7 @@ impl Daemon {
                 Some(Message::ReportTicket { to, ticket }) => {
                     self.send_report(to, Some(ticket), Route::Link(index));
                 }
+                Some(Message::Withdrawal(it)) => self.handle_withdrawal(it),
                 _ => {
                     watched.totals.rejected += 1;
                     if watched.totals.rejected == 1 {
@@ -355,6 +359,10 @@ impl Daemon {
                 }
                 Some(Message::ReportTicket { to, ticket }) => {
                     self.send_report(to, Some(ticket), Route::Udp(from));
+                    continue;
+                }
+                Some(Message::Withdrawal(it)) => {
+                    self.handle_withdrawal(it);
                     continue;
                 }
                 _ => continue,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::Daemon;
 use crate::watched::Watched;
-use crate::{Account, Inquiry, Submission};
+use crate::{Account, Inquiry, Submission, Withdrawal};
 
 impl Daemon {
     /// Returns the name of the interface, if it is one of those watched.
@@ -18,12 +18,24 @@ impl Daemon {
             watched.port.forget_silence();
         }
         watched.trial.is_unplugged_for_good |= is_gone;
+        let is_elsewhere = fault.is_none() && watched.submitted().is_none();
+        watched.withdrawal = watched.port.withdrawal().filter(|_| is_elsewhere);
+        watched.submitted_at = watched.port.sequence();
         watched.submitted = fault.map(|mut it| {
             it.loss_ppm = it.loss_ppm.min(1_000_000);
             (it, Instant::now() + Duration::from_millis(it.hold_ms.into()))
         });
         self.kept.set_submitted(&watched.interface, watched.submitted);
-        Some(watched.interface.name.clone())
+        self.send_withdrawals();
+        Some(self.ports[at].interface.name.clone())
+    }
+
+    pub(super) fn handle_withdrawal(&mut self, Withdrawal { to, sequence }: Withdrawal) {
+        let is_meant = |it: &&mut Watched| it.port.address() == to && it.submitted_at < sequence;
+        if let Some(watched) = self.ports.iter_mut().find(is_meant) {
+            watched.submitted = None;
+            self.kept.set_submitted(&watched.interface, None);
+        }
     }
 
     pub(super) fn answer(&mut self, inquiry: Inquiry) -> Option<Account> {

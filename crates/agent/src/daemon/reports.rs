@@ -2,10 +2,12 @@
 //!
 //! Only the link itself can introduce the two again. So the end that remembers sends a report that names the far
 //! interface, by UDP and by its other links to that machine. A report counts only with a ticket, which is good once.
+//! A withdrawal goes by the same ways.
 
 use std::net::SocketAddr;
 
 use super::Daemon;
+use crate::watched::Watched;
 use crate::{Address, Card, Message, Report};
 
 /// A way to another agent.
@@ -19,16 +21,30 @@ pub enum Route {
 impl Daemon {
     pub(super) fn send_reports(&self) {
         for watched in self.ports.iter().filter(|it| it.port.silence().is_some()) {
-            let Card { host, addresses, .. } = &watched.handles.card;
-            let links = self
-                .ports
-                .iter()
-                .filter(|it| it.port.is_answered() && it.handles.card.host == *host);
-            let links = links.map(|it| Route::Link(it.interface.index));
-            for route in links.chain(addresses.iter().copied().map(Route::Udp)) {
+            for route in self.routes(watched) {
                 self.send_report(watched.port.address(), None, route);
             }
         }
+    }
+
+    pub(super) fn send_withdrawals(&mut self) {
+        for Watched { port, withdrawal, .. } in &mut self.ports {
+            withdrawal.take_if(|it| port.withdrawal().is_none_or(|now| now.to != it.to));
+        }
+        for watched in &self.ports {
+            if let Some(withdrawal) = watched.withdrawal {
+                self.routes(watched).for_each(|it| self.send(&Message::Withdrawal(withdrawal), it));
+            }
+        }
+    }
+
+    /// Every way to the agent at the other end.
+    fn routes(&self, watched: &Watched) -> impl Iterator<Item = Route> {
+        let Card { host, addresses, .. } = &watched.handles.card;
+        let links =
+            self.ports.iter().filter(|it| it.port.is_answered() && it.handles.card.host == *host);
+        let links = links.map(|it| Route::Link(it.interface.index));
+        links.chain(addresses.iter().copied().map(Route::Udp))
     }
 
     /// Does nothing unless the port with the address `from` has something to report.

@@ -62,7 +62,10 @@ impl Daemon {
                     known.interface = interface;
                 }
                 // A port that has never had a carrier is unused, not faulty.
-                None if interface.has_carrier || self.kept.is_silent(&interface) => {
+                None if interface.has_carrier
+                    || self.kept.is_silent(&interface)
+                    || self.kept.is_unplugged(&interface) =>
+                {
                     self.add(interface)
                 }
                 None => {}
@@ -115,6 +118,8 @@ impl Daemon {
         self.ports.push(Watched {
             port,
             submitted: self.kept.submitted(&interface),
+            submitted_at: 0,
+            withdrawal: None,
             interface,
             handles,
             switch_word: SwitchWord::new(report_ticket),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use graywire_gnmi::{Event, Topic};
+use graywire_gnmi::{Event, Leaf, Topic};
 
 use crate::message::Account;
 
@@ -13,6 +13,8 @@ const BACKLOG: usize = 4096;
 
 pub enum Input {
     Switch(usize, Topic, Event),
+    /// For the port at this place.
+    Recount(usize, Vec<Leaf>),
     Account(Account),
     Addresses(String, Vec<SocketAddr>),
     Scrape(mpsc::Sender<String>),

@@ -10,16 +10,16 @@ mod telling;
 use std::io;
 use std::path::PathBuf;
 use std::sync::mpsc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use graywire_gnmi::{Event, Ground, Neighbour, Rack, Settings, TICK};
+use graywire_gnmi::{Event, Ground, Neighbour, Rack, Recount, Settings, TICK};
 use graywire_wire::{Key, LinkFault};
 
 use self::hosts::Hosts;
 use self::inputs::{Input, Inputs};
 use crate::hook::Hook;
 use crate::message::{Account, Inquiry};
-use crate::switch_word::LEASE;
+use crate::switch_word::{LEASE, are_of_one_nic};
 use crate::{PortConfig, fresh};
 
 /// How often a verdict is sent again within its lease.
@@ -52,11 +52,14 @@ struct Link {
     /// What the host calls the NIC, while its agent answers for one.
     interface: Option<String>,
     has_complained: bool,
+    /// The port for whose sake the host is not told of the verdict.
+    rival: Option<usize>,
 }
 
 struct Switches {
     id: u64,
-    start: Instant,
+    inputs: Inputs,
+    recount: Box<dyn Fn(Recount) + Send>,
     rack: Rack,
     links: Vec<Link>,
     /// Whether each switch's counters are coming.
@@ -68,9 +71,12 @@ struct Switches {
 /// Starts the threads, which run for as long as the process does.
 pub fn start(config: SwitchesConfig, key: Key, ports: &PortConfig) -> io::Result<Inputs> {
     let (inputs, waiting) = Inputs::new();
+    let own = inputs.clone();
+    let tell = move |switch, topic, event| own.post(Input::Switch(switch, topic, event));
     let switches = Switches {
         id: fresh()?,
-        start: inputs.start,
+        inputs: inputs.clone(),
+        recount: Box::new(graywire_gnmi::subscribe(config.settings.clone(), tell)?),
         rack: Rack::new(config.settings.clone(), ports.tuning),
         links: Vec::new(),
         streaming: vec![false; config.settings.switches.len()],
@@ -78,9 +84,7 @@ pub fn start(config: SwitchesConfig, key: Key, ports: &PortConfig) -> io::Result
         hook: config.hook.map(Hook::start).transpose()?,
     };
     std::thread::Builder::new().name("switches".into()).spawn(move || switches.run(&waiting))?;
-    let own = inputs.clone();
-    let tell = move |switch, topic, event| own.post(Input::Switch(switch, topic, event));
-    graywire_gnmi::subscribe(config.settings, tell).map(|()| inputs)
+    Ok(inputs)
 }
 
 impl Switches {
@@ -88,14 +92,16 @@ impl Switches {
         let mut tick_at = Duration::ZERO;
         loop {
             let due = self.rack.next_question_at().map_or(tick_at, |at| at.min(tick_at));
-            if let Ok((at, input)) = inputs.recv_timeout(due.saturating_sub(self.start.elapsed())) {
+            if let Ok((at, input)) =
+                inputs.recv_timeout(due.saturating_sub(self.inputs.start.elapsed()))
+            {
                 self.handle(input, at);
                 // A tick takes for whole all that has arrived before it.
                 if at < due {
                     continue;
                 }
             }
-            let now = self.start.elapsed();
+            let now = self.inputs.start.elapsed();
             while let Some(place) = self.rack.poll_question(now) {
                 self.inquire(place);
             }
@@ -116,6 +122,7 @@ impl Switches {
             Input::Switch(switch, topic, Event::Failed(why)) => {
                 self.tell_of_stream(switch, topic, Some(why));
             }
+            Input::Recount(place, leaves) => self.rack.handle_recount(place, leaves),
             Input::Account(account) => self.handle_account(account, at),
             Input::Addresses(agent, addresses) => self.hosts.handle_addresses(agent, addresses, at),
             Input::Scrape(answer) => _ = answer.send(self.metrics()),
@@ -138,6 +145,11 @@ impl Switches {
 
     fn tick(&mut self, now: Duration) {
         self.rack.tick(now);
+        while let Some(place) = self.rack.poll_recount(now) {
+            let (port, inputs) = (&self.rack.ports()[place], self.inputs.clone());
+            let answer = Box::new(move |leaves| inputs.post(Input::Recount(place, leaves)));
+            (self.recount)(Recount { switch: port.switch, port: port.name.clone(), answer });
+        }
         let patience = ABSENT_SAMPLES * self.rack.settings().interval;
         for place in 0..self.links.len() {
             let (port, link) = (&self.rack.ports()[place], &mut self.links[place]);
@@ -166,13 +178,29 @@ impl Switches {
         }
     }
 
+    /// Another port with as good a claim to the NIC that this one's neighbour has announced. Any
+    /// host can announce another's NIC, by any of its names, so NICs are told apart by their tickets.
+    fn rival(&self, place: usize) -> Option<usize> {
+        let (own, now) = (&self.links[place], self.inputs.start.elapsed());
+        (0..self.links.len()).filter(|&it| it != place).find(|&other| {
+            let Link { interface, ticket, .. } = &self.links[other];
+            interface.is_some()
+                && are_of_one_nic(own.ticket, *ticket)
+                && self.rack.yields_to(place, other, now)
+        })
+    }
+
     fn inquire(&mut self, place: usize) {
+        let rival = self.links[place].told.and_then(|_| self.rival(place));
+        if std::mem::replace(&mut self.links[place].rival, rival) != rival {
+            self.tell_of_rival(place);
+        }
         let (port, link) = (&self.rack.ports()[place], &mut self.links[place]);
         let Some(host) = port.host() else { return };
         let as_the_host_sees = |(fault, ground): (LinkFault, Ground)| {
             (LinkFault { direction: fault.direction.reversed(), ..fault }, ground)
         };
-        link.asked_at = self.start.elapsed();
+        link.asked_at = self.inputs.start.elapsed();
         let inquiry = Inquiry {
             watcher: self.id,
             echo: (place, link.asked_at),
@@ -180,7 +208,7 @@ impl Switches {
             interface: host.interface.clone(),
             switch: self.rack.settings().switches[port.switch].name.clone(),
             port: port.name.clone(),
-            verdict: link.told.map(as_the_host_sees),
+            verdict: link.told.filter(|_| rival.is_none()).map(as_the_host_sees),
         };
         self.hosts.send(&host.agent, inquiry, link.interface.is_some(), link.asked_at);
     }

@@ -56,6 +56,18 @@ impl Switches {
         }
     }
 
+    pub(super) fn tell_of_rival(&self, place: usize) {
+        let Some(rival) = self.links[place].rival else { return };
+        if let [(_, switch), (_, port), (_, far), (_, interface)] = &self.names(place)[..]
+            && let [(_, other_switch), (_, other_port), ..] = &self.names(rival)[..]
+        {
+            log(format_args!(
+                "{switch} {port}: no job is told of its verdict, since {other_switch} {other_port} \
+                 also claims {far} {interface}; a port map would say which is right"
+            ));
+        }
+    }
+
     pub(super) fn tell_of_verdict(&self, place: usize) {
         let verdict = self.links[place].told;
         let standing = if verdict.is_some() { Standing::Sick } else { Standing::Fit };

@@ -275,6 +275,20 @@ fn a_dead_link_is_found_if_the_neighbour_can_be_heard_at_all() {
     }
 }
 
+#[test]
+fn a_reseated_cable_counts_as_nearly_sound_in_its_hold_down_even_if_it_bounces() {
+    let mut link = settled(21, true, 0);
+    let both_say = |link: &Link, ppm| {
+        (0..2).all(|end| link.verdict(end).is_some_and(|it| it.0.loss_ppm == ppm))
+    };
+    for _ in 0..2 {
+        link.ends[0].nic.is_down = true;
+        link.until(50, |it| both_say(it, 1_000_000)).unwrap();
+        link.ends[0].nic.is_down = false;
+        assert!(link.until(600, |it| both_say(it, 100)).is_some(), "it still counts as dead");
+    }
+}
+
 /// As when the hypervisor's thread that carries all of a machine's frames one way waits for a core.
 #[test]
 fn a_machine_that_stalls_one_way_has_no_dead_link() {

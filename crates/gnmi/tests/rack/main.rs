@@ -147,6 +147,72 @@ fn a_burst_of_errors_within_one_sample_condemns_nothing() {
 }
 
 #[test]
+fn nor_does_a_burst_that_a_sample_cuts_in_two() {
+    for mut world in worlds(1, None).chain(worlds(1, Some(1))) {
+        for (corruption, loss, half_ms) in [(0.5, 0.0, 75), (0.02, 0.0, 450), (0.0, 0.5, 75)] {
+            world.stays_healthy(world.next_sample_ms() + 200_000 - half_ms);
+            (world.ends[FAR].corruption, world.ends[FAR].loss) = (corruption, loss);
+            world.stays_healthy(2 * half_ms);
+            (world.ends[FAR].corruption, world.ends[FAR].loss) = (0.0, 0.0);
+            world.stays_healthy(5000);
+        }
+    }
+}
+
+/// Until the traffic resumes, a link that stays faulty gives the very same counts.
+#[test]
+#[should_panic(expected = "it was condemned")]
+fn known_issue_a_burst_that_is_cut_evenly_just_before_traffic_pauses_condemns() {
+    let mut world = World::new(1, false, None);
+    world.rate = 1.0;
+    world.stays_healthy(world.next_sample_ms() + 4950);
+    (world.rate, world.ends[FAR].corruption) = (1000.0, 0.05);
+    world.stays_healthy(100);
+    (world.rate, world.ends[FAR].corruption) = (1.0, 0.0);
+    assert!(world.until(true, 5000).is_none(), "it was condemned");
+}
+
+/// Only the steps' frames are large, and are corrupted.
+#[test]
+fn errors_in_steps_that_are_seconds_apart_are_named_at_the_second_step() {
+    for (chatter, step_ms) in [(0.005, 3000), (0.1, 3000), (0.005, 30_000)] {
+        let mut world = World::new(1, false, None);
+        world.rate = chatter;
+        world.stays_healthy(world.next_sample_ms() + 5200);
+        let is_named = [(); 2].map(|()| {
+            (world.rate, world.ends[FAR].corruption) = (10.0, 0.05);
+            world.stays_healthy(100);
+            (world.rate, world.ends[FAR].corruption) = (chatter, 0.0);
+            world.until(true, step_ms - 100).is_some()
+        });
+        assert_eq!(is_named, [false, true], "{chatter} {step_ms}");
+    }
+}
+
+#[test]
+fn a_switch_that_refuses_recounts_has_its_errors_named_by_the_third_sample() {
+    for (mut world, seed) in worlds(5, None).zip(0..) {
+        (world.ends[LEAF].refuses_recounts, world.busy_ms) = (true, 1237);
+        world.stays_healthy(3000 + 59 * seed);
+        world.ends[FAR].corruption = 0.005;
+        assert!(world.until(true, 3300).is_some(), "{seed}");
+    }
+}
+
+/// At 1,700 frames a second, 3 s hold too few errors to tell 0.5% from a loss that is tolerated.
+#[test]
+#[should_panic(expected = "it is late")]
+fn known_issue_frame_errors_on_a_quiet_link_take_over_three_seconds() {
+    for seed in 0..100 {
+        let mut world = World::new(seed, seed % 2 == 1, None);
+        (world.rate, world.busy_ms) = (10.0, 100);
+        world.stays_healthy(3000 + 59 * seed);
+        world.ends[FAR].corruption = 0.005;
+        assert!(world.until(true, 3000).is_some(), "it is late");
+    }
+}
+
+#[test]
 fn samples_that_arrive_ever_later_condemn_nothing() {
     for mut world in worlds(1, None) {
         for delay_ms in (0..40_000).step_by(200) {

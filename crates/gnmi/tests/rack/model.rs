@@ -33,12 +33,26 @@ pub struct End {
     /// How long its samples take to arrive, in order.
     pub delay_ms: u64,
     pub is_down: bool,
+    pub refuses_recounts: bool,
     phase_ms: u64,
     last_arrival_ms: u64,
     /// The shares of what it sends that its queue drops, that vanish, and that arrive corrupt.
     pub drops: f64,
     pub loss: f64,
     pub corruption: f64,
+}
+
+impl End {
+    fn counts(&self) -> [Leaf; 5] {
+        let counts = [
+            (Counter::InUnicast, self.cache.received),
+            (Counter::InErrors, self.cache.corrupt),
+            (Counter::InFcs, self.cache.corrupt),
+            (Counter::OutUnicast, self.cache.sent),
+            (Counter::OutDiscards, self.cache.dropped),
+        ];
+        counts.map(|(counter, value)| Leaf::Count { port: "e1".into(), counter, value })
+    }
 }
 
 pub struct World {
@@ -92,6 +106,11 @@ impl World {
         assert_eq!(self.until(true, ms), None, "{:?} at {} ms", self.verdict(), self.now_ms);
     }
 
+    /// How long it is until the leaf's next sample.
+    pub fn next_sample_ms(&self) -> u64 {
+        1000 - (self.now_ms + 1000 - self.ends[LEAF].phase_ms) % 1000
+    }
+
     fn step(&mut self) {
         self.now_ms += 1;
         let now = Duration::from_millis(self.now_ms);
@@ -114,6 +133,12 @@ impl World {
         }
         if self.now_ms.is_multiple_of(TICK.as_millis() as u64) {
             self.rack.tick(now);
+            while let Some(place) = self.rack.poll_recount(now) {
+                let end = &self.ends[self.rack.ports()[place].switch];
+                if !end.is_down && !end.refuses_recounts {
+                    self.rack.handle_recount(place, end.counts().into());
+                }
+            }
         }
     }
 
@@ -138,15 +163,7 @@ impl World {
         if self.now_ms % 1000 != end.phase_ms || end.is_down || at == FAR && !self.has_spine {
             return;
         }
-        let counts = [
-            (Counter::InUnicast, end.cache.received),
-            (Counter::InErrors, end.cache.corrupt),
-            (Counter::InFcs, end.cache.corrupt),
-            (Counter::OutUnicast, end.cache.sent),
-            (Counter::OutDiscards, end.cache.dropped),
-        ];
-        let counts =
-            counts.map(|(counter, value)| Leaf::Count { port: "e1".into(), counter, value });
+        let counts = end.counts();
         let name = [if self.has_spine { "spine" } else { "node" }, "leaf"][at];
         let heard =
             [(LldpField::SystemName, name), (LldpField::PortId, "e1")].map(|(field, it)| {

@@ -48,3 +48,43 @@ fn a_dead_links_record_is_written_once_the_disk_allows_and_outlasts_a_withdrawal
     submit(&a, "--clear");
     eventually("the record ends", || files(&a, "silent") == 0);
 }
+
+#[test]
+fn a_lost_carrier_outlasts_a_restart_though_the_switch_has_no_agent() {
+    if !can_run(&[]) {
+        return;
+    }
+    let [host, switch] = pair();
+    let agent = host.agent("", "");
+    switch.shell("ip link set dev e0 down");
+    eventually("it is written", || files(&host, "unplugged") == 1);
+    drop(agent);
+    let agent = host.agent("", "");
+    agent.says("symptom=no-carrier");
+    switch.shell("ip link set dev e0 up");
+    agent.says("verdict=fit");
+    eventually("the record ends", || files(&host, "unplugged") == 0);
+
+    switch.shell("ip link set dev e0 down");
+    eventually("it is written again", || files(&host, "unplugged") == 1);
+    submit(&host, "--clear");
+    eventually("the port counts as unused", || files(&host, "unplugged") == 0);
+}
+
+#[test]
+fn a_submission_is_withdrawn_at_the_links_other_end() {
+    if !can_run(&[]) {
+        return;
+    }
+    let [a, b] = pair();
+    let agents = [a.agent("", ""), b.agent("", "")];
+    agents.iter().for_each(|it| it.says("e0: linked to"));
+    for _ in 0..2 {
+        submit(&a, "--loss 0.01 --seconds 3600");
+        eventually("it is written", || files(&a, "submitted") == 1);
+        eventually("the other end knows", || b.metric("link_loss_ratio", "") == 0.01);
+        submit(&b, "--clear");
+        eventually("it is withdrawn", || files(&a, "submitted") == 0);
+        eventually("both know", || a.metric("link_sick", "") + b.metric("link_sick", "") == 0.0);
+    }
+}

@@ -53,11 +53,15 @@ fn a_node_is_drained_while_any_link_is_faulty_unless_someone_else_has_drained_it
     submit("e0 --loss 0.005");
     becomes("drained: graywire: e0 lossy 5000 ppm");
     assert_ne!(node.attempt(&format!("{SLURM} srun --immediate=1 true")).0, 0);
-    submit("e1 --loss 1");
+    submit("e1 --loss 1 --seconds 3600");
     submit("e0 --clear");
     becomes("drained: graywire: e1 silent 1000000 ppm");
+    eventually("it is written", || node.shell("ls submitted || true").contains("e1-"));
     drop(agent);
     let agent = start();
+    agent.says("interface=e1 verdict=sick");
+    becomes("drained: graywire: e1 silent 1000000 ppm");
+    submit("e1 --loss 1 --seconds 1");
     becomes("idle: none");
     node.shell(&format!("{SLURM} srun true"));
 

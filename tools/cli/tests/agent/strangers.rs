@@ -104,3 +104,15 @@ fn another_user_who_may_write_its_state_condemns_no_link_and_empties_no_file() {
     near.says("cannot keep a verdict");
     a.shell("test -s other");
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn known_issue_any_host_with_the_key_can_take_anothers_link_out() {
+    assert!(can_run(&[]), "known issue, not run");
+    let [victim, other] = crate::pair();
+    let switch = crate::machine::Machine::new();
+    victim.connect("e1", &switch, "e1");
+    let _agent = victim.agent("", "");
+    other.attempt("$GRAYWIRE agent submit e1 --loss 1 --to 10.9.0.1 --key-file key");
+    assert!(victim.metric("link_sick", "") == 0.0, "known issue: it was obeyed");
+}
