@@ -39,6 +39,8 @@ pub(crate) struct Budget {
     pub costs: [Duration; 2],
     /// The part of its share that it gets, which is less while hosts are behind.
     pub pace: f32,
+    /// How many times its cost a probe is charged.
+    pub price: u32,
     /// The processor's time that sending one has lately taken. It limits only probes that no
     /// test needs, so that a slow machine still ends its tests, and takes a mended link back.
     sending: Duration,
@@ -58,6 +60,7 @@ impl Budget {
         Self {
             costs: rate.map_or([LEAST_COST, 2 * LEAST_COST], on_wire),
             pace: 1.0,
+            price: 1,
             sending: Duration::ZERO,
             is_measured: rate.is_none(),
             has_timed_full: false,
@@ -138,7 +141,7 @@ impl Budget {
         };
         let sending = if is_for_test { Duration::ZERO } else { self.sending };
         let cost = self.costs[size as usize].max(sending).max(Duration::from_nanos(1));
-        part.clamp(0.0, 0.8) * self.share * interval.div_duration_f32(cost)
+        part.clamp(0.0, 0.8) * self.share * interval.div_duration_f32(cost * self.price)
     }
 
     /// Whether a test may hurry. Each priority leaves half of its part to those above.
@@ -154,7 +157,7 @@ impl Budget {
 
     /// Pays for `probes`, and returns the time that they take.
     pub fn spend(&mut self, size: Size, probes: usize) -> Duration {
-        let time = self.costs[size as usize] * probes as u32;
+        let time = self.costs[size as usize] * self.price * probes as u32;
         self.spent += time;
         time
     }

@@ -281,6 +281,9 @@ impl Judge {
             .filter(|_| is_trusted)
             .into_iter()
             .for_each(|it| self.siblings.note_delay(it));
+        if is_trusted && !session.is_last_resort {
+            self.siblings.backoff.note_train(outcome.length, outcome.dropped);
+        }
         if is_trusted && outcome.is_unexplained {
             self.siblings.note_uncounted_loss(now);
         }

@@ -19,10 +19,11 @@
 //! | `silence`, `liveness_check`, `stalls` | Dead links |
 //! | `speed` | Slow links |
 //! | `judge` | Verdicts, hold-downs and return to service |
-//! | `budget`, `activity` | How much may be probed, and how much need be |
+//! | `budget`, `backoff`, `activity` | How much may be probed, and how much need be |
 //! | `prober` | Input and output, what to send next, and who is on duty |
 
 mod activity;
+mod backoff;
 mod base;
 mod budget;
 mod judge;

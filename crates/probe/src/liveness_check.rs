@@ -9,6 +9,7 @@
 //! A reflector that hears nobody, while the asker hears two NICs of their rail, misses the frames of both the asker and a third.
 //! So the fault is likely its own, and its answer proves nothing.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
@@ -36,6 +37,40 @@ impl Hearing {
     /// How many have been heard lately, up to two.
     pub fn nics(&self, now: Time) -> usize {
         self.0.iter().flatten().filter(|it| now - it.1 < LATELY).count()
+    }
+}
+
+/// What has become of one silence's checks. They cross other links, so they are its control.
+///
+/// A route may be dead, or its reflector gone, so only checks between two answers count as lost.
+#[derive(Default)]
+pub(crate) struct Checks {
+    /// For each reflector and place that has answered, when the checks since then were sent.
+    unanswered: BTreeMap<(Rank, u16), Vec<Time>>,
+    /// A bit for each of the latest checks, which is set if that one was lost.
+    losses: u8,
+    pub answered_at: Time,
+}
+
+impl Checks {
+    pub fn note_sent(&mut self, check: &LivenessCheck) {
+        if let Some(sent) = self.unanswered.get_mut(&(check.reflector, check.place))
+            && sent.len() < u8::BITS as usize
+        {
+            sent.push(check.sent);
+        }
+    }
+
+    pub fn note_answer(&mut self, now: Time, check: &LivenessCheck) {
+        let sent = self.unanswered.entry((check.reflector, check.place)).or_default();
+        for at in sent.extract_if(.., |at| *at <= check.sent) {
+            self.losses = self.losses << 1 | u8::from(at < check.sent);
+        }
+        self.answered_at = now;
+    }
+
+    pub fn are_mostly_lost(&self) -> bool {
+        self.losses.count_ones() > u8::BITS / 2
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use graywire_wire::{Direction, Rank, Time};
 
 use self::outcome::RUN;
-pub(crate) use self::outcome::{Counts, Outcome};
+pub(crate) use self::outcome::{CONGESTED_FOR, Counts, Outcome};
 use crate::base::BaseRoundTrip;
 use crate::signal::{BALLAST_PARTS, Echo, Size, WAYS, covers};
 use crate::stalls::Stalls;

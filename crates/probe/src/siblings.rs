@@ -12,6 +12,7 @@ use bytes::{Buf, BufMut};
 use graywire_topology::NicMap;
 use graywire_wire::{Rank, Time};
 
+use crate::backoff::Backoff;
 use crate::session::Counts;
 use crate::signal::{KINDS, LIVENESS_CHECK_BYTES};
 use crate::targets::nic_of;
@@ -34,6 +35,7 @@ const DELAY_UNIT: Duration = Duration::from_millis(1);
 /// For how long losses that could not be counted leave a NIC unsure, and the bit that says so beside those of the kinds.
 const UNSURE_FOR: Duration = Duration::from_millis(100);
 const UNSURE: u8 = 1 << KINDS;
+const CHOKED: u8 = UNSURE << 1;
 /// The last byte of a report. A liveness check's is the top of a clock, and never this.
 const REPORT: u8 = 0xff;
 
@@ -46,10 +48,12 @@ struct Report {
     base_bits: u8,
     /// Whether they have just begun to lose some that cannot be counted, so that the rates may be far too low.
     is_unsure: bool,
+    is_choked: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Siblings {
+    pub backoff: Backoff,
     /// For each kind of test and each window, by session.
     own: [[BTreeMap<usize, Counts>; 2]; KINDS],
     /// From when and until when the network is taken to be lossy, whatever the averages say by luck.
@@ -89,8 +93,12 @@ impl Siblings {
 
     /// Whether a report is owed, or the last has yet to fade. The others would believe it for ever.
     pub fn has_more_to_tell(&self) -> bool {
-        let Report { rates, delay, is_unsure, .. } = self.told;
-        self.is_owed || is_unsure || delay >= 2 || rates.iter().any(|&it| it >= 2.0 * RESOLUTION)
+        let Report { rates, delay, is_unsure, is_choked, .. } = self.told;
+        self.is_owed
+            || is_unsure
+            || is_choked
+            || delay >= 2
+            || rates.iter().any(|&it| it >= 2.0 * RESOLUTION)
     }
 
     /// Drops the delay that its last trains met, since no more are to go.
@@ -150,6 +158,12 @@ impl Siblings {
     /// Whether they may, and have counted more losses than one faulty reflector would explain.
     pub fn begin_to_lose(&self) -> bool {
         self.are_unsure() && self.usual_loss(0).max(self.usual_loss(1)) > LIGHT_LOSS
+    }
+
+    /// Whether this NIC and all the others lose most of their probes, which is thus no link's fault.
+    /// Those out of service count too, since a jam may be what took them out.
+    pub fn are_jammed(&self) -> bool {
+        self.backoff.is_choked() && self.others.values().all(|it| it.0.is_choked)
     }
 
     pub fn lose_any(&self) -> bool {
@@ -241,7 +255,9 @@ impl Siblings {
         let is_unsure = (self.uncounted.as_ref())
             .is_some_and(|it| now - it.end < UNSURE_FOR && now - it.start < MEMORY / 2);
         let base_bits = (u128::BITS - base.as_micros().leading_zeros()) as u8;
+        let is_choked = self.backoff.is_choked();
         if !std::mem::take(&mut self.is_owed)
+            && is_choked == self.told.is_choked
             && self.asks == 0
             && base_bits == self.told.base_bits
             && is_unsure == self.told.is_unsure
@@ -250,12 +266,13 @@ impl Siblings {
         {
             return None;
         }
-        self.told = Report { rates, delay, base_bits, is_unsure };
+        self.told = Report { rates, delay, base_bits, is_unsure, is_choked };
         let mut bytes = [REPORT; LIVENESS_CHECK_BYTES];
         let mut out = &mut bytes[..];
         out.put_u16_le(own as u16);
         rates.into_iter().for_each(|rate| out.put_u32_le((rate * 1e6) as u32));
-        out.put_u8(std::mem::take(&mut self.asks) | if is_unsure { UNSURE } else { 0 });
+        let flags = (u8::from(is_unsure) * UNSURE) | (u8::from(is_choked) * CHOKED);
+        out.put_u8(std::mem::take(&mut self.asks) | flags);
         out.put_u16_le(delay);
         out.put_u8(base_bits);
         Some(bytes)
@@ -266,7 +283,8 @@ impl Siblings {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
         let teller = rest.get_u16_le().into();
         let nic = nic_of(map, teller)?;
-        let (Report { rates, delay, base_bits, is_unsure }, _) = self.others.get_mut(&nic)?;
+        let (Report { rates, delay, base_bits, is_unsure, is_choked }, _) =
+            self.others.get_mut(&nic)?;
         if teller == nic {
             self.stand_ins.remove(&nic);
         } else {
@@ -274,11 +292,12 @@ impl Siblings {
         }
         rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
         let asks = rest.get_u8();
+        *is_choked = asks & CHOKED != 0;
         (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u16_le(), rest.get_u8());
         if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }
-        Some(asks & !UNSURE)
+        Some(asks & !(UNSURE | CHOKED))
     }
 }
 

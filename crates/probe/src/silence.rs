@@ -6,6 +6,7 @@
 //!
 //! A queue that another tenant keeps full has room only at moments, which a round every few milliseconds can miss for
 //! seconds on end. So throughout the grace, single probes go about as often as a frame can leave.
+//! But if the liveness checks are lost too, the queue is not this link's, and they would keep it full.
 //!
 //! A link that loses nearly everything is as good as dead, and gives too few echoes for a test of its rate. So sparse
 //! echoes do not end a silence, as long as some of them met empty queues.
@@ -20,7 +21,7 @@ use std::time::Duration;
 use graywire_transport::TransportConfig;
 use graywire_wire::{Rank, Time};
 
-use crate::liveness_check::LivenessCheck;
+use crate::liveness_check::{Checks, LivenessCheck};
 use crate::stalls::{self, Stalls};
 use crate::targets::Scope;
 
@@ -59,6 +60,7 @@ pub(crate) struct EchoTimeout {
     pub scope: Scope,
     /// How far behind the hosts are, on all of this server's links.
     pub host_delay: Duration,
+    pub checks: Checks,
     round_trip: Duration,
     /// On a link of known rate, the time that a full queue takes to drain, and one frame to leave.
     drain_times: Option<[Duration; 2]>,
@@ -120,6 +122,7 @@ impl EchoTimeout {
         }
         (self.rounds, self.queue_probe_at, self.trickle) = (0, None, None);
         self.sightings.clear();
+        self.checks = Checks::default();
         std::mem::take(&mut self.awaits_queue) && round_trip < GRACE / 2
     }
 
@@ -213,14 +216,21 @@ impl EchoTimeout {
     }
 
     /// If probes are due, returns the round's number, and the reflector if only a single probe is.
-    pub fn poll(&mut self, now: Time, lateness: Duration) -> Option<(usize, Option<Rank>)> {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        lateness: Duration,
+        price: u32,
+    ) -> Option<(usize, Option<Rank>)> {
         self.note_stall(now, lateness);
         if now < self.next_wake() {
             return None;
         }
         let frame_time = self.drain_times.unwrap_or_default()[1];
-        let interval = match self.is_pressing(now) {
-            true => frame_time.max(LEAST_QUEUE_PROBE_INTERVAL),
+        let has_control = now < self.checks.answered_at.max(self.drained_at) + GRACE / 2
+            || self.drain_times.is_some();
+        let interval = match self.is_pressing(now) && has_control {
+            true => frame_time.max(LEAST_QUEUE_PROBE_INTERVAL) * price,
             false => INTERVAL,
         };
         self.queue_probe_at =

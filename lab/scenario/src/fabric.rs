@@ -21,8 +21,16 @@ const LEAST_SOCKET_FRAMES: usize = 16;
 /// A few seconds of packets, as in front of a virtual machine.
 const HOST_QUEUE: u32 = 100_000;
 /// The keys that only plain switches take.
-const DIRECT_KEYS: [&str; 7] =
-    ["subnets", "ecn", "socket_bytes", "shared_nics", "packet_time", "host_queue", "store_time"];
+const DIRECT_KEYS: [&str; 8] = [
+    "subnets",
+    "ecn",
+    "socket_bytes",
+    "shared_nics",
+    "packet_time",
+    "host_queue",
+    "hosts",
+    "store_time",
+];
 
 /// The emulated network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +83,10 @@ pub struct Direct {
     /// How many packets may wait for that kernel.
     #[serde(default)]
     pub host_queue: u32,
+    /// If the servers are guests, how many hosts they are dealt round. A host's guests share its
+    /// kernel, which is then a bottleneck that no one of them can measure.
+    #[serde(default)]
+    pub hosts: Option<u32>,
     /// How long the store takes to tell one client of new entries, or to take one from it. It is
     /// zero for the same reason as `packet_time`, and is to be set with it.
     #[serde(default)]
@@ -180,6 +192,7 @@ fn read_direct(
         shared_nics,
         packet_time: cost("packet_time")?,
         host_queue: keys.whole("host_queue", 1..=1 << 24)?.unwrap_or(HOST_QUEUE),
+        hosts: keys.whole("hosts", 1..=1 << 16)?,
         store_time: cost("store_time")?,
         subnets: keys.choice("subnets")?.unwrap_or_default(),
         ecn: keys.choice("ecn")?.unwrap_or_default(),

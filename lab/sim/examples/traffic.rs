@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 
+use graywire_engine::Event;
 use graywire_judge::{Act, check};
 use graywire_scenario::{Options, Scenario, Target, parse_duration};
 use graywire_sim::{Load, Traffic};
@@ -48,6 +49,9 @@ fn main() -> Result<(), Box<dyn Error>> {
             since_start(at)
         );
     }
+    let is_blame = |event: &Event| matches!(event, Event::Verdict { verdict, firsthand: true } if verdict.is_failure());
+    let blames = recording.observations.iter().filter(|it| is_blame(&it.event));
+    println!("links were found faulty {} times", blames.count());
     let findings = check(&recording.history(&scenario), recording.slack);
     findings.inexact.iter().chain(&findings.disagreed).take(1).for_each(|it| println!("{it}"));
     Ok(())

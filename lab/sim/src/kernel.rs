@@ -3,6 +3,9 @@
 //! Each packet, sent or received, takes the scenario's `packet_time`, and one that finds `host_queue`
 //! others ahead of it is dropped. Consecutive frames between the same two sockets are one packet,
 //! as they are one datagram, or one call of segmentation offload.
+//!
+//! Servers that are guests of one host share the queue. Each learns of the others' packets when a
+//! round ends. A host's tunnel has no offload, so there each probe is a packet.
 
 use std::time::Duration;
 
@@ -52,6 +55,8 @@ struct Queue {
     packet_time: Duration,
     longest_wait: Duration,
     free_at: Time,
+    /// For a guest, the time that its packets have taken in this round.
+    taken: Option<Duration>,
     dropped_frames: u64,
 }
 
@@ -61,9 +66,11 @@ impl Queue {
         &mut self,
         at: Time,
         ends: Ends,
-        bytes: usize,
+        frame: &[u8],
         latest: &mut Packet,
     ) -> (Option<Time>, bool) {
+        let is_apart = self.taken.is_some() && FrameKind::of(frame) == Some(FrameKind::HostProbe);
+        let bytes = if is_apart { PACKET_BYTES } else { frame.len() };
         let is_open = latest.done_at >= at && latest.done_at <= at + self.longest_wait;
         if latest.ends == ends && is_open && latest.bytes + bytes <= PACKET_BYTES {
             latest.bytes += bytes;
@@ -77,6 +84,7 @@ impl Queue {
             }
             time => self.free_at.max(at) + time,
         };
+        self.taken.iter_mut().for_each(|it| *it += self.packet_time);
         (self.free_at, *latest) = (done_at, Packet { ends, bytes, done_at });
         (Some(done_at), true)
     }
@@ -86,8 +94,9 @@ impl Kernel {
     pub fn new(direct: &Direct, nics: u32) -> Self {
         let (packet_time, free_at) = (direct.packet_time, Time::ZERO);
         let longest_wait = packet_time * direct.host_queue;
+        let taken = direct.hosts.map(|_| Duration::ZERO);
         Self {
-            queue: Queue { packet_time, longest_wait, free_at, dropped_frames: 0 },
+            queue: Queue { packet_time, longest_wait, free_at, taken, dropped_frames: 0 },
             nics: (0..nics).map(|_| Nic::default()).collect(),
             sent_to: Vec::new(),
             frames: vec![0; nics as usize],
@@ -115,7 +124,7 @@ impl Kernel {
             queued.inbound.tidy();
             while let Some((at, bytes)) = cable.inbound.pop(Time::NEVER) {
                 let ends = ports_of(bytes).unwrap_or_default();
-                if let (Some(at), _) = self.queue.admit(at, ends, bytes.len(), &mut latest[0]) {
+                if let (Some(at), _) = self.queue.admit(at, ends, bytes, &mut latest[0]) {
                     queued.inbound.push(at, bytes);
                 }
             }
@@ -144,7 +153,7 @@ impl Kernel {
                 let frame = Frame::parse(bytes).expect("an engine sends only valid frames");
                 let ends = [frame.source, frame.destination];
                 let nics = ends.map(|it| map.nic_of(it));
-                let (at, is_first) = self.queue.admit(at, ends, bytes.len(), &mut nic.latest[1]);
+                let (at, is_first) = self.queue.admit(at, ends, bytes, &mut nic.latest[1]);
                 self.frames[place] += u64::from(frame.kind != FrameKind::HostProbe);
                 self.sent_to.extend(is_first.then(|| map.nics().server_of(nics[1])));
                 let ports = ends.map(|it| (it as u16).to_le_bytes());
@@ -163,6 +172,24 @@ impl Kernel {
                 cable.outbound.push(at, bytes);
             }
             queued.outbound.tidy();
+        }
+    }
+}
+
+/// The machine that some servers are guests of.
+#[derive(Clone, Default)]
+pub(crate) struct SharedKernel {
+    free_at: Time,
+}
+
+impl SharedKernel {
+    /// Queues each guest's next packets behind all those of the round that began at `start`.
+    pub fn end_round<'a>(&mut self, start: Time, guests: impl Iterator<Item = &'a mut Kernel>) {
+        let queues = Vec::from_iter(guests.map(|it| &mut it.queue));
+        let taken: Duration = queues.iter().filter_map(|it| it.taken).sum();
+        self.free_at = self.free_at.max(start) + taken;
+        for queue in queues {
+            (queue.free_at, queue.taken) = (queue.free_at.max(self.free_at), Some(Duration::ZERO));
         }
     }
 }

@@ -18,6 +18,7 @@ use crate::caller::Ending;
 use crate::crew::Crew;
 use crate::exchange;
 use crate::host::Host;
+use crate::kernel::SharedKernel;
 use crate::landmarks::Landmarks;
 use crate::process::Input;
 use crate::processor::Work;
@@ -60,13 +61,16 @@ pub(crate) struct World {
     foremost: Vec<u64>,
     frames_moved: usize,
     landmarks: Landmarks,
+    shared_kernels: Vec<SharedKernel>,
 }
 
 impl World {
     pub fn new(setup: Setup) -> Result<Self, ConfigError> {
         let scenario = &setup.scenario;
         let topology = scenario.fabric.topology;
+        let hosts = scenario.fabric.direct.and_then(|it| it.hosts).unwrap_or(0);
         Ok(Self {
+            shared_kernels: vec![SharedKernel::default(); hosts.min(topology.servers) as usize],
             now: Time::ZERO,
             switches: SwitchId::all(&topology)
                 .map(|id| Switch::new(&setup, id))
@@ -186,6 +190,11 @@ impl World {
         }
 
         self.share_cores(end - start);
+        let hosts = self.shared_kernels.len();
+        for (host, kernel) in self.shared_kernels.iter_mut().enumerate() {
+            let guests = self.servers.iter_mut().skip(host).step_by(hosts);
+            kernel.end_round(start, guests.filter_map(|it| it.kernel.as_mut()));
+        }
         self.collect();
         self.traffic.collect(end, &mut self.servers);
         let servers = &mut self.servers;

@@ -37,11 +37,15 @@ impl Prober {
             self.forward(check);
         } else if check.incarnation == self.config.incarnation
             && !(check.is_deaf && self.hearing.nics(now) > 1 && !self.judge.has_loopback())
-            && let Some(silence) = self.silences.get_mut(check.scope(self.map.nics()) as usize)
+            && let scope = check.scope(self.map.nics()) as usize
+            && let Some(silence) = self.silences.get_mut(scope)
             && let Some(session) = self.judge.sessions.iter().find(|it| it.nic == check.reflector)
-            && silence.handle_answer(now, &check, session.server)
         {
-            self.judge.fail(Finding::dead(Symptom::Silent, Direction::Both));
+            silence.checks.note_answer(now, &check);
+            if !self.is_jammed() && self.silences[scope].handle_answer(now, &check, session.server)
+            {
+                self.judge.fail(Finding::dead(Symptom::Silent, Direction::Both));
+            }
         }
     }
 
@@ -49,7 +53,8 @@ impl Prober {
     pub(super) fn run_alarms(&mut self, now: Time, lateness: Duration) {
         let (asker, incarnation) = (self.config.rank, self.config.incarnation);
         for index in 0..self.silences.len() {
-            let Some((round, only)) = self.silences[index].poll(now, lateness) else {
+            let Some((round, only)) = self.silences[index].poll(now, lateness, self.budget.price)
+            else {
                 continue;
             };
             let (scope, count) = (self.silences[index].scope, self.judge.sessions.len());
@@ -92,7 +97,7 @@ impl Prober {
                     attempt,
                 );
                 if let Some(place) = place.filter(|_| only.is_none() && is_witness) {
-                    self.forward(LivenessCheck {
+                    let check = LivenessCheck {
                         asker,
                         reflector,
                         place,
@@ -100,7 +105,9 @@ impl Prober {
                         is_deaf: false,
                         incarnation,
                         sent: now,
-                    });
+                    };
+                    self.silences[index].checks.note_sent(&check);
+                    self.forward(check);
                 }
             }
         }

@@ -27,7 +27,7 @@ const SPARED: u32 = 4;
 /// `CROWD` (and over `RUN`, if they are small), or a run of `RUN` at its end or after a delay.
 const CROWD: usize = 6;
 pub(super) const RUN: usize = 3;
-const CONGESTED_FOR: Duration = Duration::from_millis(500);
+pub(crate) const CONGESTED_FOR: Duration = Duration::from_millis(500);
 
 /// Probes that tried one direction, how many were lost, and in how many runs.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,6 +50,8 @@ pub(crate) struct Outcome {
     pub size: Size,
     pub focus: Direction,
     pub length: usize,
+    /// How many of its probes had no echo, unless they were scattered as a wire's losses are.
+    pub dropped: usize,
     /// For each of [`WAYS`]. A loopback's losses all count as the first's.
     pub counts: [Counts; 2],
     /// The least time that any of its probes spent in queues that do not mark, if any was echoed.
@@ -212,6 +214,7 @@ impl Session {
             size: *size,
             focus: *focus,
             length,
+            dropped: if train.has_scattered_losses() || spares_small { 0 } else { lost },
             counts,
             delay: least_delay.map(|it| if self.queues_mark { Duration::ZERO } else { it }),
             is_unexplained,
@@ -245,6 +248,7 @@ impl Session {
             size: Size::Full,
             focus: train.focus,
             length: BALLASTED_TRAIN,
+            dropped: 0,
             counts,
             delay: None,
             is_unexplained: has_lost && counts.iter().all(|it| it.lost == 0.0),
