@@ -14,6 +14,7 @@ use crate::signal::{KINDS, SMALL_UP, Size, WAYS, covers};
 use crate::targets;
 use crate::tolerance::{TO_PASS, TO_RETURN};
 use crate::traffic::TrafficEvidence;
+use crate::width::Width;
 
 /// How long the server's other NICs have to show that they lose as much, on top of a few round trips.
 pub(crate) const CONTROL_WAIT: Duration = Duration::from_millis(12);
@@ -270,6 +271,7 @@ impl Judge {
         target: usize,
         outcome: &Outcome,
     ) -> Option<Direction> {
+        self.note_width();
         let (mut opened, session) = (None, &self.sessions[target]);
         if self.has_loopback() && target > 0 {
             return None;
@@ -322,17 +324,21 @@ impl Judge {
 
     fn decide(&mut self, now: Time, kind: usize) {
         let (rates, direction) = (self.hypotheses(kind), self.direction_of(kind));
+        let awaits_width = self.awaits_width(kind);
         let Some(test) = &mut self.tests[kind] else { return };
         test.expire(now);
         if test.asked_at.is_none() && test.is_promising(rates.however_late()) {
             test.asked_at = Some(now);
-            if self.damping.is_healthy() {
+            if self.damping.is_healthy() || awaits_width {
                 self.siblings.ask(kind);
             }
         }
         let Some(test) = &self.tests[kind] else { return };
         let failure = test.failure(now, rates).filter(|&it| self.may_fail(now, test, it));
-        if let Some(loss_ppm) = failure {
+        if failure.is_some() && awaits_width {
+            // A reflector that has decided gets no more trains, which are what settles the width.
+            self.tests[kind].iter_mut().for_each(SequentialTest::forget_all);
+        } else if let Some(loss_ppm) = failure {
             self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });
             self.owed[kind] = true;
         } else if test.has_passed(rates, if self.owed[kind] { TO_RETURN } else { TO_PASS })
@@ -356,6 +362,34 @@ impl Judge {
             self.traffic.clear(kind % 2);
             self.siblings.blame_network(now, kind);
         }
+    }
+
+    /// Whether a test's paths may all be narrow, and no other NIC has shown that its own are not.
+    fn awaits_width(&self, kind: usize) -> bool {
+        let may_be_narrow = |target: usize| self.sessions[target].width.may_be_narrow(kind % 2);
+        Size::BOTH[kind / 2] == Size::Full
+            && self.tests[kind].as_ref().is_some_and(|it| it.targets().all(may_be_narrow))
+            && self.siblings.widths().all(|it| it != Width::Full)
+    }
+
+    fn note_width(&mut self) {
+        let fit = self.sessions.iter().filter(|it| !it.is_excluded);
+        self.siblings.width = fit.map(|it| it.width.get()).max().unwrap_or_default();
+    }
+
+    /// Cuts the large probes on narrow paths, as long as all the other NICs have such paths too.
+    fn review_widths(&mut self, now: Time) {
+        let are_all_narrow = self.siblings.widths().all(|it| it == Width::Narrow);
+        for (target, session) in self.sessions.iter_mut().enumerate() {
+            session.width.expire(now);
+            let is_cut = are_all_narrow && session.width.get() == Width::Narrow;
+            if is_cut != session.is_cut() {
+                session.set_cut(is_cut);
+                self.tests[KINDS / 2..].iter_mut().flatten().for_each(|it| it.forget(target));
+                self.siblings.forget(target);
+            }
+        }
+        self.note_width();
     }
 
     /// Whether those who could show that a loss of `loss_ppm` is not this link's own have had their say.
@@ -417,6 +451,7 @@ impl Judge {
 
     /// Finds other reflectors for the tests that have lost one or have only one, and opens those that are owed.
     pub fn review(&mut self, now: Time) {
+        self.review_widths(now);
         let usual_base = self.siblings.usual_base();
         self.sessions.iter_mut().for_each(|it| it.base.usual = usual_base);
         for kind in 0..KINDS {

@@ -17,6 +17,7 @@
 //! | `session`, `base` | What became of each train, and whether a queue could explain it |
 //! | `sequential_test`, `siblings`, `traffic` | Lossy links, and how they differ from a lossy network |
 //! | `silence`, `liveness_check`, `stalls` | Dead links |
+//! | `width` | Paths that carry no frame of full size |
 //! | `speed` | Slow links |
 //! | `judge` | Verdicts, hold-downs and return to service |
 //! | `budget`, `backoff`, `activity` | How much may be probed, and how much need be |
@@ -40,6 +41,7 @@ mod stalls;
 mod targets;
 mod tolerance;
 mod traffic;
+mod width;
 
 pub use activity::Watch;
 pub use prober::{Claim, Clues, Prober};

@@ -193,6 +193,10 @@ impl SequentialTest {
         old.for_each(|(_, it)| it.worst = it.all);
     }
 
+    pub fn forget_all(&mut self) {
+        Vec::from_iter(self.targets()).into_iter().for_each(|it| self.forget(it));
+    }
+
     pub fn forget(&mut self, target: usize) {
         let lossy = self.targets.iter_mut().filter(|it| it.0 == target && it.1.all.lost > 0.0);
         for (_, evidence) in lossy {

@@ -17,6 +17,7 @@ pub(crate) use self::outcome::{CONGESTED_FOR, Counts, Outcome};
 use crate::base::BaseRoundTrip;
 use crate::signal::{BALLAST_PARTS, Echo, Size, WAYS, covers};
 use crate::stalls::Stalls;
+use crate::width::PathWidth;
 
 const MS: Duration = Duration::from_millis(1);
 /// The length of a train of small probes, and of one on a congested path.
@@ -93,6 +94,9 @@ pub(crate) struct Session {
     pub cleared_at: Time,
     /// How long the NIC's probes may stand in queues.
     pub queueing: Duration,
+    pub width: PathWidth,
+    /// Whether its large probes are cut to what a narrow path carries.
+    is_cut: bool,
     queues_mark: bool,
     next_number: u32,
     trains: VecDeque<Train>,
@@ -127,6 +131,8 @@ impl Session {
             is_bystander: false,
             cleared_at: Time::ZERO,
             queueing: Duration::ZERO,
+            width: PathWidth::default(),
+            is_cut: false,
             queues_mark,
             next_number: 0,
             trains: VecDeque::new(),
@@ -147,6 +153,19 @@ impl Session {
     /// The least recent round trip; zero before the first.
     pub fn base_round_trip(&self) -> Duration {
         self.base.get()
+    }
+
+    pub fn is_cut(&self) -> bool {
+        self.is_cut
+    }
+
+    /// Changes the size of large probes, and forgets those of the other size.
+    pub fn set_cut(&mut self, is_cut: bool) {
+        self.is_cut = is_cut;
+        self.trains.retain(|it| it.size == Size::Small);
+        if self.lone_losses.take().is_some() {
+            self.congested_until = Time::ZERO;
+        }
     }
 
     pub fn is_mute(&self, now: Time) -> bool {

@@ -16,6 +16,7 @@ use crate::backoff::Backoff;
 use crate::session::Counts;
 use crate::signal::{KINDS, LIVENESS_CHECK_BYTES};
 use crate::targets::nic_of;
+use crate::width::Width;
 
 /// The averages are over about this many probes, and none much older than `MEMORY`. The first follows an onset, the
 /// second is steadier, and the greater counts.
@@ -36,6 +37,8 @@ const DELAY_UNIT: Duration = Duration::from_millis(1);
 const UNSURE_FOR: Duration = Duration::from_millis(100);
 const UNSURE: u8 = 1 << KINDS;
 const CHOKED: u8 = UNSURE << 1;
+/// The two highest bits of that byte hold the width.
+const WIDTH_SHIFT: u32 = 6;
 /// The last byte of a report. A liveness check's is the top of a clock, and never this.
 const REPORT: u8 = 0xff;
 
@@ -46,6 +49,7 @@ struct Report {
     delay: u16,
     /// How many bits the microseconds of its longest base round trip take; zero if it has none yet.
     base_bits: u8,
+    width: Width,
     /// Whether they have just begun to lose some that cannot be counted, so that the rates may be far too low.
     is_unsure: bool,
     is_choked: bool,
@@ -59,6 +63,8 @@ pub(crate) struct Siblings {
     /// From when and until when the network is taken to be lossy, whatever the averages say by luck.
     lossy: Range<Time>,
     aged_at: Time,
+    /// Of this NIC's paths.
+    pub width: Width,
     /// A moving average of how long its trains have queued, and its fading peak.
     delay: Duration,
     peak_delay: Duration,
@@ -133,6 +139,16 @@ impl Siblings {
     pub fn usual_base(&self) -> Option<Duration> {
         let bits = self.lower_quartile(|it| it.base_bits.into()) as u32;
         (bits > 0).then(|| Duration::from_micros(1 << bits.min(32)))
+    }
+
+    /// What the others in service say of their paths' widths.
+    pub fn widths(&self) -> impl Iterator<Item = Width> {
+        self.others.values().filter(|it| !it.1).map(|it| it.0.width)
+    }
+
+    /// Whether the others have yet to hear of its paths' width. A verdict may wait for that.
+    pub fn has_new_width(&self) -> bool {
+        self.width != self.told.width
     }
 
     /// Whether its trains queue for longer than the others know. Their late trains may then count.
@@ -260,19 +276,20 @@ impl Siblings {
             && is_choked == self.told.is_choked
             && self.asks == 0
             && base_bits == self.told.base_bits
+            && !self.has_new_width()
             && is_unsure == self.told.is_unsure
             && !rates.iter().zip(self.told.rates).any(is_news)
             && delay.abs_diff(self.told.delay) < 2
         {
             return None;
         }
-        self.told = Report { rates, delay, base_bits, is_unsure, is_choked };
+        self.told = Report { rates, delay, base_bits, width: self.width, is_unsure, is_choked };
         let mut bytes = [REPORT; LIVENESS_CHECK_BYTES];
         let mut out = &mut bytes[..];
         out.put_u16_le(own as u16);
         rates.into_iter().for_each(|rate| out.put_u32_le((rate * 1e6) as u32));
         let flags = (u8::from(is_unsure) * UNSURE) | (u8::from(is_choked) * CHOKED);
-        out.put_u8(std::mem::take(&mut self.asks) | flags);
+        out.put_u8(std::mem::take(&mut self.asks) | (self.width as u8) << WIDTH_SHIFT | flags);
         out.put_u16_le(delay);
         out.put_u8(base_bits);
         Some(bytes)
@@ -283,7 +300,7 @@ impl Siblings {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
         let teller = rest.get_u16_le().into();
         let nic = nic_of(map, teller)?;
-        let (Report { rates, delay, base_bits, is_unsure, is_choked }, _) =
+        let (Report { rates, delay, base_bits, width, is_unsure, is_choked }, _) =
             self.others.get_mut(&nic)?;
         if teller == nic {
             self.stand_ins.remove(&nic);
@@ -292,12 +309,13 @@ impl Siblings {
         }
         rates.fill_with(|| rest.get_u32_le() as f32 / 1e6);
         let asks = rest.get_u8();
+        *width = Width::ALL[usize::from(asks >> WIDTH_SHIFT)];
         *is_choked = asks & CHOKED != 0;
         (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u16_le(), rest.get_u8());
         if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }
-        Some(asks & !(UNSURE | CHOKED))
+        Some(asks & (UNSURE - 1))
     }
 }
 

@@ -17,6 +17,8 @@ use bytes::{Buf, BufMut};
 use graywire_wire::frame::{HEADER_BYTES, seal_on_path};
 use graywire_wire::{Direction, Frame, FrameKind, Key, Rank, Time};
 
+use crate::width::CUT_BYTES;
+
 /// The size of what the probers of one server pass each other.
 pub const LIVENESS_CHECK_BYTES: usize = 24;
 /// A fault may spare one size of frame or one direction, so each of the four kinds has a test of its own.
@@ -94,6 +96,8 @@ pub(crate) struct Probe {
     pub size: Size,
     /// Whether it has only one of [`BALLAST_PARTS`] of that size.
     pub is_ballast: bool,
+    /// Whether that size is [`CUT_BYTES`] at most.
+    pub is_cut: bool,
     pub purpose: Purpose,
     /// The direction of the asker's link that it tries. A warning's is that of the loss.
     pub focus: Direction,
@@ -158,6 +162,7 @@ impl Signal {
             Self::Echo(echo) => (&echo.probe, Direction::Down),
             Self::LivenessCheck(_) => return 0,
         };
+        let full_bytes = if probe.is_cut { full_bytes.min(CUT_BYTES) } else { full_bytes };
         match probe.size == Size::Full && covers(probe.focus, way) {
             true if probe.is_ballast => full_bytes / BALLAST_PARTS,
             true => full_bytes,
@@ -192,7 +197,8 @@ impl Signal {
                 probe.size as u8
                     | u8::from(probe.follows) << 1
                     | u8::from(probe.precedes) << 2
-                    | u8::from(probe.is_ballast) << 3,
+                    | u8::from(probe.is_ballast) << 3
+                    | u8::from(probe.is_cut) << 4,
             );
             out.put_u8(probe.purpose as u8);
             out.put_u8(probe.focus as u8);
@@ -246,6 +252,7 @@ fn read_probe(rest: &mut &[u8]) -> Option<Probe> {
         number,
         size: Size::BOTH[usize::from(flags & 1)],
         is_ballast: flags & 8 != 0,
+        is_cut: flags & 16 != 0,
         follows: flags & 2 != 0,
         precedes: flags & 4 != 0,
         purpose: *Purpose::ALL.get(usize::from(rest.try_get_u8().ok()?))?,

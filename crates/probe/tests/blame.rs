@@ -305,3 +305,17 @@ fn known_issue_a_lone_reflectors_loss_takes_the_healthy_end_out() {
         assert_eq!(job.blamed(), [0].into(), "the healthy end was left on seed {seed}");
     }
 }
+
+#[test]
+fn a_small_mtu_is_a_links_fault_only_beside_one_that_carries_full_frames() {
+    let narrow = Fault { mtu_bytes: Some(1200), ..Fault::default() };
+    for (links, blamed) in [(0..8, None), (0..2, None), (0..1, Some(0))] {
+        let mut job = Job { busy: true, ..Job::new(DIRECT, 4, 1) };
+        job.star.faults[links.clone()].fill(narrow);
+        job.run(400 * MS);
+        assert_eq!(job.blamed(), blamed.into_iter().collect(), "{links:?} are narrow");
+        job.star.faults[2] = Fault { loss_up: 0.05, min_bytes: 900, ..job.star.faults[2] };
+        job.run(400 * MS);
+        assert_eq!(job.blamed(), blamed.into_iter().chain([2]).collect(), "{links:?} are narrow");
+    }
+}

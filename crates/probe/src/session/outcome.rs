@@ -77,14 +77,19 @@ impl Train {
         places.map(move |place| (self.first.wrapping_add(place as u32), overtaken_at))
     }
 
-    /// Whether it has lost none but probes of full size.
-    fn spares_small(&self) -> bool {
+    /// The places of its probes of full size.
+    fn large(&self) -> Range<usize> {
         let length = self.replies.len();
-        let large = match self.size {
+        match self.size {
             Size::Small => 0..0,
             Size::Full if self.is_ballasted() => length / 2..length / 2 + 1,
             Size::Full => 1..length - 1,
-        };
+        }
+    }
+
+    /// Whether it has lost none but those.
+    fn spares_small(&self) -> bool {
+        let large = self.large();
         self.replies.iter().enumerate().all(|(place, it)| it.is_some() || large.contains(&place))
     }
 
@@ -116,6 +121,7 @@ impl Session {
         let delay = |reply: &Reply| reply.round_trip.saturating_sub(base);
 
         self.base.note_train(length, lost);
+        self.note_width(now, &train);
         let least_delay = echoed.iter().map(|it| delay(&it.1)).min();
         let pairs = || echoed.iter().zip(echoed.iter().skip(1));
         let is_overflow = |(from, to): (&(usize, Reply), &(usize, Reply))| {
@@ -175,10 +181,7 @@ impl Session {
         let mut counts = [Counts::default(); 2];
         for (&(from, earlier), &(to, later)) in pairs() {
             let missed = to - from - 1;
-            let way = match self.location {
-                Location::Loopback => 0,
-                _ => way_of_loss(missed, [earlier.heard, later.heard]),
-            };
+            let way = self.way_of_loss(missed, [earlier, later]);
             let tried = (0..2).filter(|&it| covers(*focus, WAYS[it]) && is_believed(to, &later));
             for tried in tried {
                 let lost = if tried == way { missed } else { 0 };
@@ -224,6 +227,28 @@ impl Session {
                 && echoed.iter().filter(|it| it.1.is_first).count() == 1,
             spacing: spread.map(|spread| spread / (length as u32 - 1)),
         })
+    }
+
+    fn note_width(&mut self, now: Time, train: &Train) {
+        let large = train.large();
+        if self.is_cut || large.is_empty() {
+            return;
+        }
+        if train.replies[large.clone()].iter().any(Option::is_some) {
+            let ways = (0..2).filter(|&it| covers(train.focus, WAYS[it]));
+            ways.for_each(|way| self.width.note_carried(now, way));
+        } else if let [Some(earlier), .., Some(later)] = train.replies[large.start - 1..=large.end]
+        {
+            let way = self.way_of_loss(large.len(), [earlier, later]);
+            self.width.note_missed(now, way, large.len());
+        }
+    }
+
+    fn way_of_loss(&self, missed: usize, around: [Reply; 2]) -> usize {
+        match self.location {
+            Location::Loopback => 0,
+            _ => way_of_loss(missed, around.map(|it| it.heard)),
+        }
     }
 
     /// The ballast shows that the queues had room, so the outcome has no delay to explain a loss.

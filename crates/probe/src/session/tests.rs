@@ -15,6 +15,7 @@ fn train_shows_congestion(length: u32, focus: Direction, lost: &[u32]) -> bool {
     for number in (0..=length).filter(|it| !lost.contains(it)) {
         let (purpose, follows, precedes) = (Purpose::Evidence, number > 0, number + 1 < length);
         let probe = Probe {
+            is_cut: false,
             incarnation: 0,
             number,
             size,
