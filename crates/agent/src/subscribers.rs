@@ -6,12 +6,16 @@
 //! subscriber can let the verdicts of a stopped agent lapse.
 //!
 //! Any user can take the socket's name while no agent runs. The agent then adds a slash and a random word to it.
+//!
+//! A rootless container cannot tell root from other users. So the agent has one more such name, whose word is the address
+//! of a raw socket. Only a process with rights over the network can open one, and all can see it in `/proc/net/raw`.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
-use graywire_wire::{AGENT_SOCKET, LinkFault};
+use graywire_wire::{AGENT_PROTOCOL, AGENT_SOCKET, LinkFault};
 use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
 use nix::unistd::geteuid;
 use socket2::{Domain, SockAddr, Socket, Type};
@@ -26,6 +30,8 @@ const MAX_SUBSCRIBERS: usize = 512;
 const MAX_NEWCOMERS: usize = 64;
 
 pub struct Subscribers {
+    /// It must close before the listener that it vouches for.
+    _voucher: Option<Socket>,
     listeners: Vec<Socket>,
     /// Whether another user has the usual name, so that it listens only under a spare one.
     is_displaced: bool,
@@ -48,6 +54,16 @@ pub fn listen(name: &str) -> io::Result<Socket> {
     let listener = open()?;
     listener.bind(&address(name)?)?;
     listener.listen(MAX_SUBSCRIBERS as i32).map(|()| listener)
+}
+
+/// A listener under a random name, and the raw socket that vouches for it.
+fn listen_vouched() -> io::Result<(Socket, Socket)> {
+    let word = Ipv4Addr::from_bits(127 << 24 | fresh()? as u32 >> 8);
+    let listener = listen(&format!("{AGENT_SOCKET}/{word}"))?;
+    let protocol = i32::from(AGENT_PROTOCOL).into();
+    let voucher = Socket::new(Domain::IPV4, libc::SOCK_RAW.into(), Some(protocol))?;
+    voucher.bind(&SocketAddr::from((word, 0)).into())?;
+    Ok((listener, voucher))
 }
 
 /// The connections that wait, or as many as one turn may take.
@@ -82,8 +98,12 @@ impl Subscribers {
             }
             listener => (listener?, false),
         };
+        let warn =
+            |error: &_| log(format_args!("rootless containers will not believe this: {error}"));
+        let (vouched, _voucher) = listen_vouched().inspect_err(warn).ok().unzip();
         Ok(Self {
-            listeners: vec![listener],
+            _voucher,
+            listeners: [listener].into_iter().chain(vouched).collect(),
             is_displaced,
             sockets: Vec::new(),
             has_evicted: false,

@@ -47,7 +47,7 @@ fn has_rights_over(stream: &impl AsFd) -> bool {
 }
 
 /// Whether this is the id under which a user namespace shows every user whom it does not map.
-fn stands_for_many(user: u32) -> bool {
+pub fn stands_for_many(user: u32) -> bool {
     static SHARED: LazyLock<Option<u32>> = LazyLock::new(|| {
         let read = |path| std::fs::read_to_string(path).ok();
         let maps_all = read("/proc/self/uid_map")?.contains(&u32::MAX.to_string());

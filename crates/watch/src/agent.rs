@@ -4,6 +4,7 @@
 //! repeats it, so an agent that has died or been stopped keeps no link out of service.
 
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use graywire_os::fork::Unshared;
 use graywire_os::inbox::Inbox;
 use graywire_os::local;
 use graywire_os::tuning::PATIENCE;
-use graywire_wire::{AGENT_SOCKET, LinkFault};
+use graywire_wire::{AGENT_PROTOCOL, AGENT_SOCKET, LinkFault};
 use nix::errno::Errno;
 use nix::sys::socket::sockopt::PeerCredentials;
 use nix::sys::socket::{self, MsgFlags, SockType};
@@ -122,9 +123,24 @@ impl Agent {
 
 /// Anyone may bind an abstract socket, so only root's is believed, or this user's own.
 pub(super) fn connect(name: &str) -> Option<Unshared<OwnedFd>> {
+    // The agent held the name before the connection and after it, and so was the one to be reached.
+    let was_vouched_for = is_vouched_for(name);
     let to = Unshared::new(local::connect(name, SockType::SeqPacket).ok()?);
     let user = socket::getsockopt(&*to, PeerCredentials).ok()?.uid();
-    (user == 0 || local::is_same_user(&*to)).then_some(to)
+    let is_root =
+        user == 0 || local::stands_for_many(user) && was_vouched_for && is_vouched_for(name);
+    (is_root || local::is_same_user(&*to)).then_some(to)
+}
+
+/// Whether `name` ends in the address of an agent's raw socket. That shows root where a user namespace hides it.
+fn is_vouched_for(name: &str) -> bool {
+    let Some(Ok(word)) = name.strip_prefix(&format!("{AGENT_SOCKET}/")).map(str::parse::<Ipv4Addr>)
+    else {
+        return false;
+    };
+    let address = format!("{:08X}:{AGENT_PROTOCOL:04X}", u32::from_ne_bytes(word.octets()));
+    let sockets = std::fs::read_to_string("/proc/thread-self/net/raw").unwrap_or_default();
+    sockets.lines().any(|it| it.split_whitespace().nth(1) == Some(&address))
 }
 
 #[cfg(test)]

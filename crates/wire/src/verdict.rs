@@ -7,7 +7,9 @@ use crate::Rank;
 
 /// The abstract Unix socket on which `graywire agent` tells its machine's programs of its verdicts.
 pub const AGENT_SOCKET: &str = "graywire-agent";
-/// The one on which it tells them which switch and port each interface leads to.
+/// The protocol of the raw socket by which an agent vouches for one of its names: an experimental one of RFC 3692.
+pub const AGENT_PROTOCOL: u8 = 253;
+/// The socket on which it tells them which switch and port each interface leads to.
 pub const FAR_ENDS_SOCKET: &str = "graywire-far-ends";
 
 /// One source's latest statement about one access link.

@@ -62,3 +62,34 @@ fn a_paused_rank_is_found_though_its_queue_is_full_and_its_name_is_listed_again(
     });
     assert_eq!(status(), 1);
 }
+
+#[test]
+fn a_rootless_container_believes_roots_agent_and_no_other_users() {
+    if !can_run(&["unshare", "setpriv"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let host = &site.hosts[0];
+    let stranger = host.as_nobody(|| {
+        let listener = socket(Type::SEQPACKET);
+        listener.bind(&SockAddr::unix("\0graywire-agent/127.0.0.1").unwrap()).unwrap();
+        listener.listen(128).map(|()| listener).unwrap()
+    });
+    site.hosts.iter().for_each(|it| _ = it.shell("chmod 1777 .; cp $GRAYWIRE graywire"));
+    let rootless =
+        "TMPDIR=. setpriv --reuid 4321 unshare --map-user=4321 sh -c 'exec ./graywire \"$@\"'";
+    let job = site.launch(1, 0..2, rootless, STEP_FOR_EVER);
+    stranger.set_nonblocking(true).unwrap();
+    let mut line = None;
+    eventually("the rank tries the stranger", || {
+        line = stranger.accept().ok();
+        line.is_some()
+    });
+    let (mut line, _) = line.unwrap();
+    line.set_nonblocking(true).unwrap();
+    eventually("it hangs up", || line.read(&mut [0]).is_ok());
+    let agent = host.start("$GRAYWIRE agent 'nic*' --key-file key --state state");
+    agent.says("serving");
+    host.shell("$GRAYWIRE agent submit nic1 --loss 0.05 --key-file key");
+    job[0].says("link=s0.n1 judge=agent state=lossy");
+}
