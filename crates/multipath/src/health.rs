@@ -297,8 +297,8 @@ impl Health {
         self.verdicts.get(&(link, judge)).map(|it| it.verdict)
     }
 
-    /// The thousandths of its bandwidth that each server with an excluded link has left.
-    pub fn degraded_servers(&self) -> BTreeMap<u32, u16> {
+    /// The thousandths of its bandwidth that each server with an excluded link has left, and a bit for each rail that it has lost.
+    pub fn degraded_servers(&self) -> BTreeMap<u32, (u16, u64)> {
         let mut lost = BTreeMap::<u32, usize>::new();
         for &link in &self.excluded {
             *lost.entry(self.map.nics().server_of(link)).or_default() += 1;
@@ -307,7 +307,11 @@ impl Health {
             let nics = self.map.nics().members_of(server).len();
             ((nics - lost) * 1000 / nics).max(1) as u16
         };
-        lost.into_iter().map(|(server, lost)| (server, permille(server, lost))).collect()
+        let rails_out = |server| {
+            let rails = (0..u64::BITS).zip(self.map.nics().members_of(server));
+            rails.filter(|it| self.excluded.contains(it.1)).map(|it| 1_u64 << it.0).sum()
+        };
+        lost.into_iter().map(|(it, lost)| (it, (permille(it, lost), rails_out(it)))).collect()
     }
 
     /// How bad a link's failure is, where a millisecond's delay counts as a loss of 0.1%.

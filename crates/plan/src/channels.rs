@@ -2,7 +2,7 @@
 //!
 //! Its pieces are relayed whole by the server's other NICs. If a collective has only a few of them,
 //! one relay gets a whole extra piece while the next gets none, and everybody waits for the first.
-//! So that channel's chunks are cut finer. A channel that is out in every server is better not used at all.
+//! So that channel's chunks are cut finer. A channel that is out in most servers is better not used at all.
 
 use crate::balance::census;
 use crate::{DegradedServer, Layout};
@@ -13,6 +13,9 @@ const LARGEST_SMALL_GROUP: usize = 16;
 
 /// Detours cross rails once there is a fault for every so many servers. With fewer, whole rails are faster.
 const SERVERS_PER_FAULT: usize = 12;
+
+/// Channels are closed if that gives up no more of the job's bandwidth than this. To relay them costs more.
+const MOST_FORGONE_PERCENT: usize = 5;
 
 /// Whether leaf groups are large, and so many links are out that whole-rail detours would load the healthy
 /// servers' NICs unevenly. A lost leaf counts once, since no rail is then short of work.
@@ -46,11 +49,12 @@ impl Channels {
         Self { open: (0..count).collect(), relayed: 0, degraded: Vec::new(), crosses_rails: false }
     }
 
-    /// What is best made of `count` channels.
+    /// What is best made of `count` channels, given the `permille` of its bandwidth that each server can use.
     pub fn new(
         count: usize,
         layout: &Layout,
         degraded: &[DegradedServer],
+        permille: &[u16],
         non_blocking: bool,
     ) -> Self {
         let crosses_rails = non_blocking && has_scattered_faults(layout, degraded);
@@ -58,16 +62,15 @@ impl Channels {
             Self { degraded: degraded.to_vec(), crosses_rails, ..Self::plain(count) };
         let masks = degraded.iter().map(|degraded| degraded.channels_out);
         channels.relayed = masks.clone().fold(0, |any, mask| any | mask);
-        let everywhere = masks.fold(channels.relayed, |all, mask| all & mask);
-        let left = count.saturating_sub(everywhere.count_ones() as usize);
+        let servers = layout.servers() as usize;
+        let is_kept =
+            |&channel: &usize| 2 * masks.clone().filter(|&it| has(it, channel)).count() < servers;
+        let kept = Vec::from_iter((0..count).filter(is_kept));
         // A communicator with few members a server can borrow NICs that are none of its channels.
-        let has_no_more =
-            |degraded: &DegradedServer| usize::from(degraded.permille) * count <= left * 1000;
-        if degraded.len() == layout.servers() as usize
-            && degraded.iter().all(has_no_more)
-            && left > 0
-        {
-            channels.open.retain(|&channel| !has(everywhere, channel));
+        let left = kept.len() * 1000 / count;
+        let forgone: usize = permille.iter().map(|&it| usize::from(it).saturating_sub(left)).sum();
+        if left > 0 && forgone * 100 <= MOST_FORGONE_PERCENT * left * servers {
+            channels.open = kept;
         }
         channels
     }

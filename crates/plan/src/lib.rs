@@ -36,6 +36,7 @@ mod ordered_flat;
 mod ordered_ring;
 mod ownership;
 mod planner;
+mod rails;
 mod real;
 mod regions;
 mod ring;
@@ -147,4 +148,7 @@ pub struct DegradedServer {
     /// Bit `n` is set if its member `n` has no link of its own to use.
     #[serde(rename = "lanes_out")]
     pub channels_out: u64,
+    /// Bit `n` is set if its link on rail `n` is out of service.
+    #[serde(default)]
+    pub rails_out: u64,
 }

@@ -45,6 +45,7 @@ impl Job {
             server,
             permille,
             channels_out: 0,
+            rails_out: 0,
         }));
         self
     }
@@ -54,6 +55,7 @@ impl Job {
             server,
             permille: (1000 - 1000 / NICS) as u16,
             channels_out: 1 << nic,
+            rails_out: 0,
         });
         self
     }
@@ -309,6 +311,7 @@ fn a_plan_stays_small_when_thousands_of_servers_differ() {
             server,
             permille: 500 + (server * 37 % 499) as u16,
             channels_out: 0,
+            rails_out: 0,
         })
         .collect();
     let job = Job::new(4096, NICS, 32, Schedule::Tree);
@@ -354,7 +357,7 @@ fn peers_grow_with_the_logarithm_where_the_leaves_are_unknown() {
 /// Uneven roots once gave a server seven times as many, and made a dead NIC cost 45% where no re-plan cost 3%.
 #[test]
 fn a_degraded_server_adds_few_messages_where_the_processor_is_the_limit() {
-    let half = |server| DegradedServer { server, permille: 500, channels_out: 0 };
+    let half = |server| DegradedServer { server, permille: 500, channels_out: 0, rails_out: 0 };
     for servers in [32, 64, 512] {
         let most_messages = |degraded: &[_]| {
             let messages = |tasks: Vec<Task>| tasks.iter().map(|task| task.to.len()).sum::<usize>();

@@ -32,6 +32,7 @@ fn digest() -> u64 {
                     server,
                     permille: random.u16(1..1000),
                     channels_out,
+                    rails_out: channels_out,
                 });
             }
         }

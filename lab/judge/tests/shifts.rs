@@ -75,6 +75,7 @@ fn plan(group: u64, step: u64, permille: u16) -> (u64, Event) {
         server: 1,
         permille,
         channels_out: 0,
+        rails_out: 0,
     }));
     (200 + 300 * step, Event::Replanned { group: GroupId(group), seq: step, degraded })
 }

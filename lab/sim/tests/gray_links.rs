@@ -413,3 +413,25 @@ fn known_issue_a_loss_of_the_whole_network_excuses_a_gray_link_after_it_has_ende
     let took = report.faults.last().unwrap().rerouted_ms;
     assert!(took.is_some_and(|it| it <= 200.0), "left late: {took:?}");
 }
+
+fn ratio_without(fabric: &str, elements: usize, target: &str) -> f64 {
+    let job =
+        format!(r#"steps = 5, compute = "150ms", deadline = "30s", buckets = ["f32[{elements}]"]"#);
+    let down = format!(r#"at = "gap 2", target = "{target}", kind = "down""#);
+    report(&format!("{fabric}, spines = 1"), &job, &[&down]).faults[0].settled_comm_ratio.unwrap()
+}
+
+#[test]
+fn the_last_link_of_a_rail_earns_its_server_no_more_work() {
+    let fabric = r#"switches = "plain", subnets = "rail", servers = 5, nics = 2, nic_rate = "1Gbit", link_delay = "10us""#;
+    let ratio = ratio_without(fabric, 1 << 19, "s0.n0,s1.n0,s2.n0,s3.n0");
+    assert!(ratio <= 2.2, "{ratio}");
+}
+
+#[test]
+fn a_dead_leaf_beside_a_short_group_is_cheap() {
+    let fabric =
+        r#"servers = 5, nics = 8, servers_per_leaf = 4, nic_rate = "4Mbit", frame_bytes = 2048"#;
+    let ratio = ratio_without(fabric, 1 << 20, "leaf0");
+    assert!(ratio <= 1.15, "{ratio}");
+}

@@ -195,10 +195,10 @@ impl Group {
         self.epoch.number
     }
 
-    /// Takes what is left of each degraded server's bandwidth, by the job's numbering.
-    pub fn set_degraded(&mut self, servers: &BTreeMap<u32, u16>, excluded: &BTreeSet<Rank>) {
+    /// Takes what is left of each degraded server's bandwidth, and its lost rails, by the job's numbering.
+    pub fn set_degraded(&mut self, servers: &BTreeMap<u32, (u16, u64)>, excluded: &BTreeSet<Rank>) {
         if self.membership.me == 0 {
-            let ours = |(&server, &permille)| {
+            let ours = |(&server, &(permille, rails_out))| {
                 let server = self.membership.server_for(server)?;
                 let channels = (0..u64::BITS).zip(self.membership.layout.members_of(server));
                 let out =
@@ -206,6 +206,7 @@ impl Group {
                 Some(DegradedServer {
                     server,
                     permille,
+                    rails_out,
                     channels_out: out.map(|(channel, _)| 1 << channel).sum(),
                 })
             };

@@ -119,6 +119,7 @@ fn jobs(most_elements: usize) -> impl Strategy<Value = Job> {
                         server,
                         permille,
                         channels_out,
+                        rails_out: channels_out,
                     })
                     .collect(),
                 shape: Shape {
@@ -207,7 +208,7 @@ fn short_calls() -> impl Strategy<Value = Job> {
     (jobs(1200), layout, degraded, sizes).prop_map(|(job, layout, degraded, sizes)| {
         let ((servers, nics, per_leaf), (piece_bytes, element_bytes)) = (layout, sizes);
         let degraded = degraded.into_iter().map(|(server, (permille, channels_out))| {
-            DegradedServer { server, permille, channels_out }
+            DegradedServer { server, permille, channels_out, rails_out: channels_out }
         });
         Job {
             layout: Layout::uniform(servers, nics, per_leaf),
@@ -251,8 +252,12 @@ fn dozens_of_groups_take_a_third_level_that_keeps_its_order() {
         degraded: Vec::new(),
         shape: Shape { fixed_order: true, ..common::shape(Collective::AllReduce, 200) },
     };
-    let degraded =
-        [3, 40, 41].map(|server| DegradedServer { server, permille: 300, channels_out: 0 });
+    let degraded = [3, 40, 41].map(|server| DegradedServer {
+        server,
+        permille: 300,
+        channels_out: 0,
+        rails_out: 0,
+    });
     let job = Job { degraded: degraded.into(), ..healthy.clone() };
     job.sums(Collective::AllReduce, |_| 0..200);
     for collective in [Collective::AllReduce, Collective::Reduce(51)] {
@@ -315,7 +320,12 @@ fn a_group_too_large_for_one_owner_is_split() {
         let job = Job {
             layout: Layout::uniform(70, 1, servers_per_leaf),
             options: TINY_PIECES,
-            degraded: vec![DegradedServer { server: 69, permille: 500, channels_out: 0 }],
+            degraded: vec![DegradedServer {
+                server: 69,
+                permille: 500,
+                channels_out: 0,
+                rails_out: 0,
+            }],
             shape: common::shape(Collective::AllReduce, 100),
         };
         job.sums(Collective::AllReduce, |_| 0..100);
@@ -333,7 +343,8 @@ fn a_wider_channel_and_smaller_pieces_keep_the_order_of_a_sum() {
             degraded: Vec::new(),
             shape: Shape { fixed_order: true, ..common::shape(Collective::AllReduce, 2003) },
         };
-        let degraded = vec![DegradedServer { server: 2, permille: 750, channels_out: 0b10 }];
+        let degraded =
+            vec![DegradedServer { server: 2, permille: 750, channels_out: 0b10, rails_out: 0 }];
         let job = Job { degraded, ..healthy.clone() };
         job.sums(Collective::AllReduce, |_| 0..2003);
         assert!(job.run(|_| Collective::AllReduce) == healthy.run(|_| Collective::AllReduce));
