@@ -366,7 +366,10 @@ impl Judge {
 
     /// Whether a test's paths may all be narrow, and no other NIC has shown that its own are not.
     fn awaits_width(&self, kind: usize) -> bool {
-        let may_be_narrow = |target: usize| self.sessions[target].width.may_be_narrow(kind % 2);
+        let may_be_narrow = |target: usize| {
+            let session = &self.sessions[target];
+            !session.is_cut() && session.width.may_be_narrow(kind % 2)
+        };
         Size::BOTH[kind / 2] == Size::Full
             && self.tests[kind].as_ref().is_some_and(|it| it.targets().all(may_be_narrow))
             && self.siblings.widths().all(|it| it != Width::Full)

@@ -89,7 +89,7 @@ fn a_rootless_container_believes_roots_agent_and_no_other_users() {
     line.set_nonblocking(true).unwrap();
     eventually("it hangs up", || line.read(&mut [0]).is_ok());
     let agent = host.start("$GRAYWIRE agent 'nic*' --key-file key --state state");
-    agent.says("serving");
+    agent.says("nic1: no agent answers");
     host.shell("$GRAYWIRE agent submit nic1 --loss 0.05 --key-file key");
     job[0].says("link=s0.n1 judge=agent state=lossy");
 }
