@@ -1,10 +1,13 @@
 # G17: The last rail is drained if each rank lists only its own NIC
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools.
 
-D56. Both drained links then carry the payload.
-*Cause.* With one interface `rail_bits` is `None` (`crates/graywire/src/driver/start.rs:276`), so `cross_rail` is true. *Fix.* Decide that from the server's NICs.
+**How it showed.** With a NIC for each rank, `drain` took one rail from one host and the other rail from the second. Both drained links then carried the payload.
 
-**Test.** `audit/repros/operator/G17-the-last-rail-is-drained.py`.
+**Cause and fix.** Those of [LK15](LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.md): such a job believed that frames could cross rails. The second drain is now refused.
+
+**Test.** `subnets_are_separate_rails_only_where_a_server_has_several_nics`, in `crates/join/src/membership.rs`.
+
+**Cost.** None.

@@ -1,17 +1,15 @@
 # LK14: A verdict never crosses a shrunk job
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links.
 
-**Breaks** B3, D35, D50.
+**How it showed.** The last two of four hosts were killed, and the job shrank. An agent then named a link of node1. There was no re-plan, and `status` said `healthy` on both hosts.
 
-**Trigger.** The last two of four hosts are killed, and the job shrinks. An agent names a link of node1. There is no re-plan, and `status` says `healthy` on both hosts.
+**Cause.** News went to the servers 1, 2, 4, ... places on, and nobody replaced one that had gone. Drains and withdrawals go the same way.
 
-**Shown** 3 of 3. If node1 and node3 are lost instead: 0 of 2.
+**Fix.** The next rank that takes part stands in for one that has exited or been left out. When it does so it is sent all the verdicts, since some may have been lost with the other.
 
-**Cause.** `multipath/src/gossip.rs:81`: news goes to the servers 1, 2, 4, ... places on. Nobody replaces one that has gone.
+**Test.** `news_reaches_whichever_servers_remain`, in `crates/multipath/src/gossip.rs`, tries every subset of eight servers.
 
-**Fix.** Count among the servers that remain. **Elsewhere:** drains and withdrawals.
-
-**Test.** `audit/repros/links/LK14-a-verdict-never-crosses-a-shrunk-job.py`.
+**Cost.** One more message for each contact that was left out, and a list of verdicts for each stand-in.

@@ -1,17 +1,16 @@
 # LK15: With a NIC for each rank, a link that loses what it sends is never left
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links.
 
-**Breaks** B3, D36, D47.
+**How it showed.** Each rail was a subnet, and each rank's `GRAYWIRE_INTERFACES` named only its own NIC. Among three hosts, a link that lost 2, 30 or 100% of what it sent got no verdict.
 
-**Trigger.** Each rail is a subnet, and each rank's `GRAYWIRE_INTERFACES` names only its own NIC. Among three hosts, a link that loses 2, 30 or 100% of what it sends gets no verdict. Among four or five, 100% is missed, though five found 2%.
+**Cause.** No socket of a rank with one interface was pinned. So probes for other rails left by the *other* NIC. Their echoes came in by this one, and were taken for proof that it works.
 
-**Shown** 3 of 3 at 2%, 12 of 12 at 30%, 5 of 5 at 100%. With both NICs given: 0 of 4.
+**Fix.** The roster says whether a server's ranks have several NICs between them. If so their sockets are pinned, and their subnets are separate rails, just as if each rank had listed all.
+NCCL's plugin is unchanged: a process with one interface has no other to move to, and sends no probes.
 
-**Cause.** `graywire/src/driver/start.rs:276,312` pins no socket of a rank with one interface. So probes for other rails leave by the *other* NIC, as tcpdump shows. Their echoes come in by this one, and `probe/src/prober/mod.rs:332` takes them for proof that it works.
+**Test.** `python/tests/test_gray_links.py`, the cell `hosts3-ipv4-n0+n1-lost0-plain_all-up`.
 
-**Fix.** Pin whenever the server has several NICs. **Elsewhere:** `connections/driver/pools.rs:42`, and `doctor`.
-
-**Test.** `audit/repros/links/LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.py`.
+**Cost.** Such a job now needs what any job of several rails does: the same order of NICs on every host, and on routed rails a route by each NIC.

@@ -1,17 +1,15 @@
 # LK3: A shrunk job never leaves a gray link
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links.
 
-**Breaks** B3, D36.
+**How it showed.** One of three hosts lost its power, and the job shrank. A survivor's link then lost 2, 5 or 20%, and the job stayed `healthy`.
 
-**Trigger.** One of three hosts loses power, and the job shrinks. A survivor's link then loses 2, 5 or 20%. The job stays `healthy`.
+**Cause.** Probers were told of exits, but not of ranks that were left out. The lost host stayed a fit reflector, so no test would rely on the only one that answered.
 
-**Shown** 4 of 4. If the exit was seen: 0 of 3.
+**Fix.** Each view tells the multipath layer which ranks the job goes on without. Their NICs are suspect, as those of ranks that have exited are, until a view takes them back.
 
-**Cause.** `multipath/src/layer.rs:451` tells probers of exits, but not of ranks left out. The lost host stays a fit reflector, so `probe/src/targets.rs:185` refuses to test with the one that answers.
+**Test.** `python/tests/test_gray_links.py`, the cell `hosts2-ipv4-n0n1-lost1-plain_all-up`.
 
-**Fix.** Exclude reflectors that are left out.
-
-**Test.** `audit/repros/links/LK3-a-shrunk-job-never-leaves-a-gray-link.py`.
+**Cost.** Two surviving hosts cannot tell which end of a rail is faulty, like any two. Only a shrink of the whole job counts, and not that of a subgroup.

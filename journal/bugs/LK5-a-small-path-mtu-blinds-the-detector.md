@@ -1,17 +1,18 @@
 # LK5: Switches without jumbo frames blind the hosts' detector
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links.
 
-**Breaks** B3, D36.
+**How it showed.** Hosts had an MTU of 9,000, and all ports 1,500. The transport adapted, but most links were said to lose 80 to 100%. When each in turn really lost 5%, four or five of six were not left.
 
-**Trigger.** Hosts have an MTU of 9,000, and all ports 1,500. The transport adapts, and steps run well. But most links are said to lose 80 to 100%. When each in turn really loses 5%, four or five of six are not left.
+**Cause.** Large probes had the interface's size. Both NICs of a server were condemned, so both were kept, and no real loss was news.
 
-**Shown** 3 of 3; control 0 of 3.
+**Options.** To size probes by the transport's path MTU was not tried. It would hide one link that loses its large frames beside a sound one, which is left today, and only threads that send payload to a reflector know that MTU.
 
-**Cause.** `probe/src/prober/mod.rs:106` sizes probes by the interface. Both NICs of a server are condemned, so `multipath/src/health.rs:213` keeps both, and no real loss is news.
+**Fix.** Probers find for themselves which paths carry no full frame, and tell their server's other NICs (`probe/src/width.rs`). That is a fault only if another NIC's paths do carry them.
+If all have narrow paths, large probes on those are cut to 1,024 bytes. A first version also excused the loss of cut probes, which its test showed.
 
-**Fix.** Size probes by the path's MTU.
+**Test.** `python/tests/test_gray_links.py`, the cells with `plain_ports` and `plain_its_ports`; `a_small_mtu_is_a_links_fault_only_beside_one_that_carries_full_frames`, in `crates/probe/tests/blame.rs`.
 
-**Test.** `audit/repros/links/LK5-a-small-path-mtu-blinds-the-detector.py`.
+**Cost.** One flag in a probe, and two bits in a report. On a narrow path, a loss that spares frames of 1,024 bytes is not named. `status` says nothing of the small MTU, which `doctor` reports.

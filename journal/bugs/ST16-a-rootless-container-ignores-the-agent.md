@@ -1,9 +1,18 @@
 # ST16: A rootless container ignores root's agent
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of starts, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of starts.
 
-(D50). 4/4, 0/3. Root appears as 65534 (`watch/src/agent.rs:128`), so the job stays on a condemned NIC. Fix: offer a socket under `/run`, and log the refusal.
+**How it showed.** A job in a user namespace on the host's network stayed on a NIC that root's agent had condemned.
 
-**Test.** `audit/repros/starts/ST16-a-rootless-container-ignores-the-agent.py`.
+**Cause.** There root appears as user 65534, as does every other user, and anyone may take an abstract socket's name.
+
+**Options.** To believe 65534 would let any user take a job's links out. A socket under `/run` needs a mount in each container. Descriptors as proof would have one side take files from strangers, whose closing can block.
+
+**Fix.** The agent listens on a second, random name, and binds a raw socket to the address of loopback that the name ends in. That takes `CAP_NET_RAW` over the host's network, and anyone can see it in `/proc/net/raw`.
+A rank believes a listener whose user it cannot tell if that socket is listed both before and after it connects.
+
+**Test.** `a_rootless_container_believes_roots_agent_and_no_other_users`, in `tools/cli/tests/network/users.rs`.
+
+**Cost.** Two more descriptors in the agent. Such a job also believes another user's agent that has `CAP_NET_RAW`, and so could forge its frames anyway. An agent of the last release is still not believed.
