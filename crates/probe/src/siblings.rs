@@ -146,9 +146,11 @@ impl Siblings {
         self.others.values().filter(|it| !it.1).map(|it| it.0.width)
     }
 
-    /// Whether the others have yet to hear of its paths' width. A verdict may wait for that.
+    /// Whether the others have yet to hear of its paths' width. That is news only where one may be narrow.
     pub fn has_new_width(&self) -> bool {
-        self.width != self.told.width
+        let mut all =
+            self.others.values().map(|it| it.0.width).chain([self.width, self.told.width]);
+        self.width != self.told.width && all.any(|it| it > Width::Full)
     }
 
     /// Whether its trains queue for longer than the others know. Their late trains may then count.
