@@ -423,7 +423,7 @@ fn ratio_without(fabric: &str, elements: usize, target: &str) -> f64 {
 
 #[test]
 fn the_last_link_of_a_rail_earns_its_server_no_more_work() {
-    let fabric = r#"switches = "plain", subnets = "rail", servers = 5, nics = 2, nic_rate = "1Gbit", link_delay = "10us""#;
+    let fabric = r#"switches = "plain", subnets = "rail", servers = 5, nics = 2, nic_rate = "1Gbit", link_delay = "10us", frame_bytes = 1400, queue_frames = 1000"#;
     let ratio = ratio_without(fabric, 1 << 19, "s0.n0,s1.n0,s2.n0,s3.n0");
     assert!(ratio <= 2.2, "{ratio}");
 }
