@@ -16,10 +16,11 @@ REPORTS_JOINS = "_GRAYWIRE_REPORTS_JOINS"
 def register() -> None:
     import torch.distributed as dist
 
-    import graywire._kernels  # noqa: F401
+    from graywire import _kernels, _last_barrier  # noqa: F401
 
     if dist.is_available() and NAME not in dist.Backend.backend_list:
         dist.Backend.register_backend(NAME, _create, extended_api=True, devices=devices())
+        _last_barrier.watch()
     if dist.is_available() and os.environ.pop(REPORTS_JOINS, ""):
         from graywire._lease import report_joins
 

@@ -280,6 +280,30 @@ def test_under_torchrun_a_script_that_catches_its_error_keeps_its_named_run(tmp_
     assert list(tmp_path.glob("memory/*/*/record-*"))
 
 
+def test_tb16_under_torchrun_a_host_erases_a_named_run_only_if_all_have_ended_well(tmp_path):
+    def start(status):
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            flags = f"--nnodes=2 --master-addr=127.0.0.1 --master-port={probe.getsockname()[1]}"
+        agents = []
+        for at, host in enumerate(hosts):
+            host.mkdir(exist_ok=True)
+            ending = f"raise SystemExit({status * (at == 0)})"
+            (host / "program.py").write_text(SAVER.partition("if os")[0] + ending)
+            command = f"-m torch.distributed.run {flags} --node-rank={at} program.py".split()
+            options = dict(cwd=host, env=os.environ | {"GRAYWIRE_RUN": "a"}, stdout=subprocess.PIPE)
+            agents.append(subprocess.Popen([sys.executable, *command], **options))
+        return b"".join(it.communicate(timeout=PATIENCE_S)[0] for it in agents)
+
+    hosts = tmp_path / "first", tmp_path / "second"
+    assert b"started" in start(1)
+    # A watcher that took that for a good end would have erased them by now.
+    time.sleep(1)
+    assert all(list(it.glob("memory/*/*/record-*")) for it in hosts)
+    assert b"started" not in start(0)
+    for it in hosts:
+        await_empty(it / "memory")
+
+
 def test_a_ranks_orphans_keep_nothing_in_memory(attempt, tmp_path):
     def fork_a_worker():
         def step(n):

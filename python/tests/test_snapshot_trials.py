@@ -1,6 +1,8 @@
 """What differs between two starts makes another trial only if the state depends on it."""
 
 import argparse
+import contextlib
+import operator
 import os
 import pickle
 import random
@@ -16,7 +18,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENCE_S
-from plain_loop import Trial
+from plain_loop import Trial, bits
 from test_snapshot_calls import STEPS, attempt  # noqa: F401
 from test_train_internals import fitting, layers
 from torch.nn.parallel import DistributedDataParallel
@@ -64,12 +66,9 @@ def fit(memory, dies_at=-1, **changes):
 
 
 OTHERS = [{"warmup": 4}, {"milestones": [3, 4]}, {"frozen": 3}, {"schedule": "late"}]
-HIDDEN = pytest.mark.xfail(strict=True, reason="J1: no source names this value")
 
 
-@pytest.mark.parametrize(
-    "changes", [*OTHERS, pytest.param({"hidden": 1}, marks=HIDDEN, id="known_issue")], ids=str
-)
+@pytest.mark.parametrize("changes", [*OTHERS, {"hidden": 1}], ids=str)
 def test_j1_a_killed_trial_is_not_resumed_with_another_setting(attempt, tmp_path, changes):
     attempt(lambda: fit(tmp_path, dies_at=7))
     assert attempt(lambda: fit(tmp_path, **changes)) == 0
@@ -168,11 +167,181 @@ def test_q5_a_drawn_seed_and_a_drawn_name_do_not(attempt, tmp_path):
         random.seed(number), torch.manual_seed(number)
 
     def script():
-        sow(number=random.randint(1, 10**9))
+        sow(random.randint(1, 10**9))
         log = secrets.token_hex(4)
         return fit(tmp_path, log=log)
 
     assert [attempt(script) for _ in range(2)] == [0, 8]
+
+
+def by_a_keyword(memory, **options):
+    def sow(number):
+        random.seed(number), torch.manual_seed(number)
+
+    sow(number=random.randint(1, 10**9))
+    return fit(memory, **options)
+
+
+def by_a_method(memory, **options):
+    class Sower:
+        def sow(self, number):
+            torch.manual_seed(number)
+
+    Sower().sow(time.time_ns() % 10**9)
+    return fit(memory, **options)
+
+
+def by_a_constructor(memory, **options):
+    class Sower:
+        def __init__(self):
+            self.number = os.getpid()
+            torch.manual_seed(self.number)
+
+    Sower()
+    return fit(memory, **options)
+
+
+@pytest.mark.parametrize("script", [by_a_keyword, by_a_method, by_a_constructor])
+def test_tc4_however_the_drawn_seed_is_passed_on(attempt, tmp_path, script):
+    attempt(partial(script, tmp_path, dies_at=7))
+    assert [attempt(partial(script, tmp_path)) for _ in range(2)] == [6, 8]
+
+
+def test_tc4_a_drawn_name_beside_a_chosen_seed_does_not_hide_it(attempt, tmp_path):
+    def script(trial, **options):
+        config = {"seed": trial, "name": f"run-{time.time()}"}
+        torch.manual_seed(config["seed"])
+        print(f"{config['name']} has the seed {trial}")
+        return fit(tmp_path, **options)
+
+    attempt(partial(script, 1, dies_at=7))
+    assert attempt(partial(script, 2)) == 0
+
+
+def add_up(memory, term, dies_at=-1):
+    """Only the first step uses the term. Gives the first step that it has run."""
+    seen = []
+
+    def build():
+        def step(n):
+            seen.append(n)
+            if n == dies_at:
+                dist.barrier()
+                raise KeyboardInterrupt
+            total.add_(0 if n else term(n))
+
+        return Run(step, {"total": (total := torch.zeros(1))}, ignore=[seen])
+
+    with contextlib.suppress(KeyboardInterrupt):
+        train(build, STEPS, every=2, memory=memory)
+        return seen[0]
+
+
+def under_a_computed_key(memory, number, *end):
+    rates = {"early": number, "late": 0}
+    return add_up(memory, lambda n: rates["late" if n else "early"], *end)
+
+
+def beside_the_local_rank(memory, number, *end):
+    def place():
+        return int(os.environ["LOCAL_RANK"]), 2
+
+    _, size = place()
+    share = number / size
+    return add_up(memory, lambda n: share, *end)
+
+
+def as_a_default(memory, number, *end):
+    return add_up(memory, lambda n, gain=number: gain, *end)
+
+
+def in_a_partial(memory, number, *end):
+    return add_up(memory, partial(lambda gain, n: gain, number), *end)
+
+
+def in_a_librarys_layer(memory, number, *end):
+    bend = torch.nn.LeakyReLU(number)
+    return add_up(memory, lambda n: bend(-torch.ones(1)), *end)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [under_a_computed_key, beside_the_local_rank, as_a_default, in_a_partial, in_a_librarys_layer],
+)
+def test_tc9_a_setting_is_noticed_though_no_step_names_it(attempt, tmp_path, script):
+    attempt(partial(script, tmp_path, 1, 7))
+    assert attempt(partial(script, tmp_path, 2)) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="J1: only a library's code reads this value")
+def test_known_issue_j1_so_is_one_that_only_a_library_reads(attempt, tmp_path):
+    def script(number, *end):
+        rates = {"early": number}
+        return add_up(tmp_path, lambda n: operator.itemgetter("early")(rates), *end)
+
+    attempt(partial(script, 1, 7))
+    assert attempt(partial(script, 2)) == 0
+
+
+def test_tc5_a_printed_step_a_deadline_and_a_folder_are_no_settings(attempt, tmp_path):
+    def script(done, dies_at):
+        meta, deadline, seen = {"step": done}, time.time() + 3600, []
+        folder = f"run-{done}"
+
+        def build():
+            def step(n):
+                seen.append(n), print(n - meta["step"])
+                dist.all_reduce(late := torch.tensor(int(time.time() > deadline)))
+                if late or n == dies_at:
+                    raise KeyboardInterrupt
+                optimizer.step()
+                if folder is not None:
+                    model.eval(), print(folder), model.train()
+
+            optimizer = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters())
+            return Run(step, dict(model=model, optimizer=optimizer), ignore=[seen])
+
+        with contextlib.suppress(KeyboardInterrupt):
+            train(build, STEPS, every=2, memory=tmp_path)
+        return seen[0]
+
+    assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, 6]
+
+
+def test_tc6_a_word_that_a_seeded_generator_has_picked_is_one(attempt, tmp_path):
+    def gain(how):
+        return float(how == "flat")
+
+    def script(trial):
+        search = random.Random(0)
+        kind = [["flat", "half"][search.randrange(2)] for _ in range(3)][trial]
+        return add_up(tmp_path, lambda n: gain(kind))
+
+    assert [attempt(partial(script, it)) for it in (1, 2, 2)] == [0, 0, 8]
+
+
+def test_bu6_a_step_that_is_doubted_and_sound_leaves_the_living_run_alone(job, tmp_path):
+    """Its log is in memory, since no step that may use files is run twice."""
+
+    def main():
+        rank, log = init(), []
+
+        def build():
+            torch.manual_seed(rank)
+            model = DistributedDataParallel(layers(), gradient_as_bucket_view=True)
+            run = fitting(model, lambda n: torch.randn(4, 8) * (time.time() > 0))
+            return Run(
+                lambda n: (run.step(n), log.append((n, bits(run.state)))), run.state, ignore=[log]
+            )
+
+        for n, run in enumerate([build()] * 14):
+            run.step(n)
+        train(build, 14, every=4, memory=tmp_path)
+        return log[:14], log[14:]
+
+    job.size = 2
+    for plain, calm in job.run(main):
+        assert calm == plain[:3] + plain[2:]
 
 
 def test_tc3_a_doubted_step_that_writes_a_file_runs_once(tmp_path):

@@ -1,5 +1,6 @@
 """Tensors that wrap others, and calls that go past PyTorch's dispatcher."""
 
+import functools
 import os
 import sys
 import threading
@@ -19,6 +20,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
 from torch.testing._internal.two_tensor import TwoTensor
 
 import graywire.torch
+from graywire.torch._hooks import may_call
 
 
 @pytest.mark.parametrize("part", [slice(None), slice(2, None), slice(1, None, 2)])
@@ -227,7 +229,7 @@ def test_so_do_those_of_one_that_sleeps_on_one_rank(job):
 def test_one_that_waits_for_a_later_bucket_is_told_so(job):
     def hook(_, bucket):
         future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
-        future = future.then(lambda _: threading.Event().wait())
+        future = future.then(lambda _: (threading.Event().wait(), dist.barrier()))
         is_chained.set()
         return future
 
@@ -242,4 +244,93 @@ def test_one_that_waits_for_a_later_bucket_is_told_so(job):
             model(torch.ones(1)).backward()
 
     job.size, job.variables["GRAYWIRE_JOIN_TIMEOUT"], is_chained = 2, "10", fork.Event()
+    job.run(main)
+
+
+def test_a_hooks_callback_may_wait_for_the_last_bucket(job):
+    def hook(is_last, bucket):
+        if bucket.is_last():
+            is_last.set()
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        own = threading.get_ident()
+
+        def callback(it):
+            # If the call has ended already, this runs in the hook itself.
+            if threading.get_ident() != own:
+                is_last.wait()
+            return it.value()[0]
+
+        return future.then(callback)
+
+    def main():
+        init()
+        layers = torch.nn.Sequential(*(torch.nn.Linear(64, 64, bias=False) for _ in range(2)))
+        model = torch.nn.parallel.DistributedDataParallel(layers, bucket_cap_mb=0.01)
+        model.register_comm_hook(is_last := threading.Event(), hook)
+        for _ in range(3):
+            is_last.clear()
+            model(torch.ones(64)).sum().backward()
+
+    job.size = 2
+    job.run(main)
+
+
+def test_tc1_ranks_may_reach_a_hook_and_another_groups_call_in_different_orders(job):
+    def hook(_, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        return future.then(lambda it: it.value()[0] / dist.get_world_size())
+
+    class Experts(torch.nn.ModuleList):
+        def forward(self, rows, group):
+            rows = self[dist.get_rank()](rows)
+            rows.register_hook(lambda it: dist.all_reduce(it.clone(), group=group))
+            return self[2](rows)
+
+    def main():
+        init()
+        experts = Experts(torch.nn.Linear(600, 600, bias=False) for _ in range(3))
+        options = dict(find_unused_parameters=True, bucket_cap_mb=1)
+        model = torch.nn.parallel.DistributedDataParallel(experts, **options)
+        model.register_comm_hook(None, hook)
+        model(torch.ones(600), dist.new_group()).sum().backward()
+        return [it.grad.sum().item() for it in experts.parameters()]
+
+    job.size = 2
+    first, second = job.run(main)
+    assert first == second and all(first)
+
+
+def test_a_callbacks_call_is_found_wherever_its_names_lead():
+    class State:
+        def __init__(self):
+            self.all_reduce_seconds, self.steps = 0, {"sum": [functools.partial(dist.all_reduce)]}
+
+        def __call__(self, future):
+            return self.again(future)
+
+        def again(self, future):
+            return self.steps["sum"][0](future.value()[0])
+
+        def count(self, _):
+            self.all_reduce_seconds += time.time() + dist.get_rank()
+
+    state, named = State(), lambda it: getattr(dist, "barrier")()  # noqa: B009
+    assert all(map(may_call, [state, state.again, lambda it: state(it), named]))
+    del State.__call__
+    assert not may_call(state.count)
+
+
+def test_one_that_cannot_be_found_is_refused(job):
+    def hook(_, bucket):
+        future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        return future.then(lambda it: vars(dist)["all_reduce"](it.value()[0]))
+
+    def main():
+        init()
+        model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(1, 1, bias=False))
+        model.register_comm_hook(None, hook)
+        with pytest.raises(RuntimeError, match="that its code does not name"):
+            model(torch.ones(1)).backward()
+
+    job.size = 2
     job.run(main)

@@ -13,20 +13,16 @@ from graywire.torch import Run
 pytestmark = pytest.mark.filterwarnings("ignore")
 
 
-UNCACHED = pytest.mark.xfail(strict=True, reason="LD21: only what Inductor caches is saved")
-
-
-@pytest.mark.parametrize("caches", [True, pytest.param(False, marks=UNCACHED, id="known_issue")])
+@pytest.mark.parametrize("caches", [True, False])
 def test_ld21_a_kernel_stays_tuned_for_the_size_that_it_first_met(tmp_path, monkeypatch, caches):
     """Inductor shares a sum out among threads only if that size is large."""
     monkeypatch.setenv("TORCHINDUCTOR_CACHE_DIR", f"{tmp_path}/cache")
     monkeypatch.setenv("TORCHINDUCTOR_COMPILE_THREADS", "1")
 
-    monkeypatch.setattr(torch._inductor.config, "fx_graph_cache", caches)
-    monkeypatch.setattr(torch._inductor.config.cpp, "threads", 2)
-    monkeypatch.setattr(torch._inductor.config.cpp, "min_chunk_size", 512)
+    options = {"fx_graph_cache": caches, "cpp.threads": 2, "cpp.min_chunk_size": 512}
 
     def script(_):
+        torch._inductor.config.load_config(dict(options))
         total, add = torch.zeros(()), torch.compile(lambda x: x.sin().sum(), dynamic=True)
         sizes = [3000] + [900] * 13
         return Run(lambda n: n == 8 or total.copy_(add(torch.rand(sizes[n]))), {"total": total})

@@ -112,6 +112,72 @@ def tc10_a_stream_has_read_a_value_that_has_since_changed(_):
     )
 
 
+class Level:
+    """A load that is repeated would leave it wrong."""
+
+    def __init__(self):
+        self.count, self.steps, self.weights = 0, [], torch.zeros(1)
+
+    def note(self, n):
+        self.count, _, _ = n, self.steps.append(n), self.weights.add_(1)
+
+    def state_dict(self):
+        return vars(self)
+
+    def load_state_dict(self, saved):
+        self.count, self.steps = saved["count"], self.steps + saved["steps"]
+        self.weights.copy_(saved["weights"])
+
+
+def following(change, rows, workers=1, **state):
+    run = epochs(Loader(rows, 4, num_workers=workers), **state)
+    run.step = functools.partial(lambda step, n: (change(n), step(n)), run.step)
+    return run
+
+
+def tc7_workers_have_read_an_object_that_saves_itself(_):
+    rows = Rows(lambda: level.count + len(level.steps) + level.weights)
+    return following((level := Level()).note, rows, level=level)
+
+
+def tc7_or_only_a_part_of_one(_):
+    weights = (level := Level()).weights
+    return following(level.note, Rows(lambda: weights), level=level)
+
+
+def tc7_or_a_buffer_and_a_rate(_):
+    norm = torch.nn.BatchNorm1d(1)
+    other = torch.optim.SGD(norm.parameters(), 1)
+    scheduler = torch.optim.lr_scheduler.ExponentialLR(other, 0.9)
+    rows = Rows(lambda: norm.num_batches_tracked + other.param_groups[0]["lr"])
+    state = dict(norm=norm, other=other, scheduler=scheduler)
+    return following(lambda _: (norm(torch.ones(2, 1)), scheduler.step()), rows, **state)
+
+
+def tc7_so_has_a_stream(_):
+    return following((level := Level()).note, Levelled(lambda: level.count), 0, level=level)
+
+
+class Flowing(data.IterableDataset):
+    def __init__(self, row):
+        self.row = row
+
+    def __iter__(self):
+        buffer = [self.row() for _ in range(12)]
+        for _ in range(40):
+            buffer.append(self.row())
+            yield buffer.pop(0)
+
+
+def tc11_a_stream_draws_from_a_declared_generator_and_counts_its_rows(_):
+    def row():
+        counts["rows"] += 1
+        return torch.randn(8, generator=generator)
+
+    generator, counts = torch.Generator().manual_seed(1), {"rows": 0}
+    return epochs(Loader(Flowing(row), 4), generator=generator, counts=counts)
+
+
 def tb7_an_inner_data_sets_transform_has_a_generator(_):
     generator = np.random.default_rng(0)
     rows = data.Subset(Rows(lambda: generator.random()), range(64))

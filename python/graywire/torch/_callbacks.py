@@ -5,11 +5,12 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Hashable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
+from typing import Any
 
 from torch.futures import Future
 
-from graywire import Communicator, TimedOut
+from graywire import Communicator, GraywireError, TimedOut
 from graywire.torch._completer import run_callbacks
 from graywire.torch._operation import Operation
 from graywire.torch._stream import Stream
@@ -23,9 +24,17 @@ _posted: list[set[Hashable]] = []
 os.register_at_fork(after_in_child=_pending.clear)
 
 
+class _Sequence(list["Callbacks"]):
+    """The callbacks that :func:`in_sequence` waits for, if any of them may make a call."""
+
+    has_calls = False
+
+
 class _Current(threading.local):
-    #: The callbacks that :func:`in_sequence` is to wait for, if this thread runs in it or for it.
-    sequence: "list[Callbacks] | None" = None
+    #: If this thread runs in one or for one.
+    sequence: _Sequence | None = None
+    #: Whether it is in a callback that was taken to make no call.
+    is_unordered = False
 
 
 _current = _Current()
@@ -62,12 +71,12 @@ class Callbacks:
 
 @contextlib.contextmanager
 def in_sequence() -> Iterator[None]:
-    """Ends once the callbacks of the collectives that are made in it have run, and theirs in turn."""
-    outer, sequence = _current.sequence, list[Callbacks]()
+    """If a callback that may make a call is :func:`chained` in it, it ends once all have run."""
+    outer, sequence = _current.sequence, _Sequence()
     _current.sequence = sequence
     try:
         yield
-        for callbacks in sequence:
+        for callbacks in sequence if sequence.has_calls else ():
             callbacks._stream.wait(callbacks._operations, None)
             patience = callbacks._stream._communicator._native.join_timeout
             until = time.monotonic() + patience.total_seconds()
@@ -75,12 +84,42 @@ def in_sequence() -> Iterator[None]:
                 if time.monotonic() > until:
                     callbacks._stream.abandon()
                     raise TimedOut(
-                        "a hook's callback has not returned: it may not wait for a later bucket"
+                        "a hook's callback has not returned: one that makes collective calls may "
+                        "not wait for a later bucket"
                     )
                 time.sleep(_POLL_S / 10)
     finally:
         _current.sequence = outer
         sequence.clear()
+
+
+def is_in_sequence() -> bool:
+    return _current.sequence is not None
+
+
+def chained(callback: Callable[[Any], Any], may_call: bool) -> Callable[[Any], Any]:
+    """Gives what a future is to run for a callback that is chained to it in a sequence."""
+    sequence = _current.sequence
+    assert sequence is not None
+    sequence.has_calls |= may_call and not _current.is_unordered
+    is_unordered = not sequence.has_calls
+
+    def run(future: Any) -> Any:
+        outer, _current.is_unordered = _current.is_unordered, is_unordered
+        try:
+            return callback(future)
+        finally:
+            _current.is_unordered = outer
+
+    return run
+
+
+def check_ordered() -> None:
+    if _current.is_unordered:
+        raise GraywireError(
+            "a callback of a DDP hook has made a collective call that its code does not name, and "
+            "which could overtake another. Make that call in the callback's own code"
+        )
 
 
 def has_callbacks() -> bool:

@@ -10,7 +10,6 @@ from torch import Tensor
 from torch._C import _distributed_c10d as c10d
 from torch.nn.parallel import DistributedDataParallel
 
-from graywire.torch._callbacks import in_sequence
 from graywire.torch._process_group import GraywireProcessGroup
 from graywire.torch._wrappers import is_ours
 
@@ -31,27 +30,6 @@ def reroute_fp16_hook() -> None:
             original(self, comm_hook_type)
 
     wrapper._register_builtin_comm_hook = register
-
-
-def order_hooks_calls() -> None:
-    """A hook of DDP's may make calls from its callbacks, as PowerSGD's does.
-
-    NCCL runs those at once. Here they would race with the next bucket's calls, differently on each rank.
-    """
-    module: Any = dist
-    original = module._register_comm_hook
-
-    def register(reducer: Any, state: Any, hook: Any) -> None:
-        from torch.distributed.algorithms.ddp_comm_hooks import default_hooks as plain
-
-        is_plain = hook in (
-            plain.allreduce_hook,
-            plain.fp16_compress_hook,
-            plain.bf16_compress_hook,
-        )
-        original(reducer, state, hook if is_plain else in_sequence()(hook))
-
-    module._register_comm_hook = register
 
 
 def reroute_monitored_barrier() -> None:

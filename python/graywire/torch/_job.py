@@ -22,13 +22,9 @@ from graywire._stores import must_meet
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
 from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import all_threads, join
-from graywire.torch._detours import (
-    order_hooks_calls,
-    reroute_fp16_hook,
-    reroute_gather_out,
-    reroute_monitored_barrier,
-)
+from graywire.torch._detours import reroute_fp16_hook, reroute_gather_out, reroute_monitored_barrier
 from graywire.torch._group import Group
+from graywire.torch._hooks import order_hooks_calls
 from graywire.torch._process_group import GraywireProcessGroup
 from graywire.torch._timeouts import given, mark_default_timeout
 from graywire.torch._work import reveal_failures

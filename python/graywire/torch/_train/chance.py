@@ -63,22 +63,27 @@ def put(generator: Any, state: Any) -> None:
 
 def note(holders: list[Any]) -> bytes:
     """The states of the host's global generators and of these objects' own, quick to compare."""
-    return pickle.dumps([*map(_plain, _held(holders))])
+    return pickle.dumps([*map(_plain, held(holders))])
 
 
 def impose(holders: list[Any], noted: bytes) -> None:
-    for pair in zip(_held(holders), pickle.loads(noted), strict=False):
+    for pair in zip(held(holders), pickle.loads(noted), strict=False):
         _put_plain(*pair)
 
 
+def completed(holders: list[Any], noted: bytes) -> bytes:
+    states = pickle.loads(noted)
+    return pickle.dumps([*states, *map(_plain, held(holders)[len(states) :])])
+
+
 def note_each(holders: list[Any]) -> dict[int, bytes]:
-    return {at: pickle.dumps(_plain(it)) for at, it in enumerate(_held(holders))}
+    return {at: pickle.dumps(_plain(it)) for at, it in enumerate(held(holders))}
 
 
 def impose_some(holders: list[Any], noted: dict[int, bytes]) -> None:
-    held = _held(holders)
+    found = held(holders)
     for at, state in noted.items():
-        _put_plain(held[at], pickle.loads(state))
+        _put_plain(found[at], pickle.loads(state))
 
 
 def _plain(generator: Any) -> Any:
@@ -89,7 +94,7 @@ def _put_plain(generator: Any, state: Any) -> None:
     put(generator, torch.from_numpy(state) if isinstance(generator, torch.Generator) else state)
 
 
-def _held(holders: list[Any]) -> list[Any]:
+def held(holders: list[Any]) -> list[Any]:
     """A generator counts as its own holder."""
-    held = (it for holder in holders for it in (holder, *getattr(holder, "__dict__", {}).values()))
-    return [*GLOBAL, *(it for it in held if type(it) in GENERATORS)]
+    parts = (it for holder in holders for it in (holder, *getattr(holder, "__dict__", {}).values()))
+    return [*GLOBAL, *(it for it in parts if type(it) in GENERATORS)]

@@ -8,10 +8,11 @@ from typing import Any
 from torch.utils.data import Sampler
 
 from graywire.torch._train import chance, containers
+from graywire.torch._train.images import Images
 from graywire.torch._train.packing import pack, unpack
 from graywire.torch._train.pieces import Stream
 
-#: An attribute of a loader's and its iterator's: the declared containers that they can reach.
+#: An attribute of a loader's and its iterator's: the declared values that they can reach.
 INPUTS = "<inputs>"
 #: Each takes about 10 kB. Past this, a redraw may end elsewhere, which `order_of` then shows.
 MOST_NOTES = 1024
@@ -30,7 +31,7 @@ def _dataset(it: Any) -> Any:
 
 
 def holders(it: Any) -> list[Any]:
-    """A loader's or an iterator's samplers, those that they are made of, and its bare stream."""
+    """A loader's or an iterator's samplers, their parts, its bare stream, and declared generators."""
     found = {id(x): x for x in chain(it)}
     for sampler in (queue := list(found.values())):
         for held in getattr(sampler, "__dict__", {}).values():
@@ -38,7 +39,8 @@ def holders(it: Any) -> list[Any]:
             parts = held if type(held) in (list, tuple) else [held]
             for part in itertools.takewhile(lambda x: isinstance(x, Sampler), parts):
                 queue += [found.setdefault(id(part), part)] if id(part) not in found else []
-    return [*queue, _dataset(it)] if is_a_bare_stream(it) else queue
+    queue += [_dataset(it)] if is_a_bare_stream(it) else []
+    return queue + (inputs.generators if (inputs := vars(it).get(INPUTS)) else [])
 
 
 def chain(it: Any) -> list[Any]:
@@ -67,6 +69,11 @@ def impose(it: Any, noted: Any) -> None:
             vars(holder).update(its)
 
 
+def completed(it: Any, noted: Any) -> Any:
+    """A note that was taken in `build`, with the declared generators as they are now."""
+    return chance.completed(holders(it), noted[0]), noted[1]
+
+
 def thin(notes: dict[int, Any]) -> None:
     """Keeps the first and the latest."""
     if len(notes) > MOST_NOTES:
@@ -74,36 +81,52 @@ def thin(notes: dict[int, Any]) -> None:
 
 
 class Inputs:
-    """Declared containers. A sampler or a worker may have read them before steps changed them."""
+    """Declared values. A sampler or a worker may have read them before steps changed them."""
 
-    def __init__(self, objects: list[Any], known: list[Any]) -> None:
-        self.objects, self.known = objects, known
+    def __init__(
+        self, objects: list[Any], generators: list[Any], images: Images, known: list[Any]
+    ) -> None:
+        """The ``objects`` are containers, which are noted whole. ``images`` has all others."""
+        self.objects, self.generators, self.images, self.known = objects, generators, images, known
 
     def __reduce__(self) -> Any:
         """A copy of a loader is no part of the state."""
         return type(None), ()
 
-    def note(self) -> Stream | None:
+    def note(self, spared: list[Any]) -> Stream | None:
         # What cannot be saved is refused by the next snapshot.
         with contextlib.suppress(Exception):
-            stream = pack([*map(containers.state_of, self.objects)], self.known, has_views=True)
-            return [it.copy() for it in stream]
+            values = [*map(containers.state_of, self.objects), self.images.take(spared)]
+            return [it.copy() for it in pack(values, self.known, has_views=True)]
         return None
 
-    def impose(self, noted: Stream) -> None:
-        for pair in zip(self.objects, unpack(noted, self.known), strict=True):
+    def impose(self, noted: Stream, undo: contextlib.ExitStack | None = None) -> None:
+        """The images need an ``undo``."""
+        values = unpack(noted, self.known)
+        for pair in zip(self.objects, values, strict=False):
             containers.put(*pair)
+        if undo and len(values) > len(self.objects):
+            self.images.show(values[-1], undo)
 
 
 def note_inputs(it: Any) -> Stream | None:
-    return inputs.note() if (inputs := vars(it).get(INPUTS)) else None
+    if not (inputs := vars(it).get(INPUTS)):
+        return None
+    # These go on from their own notes, which no image may take back.
+    own = [x for x in holders(it) if x is not _dataset(it)]
+    return inputs.note([*own, *chance.held(holders(it))])  # type: ignore[no-any-return]
 
 
 @contextlib.contextmanager
 def earlier_inputs(it: Any, noted: Stream | None) -> Iterator[None]:
     """Only a load gives anything ``noted``."""
-    if present := noted and note_inputs(it):
-        vars(it)[INPUTS].impose(noted)
-    yield
-    if present:
-        vars(it)[INPUTS].impose(present)
+    with contextlib.ExitStack() as undo:
+        if present := noted and note_inputs(it):
+            undo.callback(vars(it)[INPUTS].impose, present)
+            vars(it)[INPUTS].impose(noted, undo)
+        yield
+
+
+def keeping_inputs(it: Any) -> contextlib.AbstractContextManager[None]:
+    """A sampler or a stream may write to them, and a load runs it again."""
+    return earlier_inputs(it, note_inputs(it))

@@ -18,7 +18,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
-from graywire import Communicator, _lease
+from graywire import Communicator, _last_barrier, _lease
 from graywire.torch._train import runs, watcher
 from graywire.torch._train.folder import Folder, entries, locking
 
@@ -81,9 +81,10 @@ class Directory:
                         shutil.rmtree(path, ignore_errors=True)
 
     def erase_after_launcher(self, lineage: str) -> None:
-        """Unless some rank of this host has by then not exited in good order."""
+        """Unless some rank of this host has by then not exited in good order, or of another."""
         with contextlib.suppress(OSError):
-            self._start_watcher("exits", self.launch.launcher, lineage)
+            link = _last_barrier.announce(watcher.pid_of(self.launch.launcher), self.root, lineage)
+            self._start_watcher("exits", self.launch.launcher, lineage, str(link))
 
     def close(self) -> None:
         """Other processes may then take the folders. A directory that has none left goes."""

@@ -21,6 +21,7 @@ _OUTPUTS = "save", "async_save", "write", "print", "barrier", "synchronize"
 #: These are of Python's own library, and do change state.
 _CHANGERS = {"setattr", "delattr", "next", "exec", "random", "heapq", "bisect", "operator"}
 _ORDERLESS = {"len", "sorted", "min", "max", "sum", "bool", "set", "frozenset", "print"}
+_SEARCHES = {"getattr", "vars", "asdict", "astuple", "__dict__", "get", "items", "values"}
 _FILES = (
     *("open", "write", "save", "async_save", "dump", "mkdir", "makedirs", "rename", "replace"),
     *("remove", "unlink", "rmtree", "symlink", "shutil", "subprocess", "system", "popen", "Popen"),
@@ -50,20 +51,53 @@ class Flow:
             if is_code or getattr(body.parents[it], "func", None) is not it
         )
 
+    def searches(self, table: str, is_text: bool) -> bool:
+        """Whether the steps compute with entries of a table or a record that they do not name."""
+        self._seen.clear()
+        uses = (x for it in self._uses(table, self._bodies.values()) for x in self._aliases(*it))
+        return any(
+            self._carries(body, entry)
+            for body, it in uses
+            if (entry := self._any_entry(body, it)) and (not is_text or self._chooses(body, entry))
+        )
+
+    def _any_entry(self, body: Body, table: ast.AST) -> ast.AST | None:
+        """The expression that takes an entry by a computed name, or takes them all."""
+        match parent := body.parents[table]:
+            case ast.Subscript() if parent.value is table and not word(parent):
+                return parent
+            case ast.Call(args=[first, *_]) if first is table and word(parent.func) in _SEARCHES:
+                return None if word(parent) else parent
+            case ast.Attribute(attr=name) if name in _SEARCHES:
+                if getattr(call := body.parents[parent], "func", None) is not parent:
+                    return parent if name == "__dict__" else None
+                return None if word(call) else call
+            case ast.keyword(arg=None) if isinstance(call := body.parents[parent], ast.Call):
+                return None if self._callee(body, call) else parent
+        return None
+
+    def _aliases(self, body: Body, node: ast.AST, depth: int = 4) -> Iterator[tuple[Body, ast.AST]]:
+        """An expression, and the uses of the variables and parameters that are given its value."""
+        yield body, node
+        uses: list[tuple[Body, ast.AST]] = []
+        match parent := body.parents[node] if depth else None:
+            case ast.Assign(targets=[ast.Name(id=name)]):
+                uses += self._uses(name, [body])
+            case ast.Call() if callee := self._callee(body, parent):
+                pairs = zip(callee.code.co_varnames, parent.args, strict=False)
+                uses += (x for name, it in pairs if it is node for x in self._uses(name, [callee]))
+            case ast.keyword(arg=str(name)) if isinstance(call := body.parents[parent], ast.Call):
+                uses += self._uses(name, filter(None, [self._callee(body, call)]))
+        for it in uses:
+            yield from self._aliases(*it, depth - 1)
+
     def may_use_files(self) -> bool:
         """Or other processes. A step that does may not be the same after it has run once."""
         nodes = (it for body in self._bodies.values() for it in body.parents)
         return any(word(it).startswith(_FILES) or getattr(it, "arg", "") == "file" for it in nodes)
 
-    def _chooses(self, body: Body, node: ast.AST, depth: int = 4) -> bool:
-        parent = body.parents[node]
-        if isinstance(parent, ast.Call) and depth and (callee := self._callee(body, parent)):
-            pairs = zip(callee.code.co_varnames, parent.args, strict=False)
-            uses = (x for name, it in pairs if it is node for x in self._uses(name, [callee]))
-            return any(self._chooses(*it, depth - 1) for it in uses)
-        if isinstance(parent, ast.Compare):
-            return not isinstance(parent.ops[0], ast.Is | ast.IsNot)
-        return isinstance(parent, ast.Match) or getattr(parent, "slice", None) is node
+    def _chooses(self, body: Body, node: ast.AST) -> bool:
+        return any(_is_a_choice(*it) for it in self._aliases(body, node))
 
     def iterates(self, name: str) -> bool:
         """Whether the order of the set that has this name may show."""
@@ -206,6 +240,15 @@ class Flow:
                     module.partition(".")[0] in {*sys.stdlib_module_names, "graywire"} - _CHANGERS
                 )
         return isinstance(node, ast.Constant | ast.JoinedStr) or issubclass(type(it), _OUTSIDE)
+
+
+def _is_a_choice(body: Body, text: ast.AST) -> bool:
+    match parent := body.parents[text]:
+        case ast.Compare():
+            return not isinstance(parent.ops[0], ast.Is | ast.IsNot)
+        case ast.Call() if word(parent.func) in ("get", "getattr"):
+            return text in parent.args[: 1 + (word(parent.func) == "getattr")]
+    return isinstance(parent, ast.Match) or getattr(parent, "slice", None) is text
 
 
 def _is_an_exit(statement: ast.AST) -> bool:

@@ -1,9 +1,11 @@
 """What tells one call of ``train`` from another, in a process that has seen neither."""
 
+import collections
 import contextlib
 import dis
 import functools
 import hashlib
+import inspect
 import itertools
 import json
 import os
@@ -11,7 +13,7 @@ import re
 import socket
 import time
 from collections.abc import Iterator
-from types import FrameType
+from types import FrameType, FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
@@ -29,7 +31,7 @@ if TYPE_CHECKING:
 
 _SEED, _DRAWN = "PyTorch's seed", "PyTorch's seeded generator"
 _SOWN = ", from which a seed is made"
-_HOST, _NUMBER = "the host's name", "the call's number"
+_HOST, _PLACE, _NUMBER = "the host's name", "the local rank", "the call's number"
 #: Labels that lack this entry lack others too.
 _FORM = "the label's form"
 #: PyTorch draws 64 bits for a process that has chosen no seed.
@@ -55,10 +57,13 @@ class Label(NamedTuple):
         unset = seeds - (self.given.keys() & other.given)
         if _FORM not in other.given:
             unset |= self.given.keys() - other.given
-        return made, _unequal(self.given, other.given) - unset - {_HOST}
+        return made, _unequal(self.given, other.given) - unset - {_HOST, _PLACE}
 
     def has_moved(self, other: "Label") -> bool:
         return self.given.get(_HOST) != other.given.get(_HOST)
+
+    def has_another_place(self, other: "Label") -> bool:
+        return self.given.get(_PLACE, "") != other.given.get(_PLACE)
 
     def __and__(self, other: "Label") -> "Label":
         """The entries that both have alike."""
@@ -74,9 +79,13 @@ class Judge:
     def __init__(self, origins: Origins, session: "Session") -> None:
         self.origins, self.session = origins, session
 
-    def settings(self, paths: set[str]) -> set[str]:
-        """Those that the state depends on: a chosen seed, and what the steps compute with."""
-        return {it for it in paths if it == _SEED or it.endswith(_SOWN) or self._is_setting(it)}
+    def settings(self, paths: set[str], has_moved: bool) -> set[str]:
+        """Those that the state depends on: a chosen seed, and what the steps compute with.
+
+        A rank that ``has_moved`` may have other values of what follows from its local rank.
+        """
+        seeds = {it for it in paths if it == _SEED or it.endswith(_SOWN)}
+        return seeds | {it for it in paths if self._is_setting(it, has_moved)}
 
     def choices(self, paths: set[str]) -> set[str]:
         """All but those that each process draws for its logs, such as its id."""
@@ -94,27 +103,55 @@ class Judge:
         alike = sum(not (made or self.choices(given - {_DRAWN, _NUMBER})) for made, given in odd)
         return Label(label.made, label.given | {_NUMBER: str(1 + alike)})
 
-    def _is_setting(self, path: str) -> bool:
+    def _is_setting(self, path: str, has_moved: bool = True) -> bool:
         # Only the other call's list may be that long.
         value = self._values.get(path, self._values.get(re.sub(r"\d+$", "0", path)))
         if value is None or path in self.session.seal.names:
             return False
-        holder, it = value
+        holder, key, it = value
+        name, flow = last_name(path), self.session.flow
         is_data = isinstance(holder, torch.Tensor | np.ndarray)
-        if isinstance(it, torch.device) or (
-            not is_data and self.origins.is_a_place(last_name(path))
-        ):
+        if isinstance(it, torch.device) or (type(it) is float and self.origins.is_a_time(name)):
             return False
-        if type(it) is float and self.origins.is_a_time(last_name(path)):
+        if has_moved and not is_data and self.origins.is_a_place(name):
             return False
         is_text = isinstance(it, str | os.PathLike) and not is_data
-        return self.session.flow.computes_with(last_name(path), is_text, callable(it))
+        tables = self._names[id(holder)]
+        names = {name, *self._parameters(holder, key), *(() if type(key) is str else tables)}
+        if any(flow.computes_with(x, is_text, callable(it)) for x in names):
+            return True
+        start = getattr(self.session.run.start, "__code__", None)
+        if self.origins.is_drawn(name) or (start and name in start.co_names + start.co_consts):
+            return False
+        # Only its own code reads the options of one of PyTorch's layers.
+        is_an_option = isinstance(holder, torch.nn.Module) and key in getattr(
+            holder, "__constants__", ()
+        )
+        return is_an_option or any(flow.searches(x, is_text) for x in tables)
+
+    def _parameters(self, holder: Any, key: Any) -> Iterator[str]:
+        """Those that get a tuple's member, as a default or from a `partial`."""
+        for _, it, _ in self.session.reached if type(holder) is tuple else ():
+            if type(it) is FunctionType and it.__defaults__ is holder:
+                yield it.__code__.co_varnames[it.__code__.co_argcount - len(holder or ()) + key]
+            elif type(it) is functools.partial and it.args is holder:
+                with contextlib.suppress(ValueError, TypeError):
+                    yield from list(inspect.signature(it.func).parameters)[key : key + 1]
 
     @functools.cached_property
-    def _values(self) -> dict[str, tuple[Any, Any]]:
-        """Those that a step can reach, each with its holder."""
-        views = self.session.reached
-        return {path_of(path, k): (it, v) for path, it, parts in views for k, v in parts.items()}
+    def _values(self) -> dict[str, tuple[Any, Any, Any]]:
+        """Those that a step can reach, each with its holder and its key there."""
+        items = ((path, it, *x) for path, it, parts in self.session.reached for x in parts.items())
+        return {path_of(path, key): (it, key, part) for path, it, key, part in items}
+
+    @functools.cached_property
+    def _names(self) -> dict[int, set[str]]:
+        """By an object's id, the variables and attributes that hold it."""
+        names = collections.defaultdict(set)
+        for path, _, parts in self.session.reached:
+            for key, part in parts.items():
+                names[id(part)].add(last_name(path_of(path, key)))
+        return names
 
 
 def decode(stream: Stream) -> Label:
@@ -139,6 +176,8 @@ def surroundings(caller: FrameType, origins: Origins) -> Label:
         given[_DRAWN] = name_of([torch.get_rng_state().numpy()])
     given |= {name + _SOWN: str(it) for name, it in origins.seeds().items()}
     given["the line that calls train"] = str(lines)
+    if place := os.environ.get("LOCAL_RANK"):
+        given[_PLACE] = place
     return Label(made, given | {_HOST: socket.gethostname(), _FORM: "2"})
 
 

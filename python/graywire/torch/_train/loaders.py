@@ -64,11 +64,12 @@ def feed(loader: Any, inputs: conditions.Inputs) -> None:
     """What `build` has made of the loader is taken to have read the inputs as `build` left them."""
     vars(loader)[conditions.INPUTS] = inputs
     if (iterator := loader._iterator) is not None and not vars(iterator).get(conditions.INPUTS):
-        noted = inputs.note()
+        noted = conditions.note_inputs(loader)
         vars(iterator).update({conditions.INPUTS: inputs, workers.INHERITED: noted})
         streams.feed(iterator, noted)
         if draw := vars(iterator).get(_DRAW):
             draw.inputs = dict.fromkeys([-1, *draw.batches], noted)
+            draw.made = conditions.completed(iterator, draw.made)
 
 
 def save_order(loader: Any) -> Any:
@@ -179,11 +180,12 @@ def _redraw(iterator: Any) -> None:
             order.load_state_dict(draw.checkpoint)
             skipped = 0
     order = itertools.islice(order, skipped, None) if skipped else order
-    for number in range(draw.first, iterator._sampler_iter_yielded):
-        if number in draw.batches:
-            conditions.impose(iterator, draw.batches[number])
-        with conditions.earlier_inputs(iterator, draw.inputs.get(number)):
-            next(order)
+    with conditions.keeping_inputs(iterator):
+        for number in range(draw.first, iterator._sampler_iter_yielded):
+            if number in draw.batches:
+                conditions.impose(iterator, draw.batches[number])
+            with conditions.earlier_inputs(iterator, draw.inputs.get(number)):
+                next(order)
     iterator._sampler_iter, vars(iterator)[_DRAW] = order, draw
 
 

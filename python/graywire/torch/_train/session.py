@@ -10,20 +10,9 @@ import functools
 import types
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-import numpy as np
-import torch
-
-from graywire.torch._train import (
-    callbacks,
-    chance,
-    compiling,
-    conditions,
-    containers,
-    libraries,
-    loaders,
-    wrappers,
-)
+from graywire.torch._train import callbacks, chance, compiling, libraries, loaders, wrappers
 from graywire.torch._train.contents import MEMORIES, Contents, lost
+from graywire.torch._train.feeding import feed_loaders
 from graywire.torch._train.flow import Flow
 from graywire.torch._train.guard import Guard
 from graywire.torch._train.identity import is_incidental
@@ -100,7 +89,7 @@ class Session:
         self.flow = Flow(run.step, objects, self.seal.names, self.seal.unwatched())
         declared = {k: it for k, it in self.state.selves.items() if loaders.is_loader(it)}
         self.slots, self.guard = Slots(self.seal.made, declared), Guard(self.state)
-        self._feed_loaders(views)
+        feed_loaders(self.seal, self.inside, views)
         self.built = Built(
             self.seal.constants(), self.seal.orders(), self.state.names(), outer.shuffles()
         )
@@ -134,18 +123,6 @@ class Session:
             for name, it in named["notebooks"].items():
                 made[f"{name} (notes)"] = digest(libraries.steady_notes(it))
         return made | {"the declared names": digest(repr(sorted(layout)))}
-
-    def _feed_loaders(self, views: Views) -> None:
-        """Tells each loader which of this build's declared containers it can reach."""
-        assert self.seal.outer
-        declared = [it for _, it in sorted(self.state.objects.items())]
-        tensors = self.state.named["shared"] | self.state.named["own"]
-        known = declared + [tensors[it] for it in sorted(tensors)]
-        for loader in self.state.named["loaders"].values():
-            held = {id(it) for _, _, parts in reach([loader], views) for it in parts.values()}
-            held -= self.seal.outer.seen.keys()
-            if inputs := [it for it in declared if id(it) in held and _is_plain(it)]:
-                loaders.feed(loader, conditions.Inputs(inputs, known))
 
     def adopt(self, built: Built | None) -> str:
         """Says what `build` has made otherwise than the first time. Only orders may differ."""
@@ -227,13 +204,6 @@ class Session:
         if self.form == 2:
             return [[*a[:2], b[2], a[3], *b[4:-_ADDED], *a[-_ADDED:]] for b, a in rows]
         return [now[:-_ADDED] + then[-_ADDED:] for now, then in rows]
-
-
-def _is_plain(it: Any) -> bool:
-    if type(it) is torch.Tensor:
-        # Workers see shared memory as it is now.
-        return it.is_cuda or not it.is_shared()
-    return isinstance(it, np.ndarray) or containers.is_container(it)
 
 
 def digests(streams: list[Stream]) -> list[str]:

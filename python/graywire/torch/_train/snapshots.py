@@ -130,7 +130,8 @@ class Snapshots:
             moved = gather(self.label.has_moved(theirs))
             is_strict = standing == Standing.DOUBTED and (all(moved) or not moved[self.world.rank])
             odd, others = steady.differences(theirs)
-            odd |= judge.choices(others) if is_strict else judge.settings(others)
+            is_elsewhere = self.label.has_another_place(theirs)
+            odd |= judge.choices(others) if is_strict else judge.settings(others, is_elsewhere)
             catch_up()
             rows = gather((min(odd, default=None), is_second))
             if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(rows) if it[0]]:
@@ -232,8 +233,9 @@ class Snapshots:
         """One runs the script from its top, and may have come to another trial than the job is in."""
         odd = set()
         if self.offered and not self.has_claimed:
-            made, given = self.label.differences(identity.decode(self.offered))
-            odd = made & self.around.made.keys() | judge.settings(given)
+            made, given = self.label.differences(theirs := identity.decode(self.offered))
+            odd = judge.settings(given, self.label.has_another_place(theirs))
+            odd |= made & self.around.made.keys()
         catch_up()
         for rank, path in enumerate(gather(min(odd, default=""))):
             if path:

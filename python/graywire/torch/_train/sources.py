@@ -7,7 +7,7 @@ import functools
 import linecache
 import types
 from collections import ChainMap
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from graywire.torch._train.callbacks import is_foreign
@@ -49,6 +49,10 @@ class Body:
         nodes = (it for root in self.root for it in ast.walk(root))
         return {child: it for it in nodes for child in ast.iter_child_nodes(it)}
 
+    @functools.cached_property
+    def classes(self) -> list[type]:
+        return _classes(self.scope.values())
+
     def own_nodes(self) -> Iterator[ast.AST]:
         nodes = [it for root in self.root for it in ast.iter_child_nodes(root)]
         for it in nodes:
@@ -79,23 +83,23 @@ class Origins:
                     self._numbers[node] = number
                 for target, value in bindings(node):
                     self._values.setdefault(word(target), []).append(value)
+                for name, value in _named_seeds(node):
+                    self._values.setdefault(name, []).append(value)
                 if isinstance(node, ast.Return) and node.value:
                     self._values.setdefault(body.code.co_name, []).append(node.value)
                 if not isinstance(node, ast.Call):
                     continue
                 self._calls.append(node)
-                it = lookup(node.func, body.scope)
-                if type(it) is not types.FunctionType or not is_foreign(it):
-                    continue
-                named = ((x.arg or "", x.value) for x in node.keywords)
-                for name, argument in (
-                    *zip(it.__code__.co_varnames, node.args, strict=False),
-                    *named,
-                ):
-                    self._values.setdefault(name, []).append(argument)
-                    self._arguments.setdefault(name, []).append(argument)
-                if it.__code__ not in bodies and is_beside(it.__code__, caller.f_code):
-                    queue.append(bodies.setdefault(it.__code__, Body.of(it)))
+                for it, skipped in _callees(node, body):
+                    named = ((x.arg or "", x.value) for x in node.keywords)
+                    for name, argument in (
+                        *zip(it.__code__.co_varnames[skipped:], node.args, strict=False),
+                        *named,
+                    ):
+                        self._values.setdefault(name, []).append(argument)
+                        self._arguments.setdefault(name, []).append(argument)
+                    if it.__code__ not in bodies and is_beside(it.__code__, caller.f_code):
+                        queue.append(bodies.setdefault(it.__code__, Body.of(it)))
         self._sources = _OWN
         # A generator that has been given a chosen seed draws nothing of the process's own.
         seeds = [it for it in self._calls if word(it.func) == "seed"]
@@ -105,9 +109,13 @@ class Origins:
             self._sources = _OWN | _DRAWS
 
     def is_seed_drawn(self) -> bool:
-        """Whether something drawn is given to any call that speaks of a seed."""
-        calls = (it for it in self._calls if "seed" in ast.unparse(it).lower())
-        given = (argument for it in calls for argument in (*it.args, *it.keywords))
+        """Whether something drawn is given to a function that seeds, or is given as a seed."""
+        given = (
+            argument
+            for it in self._calls
+            for argument in (*it.args, *it.keywords)
+            if _is_a_seed(f"{word(it.func)} {word(argument)} {getattr(argument, 'arg', '')}")
+        )
         return any(self._has(it, self._sources, set()) for it in given)
 
     def seeds(self) -> dict[str, int]:
@@ -141,7 +149,10 @@ class Origins:
     def _has(
         self, root: ast.AST, sources: set[str], seen: set[str], are_calls: bool = True
     ) -> bool:
-        for it in ast.walk(root):
+        for it in (parts := [root]):
+            # The record that holds a chosen seed may hold a drawn name too.
+            if not (_is_a_seed(word(it)) and word(it) in self._values) or isinstance(it, ast.Call):
+                parts += ast.iter_child_nodes(it)
             if isinstance(it, ast.Call) and are_calls:
                 # A generator of the script's own is drawn only if its seed is.
                 is_own = (
@@ -157,6 +168,48 @@ class Origins:
                 ):
                     return True
         return False
+
+
+def _is_a_seed(name: str) -> bool:
+    return "seed" in name.lower()
+
+
+def _named_seeds(node: ast.AST) -> Iterator[tuple[str, ast.AST]]:
+    """The seeds among a table's entries, a call's keywords and the defaults of `argparse`."""
+    named: list[tuple[Any, ast.AST]] = []
+    match node:
+        case ast.Dict():
+            named += zip((getattr(it, "value", "") for it in node.keys), node.values, strict=True)
+        case ast.Call(args=[*_, ast.Constant(str(flag))]) if word(node.func) == "add_argument":
+            name = flag.lstrip("-").replace("-", "_")
+            named += ((name, it.value) for it in node.keywords if it.arg == "default")
+        case ast.Call():
+            named += ((it.arg, it.value) for it in node.keywords)
+    return (it for it in named if isinstance(it[0], str) and _is_a_seed(it[0]))
+
+
+def _classes(objects: Iterable[Any]) -> list[type]:
+    """Those of the script's that these are or are of, and their bases."""
+    kinds = (it if issubclass(type(it), type) else type(it) for it in objects)
+    return [*{id(it): it for kind in kinds for it in kind.__mro__ if is_foreign(it)}.values()]
+
+
+def _callees(call: ast.Call, body: Body) -> Iterator[tuple[types.FunctionType, int]]:
+    """The script's functions that a call may run, and how many parameters each has bound."""
+    it, names, kinds = lookup(call.func, body.scope), [word(call.func)], list[type]()
+    if type(it) is types.FunctionType:
+        yield from [(it, 0)] if is_foreign(it) else ()
+    elif issubclass(type(it), type):
+        names, kinds = ["__init__", "__post_init__"], _classes([it])
+    elif isinstance(call.func, ast.Attribute):
+        # An object that has gone, or that a finished call had, may be of any class that is in sight.
+        owner = lookup(call.func.value, body.scope)
+        kinds = body.classes if owner is None else _classes([owner])
+    for base in kinds:
+        for method in map(vars(base).get, names):
+            it = method.__func__ if isinstance(method, staticmethod | classmethod) else method
+            if type(it) is types.FunctionType:
+                yield it, not isinstance(method, staticmethod)
 
 
 def is_beside(code: types.CodeType, scripts: types.CodeType) -> bool:
@@ -181,6 +234,8 @@ def word(node: ast.AST) -> str:
         case ast.Call(
             func=ast.Attribute(attr="get" | "getenv"), args=[ast.Constant(str(name)), *_]
         ):
+            return name
+        case ast.Call(func=ast.Name(id="getattr"), args=[_, ast.Constant(str(name)), *_]):
             return name
     return ""
 

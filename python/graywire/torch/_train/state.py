@@ -105,22 +105,22 @@ class State:
 
     def complete(self, sealed: list[tuple[str, Any]], inside: list[tuple[str, Any]]) -> None:
         """Takes what the seal has reached, and what is in the objects that save themselves."""
-        self.named["loaders"] = _numbered(it for it in inside if loaders.is_loader(it[1]))
+        self.named["loaders"] = numbered(it for it in inside if loaders.is_loader(it[1]))
         inner = (x for x in inside if issubclass(type(x[1]), Optimizer) and "state" in vars(x[1]))
-        self.named["inner optimizers"] = _numbered(inner)
+        self.named["inner optimizers"] = numbered(inner)
         paths = {id(it): path for path, it in sealed}
-        self.named["shared"] = _numbered(
+        self.named["shared"] = numbered(
             (paths.get(id(it), name) if name.startswith(_NAMELESS) else name, it)
             for name, it in self.named["shared"].items()
         )
         # A load must not part an optimizer's setting from the constant that it is.
-        self.named["settings"] = _numbered(
+        self.named["settings"] = numbered(
             (paths[id(x)], x) for x in self.settings() if id(x) in paths
         )
-        self.named["notebooks"] = _numbered(x for x in sealed if libraries.is_notebook(x[1]))
+        self.named["notebooks"] = numbered(x for x in sealed if libraries.is_notebook(x[1]))
         # A script may declare a module, and not the DDP around it.
         wrapped = (it for it in sealed if issubclass(type(it[1]), DistributedDataParallel))
-        self.named["wrappers"] = _numbered(
+        self.named["wrappers"] = numbered(
             (k, it) for k, it in wrapped if id(it) not in self.saved and id(it.module) in self.saved
         )
         self._list()
@@ -293,7 +293,7 @@ def _once(pairs: Iterable[tuple[str, Any]]) -> dict[str, Any]:
     return dict(found.values())
 
 
-def _numbered(pairs: Iterable[tuple[str, Any]]) -> dict[str, Any]:
+def numbered(pairs: Iterable[tuple[str, Any]]) -> dict[str, Any]:
     """Variables of different functions may have one name."""
     counts, found = collections.Counter[str](), {}
     for name, it in pairs:

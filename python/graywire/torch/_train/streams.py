@@ -32,7 +32,7 @@ def save(iterator: Any) -> list[Any]:
 
 def feed(iterator: Any, noted: Any) -> None:
     for it in getattr(iterator, PASSES, ()):
-        it.inputs = dict.fromkeys([-1, 0], noted)
+        it.made, it.inputs = conditions.completed(iterator, it.made), dict.fromkeys([-1, 0], noted)
 
 
 def is_long(iterator: Any) -> bool:
@@ -47,7 +47,8 @@ def watch(module: Any) -> None:
 
 def _make(loader: Any, make: Any) -> Any:
     if passes := [_Pass(**it) for it in vars(loader).pop(PASSES, ())]:
-        return _repeat(loader, make, passes)
+        with conditions.keeping_inputs(loader):
+            return _repeat(loader, make, passes)
     if not conditions.is_a_bare_stream(loader):
         return make(loader)
     first = _Pass(conditions.note(loader), loader.next_iter_state)

@@ -54,8 +54,12 @@ def _namespace() -> int:
     return os.stat("/proc/self/ns/pid").st_ino
 
 
+def pid_of(name: str) -> int:
+    return int(name.split(".")[1])
+
+
 def is_running(name: str) -> bool:
-    return user(int(name.split(".")[1])) == name
+    return user(pid_of(name)) == name
 
 
 def _is_locked(path: str) -> bool:
@@ -108,14 +112,18 @@ def _count_ranks(root: str) -> int:
     return len({it.split(".")[2] for it in os.listdir(root) if it.startswith("call.")})
 
 
-def _await_exits(root: str, launcher: str, lineage: str) -> None:
-    """For a named run under torchrun, which tells nobody how the run has ended."""
+def _await_exits(root: str, launcher: str, lineage: str, link: str) -> None:
+    """For a named run under torchrun, which finds the marks by the ``link`` (_last_barrier.py)."""
 
     def folders() -> list[str]:
         return [f"{root}/{it}" for it in os.listdir(root) if it.startswith(f"call.{lineage}.")]
 
-    while folders() and is_running(launcher):
-        time.sleep(0.1)
+    try:
+        while folders() and is_running(launcher):
+            time.sleep(0.1)
+    finally:
+        with contextlib.suppress(OSError):
+            os.remove(link)
     if all(os.path.exists(f"{it}/mark.{EXITED}") for it in folders()):
         for folder in folders():
             shutil.rmtree(folder, ignore_errors=True)

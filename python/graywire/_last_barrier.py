@@ -1,0 +1,58 @@
+"""Tells the watcher of a named run's snapshots whether torchrun's other hosts have ended well.
+
+An agent whose own ranks have succeeded waits for the others in a last barrier, and exits with 0
+whatever comes of that. So the marks of its ranks' success are taken away until it has passed.
+"""
+
+import contextlib
+import functools
+import os
+from pathlib import Path
+from typing import Any
+
+_LINKS = Path("/dev/shm")
+_LAST_BARRIER = "torchelastic/agent/terminal_state"
+_EXITED, _AWAITING = "mark.exited", "mark.awaiting"
+
+
+def announce(agent: int, root: Path, lineage: str) -> Path:
+    """In a rank. Makes a link that leads its agent to the run's directory, and returns that."""
+    link = _LINKS / (_stem(agent) + lineage)
+    with contextlib.suppress(OSError):
+        link.symlink_to(root)
+    return link
+
+
+def watch() -> None:
+    """In any process, since it may become an agent."""
+    from torch.distributed.elastic.utils import store
+
+    barrier = store.barrier
+
+    @functools.wraps(barrier)
+    def watched(*arguments: Any, **named: Any) -> None:
+        is_last = named.get("key_prefix") == _LAST_BARRIER
+        marks = _rename(_marks() if is_last else [], _AWAITING)
+        barrier(*arguments, **named)
+        _rename(marks, _EXITED)
+
+    store.barrier = watched
+
+
+def _stem(agent: int) -> str:
+    return f"graywire-torchrun-{os.stat('/proc/self/ns/pid').st_ino}-{agent}-"
+
+
+def _marks() -> list[Path]:
+    with contextlib.suppress(OSError):
+        links = _LINKS.glob(_stem(os.getpid()) + "*")
+        roots = (it.readlink() for it in links if it.lstat().st_uid == os.getuid())
+        return [mark for it in roots for mark in it.glob(f"call.*/{_EXITED}")]
+    return []
+
+
+def _rename(marks: list[Path], name: str) -> list[Path]:
+    for it in marks:
+        with contextlib.suppress(OSError):
+            it.rename(it.with_name(name))
+    return [it.with_name(name) for it in marks]
