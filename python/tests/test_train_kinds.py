@@ -21,7 +21,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import powerSGD_hook
 from torch.distributed.algorithms.model_averaging.averagers import PeriodicModelAverager
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 from torch.distributed.fsdp import fully_shard
-from torch.distributed.optim import PostLocalSGDOptimizer
+from torch.distributed.optim import PostLocalSGDOptimizer, ZeroRedundancyOptimizer
 from torch.nn.parallel import DistributedDataParallel
 
 from graywire.torch import Run
@@ -89,6 +89,17 @@ def tb10_tb11_rare_containers_an_expanded_buffer_and_a_reused_context(_):
         return torch.ones(8) * (best.step + ring.at + float(total))
 
     return fitting(model, count, best=best, ring=ring, total=total)
+
+
+def tb11_local_sgd_averages_every_third_step(_):
+    inner = torch.optim.SGD((model := layers()).parameters(), 0.1, 0.9)
+    return stepping(model, PostLocalSGDOptimizer(inner, PeriodicModelAverager(3)))
+
+
+def tb15_zero_keeps_the_parameters_in_buckets(_):
+    model = DistributedDataParallel(layers())
+    options = dict(optimizer_class=torch.optim.Adam, parameters_as_bucket_view=True)
+    return stepping(model, ZeroRedundancyOptimizer(model.parameters(), **options))
 
 
 def tb19_a_constant_set_has_parameters(_):
@@ -182,12 +193,33 @@ def test_known_issue_tb9_a_static_graph_with_powersgd_is_brought_back(tmp_path):
     Trial(tmp_path, lambda _: compressing(static_graph=True)).check([8])
 
 
-@pytest.mark.xfail(strict=True, reason="its load parts its groups from the inner optimizer's")
-def test_known_issue_tb11_local_sgd_is_taken(tmp_path):
-    def script(_):
-        inner = torch.optim.SGD((model := layers()).parameters(), 0.1)
-        return stepping(model, PostLocalSGDOptimizer(inner, PeriodicModelAverager(3)))
+def joining(_):
+    def step(n):
+        with model.join():
+            run.step(n)
 
+    run = fitting(model := DistributedDataParallel(layers()))
+    return Run(step, run.state)
+
+
+def flattening(_):
+    def halve(n):
+        vector = nn.utils.parameters_to_vector(model.parameters()).detach()
+        nn.utils.vector_to_parameters(vector / 2, model.parameters())
+
+    return Run(halve, {"model": (model := layers())})
+
+
+def reading_nodes(_):
+    from torchdata import nodes
+
+    batches = iter(loader := nodes.Loader(nodes.IterableWrapper(torch.randn(64, 8))))
+    return fitting(layers(), lambda n: next(batches), loader=loader)
+
+
+@pytest.mark.xfail(strict=True, reason="TB11: each changes what no load brings back")
+@pytest.mark.parametrize("script", [joining, flattening, reading_nodes])
+def test_known_issue_tb11_it_is_taken(tmp_path, script):
     assert refusal(tmp_path, script) == "None"
 
 

@@ -1,11 +1,15 @@
 """A load brings back what samplers, streams and workers have drawn and read."""
 
 import functools
+import os
 import random
+import subprocess
+import sys
 
 import numpy as np
 import pytest
 import torch
+from conftest import PATIENCE_S
 from plain_loop import Trial
 from test_train_internals import feeding, fitting, layers
 from torch.utils import data
@@ -198,3 +202,58 @@ def test_tc8_a_worker_finds_generators_in_slots_defaults_and_bound_methods():
     (holder := Slotted()).generator = first
     found = workers._generators_in([holder, lambda it=second: it, third.random])
     assert set(found) == set(wanted)
+
+
+class Shards(data.IterableDataset):
+    """The second worker has two batches. With ``rewinds``, a worker that ends forgets its place."""
+
+    def __init__(self, rewinds):
+        self.rewinds, self.at, self.first = rewinds, 0, 0
+
+    def __iter__(self):
+        self.at, self.first, worker = self.first, 0, data.get_worker_info().id
+        while self.at < (7 if worker else 26):
+            self.at += 1
+            yield torch.ones(8) * (self.at / 8 + worker)
+        self.at *= not self.rewinds
+
+    def state_dict(self):
+        return {"at": self.at}
+
+    def load_state_dict(self, saved):
+        self.at = self.first = saved["at"]
+
+
+@pytest.mark.parametrize("rewinds", [False, True])
+def test_td3_a_worker_that_has_ended_stays_so_until_the_next_epoch(tmp_path, rewinds):
+    def script(_):
+        batches = iter(loader := Loader(Shards(rewinds), 4, num_workers=2, persistent_workers=True))
+
+        def take(n):
+            nonlocal batches
+            rows = next(batches, None)
+            return next(batches := iter(loader)) if rows is None else rows
+
+        return fitting(layers(), take, loader=loader)
+
+    Trial(tmp_path, script, every=int(os.environ.get("EV", 4))).check(
+        [*range(2, 13)] if "EV" in os.environ else [8]
+    )
+
+
+IMPORTER = """
+import torch, torch.distributed as dist, graywire.torch
+dist.init_process_group("graywire", store=dist.HashStore(), rank=0, world_size=1)
+
+def build():
+    from torchdata.stateful_dataloader import StatefulDataLoader
+    order = torch.utils.data.WeightedRandomSampler(range(1, 101), 100)
+    batches = iter(loader := StatefulDataLoader(range(100), 4, sampler=order))
+    return graywire.torch.Run(lambda n: next(batches), {"loader": loader})
+
+graywire.torch.train(build, 5, memory="memory")
+"""
+
+
+def test_tf1_build_may_be_the_first_to_import_torchdata(tmp_path):
+    subprocess.run([sys.executable, "-c", IMPORTER], cwd=tmp_path, timeout=PATIENCE_S, check=True)

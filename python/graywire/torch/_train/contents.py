@@ -36,10 +36,18 @@ class Contents:
     def __init__(self, seal: Seal, iterates: Callable[[str], bool]) -> None:
         """``iterates`` says whether steps may go through the set that has a name."""
         self.seal, self.state, self.iterates = seal, seal.state, iterates
+        self.sharing = self._sharing()
+        self.relist()
+
+    def relist(self) -> None:
+        seal = self.seal
         made = (seal.outer.made if seal.outer else []) + seal.made
         self.sealed = {id(it): path for path, it, _ in made}
         self.arrays = list(filter(_address, seal.seen.values()))
-        self.sharing = self._sharing()
+
+    def held(self) -> list[Any]:
+        views = self.views(self.state.settings(), self._tables(), {})
+        return [it for _, _, parts in views for it in parts.values()]
 
     def living(self) -> dict[str, str]:
         return self._list(self.views(self.state.settings(), self._tables(), {}))

@@ -13,6 +13,9 @@ import types
 from collections.abc import Container, Iterable, Iterator
 from typing import Any
 
+import torch
+import torch.distributed as dist
+
 from graywire.torch._train.callbacks import is_foreign, module_of
 from graywire.torch._train.sources import Body, bindings, is_beside, is_fresh, lookup, word
 
@@ -27,6 +30,7 @@ _FILES = (
     *("remove", "unlink", "rmtree", "symlink", "shutil", "subprocess", "system", "popen", "Popen"),
     *("socket", "send", "execute"),
 )
+_PASSING = torch.tensor, torch.as_tensor, dist.all_reduce, dist.reduce, dist.broadcast
 _OUTSIDE = str, os.PathLike, io.IOBase, logging.Logger, logging.LoggerAdapter
 
 
@@ -38,6 +42,7 @@ class Flow:
         functions = (it for it in reached if type(it) is types.FunctionType and is_foreign(it))
         self._bodies = {it: Body.of(it) for it in functions}
         self._step = self._bodies.get(step) if type(step) is types.FunctionType else None
+        self.is_blind = not any(it.root for it in self._bodies.values())
         self._names, self._ignored = names, ignored
         self._seen: set[tuple[Body, ast.AST | None]] = set()
 
@@ -158,6 +163,10 @@ class Flow:
     def _takes(self, body: Body, call: ast.Call, argument: ast.AST) -> bool:
         """Whether a call may put its argument in the state."""
         if not (callee := self._callee(body, call)):
+            # A value that is summed for a log goes no further than its tensor.
+            function = lookup(call.func, body.scope)
+            if argument in call.args[:1] and any(function is it for it in _PASSING):
+                return False
             return not self._is_outside(body, call.func)
         code = callee.code
         names = list(code.co_varnames)

@@ -1,5 +1,6 @@
 """What tells one call of ``train`` from another, in a process that has seen neither."""
 
+import abc
 import collections
 import contextlib
 import dis
@@ -12,7 +13,8 @@ import os
 import re
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
+from pathlib import PosixPath
 from types import FrameType, FunctionType
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -22,7 +24,8 @@ import torch
 from graywire import Communicator, _native
 from graywire._launch import readable
 from graywire.torch._train import runs
-from graywire.torch._train.paths import last_name, path_of
+from graywire.torch._train.callbacks import is_foreign
+from graywire.torch._train.paths import Views, last_name, path_of
 from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.sources import Origins
 
@@ -36,6 +39,8 @@ _HOST, _PLACE, _NUMBER = "the host's name", "the local rank", "the call's number
 _FORM = "the label's form"
 #: PyTorch draws 64 bits for a process that has chosen no seed.
 _CHOSEN_SEEDS = 2**32
+#: A shorter text may be a part of another by chance.
+_SHORTEST_NAME = 3
 #: Each clock's reading at this import, and how much earlier a script may have read it.
 _IMPORTED, _IMPORTS_S = {it: it() for it in (time.time, time.monotonic)}, 600
 
@@ -76,8 +81,30 @@ class Label(NamedTuple):
 class Judge:
     """Says which of the values that were there before ``build`` tell one call from another."""
 
-    def __init__(self, origins: Origins, session: "Session") -> None:
-        self.origins, self.session = origins, session
+    def __init__(self, origins: Origins, session: "Session", build: Any) -> None:
+        self.origins, self.session, self._reached = origins, session, session.reached
+        self._made = session.seal.made + session.inside
+        self._build = getattr(build, "func", getattr(build, "__func__", build))
+
+    def may_differ(self, path: str, sources: Container[str] | None = None) -> bool:
+        """Whether `build` has only passed a value on to the script's logs and files.
+
+        It must come from one that was there before, or be a name that `build` has drawn. ``sources``
+        narrows the former to some paths.
+        """
+        if not (found := self._built.get(path)) or not _is_the_scripts(*found[:2]):
+            return False
+        it, name = found[2], last_name(path)
+        is_text = isinstance(it, str | os.PathLike)
+        if self.session.flow.is_blind or self.session.flow.computes_with(name, is_text, False):
+            return False
+        if any(self.session.flow.searches(x, is_text) for x in self._names[id(found[0])]):
+            return False
+        assert self.session.seal.outer
+        for source, (_, _, given) in _by_path(self.session.seal.outer.made).items():
+            if (sources is None or source in sources) and _comes_from(it, given):
+                return True
+        return is_text and type(self._build) is FunctionType and Origins(self._build).is_drawn(name)
 
     def settings(self, paths: set[str], has_moved: bool) -> set[str]:
         """Those that the state depends on: a chosen seed, and what the steps compute with.
@@ -131,7 +158,7 @@ class Judge:
 
     def _parameters(self, holder: Any, key: Any) -> Iterator[str]:
         """Those that get a tuple's member, as a default or from a `partial`."""
-        for _, it, _ in self.session.reached if type(holder) is tuple else ():
+        for _, it, _ in self._reached if type(holder) is tuple else ():
             if type(it) is FunctionType and it.__defaults__ is holder:
                 yield it.__code__.co_varnames[it.__code__.co_argcount - len(holder or ()) + key]
             elif type(it) is functools.partial and it.args is holder:
@@ -141,17 +168,40 @@ class Judge:
     @functools.cached_property
     def _values(self) -> dict[str, tuple[Any, Any, Any]]:
         """Those that a step can reach, each with its holder and its key there."""
-        items = ((path, it, *x) for path, it, parts in self.session.reached for x in parts.items())
-        return {path_of(path, key): (it, key, part) for path, it, key, part in items}
+        return _by_path(self._reached)
+
+    @functools.cached_property
+    def _built(self) -> dict[str, tuple[Any, Any, Any]]:
+        return _by_path(self._made)
 
     @functools.cached_property
     def _names(self) -> dict[int, set[str]]:
         """By an object's id, the variables and attributes that hold it."""
         names = collections.defaultdict(set)
-        for path, _, parts in self.session.reached:
+        for path, _, parts in self._reached:
             for key, part in parts.items():
                 names[id(part)].add(last_name(path_of(path, key)))
         return names
+
+
+def _by_path(views: Views) -> dict[str, tuple[Any, Any, Any]]:
+    items = ((path, it, *x) for path, it, parts in views for x in parts.items())
+    return {path_of(path, key): (it, key, part) for path, it, key, part in items}
+
+
+def _is_the_scripts(holder: Any, key: Any) -> bool:
+    """Whether only the script's code reads this variable or attribute."""
+    if type(holder) is FunctionType:
+        return is_foreign(holder)
+    bases = (it for it in type(holder).__mro__ if not is_foreign(it))
+    return type(key) is str and all(it in (object, abc.ABC, torch.nn.Module) for it in bases)
+
+
+def _comes_from(it: Any, given: Any) -> bool:
+    if isinstance(it, str | os.PathLike):
+        is_a_name = type(given) in (str, int, PosixPath) and len(str(given)) >= _SHORTEST_NAME
+        return is_a_name and str(given) in str(it)
+    return type(it) is type(given) in (int, float) and bool(it == given)
 
 
 def decode(stream: Stream) -> Label:

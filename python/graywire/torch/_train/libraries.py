@@ -9,6 +9,8 @@ import torch
 from torch.nn.utils.spectral_norm import SpectralNorm
 from torch.nn.utils.weight_norm import WeightNorm
 
+from graywire.torch._train.packing import device_of
+
 #: Transformers notes things in these as it runs, such as the class of a model that it has saved.
 _NOTEBOOKS = {"PretrainedConfig", "PreTrainedConfig", "GenerationConfig"}
 _NOTEBOOKS |= {"PreTrainedTokenizerBase", "DataCollatorMixin"}
@@ -37,10 +39,10 @@ def save_scaler(scaler: Any, known: list[Any]) -> Any:
     return device, [(optimizers.get(key), it) for key, it in found.items()]
 
 
-def load_scaler(scaler: Any, device: str | None, found: list[Any]) -> None:
+def load_scaler(scaler: Any, device: str | None, found: list[Any], *, known: list[Any]) -> None:
     if device:
         if scaler._scale is None:
-            scaler._lazy_init_scale_growth_tracker(torch.device(device))
+            scaler._lazy_init_scale_growth_tracker(device_of(device, known))
         scaler._per_optimizer_states.clear()
         scaler._per_optimizer_states.update((id(optimizer or it), it) for optimizer, it in found)
 
@@ -51,6 +53,26 @@ def is_compressor(it: Any) -> bool:
 
 def save_compressor(compressor: Any) -> dict[str, Any]:
     return {it: getattr(compressor, it) for it in compressor.__slots__ if it != "process_group"}
+
+
+def is_local_sgd(it: Any) -> bool:
+    """Whether it is PyTorch's, around an optimizer that needs no code of its own to be saved."""
+    if (type(it).__name__, type(it).__module__[:6]) != ("PostLocalSGDOptimizer", "torch."):
+        return False
+    return type(it.optim).state_dict is torch.optim.Optimizer.state_dict
+
+
+class StepCount:
+    """Saves a model averager."""
+
+    def __init__(self, averager: Any) -> None:
+        self.averager = averager
+
+    def state_dict(self) -> int:
+        return int(self.averager.step)
+
+    def load_state_dict(self, step: int) -> None:
+        self.averager.step = step
 
 
 def derived(layer: torch.nn.Module) -> list[str]:

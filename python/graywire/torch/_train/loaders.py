@@ -7,6 +7,7 @@ anew. So the generators and epochs from which each order was drawn are noted her
 import contextlib
 import functools
 import gc
+import importlib
 import itertools
 import operator
 import sys
@@ -55,9 +56,18 @@ def _is_a(it: Any, kind: str) -> bool:
 
 def save(loader: Any) -> Any:
     # Asked for its state, a loader that has no iterator would make one.
-    position = loader.next_iter_state if loader._iterator is None else loader.state_dict()
+    position = loader.next_iter_state if loader._iterator is None else steady(loader.state_dict())
     generator = loader.generator and loader.generator.get_state()
     return loader._iterator is not None, position, generator, getattr(loader.sampler, "epoch", None)
+
+
+def steady(position: Any) -> Any:
+    """A stream's workers are sent empty indices. Once one has ended, their count depends on timing."""
+    snapshot = position.get("_snapshot", {})
+    if not any(map(workers.has_ended, snapshot.get("_worker_snapshots", {}).values())):
+        return position
+    main = snapshot["_main_snapshot"] | {"_sampler_iter_state": None, "_sampler_iter_yielded": 0}
+    return position | {"_snapshot": snapshot | {"_main_snapshot": main}}
 
 
 def feed(loader: Any, inputs: conditions.Inputs) -> None:
@@ -203,6 +213,9 @@ def _watch(module: Any) -> None:
 
 def watch() -> None:
     """From now on, iterators note what their orders are drawn from."""
+    # `build` may import it, and make an iterator at once. One that is broken may be of no use here.
+    with contextlib.suppress(Exception):
+        importlib.import_module(_MODULE)
     if module := sys.modules.get(_MODULE):
         _watch(module)
 

@@ -158,14 +158,17 @@ class _Training:
         run, session, twin, saved = claimed
         # Later, a thread may be one that a step has started to write a checkpoint.
         complaint = "" if self.furthest >= 0 else session.seal.shared_with_a_thread()
-        complaint = complaint or session.adopt(saved.built if saved else twin.built)
+        may_differ = self.snapshots.judge(session, self.build).may_differ
+        complaint = complaint or session.adopt(saved.built if saved else twin.built, may_differ)
         if saved and (known := self.snapshots.record):
             # A load makes collective calls, so all ranks must come to it.
             _agree(complaint, at := known.step)
             _log.info("replaying from step %d", at)
-            complaint = session.load(saved) or session.seal.broken()
+            complaint = session.load(saved, may_differ) or session.seal.broken()
         elif not isinstance(at := run.start(), int) or at < 0:
             raise TypeError(f"`start` must return the first step's number, and not {at!r}")
+        else:
+            session.part_from_checkpoint()
         _agree(complaint, at)
         return run, session, twin, at
 
@@ -202,7 +205,7 @@ class _Training:
                 gc.collect()
         elif doubt:
             warn_of(doubt)
-        if not self.snapshots.claim(made, self.given, session):
+        if not self.snapshots.claim(made, self.given, self.snapshots.judge(session, self.build)):
             return None
         self.origin = origin
         return run, session, twin, saved
@@ -223,11 +226,10 @@ class _Training:
         if self.outer:
             # Modules are full of cycles, and two models may not fit.
             gc.collect()
+        loaders.watch()
         chance.set_generators(unpack(origin))
         catch_up()
-        loaders.watch()
         earlier, run = callbacks.kernels(), self.build()
-        loaders.watch()
         if not isinstance(run, Run):
             raise TypeError(f"`build` must return a graywire.torch.Run, and not {run!r}")
         if not self.outer:

@@ -1,6 +1,7 @@
 """Values as bytes, such that equal values give equal bytes."""
 
 import copy
+import functools
 import io
 import pickle
 import types
@@ -37,6 +38,12 @@ def raw(tensor: torch.Tensor) -> Bytes:
         "version": 3,
     }
     return np.asarray(types.SimpleNamespace(__array_interface__=layout, tensor=data))
+
+
+def device_of(kind: str, known: Sequence[Any]) -> torch.device:
+    """A snapshot names no GPU, since a rank may move. The script need not have made its own current."""
+    own = {it.device for it in known if isinstance(it, torch.Tensor) and it.device.type == kind}
+    return own.pop() if len(own) == 1 else torch.device(kind)
 
 
 class _Pickler(pickle._Pickler):
@@ -101,6 +108,7 @@ def pack(
 def unpack(stream: Stream, known: Sequence[Any] = ()) -> Any:
     parts, known = stream[::-1], list(known)
     learning: dict[int, torch.Tensor] = {}
+    device_for = functools.cache(lambda kind: device_of(kind, known))
 
     def fill(out: Bytes) -> Bytes:
         at = 0
@@ -127,7 +135,8 @@ def unpack(stream: Stream, known: Sequence[Any] = ()) -> Any:
                 )
             case "sparse", indices, values, shape, is_coalesced:
                 return torch.sparse_coo_tensor(indices, values, shape, is_coalesced=is_coalesced)
-        _, dtype, shape, strides, offset, device, *role = description
+        _, dtype, shape, strides, offset, kind, *role = description
+        device = device_for(kind)
         fill(raw(tensor := torch.empty(shape, dtype=dtype, device="cpu")))
         if offset or strides not in (None, tensor.stride()):
             last = offset + sum((size - 1) * it for size, it in zip(shape, strides, strict=True))

@@ -143,7 +143,7 @@ class Inspector:
         ):
             return {}
         if self.is_inside and loaders.is_iterator(it):
-            return _digest(it.state_dict()) | loaders.order_of(it)
+            return _digest(loaders.steady(it.state_dict())) | loaders.order_of(it)
         if self.is_inside and libraries.is_scaler(it):
             # It makes its tensors at its first use, from the numbers that were loaded.
             return dict(it.state_dict()) | libraries.overflows(it)

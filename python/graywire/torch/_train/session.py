@@ -8,9 +8,20 @@ form, four more follow. They say how to load the others, and a replay need not g
 import contextlib
 import functools
 import types
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from graywire.torch._train import callbacks, chance, compiling, libraries, loaders, wrappers
+import torch
+
+from graywire.torch._train import (
+    callbacks,
+    chance,
+    checkpoints,
+    compiling,
+    libraries,
+    loaders,
+    wrappers,
+)
 from graywire.torch._train.contents import MEMORIES, Contents, lost
 from graywire.torch._train.feeding import feed_loaders
 from graywire.torch._train.flow import Flow
@@ -85,6 +96,9 @@ class Session:
         views = outer.views + self.seal.views + self.inside
         #: What a step can reach. Some of it `build` can reach too, so the outer seal has that.
         self.reached = reach([run.step, *(it[1] for it in self.seal.views + self.inside)], views)
+        #: The ids of what `build` has given to the state.
+        self._given = {id(it) for _, _, x in self.inside for it in x.values()}
+        self._given.update(map(id, self.state.settings()))
         objects = (it for _, it, _ in self.reached)
         self.flow = Flow(run.step, objects, self.seal.names, self.seal.unwatched())
         declared = {k: it for k, it in self.state.selves.items() if loaders.is_loader(it)}
@@ -97,6 +111,8 @@ class Session:
         #: The contents as `build` left them, and when they were last saved.
         self.fresh: dict[str, str] = {}
         self.had: dict[str, str] = {}
+        #: What a log's name was in the snapshot, by its path and what it is in this process.
+        self._former: dict[tuple[str, str], str] = {}
         #: Whether `build` has registered an operator's kernel.
         self.has_kernels = False
 
@@ -124,12 +140,12 @@ class Session:
                 made[f"{name} (notes)"] = digest(libraries.steady_notes(it))
         return made | {"the declared names": digest(repr(sorted(layout)))}
 
-    def adopt(self, built: Built | None) -> str:
-        """Says what `build` has made otherwise than the first time. Only orders may differ."""
+    def adopt(self, built: Built | None, may_differ: Callable[[str], bool]) -> str:
+        """Says what `build` has made otherwise than the first time, but for orders and logs' names."""
         if built:
             self.seal.reorder(built.orders)
             for path, value in self.built.constants.items():
-                if built.constants.get(path, value) != value:
+                if built.constants.get(path, value) != value and not may_differ(path):
                     return (
                         f"`{path}` came out otherwise when `build` ran again, and is not declared. "
                         f"Derive it from a seed, or put it in `state`, {REMEDY}"
@@ -147,8 +163,18 @@ class Session:
         # A failed step may have left a global changed, which its replay would change back.
         return self.seal.broken()
 
+    def part_from_checkpoint(self) -> None:
+        """Comes after `start`."""
+        with contextlib.suppress(Unsaved), naming("the state cannot be saved"), chance.undone():
+            held = [it for it in self.contents.held() if id(it) not in self._given]
+            if checkpoints.part(self.run, self.seal, held):
+                self.contents.relist()
+
     def save(self) -> list[Stream]:
         """Changes nothing that a step can see."""
+        # A step may have left work on a side stream, or a copy on its way to pinned memory.
+        for device in {it.device for it in self.state.tensors if it.is_cuda}:
+            torch.cuda.synchronize(device)
         drawn = pack(chance.generators())
         with naming("the state cannot be saved"):
             before = self.contents.living() if self.state.has_own_loads() else None
@@ -157,6 +183,7 @@ class Session:
         with naming("the state cannot be saved"):
             self.had = had = self.contents.living()
             complaint = lost(had, self.contents.copied(selves))
+            had = {path: self._former.get((path, it), it) for path, it in had.items()}
             tensors, internals = self.state.save(had), self.state.save_internals(self.slots.save())
         if before is not None and (
             path := next((k for k in before | had if had.get(k) != before.get(k)), "")
@@ -169,7 +196,7 @@ class Session:
         added = *internals, pack(compiling.save()), self._built
         return [pack(tuple(self.survey)), *tensors, drawn, *selves, *added]
 
-    def load(self, saved: Saved) -> str:
+    def load(self, saved: Saved, may_differ: Callable[[str], bool] = lambda _: False) -> str:
         """All ranks do this together. Returns a complaint if some value has not come back."""
         internals = {}
         try:
@@ -194,6 +221,9 @@ class Session:
             alike = has.keys() - MEMORIES
             had = {path: it for path, it in had.items() if path in alike and "hooks" not in path}
             has = {path: has[path] for path in had}
+        for path, it in self.fresh.items() & has.items():
+            if had.get(path, it) != it and may_differ(path):
+                self._former[path, it] = has[path] = had[path]
         return lost(had, has)
 
     def comparable(self, table: list[list[Any]], recorded: list[list[Any]]) -> list[list[Any]]:

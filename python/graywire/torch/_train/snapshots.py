@@ -66,6 +66,8 @@ class Snapshots:
         self.second_build = contextlib.ExitStack()
         #: For each lineage that was found to be another call's, what differed.
         self.differences: dict[str, str] = {}
+        #: The lineages that have been compared with the step that `start` gives.
+        self.weighed: set[str] = set()
         #: The furthest step that a living rank knows to have committed.
         self.reached = -1
         #: Until a fault, a host that cannot keep snapshots is refused. After one it may be a spare.
@@ -103,23 +105,27 @@ class Snapshots:
                 return []
             if streams := self.keeper.bring(found.record, found.holders):
                 self.offered, *streams = streams
-                if self.compared == found.lineage not in self.lineages.own():
+                if self.compared == found.lineage not in self.lineages.own() | self.weighed:
                     self.second_build.enter_context(identity.filling_new_tensors())
                 return streams
         raise GraywireError(f"something keeps damaging the snapshots in {self.memory}")
 
-    def claim(self, made: dict[str, str], given: dict[str, str], session: Session) -> bool:
+    def judge(self, session: Session, build: Any) -> Judge:
+        return Judge(self.origins, session, build)
+
+    def claim(self, made: dict[str, str], given: dict[str, str], judge: Judge) -> bool:
         """Whether what was fetched is this call's, by what ``build`` made from its first stream.
 
         If not, the caller must fetch and build again.
         """
         self.second_build.close()
-        judge = Judge(self.origins, session)
         outer = judge.numbered(self.around._replace(given=given | self.around.given), self.earlier)
         earlier, self.label = self.label, outer._replace(made=made | outer.made)
         lineage, record = self.keeper.lineage, self.record
         standing = self.lineages.standings[lineage]
-        if record and standing != Standing.OWN:
+        catch_up()
+        is_weighed = bool(record) and all(gather(lineage in self.weighed))
+        if record and standing != Standing.OWN and not is_weighed:
             is_second, self.compared = self.compared == lineage, lineage
             # A record of version 1 has no labels, and is known by its run's name and its command.
             theirs = identity.decode(self.offered) if self.offered else self.label
@@ -130,6 +136,7 @@ class Snapshots:
             moved = gather(self.label.has_moved(theirs))
             is_strict = standing == Standing.DOUBTED and (all(moved) or not moved[self.world.rank])
             odd, others = steady.differences(theirs)
+            odd = {it for it in odd if not judge.may_differ(it, others)}
             is_elsewhere = self.label.has_another_place(theirs)
             odd |= judge.choices(others) if is_strict else judge.settings(others, is_elsewhere)
             catch_up()
@@ -139,7 +146,9 @@ class Snapshots:
                     self.differences[lineage] = words[0]
                     self.lineages.standings[lineage] = Standing.FOREIGN
                 return False
-        elif record:
+            if self._has_asked_start(lineage, record, judge.session):
+                return False
+        elif record and standing == Standing.OWN:
             self._check_replacements(judge)
         self.has_claimed = True
         self.lineages.adopt(lineage)
@@ -228,6 +237,29 @@ class Snapshots:
                 _log.warning("%s", how_to_resume(self.directory.root))
         self.directory.close()
         atexit.register(self._exit, has_returned=not error)
+
+    def _has_asked_start(self, lineage: str, record: Record, session: Session) -> bool:
+        """A named run may since have got further on other hosts. Only its checkpoint can show that.
+
+        Returns whether `start` has run, and so spoilt this build.
+        """
+        is_due = runs.name() and not runs.is_restart() and lineage not in self.weighed
+        if not all(gather(bool(is_due) and session.run.start is not type(session.run).start)):
+            return False
+        self.weighed.add(lineage)
+        try:
+            at = int(session.run.start())
+        except Exception as error:
+            if _job.has_failed():
+                raise
+            at = 0
+            _log.warning("`start` has failed, so the snapshot is taken for the furthest: %r", error)
+        catch_up()
+        # Up to there, the job that made the snapshot may have written the checkpoint.
+        if (at := min(gather(at))) > record.due + 1:
+            self._warn_once(f"`start` is at step {at}, far past the snapshot of step {record.step}")
+            self.lineages.give_up(lineage)
+        return True
 
     def _check_replacements(self, judge: Judge) -> None:
         """One runs the script from its top, and may have come to another trial than the job is in."""

@@ -63,14 +63,18 @@ class Body:
 class Origins:
     """Where values come from, in the code that has led to a call and the functions that it calls."""
 
-    def __init__(self, caller: types.FrameType) -> None:
-        bodies: dict[types.CodeType, Body] = {}
-        frame: types.FrameType | None = caller
+    def __init__(self, caller: types.FrameType | types.FunctionType) -> None:
+        """A function stands for itself and those that it calls."""
+        frame: types.FrameType | None = None
+        if isinstance(caller, types.FunctionType):
+            own, bodies = caller.__code__, {caller.__code__: Body.of(caller)}
+        else:
+            own, bodies, frame = caller.f_code, {}, caller
         while frame:
             if not is_trusted(frame.f_globals.get("__name__")):
                 bodies[frame.f_code] = Body(frame.f_code, frame.f_locals, frame.f_globals)
             frame = frame.f_back
-        queue = [it for code, it in bodies.items() if is_beside(code, caller.f_code)]
+        queue = [it for code, it in bodies.items() if is_beside(code, own)]
         self._calls: list[ast.Call] = []
         #: By name, what is assigned to a variable or given for a parameter, and only the latter.
         self._values: dict[str, list[ast.AST]] = {}
@@ -98,7 +102,7 @@ class Origins:
                     ):
                         self._values.setdefault(name, []).append(argument)
                         self._arguments.setdefault(name, []).append(argument)
-                    if it.__code__ not in bodies and is_beside(it.__code__, caller.f_code):
+                    if it.__code__ not in bodies and is_beside(it.__code__, own):
                         queue.append(bodies.setdefault(it.__code__, Body.of(it)))
         self._sources = _OWN
         # A generator that has been given a chosen seed draws nothing of the process's own.

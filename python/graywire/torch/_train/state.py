@@ -46,6 +46,13 @@ class State:
                 # Its `state_dict` is of all ranks' shards, which are first gathered on one.
                 self._add_optimizer(name, it)
                 self._add_optimizer(f"{name}.optim", it.optim)
+                # With `parameters_as_bucket_view`, these are the parameters' memory.
+                self.saved[id(it)].add("_buckets")
+            elif libraries.is_local_sgd(it):
+                # Its own load would part its groups from the inner optimizer's.
+                self._add_optimizer(f"{name}.optim", it.optim)
+                self.named["selves"][f"{name}.averager"] = libraries.StepCount(it.averager)
+                self.saved[id(it.averager)] = {"step"}
             elif isinstance(it, torch.Tensor):
                 self.named["own"][name] = it
             else:
@@ -242,7 +249,7 @@ class State:
                         if attributes := internals.get("attributes", {}).get(name):
                             vars(it).update(attributes)
                         if name in internals.get("scalers", ()):
-                            libraries.load_scaler(it, *internals["scalers"][name])
+                            libraries.load_scaler(it, *internals["scalers"][name], known=self.known)
         # Another object's load may have loaded these too, and less exactly.
         self._put_settings(optimizers, flags, spared)
         for name in internals.get("unused optimizers", ()):

@@ -44,7 +44,9 @@ def _start_all(iterator: Any, start: Any, loader: Any, checkpoint: Any) -> None:
     # The workers of a stream that has no state go through it again from its start.
     if not checkpoint or (loader._dataset_kind and not hasattr(loader.dataset, "state_dict")):
         states = None
-    loader.worker_init_fn = functools.partial(_start, prepare, loader.collate_fn, states)
+    saved = checkpoint["_snapshot"]["_worker_snapshots"].values() if checkpoint else ()
+    ends = {it["worker_id"]: it for it in saved if has_ended(it)}
+    loader.worker_init_fn = functools.partial(_start, prepare, loader.collate_fn, states, ends)
     try:
         with conditions.earlier_inputs(loader, vars(loader).pop(INHERITED, None)):
             vars(iterator)[INHERITED] = conditions.note_inputs(loader)
@@ -65,7 +67,9 @@ def _gather(iterator: Any, update: Any, *arguments: Any, **options: Any) -> None
     ]
 
 
-def _start(prepare: Any, collate: Any, states: list[bytes] | None, number: int) -> None:
+def _start(
+    prepare: Any, collate: Any, states: list[bytes] | None, ends: dict[int, Any], number: int
+) -> None:
     """Runs in the worker's process."""
     if prepare:
         prepare(number)
@@ -75,8 +79,34 @@ def _start(prepare: Any, collate: Any, states: list[bytes] | None, number: int) 
     holders = [worker.dataset, *_generators_in([worker.dataset, collate])]
     if states and states[number]:
         chance.impose(holders, states[number])
-    module._make_state_dict = lambda *it: describe(*it) | {GENERATORS: chance.note(holders)}
+
+    def tell(number: int, kind: Any, fetcher: Any, dataset: Any) -> Any:
+        if end := ends.pop(number, None):
+            noted = chance.note(holders)
+            _end(fetcher, end)
+            chance.impose(holders, noted)
+        return describe(number, kind, fetcher, dataset) | {GENERATORS: chance.note(holders)}
+
+    module._make_state_dict = tell
     around(module._IncrementalWorkerState, "generate_delta", _pass_on)
+
+
+def has_ended(saved: Any) -> bool:
+    """Whether a worker has come to the end of a stream that saves its place."""
+    if not (fetcher := saved and saved["fetcher_state"]) or not fetcher["fetcher_ended"]:
+        return False
+    return saved["dataset_state"] is not None or fetcher["dataset_iter_state"] is not None
+
+
+def _end(fetcher: Any, saved: Any) -> None:
+    """torchdata would read on, and a stream that has gone back to its start would give all again."""
+    fetcher.ended = True
+    # A stream may use what it has loaded only when it is read, which must not be in the next epoch.
+    for _ in itertools.islice(fetcher.dataset_iter, 1):
+        if saved["dataset_state"] is not None:
+            fetcher.dataset.load_state_dict(saved["dataset_state"])
+        if (its := saved["fetcher_state"]["dataset_iter_state"]) is not None:
+            fetcher.dataset_iter.load_state_dict(its)
 
 
 def _generators_in(queue: list[Any]) -> list[Any]:

@@ -1,0 +1,127 @@
+"""Scripts that write logs and checkpoints, and read those when they start again."""
+
+import contextlib
+import os
+import time
+from functools import partial
+
+import pytest
+import torch
+import torch.distributed as dist
+from plain_loop import Trial
+from test_snapshot_calls import STEPS, attempt  # noqa: F401
+from test_train_internals import layers, stepping
+
+from graywire.torch import Run, train
+
+# ruff: noqa: F811
+
+
+class Trainer:
+    def __init__(self, folder, dies_at, seen, gain=1):
+        self.folder, self.total, self.seen, self.gain = folder, torch.zeros(1), seen, gain
+        self.dies_at = dies_at
+
+    def step(self, n):
+        self.seen.append(n), print(f"{self.folder}/{n}.pt"), dist.barrier()
+        if n == self.dies_at:
+            raise KeyboardInterrupt
+        self.total.add_(self.gain * (n == 0))
+
+
+class Saving(Trainer):
+    def state_dict(self):
+        return self.total
+
+    def load_state_dict(self, saved):
+        self.total.copy_(saved)
+
+
+def fit(memory, make):
+    """Gives the first step that it has run."""
+    seen = []
+
+    def build():
+        it = make(seen)
+        return Run(it.step, {"it": it if isinstance(it, Saving) else it.total}, ignore=[seen])
+
+    with contextlib.suppress(KeyboardInterrupt):
+        train(build, STEPS, every=2, memory=memory)
+    return seen[0]
+
+
+@pytest.mark.parametrize("kind", [Trainer, Saving])
+def test_td1_build_may_pass_a_dated_folder_on(attempt, tmp_path, kind):
+    def script(dies_at):
+        folder = f"runs/{time.time_ns()}"
+        return fit(tmp_path, lambda seen: kind(os.path.join(folder, "weights"), dies_at, seen))
+
+    assert [attempt(partial(script, it)) for it in (5, 7, -1)] == [0, 4, 6]
+
+
+def test_td1_or_make_one(attempt, tmp_path):
+    def script(dies_at):
+        return fit(tmp_path, lambda seen: Trainer(f"runs/{os.getpid()}", dies_at, seen))
+
+    assert [attempt(partial(script, it)) for it in (7, -1)] == [0, 6]
+
+
+def test_td1_but_no_setting(attempt, tmp_path):
+    def script(dies_at, number):
+        return fit(tmp_path, lambda seen: Trainer("runs", dies_at, seen, number))
+
+    assert [attempt(partial(script, *it)) for it in ((7, 1), (-1, 2))] == [0, 0]
+
+
+def test_td2_start_may_load_a_checkpoint_that_was_read_before(tmp_path):
+    def make():
+        optimizer = torch.optim.AdamW((model := layers()).parameters())
+        scheduler = torch.optim.lr_scheduler.MultiStepLR(optimizer, [11])
+        run = stepping(model, optimizer)
+        return Run(lambda n: (run.step(n), scheduler.step()), run.state | {"scheduler": scheduler})
+
+    def script(_):
+        def start():
+            for name, it in run.state.items():
+                it.load_state_dict(checkpoint[name])
+            return 1
+
+        return Run((run := make()).step, run.state, start)
+
+    earlier = make().state
+    for it in earlier["model"].parameters():
+        it.grad = torch.ones_like(it)
+    earlier["optimizer"].step()
+    checkpoint = {name: it.state_dict() for name, it in earlier.items()}
+    Trial(tmp_path, script).check([8])
+
+
+def test_td4_a_named_run_goes_on_from_a_checkpoint_that_other_hosts_have_made(attempt, tmp_path):
+    def script(saved_at, dies_at):
+        def start():
+            return saved_at + 0
+
+        def build():
+            it = Trainer("runs", dies_at, seen)
+            return Run(it.step, {"total": it.total}, start, ignore=[seen])
+
+        seen = []
+        with contextlib.suppress(KeyboardInterrupt):
+            train(build, 30, every=2, memory=tmp_path)
+        return seen[0]
+
+    # The third start's checkpoint cannot be read.
+    starts = (0, 5), (5, 7), (None, 9), (20, 23), (20, -1)
+    assert [attempt(partial(script, *it), GRAYWIRE_RUN="a") for it in starts] == [0, 4, 6, 20, 22]
+
+
+def test_td5_a_rate_since_the_checkpoint_may_be_summed_for_a_log(attempt, tmp_path):
+    def script(first, dies_at):
+        class Timed(Trainer):
+            def step(self, n):
+                dist.all_reduce(rate := torch.tensor(n + 1 - first))
+                print(f"{rate} steps"), super().step(n)
+
+        return fit(tmp_path, lambda seen: Timed("runs", dies_at, seen))
+
+    assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, 6]
