@@ -91,7 +91,7 @@ def tb10_tb11_rare_containers_an_expanded_buffer_and_a_reused_context(_):
     return fitting(model, count, best=best, ring=ring, total=total)
 
 
-def tb11_local_sgd_averages_every_third_step(_):
+def averaging(_):
     inner = torch.optim.SGD((model := layers()).parameters(), 0.1, 0.9)
     return stepping(model, PostLocalSGDOptimizer(inner, PeriodicModelAverager(3)))
 
@@ -218,7 +218,7 @@ def reading_nodes(_):
 
 
 @pytest.mark.xfail(strict=True, reason="TB11: each changes what no load brings back")
-@pytest.mark.parametrize("script", [joining, flattening, reading_nodes])
+@pytest.mark.parametrize("script", [joining, averaging, flattening, reading_nodes])
 def test_known_issue_tb11_it_is_taken(tmp_path, script):
     assert refusal(tmp_path, script) == "None"
 

@@ -1,7 +1,6 @@
 """A load brings back what samplers, streams and workers have drawn and read."""
 
 import functools
-import os
 import random
 import subprocess
 import sys
@@ -236,9 +235,7 @@ def test_td3_a_worker_that_has_ended_stays_so_until_the_next_epoch(tmp_path, rew
 
         return fitting(layers(), take, loader=loader)
 
-    Trial(tmp_path, script, every=int(os.environ.get("EV", 4))).check(
-        [*range(2, 13)] if "EV" in os.environ else [8]
-    )
+    Trial(tmp_path, script).check([8])
 
 
 IMPORTER = """

@@ -13,6 +13,11 @@ class Refused(GraywireError):
     """``train`` cannot keep its promise for this script. Every rank raises this, as would a restart."""
 
 
+def is_a_lost_worker(error: Exception) -> bool:
+    """PyTorch raises this from a signal's handler, in whatever code runs. A restart would go on."""
+    return isinstance(error, RuntimeError) and str(error).startswith("DataLoader worker (pid")
+
+
 def gather(value: Any) -> list[Any]:
     rows = [None] * dist.get_world_size()
     dist.all_gather_object(rows, value)

@@ -40,7 +40,10 @@ def holders(it: Any) -> list[Any]:
             for part in itertools.takewhile(lambda x: isinstance(x, Sampler), parts):
                 queue += [found.setdefault(id(part), part)] if id(part) not in found else []
     queue += [_dataset(it)] if is_a_bare_stream(it) else []
-    return queue + (inputs.generators if (inputs := vars(it).get(INPUTS)) else [])
+    if (inputs := vars(it).get(INPUTS)) and inputs.generators:
+        own = set(map(id, chance.held(queue)))
+        queue += [x for x in inputs.generators if id(x) not in own]
+    return queue
 
 
 def chain(it: Any) -> list[Any]:

@@ -139,6 +139,13 @@ class Flow:
             return False
         self._seen.add((body, node))
         parent = body.parents[node]
+        match parent:
+            case ast.Assign([ast.Attribute(ast.Name("self"), name)], ast.Name(same)) if (
+                name == same
+            ):
+                # This only passes the value on, and all uses of that name are followed.
+                if body.code.co_name == "__init__":
+                    return any(self._carries(*it) for it in self._uses(name, self._bodies.values()))
         if any(self._stores(body, target) for target, _ in bindings(parent)):
             return True
         match parent:

@@ -27,6 +27,7 @@ from torch.optim import Optimizer
 
 from graywire import Communicator
 from graywire.torch._train import conditions, libraries, loaders, wrappers
+from graywire.torch._train.agreement import is_a_lost_worker
 from graywire.torch._train.callbacks import Operators, is_foreign, kernels, words_in
 from graywire.torch._train.chance import numpys_state
 from graywire.torch._train.packing import local, pack
@@ -239,7 +240,9 @@ def is_machinery(it: Any) -> bool:
 def _digest(it: Any) -> dict[Any, Any]:
     try:
         return {"<data>": name_of(pack(it))}
-    except Exception:
+    except Exception as error:
+        if is_a_lost_worker(error):
+            raise
         return {OPAQUE: None}
 
 

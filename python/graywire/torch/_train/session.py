@@ -183,8 +183,8 @@ class Session:
         with naming("the state cannot be saved"):
             self.had = had = self.contents.living()
             complaint = lost(had, self.contents.copied(selves))
-            had = {path: self._former.get((path, it), it) for path, it in had.items()}
-            tensors, internals = self.state.save(had), self.state.save_internals(self.slots.save())
+            kept = {path: self._former.get((path, it), it) for path, it in had.items()}
+            tensors, internals = self.state.save(kept), self.state.save_internals(self.slots.save())
         if before is not None and (
             path := next((k for k in before | had if had.get(k) != before.get(k)), "")
         ):

@@ -24,7 +24,7 @@ from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, St
 from graywire.torch._train.pieces import Stream, cut, name_of
 from graywire.torch._train.records import Record, Table
 from graywire.torch._train.session import Session
-from graywire.torch._train.sources import Origins
+from graywire.torch._train.sources import Origins, is_constant
 from graywire.torch._train.watcher import EXITED
 
 _log = logging.getLogger("graywire")
@@ -244,7 +244,7 @@ class Snapshots:
         Returns whether `start` has run, and so spoilt this build.
         """
         is_due = runs.name() and not runs.is_restart() and lineage not in self.weighed
-        if not all(gather(bool(is_due) and session.run.start is not type(session.run).start)):
+        if not all(gather(bool(is_due) and not is_constant(session.run.start))):
             return False
         self.weighed.add(lineage)
         try:

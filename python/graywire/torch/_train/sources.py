@@ -174,6 +174,26 @@ class Origins:
         return False
 
 
+def is_constant(function: Any, depth: int = 4) -> bool:
+    """Whether its source shows that it returns only what is written there."""
+    if type(function) is not types.FunctionType or not depth:
+        return function is print
+    body = Body.of(function)
+    results = [it.value for it in body.own_nodes() if isinstance(it, ast.Return) and it.value]
+    results += (it.body for it in body.root if isinstance(it, ast.Lambda))
+    for it in results:
+        if isinstance(it, ast.BoolOp):
+            results += it.values
+        elif isinstance(it, ast.Call):
+            if word(it.func) != "append" and not is_constant(
+                lookup(it.func, body.scope), depth - 1
+            ):
+                return False
+        elif not isinstance(it, ast.Constant):
+            return False
+    return bool(body.root)
+
+
 def _is_a_seed(name: str) -> bool:
     return "seed" in name.lower()
 

@@ -14,6 +14,7 @@ from torch.optim import Optimizer
 
 from graywire.torch import _job
 from graywire.torch._train import chance, conditions, containers, libraries, loaders, wrappers
+from graywire.torch._train.agreement import is_a_lost_worker
 from graywire.torch._train.packing import local, pack, unpack
 from graywire.torch._train.pieces import Stream
 
@@ -369,6 +370,6 @@ def naming(what: str) -> Iterator[None]:
     try:
         yield
     except Exception as error:
-        if _job.has_failed() or isinstance(error, Unsaved):
+        if _job.has_failed() or isinstance(error, Unsaved) or is_a_lost_worker(error):
             raise
         raise Unsaved(f"{what}: {type(error).__name__}: {error}") from error

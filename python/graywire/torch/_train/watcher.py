@@ -39,7 +39,11 @@ def erase_if_unused(root: str, is_over: bool = False) -> None:
         if not (names := os.listdir(root)):
             # This fails if a user has come meanwhile.
             os.rmdir(root)
-        elif not any(_may_need(root, it, is_over) for it in names if it.startswith(USER)):
+        elif users := [it for it in names if it.startswith(USER)]:
+            if not any(_may_need(root, it, is_over) for it in users):
+                shutil.rmtree(root, ignore_errors=True)
+        # A job that writes records of version 1 has no such files, and locks the directory.
+        elif not _is_locked(root, fcntl.LOCK_EX):
             shutil.rmtree(root, ignore_errors=True)
 
 
@@ -62,10 +66,11 @@ def is_running(name: str) -> bool:
     return user(pid_of(name)) == name
 
 
-def _is_locked(path: str) -> bool:
+def _is_locked(path: str, against: int = fcntl.LOCK_SH) -> bool:
     try:
-        with contextlib.suppress(FileNotFoundError), open(path) as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        with contextlib.suppress(FileNotFoundError), contextlib.ExitStack() as stack:
+            stack.callback(os.close, file := os.open(path, os.O_RDONLY))
+            fcntl.flock(file, against | fcntl.LOCK_NB)
     except BlockingIOError:
         return True
     return False
@@ -77,6 +82,8 @@ def _watch(root: str, size: int, rank: str, launcher: str) -> None:
     The standard input is the rank's file, which is locked already.
     """
     lock = sys.stdin.fileno()
+    # A job that writes records of version 1 erases any directory that is not locked.
+    fcntl.flock(os.open(root, os.O_RDONLY), fcntl.LOCK_SH)
     if launcher:
         _await_end(root, rank, 0)
         fcntl.flock(lock, fcntl.LOCK_UN)
