@@ -29,7 +29,7 @@ A child's number could not be compared as a command is. Ranks are compared with 
 
 **A wrong guess:** that a skip cannot be mended, since it makes the calls of a retry. They need not be told apart. If the start fails on the late rank too, a program that retries does so on both, and one that skips does too.
 
-That would break a program in which only one rank catches the error. So it applies only to ranks whose first tries had the same stack of calls, and therefore the same handlers.
+That breaks a program in which only one rank catches the error. So at first it applied only to ranks whose first tries had the same stack of calls, and therefore the same handlers. That left a wrong sum (SC16), which is worse than a refusal with a remedy, so it now applies to all.
 If PyTorch's store is lost in a start, the count is given up: a rank 0 that serves it would fail the others each time that it was failed, and never catch up.
 
 The stack also lets a replacement skip a warm-up job. Ranks fit if they have had as many jobs from this very line.

@@ -1,6 +1,6 @@
 # SC22: A late rank slips a trial, after a join that some ranks missed
 
-**State:** partly mended.
+**State:** mended.
 
 **Found by.** The testing of the fixes for sweeps.
 
@@ -8,8 +8,9 @@
 
 **Cause.** Failed starts were compared only between ranks that had joined as many jobs. A join that ends at one rank's timeout can succeed on the others, and their counts then differ for good. That was inferred from the failed steps in the two traces, and not traced.
 
-**Fix.** Ranks that had made as many starts by their last job are compared too, and 4 runs of 4 then held. Until they have had another job together, a rank that missed such a join is still not compared. That is a case of [ST7](ST7-a-restarted-sweep-meets-the-next-trial.md).
+**Fix.** Each process names the last join that it was told of. Ranks with the same one compare their failed starts since then. Others compare how many starts they have made in all, and one is late if the start of its number has failed on the other. A first fix went by counts of jobs, and missed a rank that was late straight after such a join.
+A rank also waits for one that is still at a start which it has itself failed, since that one may have passed the roll call already.
 
-**Test.** `crates/join/src/turn.rs`, `a_rank_is_late_though_an_earlier_join_succeeded_only_on_the_other`. It was not run on the old code, on which the bug's script failed. Expected to fail: `known_issue_a_rank_that_is_late_straight_after_such_a_join_is_missed`.
+**Test.** `crates/join/src/turn.rs`: `and_straight_after_such_a_join`, which was an expected failure, and the three beside it.
 
 **Cost.** None.

@@ -326,7 +326,7 @@ class Rendezvous:
         elif first and first[0] == name:
             card = Card.read(first[1])
             why = self._card.problem_after(self._rank, card)
-            if not why and 0 in _native.latecomers({0: self._card.turn, 1: card.turn}):
+            if not why and _native.is_late_to_replace(self._card.turn, card.turn):
                 raise TimedOut("this start came too late: the job there began after it had failed")
         else:
             why = "a later one has begun"

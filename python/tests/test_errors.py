@@ -254,6 +254,44 @@ def test_a_receive_that_nobody_waits_for_ends_nothing(job):
     job.run(main)
 
 
+@pytest.mark.parametrize("closes", [True, False])
+def test_ranks_that_must_resync_and_have_had_no_error_cannot_join_again_instead(job, closes):
+    job.size = 2
+
+    def main():
+        comm = graywire.init()
+        if not comm.is_replacement:
+            comm.barrier()
+            if comm.rank:
+                os.kill(os.getpid(), signal.SIGKILL)
+            until(lambda: not comm._native.is_whole)
+            comm.recover()
+        if closes:
+            comm.close()
+        with pytest.raises(graywire.ResyncNeeded):
+            graywire.init().barrier()
+
+    job.start(main)
+    job.await_death(1)
+    job.start(main, 1)
+    job.results()
+
+
+def test_a_recovery_ends_the_receives_of_a_group_that_was_destroyed(job):
+    job.size = 2
+
+    def main():
+        graywire.torch.init_process_group()
+        group = dist.new_group([0, 1])
+        work = dist.irecv(torch.zeros(1), 1 - dist.get_rank(), group=group)
+        dist.destroy_process_group(group)
+        graywire.torch.recover(5)
+        assert total(1) == 2 and work.is_completed()
+        dist.destroy_process_group()
+
+    job.run(main)
+
+
 @needs_backends
 @pytest.mark.parametrize("has_error", [False, True])
 def test_a_subgroups_shrink_needs_a_step_only_after_an_error(job, has_error):

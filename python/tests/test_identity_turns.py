@@ -31,6 +31,25 @@ def test_a_start_that_has_timed_out_fails_on_the_late_rank_too(site, launcher, l
     assert site.hear("1000-0", "1000-1") == ["2000", "2000"]
 
 
+@KEYS
+@pytest.mark.parametrize("launcher", ["srun", "static"])
+def test_and_on_one_that_calls_from_a_line_of_its_own(site, launcher, key):
+    site.program(
+        "script.py",
+        """
+        RANK and wait("1-0")
+        for value in (1, 1000):
+            if RANK:
+                job(value, value)
+            else:
+                job(value, value, variables={"GRAYWIRE_JOIN_TIMEOUT": "1" if value == 1 else "60"})
+        """,
+    )
+    site.launch(launcher, "exec $PYTHON script.py", **key)
+    assert "too late" in site.hear("1-1")[0]
+    assert site.hear("1000-0", "1000-1") == ["2000", "2000"]
+
+
 def test_and_on_one_that_has_waited_all_along_and_none_is_then_a_replacement(site):
     site.program(
         "script.py",

@@ -51,7 +51,8 @@ impl Handle {
     pub fn peek(&self) -> Result<Done, Error> {
         loop {
             if let Some(result) = self.driver.wait(&self.slot, Time::NEVER) {
-                return result.inspect(|done| self.record.note_success(self.made, done));
+                return result
+                    .inspect(|done| self.record.note_success(self.made, done, &self.driver));
             }
         }
     }
@@ -100,8 +101,11 @@ impl Handle {
     pub fn on_done(&self, callback: impl FnOnce(Result<Done, Error>) + Send + 'static) {
         let (record, made, slot, since) =
             (self.record.clone(), self.made, self.slot.clone(), now());
+        let driver = Arc::downgrade(&self.driver);
         let callback = move |result: Result<Done, Error>| {
-            let result = result.inspect(|done| record.note_success(made, done));
+            if let (Ok(done), Some(driver)) = (&result, driver.upgrade()) {
+                record.note_success(made, done, &driver);
+            }
             callback(result.map_err(|it| {
                 record.note_error(made, Heard::of(made.group, slot.ticket(), &it), it, since)
             }))

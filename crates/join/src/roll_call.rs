@@ -71,6 +71,8 @@ impl Turn {
         let say = |word: Word| word.say(store, countdown);
         // A store may have lost a dead rank's count, which must not keep a mere replacement out.
         let is_wary = own.incarnation == 0 || self.jobs.finished > 0;
+        let lateness =
+            if own.incarnation == 0 { Self::lateness } else { Self::lateness_as_replacement };
         say(Word::Had(own, self))?;
         let (mut count, mut why) = (0, None);
         loop {
@@ -98,10 +100,16 @@ impl Turn {
                     Word::Closed => is_closed = true,
                 }
             }
-            if let Some(why) = latest.iter().find_map(|(&rank, it)| self.lateness(rank, it.1)) {
+            if let Some(why) = latest.iter().find_map(|(&rank, it)| lateness(self, rank, it.1)) {
                 return Err(Error::NotJoined(why));
             }
             let problem = |rank| match (latest.get(&rank), firsts) {
+                // It may have passed this roll call while this rank's last try stood.
+                (Some(&(_, turn)), _)
+                    if self.follows_one_join(turn) && turn.lateness(own.rank, self).is_some() =>
+                {
+                    Some(format!("rank {rank} is still at a start that has failed here"))
+                }
                 (Some(&(_, turn)), _) => self.problem(own.rank, Some(rank), turn),
                 (_, Firsts::New(turn)) => self.problem(own.rank, Some(rank), turn),
                 (_, Firsts::Unlike) => is_wary.then(|| format!("rank {rank} did not arrive")),

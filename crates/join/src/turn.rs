@@ -42,7 +42,9 @@ pub struct Jobs {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tries {
     /// Ranks that began at one site have the same code around it, and so treat a failure alike.
-    pub first_site: u64,
+    pub first_site: Option<u64>,
+    /// Names the last join of that job that it was told of.
+    pub follows: Option<u64>,
     pub failed: u32,
     /// How many starts came before these, whatever became of them.
     pub earlier: u32,
@@ -111,13 +113,40 @@ impl Turn {
     /// Why this start must fail, if it has already failed on the `other` rank.
     pub fn lateness(self, other: Rank, theirs: Self) -> Option<String> {
         let (own, others) = self.tries.zip(theirs.tries)?;
-        // An earlier join may have succeeded on some ranks only.
-        let follow_one_job =
-            self.jobs.joined == theirs.jobs.joined || own.earlier == others.earlier;
-        let is_same = own.first_site == others.first_site && follow_one_job;
-        (is_same && own.failed < others.failed).then(|| {
-            format!("this start came too late: it has failed on rank {other}, which has gone on")
+        // Ranks count from the join that they have shared, since one may have been started again
+        // before it. If their last has succeeded on one of them only, they count all their starts.
+        let is_late = match own.follows == others.follows {
+            true => own.failed < others.failed,
+            false => (others.earlier..others.number()).contains(&own.number()),
+        };
+        is_late.then(|| {
+            format!(
+                "this start came too late: it has failed on rank {other}, which has gone on; all \
+                 ranks must try again or none, so a rank that is to wait needs a longer \
+                 GRAYWIRE_JOIN_TIMEOUT"
+            )
         })
+    }
+
+    /// The same for a process that would replace another. A new one that calls from elsewhere
+    /// is not repeating their start, and may not expect it to fail.
+    pub fn lateness_as_replacement(self, other: Rank, theirs: Self) -> Option<String> {
+        let (own, others) = self.tries.zip(theirs.tries)?;
+        let is_same_call = own.first_site.is_some() && own.first_site == others.first_site;
+        self.lateness(other, theirs).filter(|_| is_same_call || self.follows_one_join(theirs))
+    }
+
+    /// Whether the two have had their last job together.
+    pub(crate) fn follows_one_join(self, other: Self) -> bool {
+        let [own, theirs] = [self, other].map(|it| it.tries?.follows);
+        own.is_some() && own == theirs
+    }
+}
+
+impl Tries {
+    /// How many starts the process has made before the present one.
+    fn number(self) -> u32 {
+        self.earlier.saturating_add(self.failed)
     }
 }
 
@@ -135,9 +164,9 @@ impl fmt::Display for Jobs {
 mod tests {
     use super::*;
 
-    fn after(joined: u32, earlier: u32, failed: u32) -> Turn {
-        let tries = Some(Tries { first_site: 1, failed, earlier });
-        Turn { jobs: Jobs { finished: 1, joined }, tries, ..Turn::default() }
+    fn after(join: u64, earlier: u32, failed: u32) -> Turn {
+        let tries = Some(Tries { first_site: Some(1), follows: Some(join), failed, earlier });
+        Turn { tries, ..Turn::default() }
     }
 
     #[test]
@@ -146,10 +175,18 @@ mod tests {
         assert_eq!(after(2, 2, 0).lateness(0, after(1, 1, 1)), None);
     }
 
-    /// SC22: a replacement that has tried again has the same counts.
     #[test]
-    #[should_panic(expected = "it is late")]
-    fn known_issue_a_rank_that_is_late_straight_after_such_a_join_is_missed() {
+    fn and_straight_after_such_a_join() {
         after(1, 1, 1).lateness(0, after(2, 2, 1)).expect("it is late");
+    }
+
+    #[test]
+    fn ranks_that_have_each_missed_a_join_are_in_step() {
+        assert_eq!(after(2, 3, 0).lateness(0, after(1, 2, 1)), None);
+    }
+
+    #[test]
+    fn so_is_one_that_had_been_started_again_before_their_last_job() {
+        assert_eq!(after(1, 1, 1).lateness(0, after(1, 2, 1)), None);
     }
 }

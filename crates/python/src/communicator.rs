@@ -350,8 +350,10 @@ impl Communicator {
         py.detach(|| self.0.abandon());
     }
 
-    fn limit_all(&self, py: Python<'_>, time: Option<Duration>) {
-        py.detach(|| self.0.limit_all(time.unwrap_or(self.0.deadline())));
+    fn limit_all(&self, py: Python<'_>, time: Option<Duration>) -> Duration {
+        let time = time.unwrap_or(self.0.deadline());
+        py.detach(|| self.0.limit_all(time));
+        time
     }
 
     fn flush(&self, py: Python<'_>) -> PyResult<()> {

@@ -124,9 +124,16 @@ pub fn compare_turns(
 pub fn latecomers(turns: BTreeMap<Rank, String>) -> PyResult<BTreeMap<Rank, String>> {
     let turns = turns.iter().map(|(&rank, it)| Ok((rank, read_turn(it)?)));
     let turns = turns.collect::<PyResult<Vec<_>>>()?;
-    let furthest = turns.iter().max_by_key(|it| it.1.tries.map(|it| it.failed));
-    let why = |turn: Turn| furthest.and_then(|&(rank, theirs)| turn.lateness(rank, theirs));
+    let kind = |turn: Turn| turn.tries.map(|it| (it.follows, it.earlier, it.failed));
+    let kinds = BTreeMap::from_iter(turns.iter().map(|&it| (kind(it.1), it)));
+    let why = |turn: Turn| kinds.values().find_map(|&(rank, theirs)| turn.lateness(rank, theirs));
     Ok(turns.iter().filter_map(|&(rank, turn)| Some((rank, why(turn)?))).collect())
+}
+
+/// Whether a process would replace one that had got past a start which it has yet to fail.
+#[pyfunction]
+pub fn is_late_to_replace(own: &str, first: &str) -> PyResult<bool> {
+    Ok(read_turn(own)?.lateness_as_replacement(0, read_turn(first)?).is_some())
 }
 
 /// The rank, the size and the join timeout that these variables give.

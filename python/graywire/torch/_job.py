@@ -35,6 +35,8 @@ _HAS_BACKENDS = torch_version() >= (2, 16)
 
 #: The groups that have not been destroyed, oldest first.
 _groups: list[Group] = []
+#: The communicators of destroyed groups whose messages may be open, each with when those time out.
+_destroyed: list[tuple[graywire.Communicator, float]] = []
 #: The store at ``MASTER_ADDR``, while a default group is being made that has been given another.
 _meeting_place: dist.Store | None = None
 #: The latest job's join timeout, for which the exit waits for callbacks.
@@ -123,6 +125,8 @@ def _rejoin(step: int | None) -> None:
 def end_calls() -> timedelta:
     """Leaves nothing that could call in the place of a retry. Returns the rest of the join timeout."""
     groups = list(_live())
+    while _destroyed:
+        _destroyed.pop()[0]._native.limit_all(timedelta())
     if has_failed():
         abandon()
     for group in groups:
@@ -171,6 +175,10 @@ def has_failed() -> bool:
 
 
 def _live() -> list[Group]:
+    now = time.monotonic()
+    _destroyed[:] = [it for it in _destroyed if it[1] > now] + [
+        (it.communicator, it.messages_end_at) for it in _groups if it.messages_end_at > now
+    ]
     _groups[:] = [group for group in _groups if not group.closed]
     return _groups
 

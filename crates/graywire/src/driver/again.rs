@@ -14,6 +14,10 @@ impl Job for Record {
     fn ends_in_error(&self) -> Option<bool> {
         self.has_joined().then(|| self.has_errors())
     }
+
+    fn last_join(&self) -> Option<u64> {
+        self.last_join()
+    }
 }
 
 impl Communicator {

@@ -16,6 +16,7 @@ use std::sync::{Arc, Weak};
 
 use graywire_engine::{Done, GroupId, Heard, Request};
 use graywire_os::fork::ProcessLocal;
+use graywire_os::host::digest;
 use graywire_wire::{Rank, Time};
 use parking_lot::Mutex;
 
@@ -66,6 +67,8 @@ struct State {
     is_apart: bool,
     /// Until then its caller has made no call that it could repeat.
     has_joined: bool,
+    /// The communicator and the epoch of the job's latest join, whole or shrunk.
+    last_join: Option<(GroupId, u32)>,
     closed_at: Option<Time>,
     /// When each origin's latest error was heard, until the caller has gone on from that.
     errors: BTreeMap<GroupId, Time>,
@@ -217,6 +220,11 @@ impl Record {
         self.change(|it| it.has_joined) == Some(true)
     }
 
+    pub fn last_join(&self) -> Option<u64> {
+        let join = self.change(|it| it.last_join)??;
+        Some(digest(format!("{:?} {join:?}", self.seats[1].launch).as_bytes()))
+    }
+
     pub fn has_errors(&self) -> bool {
         self.has_errors.load(SeqCst)
     }
@@ -258,12 +266,25 @@ impl Record {
     }
 
     /// A caller has gone on from an error once a later collective or resync has succeeded.
-    pub fn note_success(&self, made: Made, done: &Done) {
+    ///
+    /// A join that leaves the job in need of a step counts as an error, or its members could escape
+    /// that by joining again.
+    pub fn note_success(&self, made: Made, done: &Done, driver: &Driver) {
         if *done == Done::Finished && !self.has_errors.load(SeqCst) || made.kind == Kind::Message {
             return;
         }
+        let is_of_job = made.origin == GroupId::WORLD;
+        let needs_step = is_of_job
+            && made.kind == Kind::Join
+            && driver.inspect(|engine| engine.must_resync(made.group)) == Ok(true);
         self.change(|state| {
             state.has_joined = true;
+            if let (&Done::Joined { epoch, .. }, true) = (done, is_of_job) {
+                state.last_join = Some((made.group, epoch));
+                if needs_step {
+                    state.errors.entry(GroupId::WORLD).or_insert(made.at);
+                }
+            }
             let is_of_all = made.kind == Kind::Resync && made.origin == GroupId::WORLD;
             if is_of_all {
                 state.agreed_at = state.agreed_at.max(made.at);

@@ -31,6 +31,9 @@ pub struct Venue {
 pub(crate) trait Job: Send + Sync {
     /// `None` if it was never joined.
     fn ends_in_error(&self) -> Option<bool>;
+
+    /// Names its latest join, alike on all the ranks that were told of that.
+    fn last_join(&self) -> Option<u64>;
 }
 
 /// What this process has done at one place.
@@ -38,6 +41,7 @@ pub(crate) trait Job: Send + Sync {
 struct Past {
     jobs: Jobs,
     starts: u32,
+    last_join: Option<u64>,
     by_site: BTreeMap<Site, Jobs>,
     /// The first part that the next start may go to, and the latest start's.
     part: u32,
@@ -108,11 +112,8 @@ impl Venue {
             past.open.take_if(|it| {
                 !(it.is_open)() || it.job.as_ref().and_then(|it| it.ends_in_error()) != Some(false)
             });
-            past.tries = past.tries.or(site.map(|first_site| Tries {
-                first_site,
-                failed: 0,
-                earlier: past.starts,
-            }));
+            let (follows, earlier) = (past.last_join, past.starts);
+            past.tries.get_or_insert(Tries { first_site: site, follows, failed: 0, earlier });
             let here = past.by_site.get(&site).copied().unwrap_or_default();
             let tries = past.tries.filter(|_| !past.has_lost_count);
             Turn {
@@ -166,6 +167,8 @@ impl Venue {
 impl Past {
     fn count_latest(&mut self) {
         self.starts += u32::from(self.latest.is_some());
+        let job = self.latest.as_ref().and_then(|it| it.1.as_ref());
+        self.last_join = job.and_then(|it| it.last_join()).or(self.last_join);
         match self.latest.take().map(|(site, job)| (site, job.and_then(|it| it.ends_in_error()))) {
             Some((site, Some(has_errors))) => {
                 let is_over = u32::from(self.goes_on || !has_errors);
