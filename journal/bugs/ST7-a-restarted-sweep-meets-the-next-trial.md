@@ -12,7 +12,7 @@
 
 [Trials that look alike](../trials-that-look-alike.md) shows what cannot be mended: a trial that is skipped before its `init`, one that a replacement skips, and SB16.
 
-At first only Python's ranks that called from one line were compared, since others may not all catch the error. That summed the trials of a program with a line for each rank, which a keyless job of `7c2265bb` had not (SC16). All are compared now, in Rust too. Only a new process that replaces a rank from another line is let in without failing the starts that the job had failed, and it must give its step.
+At first only Python's ranks that called from one line were compared, since others may not all catch the error. That summed the trials of a program with a line for each rank, which a keyless job of `7c2265bb` had not (SC16). All are compared now, in Rust too, but for a `connect` with a key, whose caller may leave without having failed. Only a new process that replaces a rank from another line is let in without failing the starts that the job had failed, and it must give its step.
 
 **Test.** `test_a_sweep_goes_on_but_not_with_a_rank_that_has_begun_again`, and the first three tests of `python/tests/test_identity_turns.py`. Expected to fail there: `test_known_issue_a_rank_that_skips_a_trial_unseen_does_not_meet_the_others` and `test_known_issue_a_rank_that_gives_up_a_failed_trial_does_not_meet_a_restarted_one`.
 

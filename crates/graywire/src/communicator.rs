@@ -71,10 +71,19 @@ impl Communicator {
 
     /// The same, with `timeout` for the start. Later joins have the settings' own.
     pub fn connect_within(settings: Settings, timeout: Duration) -> Result<Self, Error> {
+        Self::take_place(settings, timeout, false)
+    }
+
+    /// It `is_whole` if the library goes on to make the first join.
+    pub(crate) fn take_place(
+        settings: Settings,
+        timeout: Duration,
+        is_whole: bool,
+    ) -> Result<Self, Error> {
         settings.check()?;
         let (seat, Settings { size, rank, deadline, sum, .. }) = (Seat::new(&settings), &settings);
         let (members, member, deadline, sum) = ((0..*size).collect(), *rank, *deadline, *sum);
-        let venue = Venue::of(&settings);
+        let venue = Venue::of(&settings).map(|it| it.for_start(is_whole));
         let driver = Driver::start(settings, venue.map(Venue::turn).unwrap_or_default(), timeout)
             .inspect_err(|it| seat.note_error(it))?;
         let record = Record::new(seat, &driver);

@@ -82,6 +82,22 @@ fn a_rank_that_met_the_last_jobs_store_starts_with_the_next() {
     assert!(![start(0), early.join().unwrap()].iter().any(Communicator::is_replacement));
 }
 
+#[test]
+fn a_start_that_has_failed_on_one_rank_fails_on_one_that_comes_to_it_late() {
+    let server = serve_apart(8);
+    let init = |rank, timeout| Communicator::init(settings(rank, server.address(), timeout));
+    assert!(init(0, Duration::from_millis(300)).is_err());
+    scope(|scope| {
+        let next = scope.spawn(|| init(0, 5 * TIMEOUT));
+        let late = init(1, 5 * TIMEOUT).map(drop);
+        assert!(
+            matches!(&late, Err(Error::NotJoined(why)) if why.contains("too late")),
+            "{late:?}"
+        );
+        drop((init(1, 5 * TIMEOUT).unwrap(), next.join().unwrap().unwrap()));
+    });
+}
+
 /// A job of three ranks whose first processes have all left without joining.
 struct Restarting(Server);
 

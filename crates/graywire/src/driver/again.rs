@@ -25,7 +25,7 @@ impl Communicator {
     pub(crate) fn connect_and_join(settings: Settings) -> Result<Self, Error> {
         let mut timeout = settings.join_timeout;
         loop {
-            let world = Self::connect_within(settings.clone(), timeout)?;
+            let world = Self::take_place(settings.clone(), timeout, true)?;
             let Err(error) = world.recover() else { return Ok(world) };
             let rest = world.time_to_start_again();
             world.give_up();

@@ -23,6 +23,8 @@ type Site = Option<u64>;
 pub struct Venue {
     name: u64,
     site: Site,
+    /// A caller that makes the first join itself may leave without one, and has then failed no start.
+    counts_tries: bool,
     child: Option<Child>,
     start: Option<u64>,
 }
@@ -69,7 +71,7 @@ impl Venue {
     /// A forked child has had none of its parent's jobs.
     pub fn named(name: &str) -> Self {
         let name = digest(format!("{} {name}", std::process::id()).as_bytes());
-        Self { name, site: None, child: None, start: None }
+        Self { name, site: None, counts_tries: true, child: None, start: None }
     }
 
     /// The same, as this `caller` comes to it.
@@ -90,10 +92,16 @@ impl Venue {
         let master = store.is_none().then(|| (master, store_port.ok_or(master_port)));
         let venue =
             Self::named(&format!("{launch} {rank} {:?}", (key.map(|it| it.0), store, master)));
+        let venue = Self { counts_tries: settings.caller.is_some() || key.is_none(), ..venue };
         settings
             .launch
             .as_ref()
             .map(|_| venue.for_caller(settings.caller, settings.origin.as_ref()))
+    }
+
+    /// The same, for a start that includes the first join if it `is_whole`.
+    pub(crate) fn for_start(self, is_whole: bool) -> Self {
+        Self { counts_tries: self.counts_tries || is_whole, ..self }
     }
 
     /// Lets this process stand for a new one in the job of these `settings`, as a test's may.
@@ -115,7 +123,7 @@ impl Venue {
             let (follows, earlier) = (past.last_join, past.starts);
             past.tries.get_or_insert(Tries { first_site: site, follows, failed: 0, earlier });
             let here = past.by_site.get(&site).copied().unwrap_or_default();
-            let tries = past.tries.filter(|_| !past.has_lost_count);
+            let tries = past.tries.filter(|_| self.counts_tries && !past.has_lost_count);
             Turn {
                 jobs: past.jobs,
                 part: past.part,
