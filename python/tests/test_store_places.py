@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 from launchers import Site
 from test_errors import until
-from test_identity_names import known
 from test_rendezvous import free_port
 from test_starts import PLAIN, STAYING, assert_right, launch_of, network, pytestmark, start
 
@@ -113,8 +112,7 @@ def test_nobody_knows_itself_in_another_container_of_its_pod(site):
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
 
-@known("Z4201: nothing in the store says which of a launch's two runs is alive")
-def test_known_issue_a_backup_of_a_launchs_first_run_keeps_no_replacement_from_its_second(site):
+def test_a_backup_of_a_launchs_first_run_keeps_no_replacement_from_its_second(site):
     site.program(
         "script.py",
         """
@@ -135,3 +133,67 @@ def test_known_issue_a_backup_of_a_launchs_first_run_keeps_no_replacement_from_i
     kill(server, lost), backup.rename(store.log)
     store.serve(), site.say("restored"), store.rank(1, "e", GRAYWIRE_JOIN_TIMEOUT=4)
     assert site.hear("e") == ["joined"]
+
+
+STEPPING = """
+    import contextlib, graywire
+    comm = graywire.init()
+    while True:
+        with contextlib.suppress(graywire.StepFailed, graywire.Fenced, graywire.ResyncNeeded):
+            (comm.failure or comm.must_resync) and comm.resync(0)
+            comm.barrier(), say(sys.argv[1]), time.sleep(0.05)
+"""
+
+
+@pytest.mark.parametrize("replaced", [[1], [0, 1]], ids=["one rank", "both"])
+def test_a_backup_of_a_dropped_history_evicts_nobody_and_keeps_nobody_out(site, replaced):
+    site.program("script.py", STEPPING)
+    store = Store(site)
+    server, *ranks = store.serve(), store.rank(0, "a0"), store.rank(1, "a1")
+    site.hear("a0", "a1")
+    older = store.log.read_bytes()
+    for rank in replaced:
+        kill(ranks[rank])
+        ranks[rank] = store.rank(rank, f"b{rank}")
+        site.hear(f"b{rank}")
+    kill(server, *ranks)
+    dropped, _ = store.log.read_bytes(), store.log.write_bytes(older)
+    server, *ranks = store.serve(), store.rank(0, "c0"), store.rank(1, "c1")
+    site.hear("c0", "c1")
+    for turn, disk in enumerate([dropped, None, dropped, b""]):
+        kill(server), disk is None or store.log.write_bytes(disk)
+        server = store.serve()
+        kill(ranks[1])
+        ranks[1] = store.rank(1, f"d{turn}")
+        site.hear(f"d{turn}")
+        assert ranks[0].poll() is None
+
+
+def test_a_replacement_that_has_entered_a_backups_run_follows_the_job_from_there(site):
+    site.program("script.py", STEPPING)
+    store = Store(site)
+    first = store.serve(), store.rank(0, "a0"), store.rank(1, "a1")
+    site.hear("a0", "a1")
+    kill(*first), store.log.rename(backup := site.folder / "backup")
+    server, survivor, lost = store.serve(), store.rank(0, "b0"), store.rank(1, "b1")
+    site.hear("b0", "b1")
+    survivor.send_signal(signal.SIGSTOP)
+    kill(server, lost), backup.rename(store.log)
+    store.serve(), store.rank(1, "c1")
+    until(lambda: b"arrival/1/1" in store.log.read_bytes())
+    survivor.send_signal(signal.SIGCONT)
+    site.hear("c1")
+
+
+def test_a_rank_that_lingers_from_a_launchs_first_run_does_not_take_the_store_from_its_second(site):
+    site.program("script.py", STEPPING)
+    store = Store(site)
+    server, old, lost = store.serve(), store.rank(0, "a0"), store.rank(1, "a1")
+    site.hear("a0", "a1")
+    old.send_signal(signal.SIGSTOP)
+    kill(server, lost), store.log.unlink()
+    _, _, lost = store.serve(), store.rank(0, "b0"), store.rank(1, "b1")
+    site.hear("b0", "b1")
+    old.send_signal(signal.SIGCONT), kill(lost), store.rank(1, "c1")
+    site.hear("c1")
+    assert b"set-aside" not in store.log.read_bytes()

@@ -72,6 +72,8 @@ impl RankInfo {
 pub struct JobMembership {
     /// A digest of every first process's nonce. Some may be an earlier run's, if the store has gone back to a backup.
     salt: [u8; 16],
+    /// When the last of them came.
+    dated: Duration,
     slots: Vec<RankSlot>,
     hosts: Vec<Arc<Host>>,
     pub firsts: Firsts,
@@ -139,6 +141,12 @@ impl JobMembership {
         membership
             .and_then(|membership| membership?.admit(rank, rank_info))
             .map_err(Error::Settings)
+    }
+
+    /// Whether the `other` entry is of a run that began before this `roster`'s.
+    pub fn follows(roster: &[u8], other: &[u8]) -> bool {
+        let dated = |it| Some(decode::<Result<Self, String>>(it, "", "").ok()?.ok()?.dated);
+        dated(other).is_some_and(|it| Some(it) < dated(roster))
     }
 
     /// Whether the job began with this very process as `rank`.
@@ -223,6 +231,7 @@ impl JobMembership {
         let nonces = Vec::from_iter(rank_infos.iter().map(|it| &it.nonce[..]));
         Ok(Self {
             salt: bytemuck::cast(["salt", "salt 2"].map(|it| Key(first.nonce).tag(it, &nonces))),
+            dated: rank_infos.iter().map(|it| it.task.dated).max().unwrap_or_default(),
             slots,
             hosts,
             firsts: Firsts::of(rank_infos.iter().map(|it| it.turn)),

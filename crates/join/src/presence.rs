@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::{Duration, UNIX_EPOCH};
 
 use graywire_os::fork::Unshared;
 use graywire_os::holder;
@@ -43,6 +44,8 @@ pub struct Task {
     start_ticks: Option<u64>,
     /// When it began to join, by its machine's monotonic clock.
     pub arrived_at: Time,
+    /// The same by the calendar.
+    pub dated: Duration,
 }
 
 impl Presence {
@@ -67,6 +70,15 @@ impl Task {
             socket: 0,
             start_ticks: field(pid, START_TICKS),
             arrived_at: graywire_os::now(),
+            dated: UNIX_EPOCH.elapsed().unwrap_or_default(),
+        }
+    }
+
+    /// Between machines this is only as right as their clocks, so no outcome may rest on it.
+    pub fn came_before(self, other: Self) -> bool {
+        match self.namespace == other.namespace {
+            true => self.arrived_at < other.arrived_at,
+            false => self.dated < other.dated,
         }
     }
 

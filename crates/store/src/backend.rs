@@ -45,6 +45,8 @@ pub enum Purpose {
     Refill,
     /// A claim to relay. Refills may have to pass through that relay, so it does not wait for them.
     Seat,
+    /// A refill of the next [shelf](crate::shelf). The store itself is never told this.
+    NextShelf,
 }
 
 /// What a store says of itself.

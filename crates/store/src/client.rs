@@ -22,6 +22,7 @@ use crate::replica::{OnEntry, OnNotice, Replica, Screen};
 use crate::resolver::{Resolver, Sources};
 use crate::seal::{Keyspace, derive};
 use crate::session::Session;
+use crate::shelf::Shelved;
 use crate::silence::IdleTimer;
 use crate::tree::{Branch, MOST_DIRECT, Plan, Tree};
 use crate::worker::Worker;
@@ -183,7 +184,8 @@ impl Client {
         let worker = Worker::start("graywire-store", async move |_| {
             let replica = Rc::new(Replica::new(key, on_entry));
             let _epitaph = Epitaph(&replica);
-            let dialer = Dialer::<B>::new(endpoints, crowd, resolver, Rc::new(context)).or(spare);
+            let context = Rc::new((Rc::new(context), key));
+            let dialer = Dialer::<Shelved<B>>::new(endpoints, crowd, resolver, context).or(spare);
             let backup = noted.get(1).map(|silence| {
                 silence.begin(Instant::now());
                 Session::new(dialer.backup(), silence.clone())
@@ -191,7 +193,7 @@ impl Client {
             let primary =
                 Rc::new(Session::new(dialer, noted[0].clone()).through(plan.map(Tree::new)));
             let relay = Relay::new(primary.clone());
-            let run = async |(session, hedge): (&Session<B>, _)| {
+            let run = async |(session, hedge): (&Session<Shelved<B>>, _)| {
                 let on_trouble = |it| replica.update(|history| history.tell(Notice::Impaired(it)));
                 tokio::join!(biased; session.maintain(on_trouble), replica.follow(session, hedge))
             };
@@ -216,10 +218,10 @@ impl Client {
         self.call(|answer| Command::Keep { charter, on_notice, answer }, Duration::MAX).map(drop)
     }
 
-    /// From now on, if a store has given one of this client's claims to another, shows `is_dropped` the log's entries
-    /// whose names begin with `prefix`. For as long as that says so, the client neither reads that store nor writes to it.
-    pub fn screen(&self, prefix: String, is_dropped: Screen) {
-        let _ = self.commands.send(Command::Screen(prefix, is_dropped));
+    /// Says that this client's job has taken it in. From now on it sets aside any other history that the
+    /// `screen` finds to be older, and gives the store its own in place of that.
+    pub fn screen(&self, screen: Screen) {
+        let _ = self.commands.send(Command::Screen(screen));
     }
 
     /// Whether it is too late to [`keep`](Self::keep).

@@ -30,7 +30,7 @@ pub enum Command {
     Append(StoreEntry),
     Ask { name: String, question: Question, patience: Duration, answer: Answer },
     Keep { charter: Vec<StoreEntry>, on_notice: OnNotice, answer: Answer },
-    Screen(String, Screen),
+    Screen(Screen),
     Check(Answer),
     Retire,
 }
@@ -59,7 +59,7 @@ pub async fn obey<B: Backend>(
                     replica.update(|history| check(history).inspect(|_| history.keep(charter))),
                 );
             }
-            Command::Screen(prefix, screen) => drop(replica.screen.replace(Some((prefix, screen)))),
+            Command::Screen(screen) => replica.screen.set(Some(screen)),
             Command::Check(answer) => drop(answer.send(replica.update(|history| check(history)))),
             Command::Ask { name, question, patience, answer } => {
                 let (session, replica) = (session.clone(), replica.clone());

@@ -12,7 +12,7 @@ use crate::backend::{Batch, Cursor, StoreEntry};
 use crate::seal::{Keyspace, tag_of};
 
 const OTHER_RUN: &str = "it now serves another run of the job, so no rank of this one can be replaced; if that run \
-                         has ended, as one from a backup has, start the store again with an empty disk";
+                         has ended, start the store again with an empty disk";
 
 /// What a client that [keeps](crate::Client::keep) the store's history is told, in order with the log's entries.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub enum Notice {
     Instance(NonZeroU64),
     /// Something is wrong with the store, which may yet mend.
     Impaired(String),
+    /// A running job has set aside the history that this client had read, and has not taken it in.
+    Outdated,
     /// The client's thread has panicked, and nothing more will be read.
     Died,
 }
@@ -76,7 +78,6 @@ pub struct History {
     /// Whether the store lost something while this client was a guest.
     pub has_lapsed: bool,
     has_met_other_job: bool,
-    has_met_dropped_history: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -96,7 +97,6 @@ impl History {
             instance: None,
             has_lapsed: false,
             has_met_other_job: false,
-            has_met_dropped_history: false,
             outputs,
         }
     }
@@ -109,6 +109,16 @@ impl History {
 
     pub fn length(&self) -> usize {
         self.log.len()
+    }
+
+    pub fn log(&self) -> &[StoreEntry] {
+        &self.log
+    }
+
+    /// The charter comes first, and then the latest claim, so that nobody takes this process's claims
+    /// for those of a job that has yet to begin.
+    pub fn directory(&self) -> Vec<StoreEntry> {
+        self.charter.iter().chain(self.claims.iter().rev()).cloned().collect()
     }
 
     pub fn is_logged(&self, entry: &StoreEntry) -> bool {
@@ -149,16 +159,6 @@ impl History {
     pub fn handle_other_job(&mut self) -> Distrusted {
         if !std::mem::replace(&mut self.has_met_other_job, true) {
             self.tell(Notice::Impaired(OTHER_RUN.into()));
-        }
-        Distrusted
-    }
-
-    /// Takes note that the store has the processes of a history that an earlier restore had dropped.
-    pub fn handle_dropped_history(&mut self) -> Distrusted {
-        if !std::mem::replace(&mut self.has_met_dropped_history, true) {
-            let cause = "its disk has an earlier start of the job that this one never saw, so the job goes on \
-                without it; give it an empty disk";
-            self.tell(Notice::Impaired(cause.into()));
         }
         Distrusted
     }

@@ -40,6 +40,7 @@ mod resolver;
 mod route;
 mod seal;
 mod session;
+mod shelf;
 mod silence;
 mod tree;
 mod worker;
@@ -52,4 +53,5 @@ pub use etcd::Credentials;
 #[doc(hidden)]
 pub use etcd::exercise as exercise_etcd;
 pub use history::Notice;
+pub use replica::Screen;
 pub use tree::{Branch, Listen};

@@ -71,6 +71,11 @@ impl Keyspace {
         }
     }
 
+    /// What an entry says, unless a stranger made or changed it.
+    pub fn value(&self, entry: &StoreEntry) -> Option<Vec<u8>> {
+        self.open(self.name(&entry.key)?, &entry.value).ok()
+    }
+
     fn name_tag(&self, name: &str) -> u64 {
         self.key.tag("store name", &[self.path.as_bytes(), name.as_bytes()])
     }

@@ -21,7 +21,7 @@ use graywire_os::Process;
 use graywire_os::error::During;
 use graywire_os::ports;
 use graywire_os::tuning::SHORT_PATIENCE;
-use graywire_store::{Access, Branch, Client, Notice, Server};
+use graywire_store::{Access, Branch, Client, Notice, Screen, Server};
 use graywire_wire::{Rank, Time};
 
 use super::{DriverInbox, DriverInput, GaveUp, hints};
@@ -30,6 +30,13 @@ use crate::{Error, Settings};
 /// Sets the driver's entries apart from the engine's.
 const ARRIVAL: &[u8] = b"graywire arrival";
 const GAVE_UP: &[u8] = b"graywire gave up";
+
+/// How a process that has joined its job knows a backup of a history that is over.
+pub const BACKUPS: Screen = Screen {
+    is_earlier_run: JobMembership::follows,
+    prefix: ARRIVALS,
+    is_earlier_branch: is_dropped_history,
+};
 
 /// A process's place in its job.
 pub struct Place {
@@ -189,11 +196,6 @@ impl Place {
         let charter = Vec::from_iter(roster.as_deref().map(|it| (ROSTER, it)));
         let notices = inbox.clone();
         let on_notice = move |notice: Notice| notices.post(DriverInput::Store(notice));
-        let info = rank_info.clone();
-        store.screen(
-            arrivals(rank),
-            Box::new(move |entries| is_dropped_history(entries, own, &info)),
-        );
         store.keep(&charter, Box::new(on_notice)).during("claiming a rank")?;
         Ok(Self { own, ended, membership, store: store.clone(), inbox })
     }
@@ -215,16 +217,14 @@ fn branch(settings: &Settings, rank_info: &RankInfo) -> Option<Branch> {
     settings.fabric.is_none().then_some(branch)
 }
 
-/// Whether a store whose log has these announcements of this rank would have this process make way only for others
-/// that had come before it, and that it can see to have ended. An earlier restore has then dropped that history.
-///
-/// Once another rank has taken that store for the job's, and given it this process's own announcement, all must.
-fn is_dropped_history(entries: &[Vec<u8>], own: Process, info: &RankInfo) -> bool {
-    let arrivals = entries.iter().filter_map(|it| arrival(it));
-    let mut rivals = arrivals.filter(|it| it.0.incarnation >= own.incarnation).peekable();
-    let is_past =
-        |it: &RankInfo| it.task.arrived_at < info.task.arrived_at && info.task.succeeds(it.task);
-    rivals.peek().is_some() && rivals.all(|it| is_past(&it.1))
+/// Whether a store's log has a process that one of the job's `own` came after, and did not know of,
+/// since it took no later incarnation. An earlier restore had then dropped that history.
+fn is_dropped_history(own: Vec<Vec<u8>>, stored: Vec<Vec<u8>>) -> bool {
+    let stored = BTreeMap::from_iter(stored.iter().filter_map(|it| arrival(it)));
+    own.iter().filter_map(|it| arrival(it)).any(|(process, info)| {
+        let mut rivals = stored.range(process..=Process { incarnation: u32::MAX, ..process });
+        rivals.any(|(it, rival)| it.rank == process.rank && rival.task.came_before(info.task))
+    })
 }
 
 /// The first incarnation from which this process can see that all before its own have ended, given those that are `known`.
