@@ -8,11 +8,13 @@ import base64
 import contextlib
 import datetime
 import functools
+import importlib
 import io
 import os
 import pickle
 import re
 import socket
+import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -26,7 +28,7 @@ _REMEDY = (
     "set TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1 for the agents, so that each start has its own store"
 )
 _STATIC_REMEDY = "give each run a new GRAYWIRE_LAUNCH, and --max-restarts=0"
-_DEFAULT_PORT = 29400
+_DEFAULT_PORT, _ACCELERATES_PORT = 29400, 29500
 #: The states of a TCP socket in ``/proc``.
 _ESTABLISHED, _CLOSE_WAIT = "01", "08"
 
@@ -43,6 +45,7 @@ class Agent:
         self.variables = {**env, **first} if first.get(mark) == env[mark] else env
         began = _stat(self._pid)[19:20]
         self.name = f"{_native.neighbourhood()} {self._pid} {began}"
+        self.began, self.task_began = _birth(self._pid), _birth(task)
 
     def is_there(self) -> bool:
         """An orphan may have been adopted by that very agent, but the head of its session is gone."""
@@ -110,7 +113,7 @@ def find_round(
         attempt = env.get("TORCHELASTIC_RESTART_COUNT")
         return Round(f"{run} {port} {attempt}", is_steady=True, agent=agent)
     # An elastic rendezvous keeps its state at its endpoint.
-    if endpoint := _option("rdzv_endpoint", env):
+    if endpoint := _option("rdzv_endpoint", env) or _accelerates_endpoint(env):
         found = re.fullmatch(r"\[?(.*?)]?(?::(\d+))?", endpoint)
         host, given = found.groups() if found else (endpoint, None)
         store, key = connect(host, int(given or _DEFAULT_PORT)), f"torch.rendezvous.{run}"
@@ -174,6 +177,19 @@ def _option(name: str, env: Mapping[str, str]) -> str | None:
     return found[1] if found else env.get(f"PET_{name.upper()}")
 
 
+def _accelerates_endpoint(env: Mapping[str, str]) -> str | None:
+    """``accelerate launch`` is itself the agent, and has the endpoint from its options or its file."""
+    if "ACCELERATE_MIXED_PRECISION" not in env:
+        return None
+    host, port = (_option(f"main_process_{it}", env) for it in ("ip", "port"))
+    if not (host and port):
+        with contextlib.suppress(ImportError, OSError, ValueError, AttributeError):
+            files = importlib.import_module("accelerate.commands.config.config_args")
+            saved = files.load_config_from_file(_option("config_file", env))
+            host, port = host or saved.main_process_ip, port or saved.main_process_port
+    return host and f"{host}:{port or _ACCELERATES_PORT}"
+
+
 def _ancestors() -> Iterator[int]:
     pid = os.getpid()
     while pid := _parent(pid):
@@ -182,6 +198,14 @@ def _ancestors() -> Iterator[int]:
 
 def _parent(pid: int) -> int:
     return int(fields[1]) if (fields := _stat(pid)) else 0
+
+
+def _birth(pid: int) -> float:
+    """By the calendar, or 0 if the process is not seen."""
+    if not (fields := _stat(pid)):
+        return 0.0
+    booted = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
+    return booted + int(fields[19]) / os.sysconf("SC_CLK_TCK")
 
 
 def _stat(pid: int) -> list[bytes]:

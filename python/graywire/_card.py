@@ -25,6 +25,9 @@ class Card(NamedTuple):
     is_wrapped: bool = False
     #: Its torchrun's attempt, which need not be the others' at a store of the caller's own.
     attempt: str = ""
+    #: When its static torchrun's agent began, and when that started its task, by the calendar.
+    agent_began: float = 0.0
+    task_began: float = 0.0
 
     @classmethod
     def read(cls, text: str) -> "Card":
@@ -42,11 +45,11 @@ class Card(NamedTuple):
     def problem_beside(self, rank: int, other: "Card", others_rank: int) -> str | None:
         """Why these two processes cannot begin a job together, if they cannot."""
         both = f"rank {rank} runs {self.script}, and rank {others_rank} runs {other.script}"
+        how = " with other arguments or in another directory" * (self.script == other.script)
         if self.origin and other.origin and not _native.are_one_program(self.origin, other.origin):
-            how = " with other arguments or in another directory" * (self.script == other.script)
             return f"{both}{how}, and each program of a wrapper is a job of its own; {_ONE_JOB}"
-        if self.agent and self.agent != other.agent and self._is_another_script(other):
-            return f"{both}, under static torchruns that may be of two runs; {_ONE_JOB}"
+        if self.agent and self.agent != other.agent and self._is_another_run(other):
+            return f"{both}{how}, under static torchruns that may be of two runs; {_ONE_JOB}"
         return _native.compare_turns(rank, self.turn, others_rank, other.turn)
 
     def problem_after(self, rank: int, first: "Card") -> str | None:
@@ -59,8 +62,15 @@ class Card(NamedTuple):
             return f"its rank {rank} had another command, which ran {first.script}; {_ONE_JOB}"
         return _native.compare_turns(rank, self.turn, None, first.turn)
 
-    def _is_another_script(self, other: "Card") -> bool:
-        return self.role == other.role and self.script != other.script
+    def _is_another_run(self, other: "Card") -> bool:
+        if self.role != other.role or self.script != other.script:
+            return self.role == other.role
+        # No agent starts a worker until all have come. So a later one has taken another's place,
+        # as a sweep's next does if a trial has failed on its node.
+        first_task = min(self.task_began, other.task_began)
+        is_late = 0 < first_task < max(self.agent_began, other.agent_began)
+        has_origins = bool(self.origin and other.origin)
+        return is_late and has_origins and not _native.are_alike(self.origin, other.origin)
 
 
 def problem_among(cards: Sequence[Card]) -> str | None:

@@ -237,7 +237,9 @@ class Rendezvous:
             # Other launchers' ranks may come to this store, so it is the agents that vouch.
             self._round = found = found._replace(name="", agent=agent)
         if found.is_open and not is_named:
-            self._card = self._card._replace(agent=agent.name)
+            self._card = self._card._replace(
+                agent=agent.name, agent_began=agent.began, task_began=agent.task_began
+            )
         if found.store and is_lent and not has_callers_prefix(store, ask):
             self._server, store = (
                 found.store,

@@ -12,6 +12,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENCE_S, fork
+from test_rendezvous import free_port
 
 import graywire
 import graywire.torch
@@ -202,6 +203,23 @@ def test_an_error_stops_a_job_of_another_thread_and_one_that_is_joined_later(job
         assert (side or join()).must_resync
 
     job.run(main)
+
+
+def test_and_a_job_of_the_same_launch_in_which_the_process_has_another_rank(job):
+    job.size, ports = 2, [free_port(), free_port()]
+
+    def main():
+        rank = int(os.environ["RANK"])
+        first, second = (
+            graywire.init(variables=dict(GRAYWIRE_STORE="", MASTER_PORT=str(port), RANK=str(it)))
+            for port, it in zip(ports, [rank, 1 - rank], strict=True)
+        )
+        second.barrier()
+        with pytest.raises(graywire.StepFailed):
+            first.all_reduce(np.zeros(1 + rank))
+        return second.must_resync
+
+    assert job.run(main) == [True, True]
 
 
 def test_the_joins_that_new_group_leaves_behind_end_nothing(job):

@@ -1,5 +1,7 @@
 """Sweeps whose trials look alike, beside the healthy jobs that look like sweeps."""
 
+import importlib.util
+import json
 import subprocess
 
 import pytest
@@ -124,6 +126,72 @@ def test_but_not_if_each_trial_is_named(site):
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
 
+def test_nor_are_the_helpers_that_come_before_a_parents_first_job(site):
+    site.program(
+        "script.py",
+        """
+        import multiprocessing
+        fork = multiprocessing.get_context("fork")
+        RANK or fork.Process().start()
+        fork.Process(target=job, args=("sum", 1)).start()
+        """,
+    )
+    task = "[ $R = 1 ] && $PYTHON -c 1; $PYTHON script.py; true"
+    site.launch("srun", task, GRAYWIRE_JOIN_TIMEOUT=30)
+    assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
+@pytest.mark.parametrize("way", ["spawn", "forkserver"])
+def test_a_rank_may_start_the_others_afresh_for_each_job(site, way):
+    site.program(
+        "script.py",
+        f"""
+        import multiprocessing
+        for name in ["first", "second"] * (__name__ == "__main__"):
+            options = dict(target=job, args=("child", 1), kwargs=dict(variables=dict(RANK="1")))
+            (child := multiprocessing.get_context("{way}").Process(**options)).start()
+            job(name, 1), child.join()
+        """,
+    )
+    place = dict(RANK=0, WORLD_SIZE=2, GRAYWIRE_LAUNCH="one", GRAYWIRE_JOIN_TIMEOUT=30)
+    site.spawn(site.variables["PYTHON"], "script.py", **place)
+    assert site.hear("first-0", "second-0") == ["2", "2"]
+
+
+def test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed(site):
+    site.program(
+        "script.py",
+        """
+        value = int(sys.argv[2])
+        say(f"began-{RANK}"), wait("began-0"), time.sleep(0.05)
+        job("sum", value) if value == 1000**RANK else sys.exit(1)
+        """,
+    )
+
+    def agent(node, value):
+        place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
+        return site.spawn(*site.torchrun, *place, "script.py", "--value", str(value))
+
+    agent(0, 1), agent(1, 1).wait(), agent(1, 1000)
+    assert all("two runs" in it for it in site.hear("sum-0", "sum-1"))
+
+
+def test_accelerate_may_be_the_agent_of_an_elastic_rendezvous(site):
+    """One node has the endpoint from its options, and the other from a file."""
+    if not importlib.util.find_spec("accelerate"):
+        pytest.skip("needs Accelerate")
+    site.program("script.py", 'job("sum", 1)')
+    shared = dict(num_machines=2, num_processes=2, rdzv_backend="c10d")
+    shared |= dict(main_process_ip="127.0.0.1", main_process_port=site.port)
+    saved = dict(distributed_type="MULTI_GPU", machine_rank=1, same_network=False)
+    (site.folder / "saved.json").write_text(json.dumps(shared | saved))
+    given = ["--multi_gpu", *(f"--{name}={it}" for name, it in shared.items())]
+    for options in (given, ["--config_file=saved.json"]):
+        launch = site.variables["PYTHON"], "-m", "accelerate.commands.launch"
+        site.spawn(*launch, *options, "script.py", PET_LOCAL_ADDR="127.0.0.1")
+    assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
 def test_a_sweep_stays_in_step_after_a_rank_was_started_again(site):
     site.program(
         "script.py",
@@ -162,6 +230,24 @@ def test_each_task_may_be_a_rank_and_spawn_another(tmp_path):
                 job(local, 1, init_method=f"file://{os.getcwd()}/store", **place)
             if __name__ == "__main__":
                 multiprocessing.get_context("spawn").Process(target=work, args=[1]).start(), work(0)
+            """,
+        )
+        site.launch("srun", "exec $PYTHON script.py")
+        assert site.hear("0-0", "0-1", "1-0", "1-1") == ["4"] * 4
+
+
+def test_or_run_its_own_script_again_as_lightning_does_after_any_other_program(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        site.program(
+            "script.py",
+            """
+            import subprocess
+            if not (local := len(sys.argv) - 1):
+                subprocess.run([sys.executable, "-c", "1"])
+                child = subprocess.Popen([sys.executable, os.path.abspath(__file__), "again"])
+            place = dict(rank=2 * RANK + local, world_size=4)
+            job(local, 1, init_method=f"file://{os.getcwd()}/store", **place)
+            local or child.wait()
             """,
         )
         site.launch("srun", "exec $PYTHON script.py")

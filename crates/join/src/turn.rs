@@ -9,7 +9,7 @@
 
 use std::fmt;
 
-use graywire_settings::{Caller, Origin, Progress};
+use graywire_settings::{Caller, Kin, Origin, Progress, is_first_child_with_a_job};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,7 @@ pub struct Turn {
     pub here: Option<(u64, Jobs)>,
     pub tries: Option<Tries>,
     pub child: Option<Child>,
+    pub kin: Kin,
     /// Its launcher's [start](Origin::start), if it has one.
     pub start: Option<u64>,
 }
@@ -54,6 +55,8 @@ pub struct Tries {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Child {
     pub(crate) number: u32,
+    /// Whether all the earlier ones were mere helpers.
+    is_first: bool,
     /// These show whether the program has been started again, by its launcher or by a wrapper.
     restarts: u32,
     progress: Progress,
@@ -61,8 +64,9 @@ pub struct Child {
 
 impl Child {
     pub fn of(Caller { child: number, restarts, .. }: Caller, origin: &Origin) -> Option<Self> {
-        (origin.is_child && number > 0 && !origin.is_named && !origin.has_attempt).then_some(Self {
+        (origin.is_child && number > 0 && !origin.is_named && !origin.has_attempt).then(|| Self {
             number,
+            is_first: is_first_child_with_a_job(number),
             restarts,
             progress: origin.progress,
         })
@@ -71,6 +75,7 @@ impl Child {
     /// A parent that has run as long as the other may have made a helper, or replaced a child.
     fn fits(self, other: Self) -> bool {
         self.number == other.number
+            || self.is_first && other.is_first
             || self.restarts == other.restarts && self.progress.is_in_step_with(other.progress)
     }
 }
@@ -102,7 +107,12 @@ impl Turn {
         // A replacement may have skipped the jobs that the program makes elsewhere.
         let is_same_call =
             self.here.zip(theirs.here).is_some_and(|(a, b)| a.0 == b.0 && a.1.fits(b.1));
-        (!is_same_call && !self.jobs.fits(theirs.jobs)).then(|| {
+        // A rank that starts others for its next job has chosen where they begin. After an error
+        // it may only be replacing them.
+        let is_sent = self.kin.is_of_one_line_with(theirs.kin)
+            && [self.jobs, theirs.jobs].iter().all(|it| it.finished == it.joined)
+            && self.site() != theirs.site();
+        (!is_same_call && !is_sent && !self.jobs.fits(theirs.jobs)).then(|| {
             format!(
                 "rank {rank} is at its program's job number {}, but {other} at number {}; {REMEDY}",
                 self.jobs, theirs.jobs
@@ -119,7 +129,10 @@ impl Turn {
             true => own.failed < others.failed,
             false => (others.earlier..others.number()).contains(&own.number()),
         };
-        is_late.then(|| {
+        // The other has then made a try of its own, on its way to this very call.
+        let was_elsewhere = own.first_site != others.first_site
+            && self.site().is_some_and(|it| Some(it) == theirs.site());
+        (is_late && !was_elsewhere).then(|| {
             format!(
                 "this start came too late: it has failed on rank {other}, which has gone on; all \
                  ranks must try again or none, so a rank that is to wait needs a longer \
@@ -134,6 +147,10 @@ impl Turn {
         let (own, others) = self.tries.zip(theirs.tries)?;
         let is_same_call = own.first_site.is_some() && own.first_site == others.first_site;
         self.lateness(other, theirs).filter(|_| is_same_call || self.follows_one_join(theirs))
+    }
+
+    pub fn site(self) -> Option<u64> {
+        self.here.map(|it| it.0)
     }
 
     /// Whether the two have had their last job together.

@@ -80,6 +80,12 @@ pub fn are_one_program(own: &str, other: &str) -> PyResult<bool> {
     Ok(own.agrees_with(&other) || own.shares_a_task_with(&other))
 }
 
+/// Whether their commands differ at most in each one's host and own numbers.
+#[pyfunction]
+pub fn are_alike(own: &str, other: &str) -> PyResult<bool> {
+    Ok(read::<Origin>(own)?.is_like(&read(other)?))
+}
+
 /// Whether they may hold one rank in turn.
 #[pyfunction]
 pub fn may_replace(own: &str, other: &str) -> PyResult<bool> {
@@ -124,7 +130,9 @@ pub fn compare_turns(
 pub fn latecomers(turns: BTreeMap<Rank, String>) -> PyResult<BTreeMap<Rank, String>> {
     let turns = turns.iter().map(|(&rank, it)| Ok((rank, read_turn(it)?)));
     let turns = turns.collect::<PyResult<Vec<_>>>()?;
-    let kind = |turn: Turn| turn.tries.map(|it| (it.follows, it.earlier, it.failed));
+    let kind = |turn: Turn| {
+        turn.tries.map(|it| (it.follows, it.earlier, it.failed, it.first_site, turn.site()))
+    };
     let kinds = BTreeMap::from_iter(turns.iter().map(|&it| (kind(it.1), it)));
     let why = |turn: Turn| kinds.values().find_map(|&(rank, theirs)| turn.lateness(rank, theirs));
     Ok(turns.iter().filter_map(|&(rank, turn)| Some((rank, why(turn)?))).collect())

@@ -70,8 +70,12 @@ pub struct Origin {
     pub script: String,
     /// How far its wrappers had come.
     pub progress: Progress,
+    /// The same, less what its own script had run before it started this process.
+    scripts_progress: Progress,
     /// With its directory, if the wrapper chose that.
     command: Likeness,
+    /// The same, where only its name can show that a number is the rank's own.
+    named_command: Likeness,
     /// The command with the directory in any case. A wrapper that has used `exec` leaves no trace.
     placed: u64,
     trial: Trial,
@@ -114,6 +118,13 @@ impl Origin {
         let directory = wrappers_directory(&command, &line, launcher, is_given);
         let place = directory.clone().or_else(|| shells_directory(own));
 
+        let program = |it: &Ancestor| fs::read_link(format!("/proc/{}/exe", it.pid)).ok();
+        let runs_script = |(it, words): (&Ancestor, &Vec<String>)| {
+            program(it) == program(own)
+                && words.iter().any(|it| Path::new(it).file_name() == Some(script))
+        };
+        let first_run = line.iter().zip(&commands).rposition(runs_script).unwrap_or(0);
+
         let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         let text = format!("{}\0{directory:?}", spell(words));
         Self {
@@ -127,8 +138,10 @@ impl Origin {
             is_child,
             script: script.to_string_lossy().into_owned(),
             progress: Progress::of(&line[outermost..]),
+            scripts_progress: Progress::of(&line[first_run.max(outermost)..]),
             // With the wrappers hidden, only its name can show that a number is the rank's own.
             command: Likeness::of(&text, host.trim(), |name| launcher != 0 || is_placing(name)),
+            named_command: Likeness::of(&text, host.trim(), is_placing),
             placed: digest(format!("{words:?} {place:?}").as_bytes()),
             trial: if is_named {
                 Trial::default()
@@ -145,7 +158,7 @@ impl Origin {
     /// The same in a job that has more ranks than the launcher has `tasks`.
     pub fn in_a_larger_job(mut self, tasks: u32) -> Self {
         // The task's children and their siblings are ranks, and not one for each job.
-        (self.is_child, self.progress.elders) = (false, 0);
+        (self.is_child, self.progress) = (false, Progress { elders: 0, ..self.scripts_progress });
         (self.trial, self.is_one_of_several) = (Trial::default(), true);
         // Or the ranks have been started in several steps, such as one for each node.
         if self.is_named || tasks == 1 {
@@ -175,9 +188,15 @@ impl Origin {
         // A sweep's `--seed 1` on rank 1 looks like a rank, but its wrapper has started one program more.
         self.may_replace(other)
             || (self.is_wrapped, self.is_child) == (other.is_wrapped, other.is_child)
-                && self.command.is_like(self.seat, &other.command, other.seat)
-                && self.progress.is_in_step_with(other.progress)
+                && self.is_like(other)
+                && (self.progress.is_in_step_with(other.progress)
+                    || self.named_command.is_like(self.seat, &other.named_command, other.seat))
                 && !self.trial.is_apart_from(&other.trial)
+    }
+
+    /// Whether their commands differ at most in each one's host and own numbers.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.command.is_like(self.seat, &other.command, other.seat)
     }
 
     /// Whether it may hold the same rank as the `other`.
@@ -254,6 +273,7 @@ mod tests {
     use super::*;
 
     fn wrapped(rank: u32, command: &str) -> Origin {
+        let named_command = Likeness::of(command, "host", is_placing);
         let command = Likeness::of(command, "host", |_| true);
         Origin {
             task: 0,
@@ -264,8 +284,10 @@ mod tests {
             is_child: false,
             script: String::new(),
             progress: Progress::default(),
+            scripts_progress: Progress::default(),
             placed: command.exact,
             command,
+            named_command,
             trial: Trial::default(),
             is_renumbered: false,
             is_one_of_several: false,
@@ -301,6 +323,21 @@ mod tests {
                 assert!(!behind.agrees_with(&Origin { progress, ..wrapped(1, "a.py --seed 1") }));
             }
         }
+    }
+
+    #[test]
+    fn a_number_that_is_named_as_the_rank_is_that_whatever_the_wrappers_have_run() {
+        let progress = Progress { faults: 60_000, elders: 0 };
+        let ahead = Origin { progress, ..wrapped(1, "a.py --rank 1") };
+        assert!(wrapped(0, "a.py --rank 0").agrees_with(&ahead));
+    }
+
+    #[test]
+    #[should_panic(expected = "SD2")]
+    fn known_issue_wrappers_that_have_run_one_large_program_seem_out_of_step() {
+        let after = |faults, it| Origin { progress: Progress { faults, elders: 0 }, ..it };
+        let first = after(60_000, wrapped(0, "a.py log0.txt"));
+        assert!(first.agrees_with(&after(60_500, wrapped(1, "a.py log1.txt"))), "SD2");
     }
 
     #[test]

@@ -64,6 +64,14 @@ impl Trial {
     }
 }
 
+/// Notes that this process, its parent's child of this `number`, starts a job. Says whether it is
+/// known that no earlier child has.
+pub fn is_first_child_with_a_job(number: u32) -> bool {
+    const CHILDREN: u32 = 0;
+    let earlier = exchange_notes(std::os::unix::process::parent_id(), CHILDREN, &[number].into());
+    earlier.is_ok_and(|all| all.iter().all(|&it| it >= number))
+}
+
 /// The `directory`, and the variables with which a `process` began and its `task` did not.
 fn values(process: &Ancestor, task: Option<&Ancestor>, directory: Option<&Path>) -> Values {
     let counts = |&(name, value): &(&String, &String)| {

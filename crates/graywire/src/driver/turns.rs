@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use graywire_join::{Child, Jobs, Tries, Turn, parts};
 use graywire_os::host::digest;
-use graywire_settings::{Caller, MEETING, Origin, has_word};
+use graywire_settings::{Caller, Kin, MEETING, Origin, has_word};
 use parking_lot::Mutex;
 
 use crate::Settings;
@@ -131,6 +131,7 @@ impl Venue {
                 here: site.map(|it| (it, here)),
                 tries,
                 child,
+                kin: Kin::own(),
                 start,
             }
         })
