@@ -20,7 +20,7 @@ class _Exit:
     def __init__(self) -> None:
         self.pid = os.getpid()
         self.actions: dict[Action, None] = {}
-        self.has_raised = False
+        self.has_raised = self.has_begun = False
         atexit.register(_AfterHandlers(self.run))
         processes = sys.modules.get("multiprocessing")
         if processes and processes.parent_process():
@@ -31,6 +31,7 @@ class _Exit:
 
     def run(self) -> None:
         if self.pid == os.getpid():
+            self.has_begun = True
             with contextlib.ExitStack() as stack:
                 for action in list(self.actions):
                     stack.callback(action)
@@ -100,3 +101,8 @@ def not_at_exit(action: Action) -> None:
 def has_raised() -> bool:
     """Whether it is an exception that ends the program."""
     return _own().has_raised or (hasattr(sys, "last_value") and not hasattr(sys, "ps1"))
+
+
+def is_crashing() -> bool:
+    """Whether the process is leaving its jobs now, after such an exception."""
+    return _own().has_begun and has_raised()

@@ -272,6 +272,39 @@ def test_a_receive_that_nobody_waits_for_ends_nothing(job):
     job.run(main)
 
 
+def test_nor_does_it_stop_the_receives_from_anyone_once_its_sender_has_closed(job):
+    job.size = 3
+
+    def main():
+        with graywire.init() as comm:
+            spare = None if comm.rank else comm.start.receive(np.zeros(1), 1)
+            comm.barrier()
+            if spare:
+                spare.done(PATIENCE_S), comm.send(np.ones(1), 2)
+                return comm.receive(np.zeros(1))
+            if comm.rank == 2:
+                comm.receive(np.zeros(1), 0), time.sleep(0.2), comm.send(np.ones(1), 0)
+
+    assert job.run(main)[0] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="RD1: a caller that sees it complete may never wait")
+def test_known_issue_a_look_at_a_spare_receive_stops_no_other_group(job):
+    job.size = 3
+
+    def main():
+        graywire.torch.init_process_group()
+        group = dist.new_group([1, 2])
+        spare = dist.get_rank() and dist.irecv(torch.zeros(1), 0)
+        dist.barrier()
+        if not spare:
+            return dist.destroy_process_group()
+        until(spare.is_completed)
+        return total(1, group)
+
+    assert job.run(main) == [None, 2, 2]
+
+
 @pytest.mark.parametrize("closes", [True, False])
 def test_ranks_that_must_resync_and_have_had_no_error_cannot_join_again_instead(job, closes):
     job.size = 2

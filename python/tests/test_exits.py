@@ -178,3 +178,22 @@ def test_so_does_one_that_was_forked_beside_an_error_and_has_chosen_another_star
             child.join()
     """
     assert run(program) == ["", "True 7.0"]
+
+
+@pytest.mark.parametrize("sends", [0, 20], ids=["idle", "with sends that wait for room"])
+def test_a_rank_that_dies_of_an_exception_is_named_at_once(run, sends):
+    program = f"""
+        import numpy
+        comm, block = graywire.init(deadline=40), numpy.ones(2_000_000)
+        for _ in range({sends} * rank):
+            comm.start.send(block, 0)
+        comm.barrier()
+        if rank == 0:
+            began = time.monotonic()
+            try:
+                comm.receive(block, tag=1)
+            except graywire.StepFailed as error:
+                print("rank 1" in str(error), time.monotonic() - began < 30)
+        raise KeyError(time.sleep({sends} / 10))
+    """
+    assert run(program, status=1) == ["True True", ""]

@@ -185,7 +185,7 @@ def test_accelerate_may_be_the_agent_of_an_elastic_rendezvous(site):
     shared |= dict(main_process_ip="127.0.0.1", main_process_port=site.port)
     saved = dict(distributed_type="MULTI_GPU", machine_rank=1, same_network=False)
     (site.folder / "saved.json").write_text(json.dumps(shared | saved))
-    given = ["--multi_gpu", *(f"--{name}={it}" for name, it in shared.items())]
+    given = ["--multi_gpu", "--machine_rank=0", *(f"--{name}={it}" for name, it in shared.items())]
     for options in (given, ["--config_file=saved.json"]):
         launch = site.variables["PYTHON"], "-m", "accelerate.commands.launch"
         site.spawn(*launch, *options, "script.py", PET_LOCAL_ADDR="127.0.0.1")

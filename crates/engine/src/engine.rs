@@ -411,7 +411,7 @@ impl Engine {
     pub fn poll_unheard(&mut self) -> Option<Completion> {
         let (completion, target) = self.next_completion()?;
         if let Err(error) = &completion.result {
-            self.usage.unheard.add(completion.ticket, target, error);
+            self.note_unheard(completion.ticket, target, error);
         }
         Some(completion)
     }

@@ -370,13 +370,18 @@ impl Communicator {
         py.detach(|| self.0.time_to_start_again().is_some())
     }
 
+    fn abandon_if_busy(&self, py: Python<'_>) {
+        py.detach(|| self.0.abandon_if_busy());
+    }
+
     fn give_up(&self, py: Python<'_>) {
         py.detach(|| self.0.give_up());
     }
 
     /// It does not wait for messages.
-    fn close(&self, py: Python<'_>) -> PyResult<()> {
-        py.detach(|| self.0.abort());
+    #[pyo3(signature = (has_failed = false))]
+    fn close(&self, py: Python<'_>, has_failed: bool) -> PyResult<()> {
+        py.detach(|| if has_failed { self.0.close_in_failure() } else { self.0.abort() });
         watch::settle(py)
     }
 }

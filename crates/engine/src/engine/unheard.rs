@@ -3,7 +3,7 @@
 //! Such an error stops nothing by itself. But the next message of its stream would take the place
 //! of the one that failed, a flush would vouch for it, and a caller that abandons it knows enough.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use graywire_plan::Member;
 
@@ -19,6 +19,8 @@ pub(super) type Target = (GroupId, Option<StreamEnd>);
 pub(super) struct Unheard {
     /// Those since their communicators' last resyncs.
     requests: BTreeMap<Ticket, Target>,
+    /// The receives among those whose senders had exited, and so have no message to take.
+    spare: BTreeSet<Ticket>,
     /// The latest, whatever resyncs have come since.
     latest: Vec<Ticket>,
 }
@@ -39,6 +41,12 @@ impl Unheard {
         {
             self.requests.insert(ticket, target);
         }
+    }
+
+    /// Says that this receive has failed because its own sender had exited.
+    pub fn note_spare(&mut self, ticket: Ticket) {
+        self.spare.insert(ticket);
+        self.spare.retain(|it| self.requests.contains_key(it));
     }
 
     /// One error tells of the others of its stream.
@@ -65,14 +73,19 @@ impl Unheard {
     /// Whether such a send or receive may take the place of one of them. In the communicators that
     /// are `akin` to this one by a shrink, its peer may have had any number.
     pub fn precedes(&self, id: GroupId, stream: StreamEnd, akin: impl Fn(GroupId) -> bool) -> bool {
-        self.requests.values().filter(|it| akin(it.0)).any(|&(group, it)| match (it, stream) {
-            (Some(StreamEnd::From(a, tag)), StreamEnd::From(b, other)) => {
-                tag == other && (group != id || a.zip(b).is_none_or(|(a, b)| a == b))
+        self.requests.iter().filter(|it| akin(it.1.0)).any(|(ticket, &(group, it))| {
+            match (it, stream) {
+                (_, StreamEnd::From(None, _)) if group == id && self.spare.contains(ticket) => {
+                    false
+                }
+                (Some(StreamEnd::From(a, tag)), StreamEnd::From(b, other)) => {
+                    tag == other && (group != id || a.zip(b).is_none_or(|(a, b)| a == b))
+                }
+                (Some(StreamEnd::To(a, tag)), StreamEnd::To(b, other)) => {
+                    tag == other && (group != id || a == b)
+                }
+                _ => false,
             }
-            (Some(StreamEnd::To(a, tag)), StreamEnd::To(b, other)) => {
-                tag == other && (group != id || a == b)
-            }
-            _ => false,
         })
     }
 

@@ -16,7 +16,7 @@ use super::unheard::{Target, Unheard};
 use crate::entry::encode;
 use crate::group::Group;
 use crate::views::Standing;
-use crate::{Completion, Done, Error, GroupId, Request, Ticket};
+use crate::{Cause, Completion, Done, Error, GroupId, Request, StreamEnd, Ticket};
 
 /// For how long the first messages after a resync stay here, if the caller may be about to hear an
 /// older error. A peer that took one would start calls which the next resync fails, and so on.
@@ -258,6 +258,16 @@ impl Engine {
             _ => {}
         }
         Some(target)
+    }
+
+    pub(super) fn note_unheard(&mut self, ticket: Ticket, target: Option<Target>, error: &Error) {
+        self.usage.unheard.add(ticket, target, error);
+        if let Some((id, Some(StreamEnd::From(Some(sender), _)))) = target
+            && let Error::Failed { cause: Cause::Exited(gone), .. } = error
+            && self.groups.rank_of(id, sender) == Some(gone.rank)
+        {
+            self.usage.unheard.note_spare(ticket);
+        }
     }
 
     /// Follows the opening of a subgroup, in a parent whose members are known to be at one place.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use crate::driver::Driver;
 use crate::driver::record::Record;
-use crate::now;
+use crate::{Communicator, now};
 
 /// Closes the driver when no communicator is left. Handles keep the driver alive, but not open.
 pub(super) struct DriverGuard(pub Arc<Driver>, pub Arc<Record>);
@@ -33,6 +33,23 @@ impl Drop for DriverGuard {
         }
         self.1.close();
         self.0.close();
+    }
+}
+
+impl Communicator {
+    /// For bindings: ends the calls of a program that has failed, so that no flush waits for them.
+    #[doc(hidden)]
+    pub fn abandon_if_busy(&self) {
+        if self.driver().command(|engine, _| engine.has_requests(self.group)) == Ok(true) {
+            self.abandon();
+        }
+    }
+
+    /// For bindings: an [`abort`](Self::abort) that the others take for a crash.
+    #[doc(hidden)]
+    pub fn close_in_failure(&self) {
+        self.record().close();
+        self.driver().close_in_failure();
     }
 }
 
