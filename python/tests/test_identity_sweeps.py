@@ -181,13 +181,13 @@ def test_accelerate_may_be_the_agent_of_an_elastic_rendezvous(site):
     if not importlib.util.find_spec("accelerate"):
         pytest.skip("needs Accelerate")
     site.program("script.py", 'job("sum", 1)')
-    shared = dict(num_machines=2, num_processes=2, rdzv_backend="c10d")
+    shared = dict(num_machines=2, num_processes=2, machine_rank=1)
     shared |= dict(main_process_ip="127.0.0.1", main_process_port=site.port)
-    saved = dict(distributed_type="MULTI_GPU", machine_rank=1, same_network=False)
+    saved = dict(distributed_type="MULTI_GPU", same_network=False)
     (site.folder / "saved.json").write_text(json.dumps(shared | saved))
-    given = ["--multi_gpu", "--machine_rank=0", *(f"--{name}={it}" for name, it in shared.items())]
+    given = ["--multi_gpu", *(f"--{name}={it}" for name, it in shared.items())]
     for options in (given, ["--config_file=saved.json"]):
-        launch = site.variables["PYTHON"], "-m", "accelerate.commands.launch"
+        launch = site.variables["PYTHON"], "-m", "accelerate.commands.launch", "--rdzv_backend=c10d"
         site.spawn(*launch, *options, "script.py", PET_LOCAL_ADDR="127.0.0.1")
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
