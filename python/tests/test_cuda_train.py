@@ -35,3 +35,30 @@ def script(trip):
 
 def test_a_lost_host_changes_no_bit(tmp_path):
     assert_same_bits(Drill(tmp_path, {"": (script, [(0, "update", 7, "host")])}).run()[""])
+
+
+def offloading(trip):
+    """Each step leaves a copy to pinned memory under way, on a side stream."""
+
+    def build():
+        run, side = script(trip)(), torch.cuda.Stream()
+        layer = run.state["model"].module[0]
+        copies = torch.zeros(12, *layer.weight.shape).pin_memory()
+
+        def step(n):
+            side.synchronize(), run.step(n)
+            side.wait_stream(torch.cuda.current_stream())
+            with torch.cuda.stream(side):
+                torch.cuda._sleep(10**8)
+                copies[n].copy_(layer.weight.detach(), non_blocking=True)
+            if n == len(copies) - 1:
+                side.synchronize()
+
+        return Run(step, run.state | {"copies": copies})
+
+    return build
+
+
+def test_nor_does_a_killed_rank_beside_a_copy_that_is_under_way(tmp_path):
+    scripts = {"": (offloading, [(1, "update", 7, "kill")])}
+    assert_same_bits(Drill(tmp_path, scripts, size=2).run()[""])

@@ -206,6 +206,21 @@ def test_spares_take_the_places_of_killed_paused_cut_off_and_drained_hosts(clust
     run.assert_same_bits(4)
 
 
+def test_kn26_a_rank_that_is_paused_alone_costs_only_the_deadline(cluster, monkeypatch):
+    monkeypatch.setenv("GRAYWIRE_DEADLINE", "5")
+    monkeypatch.setenv("GRAYWIRE_JOIN_TIMEOUT", str(10 * PATIENCE_S))
+    script = SCRIPT.replace(
+        "        learn()\n        if", f"        {PAUSE}\n        learn()\n        if"
+    )
+    (run := cluster(script, "--nproc-per-node=2")).start()
+    run.await_steps(2)
+    assert run.statuses() == [0]
+    run.assert_same_bits(2)
+    assert len({it[2] for it in run.events()}) == 4
+
+
+PAUSE = '(n, rank, os.environ["TORCHELASTIC_RESTART_COUNT"]) == (3, 1, "0") and os.kill(0, 19)'
+
 REFUSED = """
 import sys, graywire.torch
 print(file=open(f"{sys.argv[1]}/events", "a"), flush=True)

@@ -105,12 +105,18 @@ def test_known_issue_kn14_a_snapshot_outlives_a_second_host_before_the_next_job(
     assert network.places() and not network.returns_to_start
 
 
-@pytest.mark.xfail(strict=True, reason="the launcher hears only of ranks that exit")
-def test_known_issue_kn26_a_job_that_waits_for_a_paused_rank_is_ended():
+def test_kn26_a_job_that_waits_for_a_paused_rank_is_ended():
     network = started(0, 2, 0)
     network.jobs[network.plan.job] = float("inf")
+    network.machines[1].tell("paused", True), network.run(5)
+    assert not network.plan.restarts
     network.machines[0].tell("recovering"), network.run(30)
     assert network.plan.restarts
+
+
+def test_kn26_but_not_if_no_restart_is_left():
+    plan = planned({"is_recovering": True}, {"is_paused": True}, limit=0)
+    assert plan.job and not plan.end
 
 
 def test_tb4_a_resumed_call_that_goes_on_is_progress_whatever_its_number():

@@ -4,19 +4,22 @@
 Version 1's is from 7c2265bb. The steps' arithmetic is exact, so every processor gives the same bits.
 """
 
+import contextlib
+import fcntl
 import hashlib
 import os
 import random
 import shutil
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 import torch.distributed as dist
-from conftest import Job
+from conftest import PATIENCE_S, Job
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
@@ -101,6 +104,28 @@ def test_nor_are_they_lost_to_another_script_or_to_a_start_that_fails_before_its
     assert all("a GRAYWIRE_RUN of its own" in it for it in start(tmp_path, command="other.py"))
     assert start(tmp_path, stop_at=8) == [""] * 2
     assert start(tmp_path) == [(8, True)] * 2
+
+
+def test_td6_neither_release_erases_the_others_running_job(job, tmp_path):
+    """A job of version 1 locks its directory, and erases any that it can lock."""
+
+    def await_lock(_):
+        (root,) = set(tmp_path.iterdir()) - {old}
+        with contextlib.suppress(BlockingIOError):
+            for _ in range(100 * PATIENCE_S // 4):
+                fcntl.flock(lock := os.open(root, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+                os.close(lock), time.sleep(0.01)
+            raise AssertionError("the directory is not locked")
+
+    def main():
+        init()
+        fcntl.flock(os.open(old, os.O_RDONLY), fcntl.LOCK_SH)
+        train(lambda: Run(await_lock, {}, ignore=[await_lock]), 1, memory=tmp_path)
+
+    ((old := tmp_path / "graywire-run-old") / "0").mkdir(parents=True)
+    job.size = 1
+    job.run(main)
+    assert (old / "0").exists()
 
 
 if __name__ == "__main__":

@@ -2,15 +2,18 @@
 
 import contextlib
 import os
+import signal
 import time
 from functools import partial
 
 import pytest
 import torch
 import torch.distributed as dist
+from conftest import PATIENCE_S
 from plain_loop import Trial
 from test_snapshot_calls import STEPS, attempt  # noqa: F401
 from test_train_internals import layers, stepping
+from training import init
 
 from graywire.torch import Run, train
 
@@ -125,3 +128,22 @@ def test_td5_a_rate_since_the_checkpoint_may_be_summed_for_a_log(attempt, tmp_pa
         return fit(tmp_path, lambda seen: Timed("runs", dies_at, seen))
 
     assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, 6]
+
+
+def test_td9_a_worker_that_dies_during_a_snapshot_is_no_refusal(job, tmp_path):
+    class Feeder:
+        def state_dict(self):
+            os.kill(batches[0]._workers[0].pid, signal.SIGKILL)
+            for _ in range(PATIENCE_S):
+                time.sleep(0.5)
+
+        load_state_dict = print
+
+    def main():
+        init()
+        batches.append(iter(torch.utils.data.DataLoader(range(9), num_workers=1)))
+        with pytest.raises(RuntimeError, match=r"^DataLoader worker"):
+            train(lambda: Run(print, {"feeder": Feeder()}, ignore=[batches]), 1, memory=tmp_path)
+
+    job.size, batches = 1, []
+    job.run(main)

@@ -91,7 +91,7 @@ def tb10_tb11_rare_containers_an_expanded_buffer_and_a_reused_context(_):
     return fitting(model, count, best=best, ring=ring, total=total)
 
 
-def averaging(_):
+def tb11_local_sgd_averages_every_third_step(_):
     inner = torch.optim.SGD((model := layers()).parameters(), 0.1, 0.9)
     return stepping(model, PostLocalSGDOptimizer(inner, PeriodicModelAverager(3)))
 
@@ -100,6 +100,14 @@ def tb15_zero_keeps_the_parameters_in_buckets(_):
     model = DistributedDataParallel(layers())
     options = dict(optimizer_class=torch.optim.Adam, parameters_as_bucket_view=True)
     return stepping(model, ZeroRedundancyOptimizer(model.parameters(), **options))
+
+
+def tb19_a_vector_becomes_the_parameters(_):
+    def halve(n):
+        vector = nn.utils.parameters_to_vector(model.parameters()).detach()
+        n % 3 or nn.utils.vector_to_parameters(vector / 2, model.parameters())
+
+    return fitting(model := layers(), after=halve)
 
 
 def tb19_a_constant_set_has_parameters(_):
@@ -202,14 +210,6 @@ def joining(_):
     return Run(step, run.state)
 
 
-def flattening(_):
-    def halve(n):
-        vector = nn.utils.parameters_to_vector(model.parameters()).detach()
-        nn.utils.vector_to_parameters(vector / 2, model.parameters())
-
-    return Run(halve, {"model": (model := layers())})
-
-
 def reading_nodes(_):
     from torchdata import nodes
 
@@ -218,7 +218,7 @@ def reading_nodes(_):
 
 
 @pytest.mark.xfail(strict=True, reason="TB11: each changes what no load brings back")
-@pytest.mark.parametrize("script", [joining, averaging, flattening, reading_nodes])
+@pytest.mark.parametrize("script", [joining, reading_nodes])
 def test_known_issue_tb11_it_is_taken(tmp_path, script):
     assert refusal(tmp_path, script) == "None"
 

@@ -13,7 +13,7 @@ from plain_loop import Trial
 from test_train_internals import feeding, fitting, layers
 from torch.utils import data
 
-from graywire.torch._train import workers
+from graywire.torch._train import reader
 
 Loader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -181,6 +181,42 @@ def tc11_a_stream_draws_from_a_declared_generator_and_counts_its_rows(_):
     return epochs(Loader(Flowing(row), 4), generator=generator, counts=counts)
 
 
+class Opening(data.IterableDataset):
+    """It saves only its place. Each row depends on what it drew as it was opened, and on later draws."""
+
+    def __init__(self, opening):
+        self.opening, self.at = opening, 0
+
+    def __iter__(self):
+        level = self.opening() or 0
+        while True:
+            self.at += 1
+            yield torch.ones(8) * (level + random.random() + self.at / 80)
+
+    def state_dict(self):
+        return {"at": self.at}
+
+    def load_state_dict(self, saved):
+        self.at = saved["at"]
+
+
+def td7_a_stream_draws_as_it_is_opened(_):
+    return epochs(Loader(Opening(lambda: random.random()), 4, num_workers=2))
+
+
+def td8_or_seeds_a_generator(_):
+    return epochs(Loader(Opening(lambda: random.seed(5)), 4, num_workers=1))
+
+
+def td8_a_transform_makes_its_generator_at_its_first_use(_):
+    def factor():
+        made.extend([] if made else [np.random.default_rng(data.get_worker_info().id)])
+        return made[0].random()
+
+    made = []
+    return epochs(Loader(Rows(factor), 4, num_workers=1))
+
+
 def tb7_an_inner_data_sets_transform_has_a_generator(_):
     generator = np.random.default_rng(0)
     rows = data.Subset(Rows(lambda: generator.random()), range(64))
@@ -188,7 +224,7 @@ def tb7_an_inner_data_sets_transform_has_a_generator(_):
     return fitting(layers(), lambda n: next(batches) if n % 2 else None, loader=loader)
 
 
-@pytest.mark.parametrize("name", [it for it in dir() if it.startswith(("ta", "tb", "tc"))])
+@pytest.mark.parametrize("name", [it for it in dir() if it.startswith(("ta", "tb", "tc", "td"))])
 def test_every_step_has_a_plain_loops_bits(tmp_path, name):
     Trial(tmp_path, globals()[name]).check([8])
 
@@ -199,7 +235,7 @@ def test_tc8_a_worker_finds_generators_in_slots_defaults_and_bound_methods():
 
     first, second, third = wanted = [random.Random(it) for it in range(3)]
     (holder := Slotted()).generator = first
-    found = workers._generators_in([holder, lambda it=second: it, third.random])
+    found = reader._generators_in([holder, lambda it=second: it, third.random])
     assert set(found) == set(wanted)
 
 

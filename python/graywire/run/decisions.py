@@ -108,10 +108,12 @@ def _judge(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:
     is_leaving = any(it.is_leaving and name not in plan.done for name, it in members.items())
     # Whether or not the script uses `train`, a new job would lose no work while ranks join.
     is_cheap = plan.is_training or (is_joining and not hosts.view.silent.isdisjoint(plan.places))
-    if not (cause := _lost_host(plan, members, hosts, is_cheap) or _stall(plan, members, hosts)):
-        return None
     usual = _MOST_RESTARTS if is_cheap or (is_leaving and may_swap) else 0
     limit, verdict = usual if given is None else given, ""
+    cause = _lost_host(plan, members, hosts, is_cheap) or _stall(plan, members, hosts)
+    # A paused rank may yet go on, so it is no reason to end the run.
+    if not (cause := cause or (_pause(members) if plan.failures < limit else "")):
+        return None
     if plan.failures >= limit:
         verdict = f"{cause}, and --max-restarts is {limit}"
         # Ranks that join may fail of a lost host before its silence shows.
@@ -156,6 +158,12 @@ def _stall(plan: Plan, members: dict[str, Report], hosts: Hosts) -> str:
     if launcher := hosts.stranded(plan):
         return f"{hosts.name(launcher)} has lost every rail"
     return ""
+
+
+def _pause(members: dict[str, Report]) -> str:
+    is_awaited = any(it.is_recovering for it in members.values())
+    name = next((it.name for it in members.values() if it.is_paused and is_awaited), "")
+    return name and f"ranks are waiting for one on {name} that is paused"
 
 
 def _blame(plan: Plan, members: dict[str, Report]) -> Plan:

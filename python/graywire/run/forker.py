@@ -149,8 +149,12 @@ class _Server:
 
     def reap(self) -> None:
         with contextlib.suppress(ChildProcessError):
-            while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-                if (pid := ended[0]) in self.running:
+            while (ended := os.waitpid(-1, os.WNOHANG | os.WUNTRACED | os.WCONTINUED))[0]:
+                if (pid := ended[0]) not in self.running:
+                    continue
+                if (is_paused := os.WIFSTOPPED(ended[1])) or os.WIFCONTINUED(ended[1]):
+                    self.report("paused", *self.groups[pid][:2], pid, is_paused)
+                else:
                     self.running.remove(pid)
                     status = os.waitstatus_to_exitcode(ended[1])
                     self.report("exited", *self.groups[pid][:2], pid, status)

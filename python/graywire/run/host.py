@@ -30,6 +30,7 @@ class _Job:
     calls: Counter[int] = field(default_factory=Counter)
     joining: set[int] = field(default_factory=set)
     recovering: set[int] = field(default_factory=set)
+    paused: set[int] = field(default_factory=set)
     replacing: set[int] = field(default_factory=set)
     #: The ranks whose present call has loaded a snapshot.
     resuming: set[int] = field(default_factory=set)
@@ -131,6 +132,7 @@ class Host:
         self.note(
             is_joining=bool(self._job.joining),
             is_recovering=bool(self._job.recovering),
+            is_paused=not self._job.paused.isdisjoint(self._job.ranks),
             is_replacing=bool(self._job.replacing),
         )
 
@@ -151,6 +153,8 @@ class Host:
         match what:
             case "joining":
                 job.joining.add(rank) if detail else job.joining.discard(rank)
+            case "paused":
+                job.paused.add(rank) if detail else job.paused.discard(rank)
             case "entered":
                 job.calls[rank] += rank not in job.replacing
                 job.resuming.discard(rank)
@@ -188,6 +192,7 @@ class Host:
         job, report = self._job, self.report
         variables, (said, speaker) = job.ranks.pop(rank, None), job.said.pop(rank, ("", 0))
         job.recovering.discard(rank)
+        job.paused.discard(rank)
         if not status:
             job.joining.discard(rank)
             self.note(

@@ -43,6 +43,8 @@ class Report(NamedTuple):
     #: Whether any rank waits for the others after a fault, or waits to be ended for a drain.
     is_recovering: bool = False
     is_parked: bool = False
+    #: Whether a signal has stopped a rank.
+    is_paused: bool = False
     #: Whether a rank has been forked again, and has yet to load its state.
     is_replacing: bool = False
     #: Whether a rank that has made no collective call yet waits for the others to join a group.

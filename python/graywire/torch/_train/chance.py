@@ -67,8 +67,18 @@ def note(holders: list[Any]) -> bytes:
 
 
 def impose(holders: list[Any], noted: bytes) -> None:
-    for pair in zip(held(holders), pickle.loads(noted), strict=False):
-        _put_plain(*pair)
+    """A generator that has been made since, or has yet to be made, is left out."""
+    for generator, state in zip(held(holders), pickle.loads(noted), strict=False):
+        if _form(_plain(generator)) == _form(state):
+            _put_plain(generator, state)
+
+
+def fits(holders: list[Any], noted: bytes) -> bool:
+    return len(held(holders)) == len(pickle.loads(noted))
+
+
+def _form(state: Any) -> Any:
+    return type(state), len(state)
 
 
 def completed(holders: list[Any], noted: bytes) -> bytes:

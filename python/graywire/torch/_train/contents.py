@@ -11,6 +11,7 @@ import torch
 from torch.distributed.tensor import DTensor
 from torch.nn import Module
 
+from graywire.torch._train import flats
 from graywire.torch._train.callbacks import is_foreign
 from graywire.torch._train.packing import local, pack, unpack
 from graywire.torch._train.parts import OPAQUE, Inspector, is_value
@@ -67,9 +68,16 @@ class Contents:
         if _GRADIENTS in has:
             count = sum(bool(_address(it.grad)) for it in self.state.tensors if it.is_leaf)
             has[_GRADIENTS] = repr([""] * count)
-        if self._sharing() != self.sharing:
+        flat = {frozenset(id(self.state.tensors[at]) for at in it) for it in self.flats()}
+        if self._sharing() - flat != self.sharing:
             has[_TENSORS] = ""
         return has
+
+    def flats(self) -> flats.Flats:
+        """Those that steps have made, and that nothing else holds."""
+        others = {_address(it) for it in self.arrays if id(it) not in self.state.saved}
+        held = (id(it) for it in self.state.tensors if _address(it) in others)
+        return flats.find(self.state.tensors, set(held).union(*self.sharing))
 
     def _sharing(self) -> set[frozenset[int]]:
         users = collections.defaultdict(set)

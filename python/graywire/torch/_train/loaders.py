@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from graywire.torch._train import chance, conditions, streams, workers
+from graywire.torch._train import chance, conditions, reader, streams, workers
 from graywire.torch._train.packing import pack
 from graywire.torch._train.pieces import name_of
 
@@ -64,7 +64,7 @@ def save(loader: Any) -> Any:
 def steady(position: Any) -> Any:
     """A stream's workers are sent empty indices. Once one has ended, their count depends on timing."""
     snapshot = position.get("_snapshot", {})
-    if not any(map(workers.has_ended, snapshot.get("_worker_snapshots", {}).values())):
+    if not any(map(reader.has_ended, snapshot.get("_worker_snapshots", {}).values())):
         return position
     main = snapshot["_main_snapshot"] | {"_sampler_iter_state": None, "_sampler_iter_yielded": 0}
     return position | {"_snapshot": snapshot | {"_main_snapshot": main}}

@@ -5,7 +5,7 @@ import functools
 import io
 import pickle
 import types
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -51,6 +51,16 @@ class _Pickler(pickle._Pickler):
         """Only what can change in place is the same object again, wherever else it was held."""
         if isinstance(it, list | dict | np.ndarray) or type(it).__dictoffset__:
             super().memoize(it)  # type: ignore[misc]
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, file: io.BytesIO, make: Callable[[Any], Any]) -> None:
+        super().__init__(file)
+        self._make = make
+
+    def persistent_load(self, description: Any) -> Any:
+        """Python 3.13.0 lets nothing be assigned in this one's place."""
+        return self._make(description)
 
 
 def pack(
@@ -146,9 +156,7 @@ def unpack(stream: Stream, known: Sequence[Any] = ()) -> Any:
         return known[-1]
 
     length = int.from_bytes(fill(np.empty(8, np.uint8)).data, "little")
-    unpickler = pickle.Unpickler(io.BytesIO(fill(np.empty(length, np.uint8)).data))
-    unpickler.persistent_load = make  # type: ignore[method-assign]
-    return unpickler.load()
+    return _Unpickler(io.BytesIO(fill(np.empty(length, np.uint8)).data), make).load()
 
 
 def _in_role(tensor: torch.Tensor, wants_gradient: bool, is_parameter: bool) -> torch.Tensor:

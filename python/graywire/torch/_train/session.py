@@ -184,7 +184,8 @@ class Session:
             self.had = had = self.contents.living()
             complaint = lost(had, self.contents.copied(selves))
             kept = {path: self._former.get((path, it), it) for path, it in had.items()}
-            tensors, internals = self.state.save(kept), self.state.save_internals(self.slots.save())
+            tensors = self.state.save(kept)
+            internals = self.state.save_internals(self.slots.save(), self.contents.flats())
         if before is not None and (
             path := next((k for k in before | had if had.get(k) != before.get(k)), "")
         ):

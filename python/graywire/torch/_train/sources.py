@@ -32,7 +32,7 @@ class Body:
     """
 
     def __init__(self, code: types.CodeType, *scopes: Mapping[str, Any]) -> None:
-        self.code, self.root = code, _definitions(code.co_filename).get(_key(code), [])
+        self.code = code
         self.scope: Mapping[str, Any] = ChainMap(*scopes, vars(builtins))  # type: ignore[arg-type]
 
     @classmethod
@@ -42,6 +42,10 @@ class Body:
             with contextlib.suppress(ValueError):
                 cells[name] = it.cell_contents
         return cls(function.__code__, cells, function.__globals__)
+
+    @functools.cached_property
+    def root(self) -> list[Any]:
+        return _definitions(self.code.co_filename).get(_key(self.code), [])
 
     @functools.cached_property
     def parents(self) -> dict[ast.AST, ast.AST]:
@@ -301,7 +305,7 @@ def _key(code: types.CodeType) -> tuple[str, int]:
     return code.co_name, 0 if code.co_name == "<module>" else code.co_firstlineno
 
 
-@functools.lru_cache(64)
+@functools.lru_cache(1024)
 def _definitions(file: str) -> dict[tuple[str, int], list[Any]]:
     """By name and first line. One line may have several lambdas."""
     try:

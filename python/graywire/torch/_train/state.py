@@ -13,7 +13,15 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from graywire.torch import _job
-from graywire.torch._train import chance, conditions, containers, libraries, loaders, wrappers
+from graywire.torch._train import (
+    chance,
+    conditions,
+    containers,
+    flats,
+    libraries,
+    loaders,
+    wrappers,
+)
 from graywire.torch._train.agreement import is_a_lost_worker
 from graywire.torch._train.packing import local, pack, unpack
 from graywire.torch._train.pieces import Stream
@@ -171,7 +179,7 @@ class State:
         flags = [{k: vars(it)[k] for k in _FLAGS if k in vars(it)} for it in self.layers]
         return [shared, pack((_values(self.own), flags, had), self.known)]
 
-    def save_internals(self, slots: Any) -> list[Stream]:
+    def save_internals(self, slots: Any, flat: flats.Flats) -> list[Stream]:
         """What libraries keep beside their `state_dict`. The second is alike on many ranks."""
         selves = self.selves.items()
         internals = {
@@ -182,6 +190,7 @@ class State:
             ],
             "attributes": {k: containers.attributes(it) for k, it in selves},
             "slots": slots,
+            "flats": flat,
             "unused optimizers": [
                 k for k, it in self.named["inner optimizers"].items() if not it.state
             ],
@@ -222,6 +231,7 @@ class State:
         with naming("the state cannot be loaded into what `build` has made"), torch.no_grad():
             values, optimizers = unpack(shared, self.known)
             own_values, flags, had = unpack(own, self.known)
+            flats.make(self.tensors, internals.get("flats", []), spared)
             in_buckets = wrappers.in_buckets(self.layers)
             for tensor, saved in zip(self.tensors, values + own_values, strict=True):
                 if id(tensor) not in spared:
@@ -243,7 +253,9 @@ class State:
                     orders.enter_context(loaders.ordered(*pair))
             pairs = zip(self.selves.items(), selves, strict=True)
             # A loader's samplers and workers read the other objects as they start.
-            for (name, it), stream in sorted(pairs, key=lambda it: self._has_a_loader(it[0][0])):
+            # A snapshot of the first form has no notes for them, and loads in its own order.
+            last = {name for name in self.selves if internals and self._has_a_loader(name)}
+            for (name, it), stream in sorted(pairs, key=lambda it: it[0][0] in last):
                 if id(it) not in spared:
                     with naming(f"`{name}` cannot be loaded"):
                         _put(it, unpack(stream, self.known))

@@ -5,25 +5,18 @@ loader's own `state_dict`, so that the script's checkpoints stay as a plain loop
 """
 
 import functools
-import gc
-import itertools
-import logging
 import sys
-import types
 from typing import Any
 
 import torch
 
-from graywire.torch._train import chance, conditions
-from graywire.torch._train.callbacks import is_foreign, words_in
+from graywire.torch._train import conditions
+from graywire.torch._train.reader import Place, Reader, saves_its_place
 
 #: A key of a worker's messages, and an attribute of the objects that take them.
 GENERATORS = "<workers' generators>"
 #: An iterator's attribute, and a loader's during a load: the declared values that workers inherited.
 INHERITED = "<inherited>"
-#: A longer container holds rows, and is not searched for generators beyond this.
-_MOST_PARTS = 1024
-_MOST_OBJECTS = 20_000
 _WORKER = "torchdata.stateful_dataloader.worker"
 
 
@@ -40,13 +33,13 @@ def watch(module: Any) -> None:
 
 
 def _start_all(iterator: Any, start: Any, loader: Any, checkpoint: Any) -> None:
-    states, prepare = vars(loader).pop(GENERATORS, None), loader.worker_init_fn
-    # The workers of a stream that has no state go through it again from its start.
-    if not checkpoint or (loader._dataset_kind and not hasattr(loader.dataset, "state_dict")):
-        states = None
+    places, prepare = vars(loader).pop(GENERATORS, None), loader.worker_init_fn
     saved = checkpoint["_snapshot"]["_worker_snapshots"].values() if checkpoint else ()
-    ends = {it["worker_id"]: it for it in saved if has_ended(it)}
-    loader.worker_init_fn = functools.partial(_start, prepare, loader.collate_fn, states, ends)
+    states = {it["worker_id"]: it for it in saved if it}
+    # The workers of a stream that has no state go through it again from its start.
+    if not states or (loader._dataset_kind and not all(map(saves_its_place, states.values()))):
+        places = None
+    loader.worker_init_fn = functools.partial(_start, prepare, loader.collate_fn, places, states)
     try:
         with conditions.earlier_inputs(loader, vars(loader).pop(INHERITED, None)):
             vars(iterator)[INHERITED] = conditions.note_inputs(loader)
@@ -56,90 +49,42 @@ def _start_all(iterator: Any, start: Any, loader: Any, checkpoint: Any) -> None:
 
 
 def _take(holder: Any, take: Any, message: Any) -> None:
+    place, last = message and message.get(GENERATORS), vars(holder).get(GENERATORS)
+    if place and last:
+        earlier = last.earlier
+        if place.batches != last.batches and message["fetcher_state"]:
+            earlier = last.batches, holder.get_state()
+        place = place._replace(opening=last.opening, earlier=earlier)
     take(holder, message)
-    vars(holder)[GENERATORS] = message and message.get(GENERATORS)
+    vars(holder)[GENERATORS] = place
 
 
 def _gather(iterator: Any, update: Any, *arguments: Any, **options: Any) -> None:
     update(iterator, *arguments, **options)
-    vars(iterator)[GENERATORS] = [
-        vars(it).get(GENERATORS) for it in iterator._worker_snapshots.values()
-    ]
+    places = (vars(it).get(GENERATORS) for it in iterator._worker_snapshots.values())
+    vars(iterator)[GENERATORS] = [it and tuple(it) for it in places]
 
 
-def _start(
-    prepare: Any, collate: Any, states: list[bytes] | None, ends: dict[int, Any], number: int
-) -> None:
+def _start(prepare: Any, collate: Any, places: Any, states: dict[int, Any], number: int) -> None:
     """Runs in the worker's process."""
     if prepare:
         prepare(number)
     module: Any = sys.modules[_WORKER]
     worker: Any = torch.utils.data.get_worker_info()
-    describe = module._make_state_dict
-    holders = [worker.dataset, *_generators_in([worker.dataset, collate])]
-    if states and states[number]:
-        chance.impose(holders, states[number])
+    kinds: Any = torch.utils.data._DatasetKind
+    describe, place = module._make_state_dict, places and places[number]
+    # Older snapshots have only the generators.
+    place = (Place(place) if isinstance(place, bytes) else Place(*place)) if place else None
+    reader = Reader(worker.dataset, collate, place, states.get(number))
 
     def tell(number: int, kind: Any, fetcher: Any, dataset: Any) -> Any:
-        if end := ends.pop(number, None):
-            noted = chance.note(holders)
-            _end(fetcher, end)
-            chance.impose(holders, noted)
-        return describe(number, kind, fetcher, dataset) | {GENERATORS: chance.note(holders)}
+        state = functools.partial(describe, number, kind, fetcher, dataset)
+        reader.resume(fetcher, state)
+        return state() | {GENERATORS: reader.tell()}
 
     module._make_state_dict = tell
+    kinds.create_fetcher = staticmethod(functools.partial(reader.open, kinds.create_fetcher))
     around(module._IncrementalWorkerState, "generate_delta", _pass_on)
-
-
-def has_ended(saved: Any) -> bool:
-    """Whether a worker has come to the end of a stream that saves its place."""
-    if not (fetcher := saved and saved["fetcher_state"]) or not fetcher["fetcher_ended"]:
-        return False
-    return saved["dataset_state"] is not None or fetcher["dataset_iter_state"] is not None
-
-
-def _end(fetcher: Any, saved: Any) -> None:
-    """torchdata would read on, and a stream that has gone back to its start would give all again."""
-    fetcher.ended = True
-    # A stream may use what it has loaded only when it is read, which must not be in the next epoch.
-    for _ in itertools.islice(fetcher.dataset_iter, 1):
-        if saved["dataset_state"] is not None:
-            fetcher.dataset.load_state_dict(saved["dataset_state"])
-        if (its := saved["fetcher_state"]["dataset_iter_state"]) is not None:
-            fetcher.dataset_iter.load_state_dict(its)
-
-
-def _generators_in(queue: list[Any]) -> list[Any]:
-    """Those of inner data sets and of transforms too, and the globals that their code names."""
-    seen, found = set(map(id, chance.GLOBAL)), []
-    for it in itertools.islice(queue, _MOST_OBJECTS):
-        if id(it) not in seen:
-            seen.add(id(it))
-            if type(it) in chance.GENERATORS:
-                found.append(it)
-            elif len(queue) < _MOST_OBJECTS:
-                queue += (
-                    x for x in _parts(it) if not isinstance(x, int | float | str | torch.Tensor)
-                )
-    return found
-
-
-def _parts(it: Any) -> list[Any]:
-    kind = type(it)
-    if issubclass(kind, dict | list | tuple):
-        return [*itertools.islice(it.values() if issubclass(kind, dict) else it, _MOST_PARTS)]
-    if issubclass(kind, type):
-        return [*vars(it).values(), *it.__bases__] if is_foreign(it) else []
-    if kind is types.FunctionType:
-        names = sorted(words_in(it.__code__)) if is_foreign(it) else ()
-        own = *gc.get_referents(*it.__closure__ or ()), it.__defaults__, it.__kwdefaults__
-        return [*own, *map(it.__globals__.get, names)]
-    if kind is types.BuiltinMethodType:
-        return [it.__self__]
-    if kind in (functools.partial, types.MethodType) or vars(kind).get("__slots__"):
-        return gc.get_referents(it)
-    is_open = kind.__dictoffset__ and not issubclass(kind, types.ModuleType | logging.Logger)
-    return [*getattr(it, "__dict__", {}).values(), kind] if is_open else []
 
 
 def _pass_on(holder: Any, shorten: Any, message: dict[str, Any]) -> Any:

@@ -1,0 +1,175 @@
+"""Runs in a loader's worker. It tells the worker's generators with each batch, and puts them back.
+
+A data set may make, seed or draw from a generator as it is first read, and does so again in a new
+worker. So that worker first reads a batch for nothing, from the generators that the pass began with.
+"""
+
+import contextlib
+import copy
+import functools
+import gc
+import itertools
+import logging
+import sys
+import types
+import weakref
+from typing import Any, NamedTuple
+
+import torch
+
+from graywire.torch._train import chance
+from graywire.torch._train.callbacks import is_foreign, words_in
+from graywire.torch._train.packing import pack
+from graywire.torch._train.pieces import name_of
+
+#: A longer container holds rows, and is not searched for generators beyond this.
+_MOST_PARTS = 1024
+_MOST_OBJECTS = 20_000
+_INCREMENTS = "torchdata.stateful_dataloader.incremental_state"
+
+
+class Place(NamedTuple):
+    """What a worker has beside the state that torchdata saves."""
+
+    generators: bytes
+    #: The batches that it has read in this pass, and the first one's indices.
+    batches: int = 0
+    first: Any = None
+    #: The generators when the pass began. A message leaves them out if the last one had them.
+    opening: bytes | None = None
+    #: The count of batches and torchdata's state, in the message before.
+    earlier: tuple[int, Any] | None = None
+
+
+def saves_its_place(saved: Any) -> bool:
+    """Of the state of a stream's worker."""
+    parts = saved["dataset_state"], saved["fetcher_state"]["dataset_iter_state"]
+    return any(it is not None for it in parts)
+
+
+def has_ended(saved: Any) -> bool:
+    """Whether a worker has come to the end of a stream that saves its place."""
+    fetcher = saved and saved["fetcher_state"]
+    return bool(fetcher and fetcher["fetcher_ended"]) and saves_its_place(saved)
+
+
+class Reader:
+    def __init__(self, dataset: Any, collate: Any, place: Place | None, saved: Any) -> None:
+        """The last two are what is to be loaded, if anything is."""
+        self._roots, self._wanted, self._saved = (dataset, collate), place, copy.deepcopy(saved)
+        self._search()
+        self._place = Place(b"")
+
+    def open(self, make: Any, *arguments: Any) -> Any:
+        """Begins a pass, and returns PyTorch's fetcher for it."""
+        if arguments[1] is not self._roots[0]:
+            # The data set reads through a loader of its own.
+            return make(*arguments)
+        if self._wanted:
+            chance.impose(self._holders, self._wanted.generators)
+        self._place = Place(b"", opening=chance.note(self._holders))
+        fetcher = make(*arguments)
+        # A cycle would keep the last pass's stream open.
+        fetch = functools.partial(type(fetcher).fetch, weakref.proxy(fetcher))
+        fetcher.fetch = functools.partial(self._fetch, fetch)
+        return fetcher
+
+    def resume(self, fetcher: Any, describe: Any) -> None:
+        """Comes once torchdata has loaded its state, which ``describe`` gives."""
+        (place, self._wanted), (saved, self._saved) = (self._wanted, None), (self._saved, None)
+        if not place:
+            # A load of the script's own does what it would in a plain loop.
+            return
+        if has_ended(saved):
+            # torchdata would read on, and a stream that has gone back to its start gives all again.
+            # Another may use its load only when it is read, which must not be in the next epoch.
+            if list(itertools.islice(fetcher.dataset_iter, 1)):
+                _load(fetcher, saved)
+            fetcher.ended = True
+        elif place.batches and place.opening not in (None, place.generators):
+            self._read_again(fetcher, describe, place, saved)
+        self._search()
+        chance.impose(self._holders, place.generators)
+        self._place = place
+
+    def tell(self) -> Place:
+        told, self._place = self._place, self._place._replace(opening=None, earlier=None)
+        return told._replace(generators=chance.note(self._holders))
+
+    def _read_again(self, fetcher: Any, describe: Any, place: Place, saved: Any) -> None:
+        assert place.opening
+        chance.impose(self._holders, place.opening)
+        if not saved["fetcher_state"]:
+            if saved["dataset_state"] is None or not chance.fits(self._holders, place.generators):
+                fetcher.fetch(place.first)
+                _load(fetcher, saved)
+        elif place.earlier:
+            with contextlib.suppress(Exception):
+                _load(fetcher, place.earlier[1])
+                for _ in range(place.earlier[0], place.batches):
+                    fetcher.fetch(place.first)
+                if not fetcher.ended and _digests(describe()) == _digests(saved):
+                    return
+            # Its place depends on what it has drawn.
+            chance.impose(self._holders, place.generators)
+            _load(fetcher, saved)
+
+    def _fetch(self, fetch: Any, indices: Any) -> Any:
+        rows, place = fetch(indices), self._place
+        first = place.first if place.batches else indices
+        self._place = place._replace(batches=place.batches + 1, first=first)
+        if not place.batches:
+            self._search()
+        return rows
+
+    def _search(self) -> None:
+        self._holders = [self._roots[0], *_generators_in(list(self._roots))]
+
+
+def _load(fetcher: Any, saved: Any) -> None:
+    """In torchdata's order."""
+    # A stream that is given up may still write to its data set.
+    fetcher.dataset_iter, fetcher.ended = None, False
+    if saved["dataset_state"] is not None:
+        fetcher.dataset.load_state_dict(copy.deepcopy(saved["dataset_state"]))
+    if saved["fetcher_state"]:
+        fetcher.dataset_iter = iter(fetcher.dataset)
+        if (its := saved["fetcher_state"]["dataset_iter_state"]) is not None:
+            fetcher.dataset_iter.load_state_dict(copy.deepcopy(its))
+
+
+def _digests(state: Any) -> dict[Any, str]:
+    return {key: name_of(pack(it)) for key, it in sys.modules[_INCREMENTS]._flatten(state).items()}
+
+
+def _generators_in(queue: list[Any]) -> list[Any]:
+    """Those of inner data sets and of transforms too, and the globals that their code names."""
+    seen, found = set(map(id, chance.GLOBAL)), []
+    for it in itertools.islice(queue, _MOST_OBJECTS):
+        if id(it) not in seen:
+            seen.add(id(it))
+            if type(it) in chance.GENERATORS:
+                found.append(it)
+            elif len(queue) < _MOST_OBJECTS:
+                queue += (
+                    x for x in _parts(it) if not isinstance(x, int | float | str | torch.Tensor)
+                )
+    return found
+
+
+def _parts(it: Any) -> list[Any]:
+    kind = type(it)
+    if issubclass(kind, dict | list | tuple):
+        return [*itertools.islice(it.values() if issubclass(kind, dict) else it, _MOST_PARTS)]
+    if issubclass(kind, type):
+        return [*vars(it).values(), *it.__bases__] if is_foreign(it) else []
+    if kind is types.FunctionType:
+        names = sorted(words_in(it.__code__)) if is_foreign(it) else ()
+        own = *gc.get_referents(*it.__closure__ or ()), it.__defaults__, it.__kwdefaults__
+        return [*own, *map(it.__globals__.get, names)]
+    if kind is types.BuiltinMethodType:
+        return [it.__self__]
+    if kind in (functools.partial, types.MethodType) or vars(kind).get("__slots__"):
+        return gc.get_referents(it)
+    is_open = kind.__dictoffset__ and not issubclass(kind, types.ModuleType | logging.Logger)
+    return [*getattr(it, "__dict__", {}).values(), kind] if is_open else []
