@@ -634,3 +634,28 @@ The older trials of shrinks then ran on `961441d0`, with seed 420015. No shrink 
 | 440433 | 201 | 66 | `a_healthy_rank_is_fenced`, of 117 |
 
 Those stricter limits [were committed only later](bugs/BU45-the-check-was-loosened.md).
+
+## With the stricter limits, on f1905124
+
+The whole check ran once, with seed 630002, on a dev build. Its twelve cores were shared with other work, at a load of 30 to 70 on 32. `rust-tempest` was left out, and two trials of congestion did not start, since their ranks came over a join timeout apart. Each of those two held in another run.
+
+Of 1,615,043 judgements, none found a wrong result, a split outcome or a lost message. All 121 planted lies were caught. There were 121 new findings:
+
+| Finding | Times | |
+|---|--:|---|
+| A needless failure | 49 | In 18, a thread had waited about a whole deadline for a core. The others were not all read |
+| A late call or join | 47 | Those that were read were 10 to 69 ms late |
+| A late link | 10 | |
+| A healthy rank was fenced | 3 | Most of the other ranks were struck (X1406), in trials that its entry does not name |
+| Two causes, or no name | 5 | |
+| The job did not go on | 2 | One stall, in `groups-etcd`: after all of etcd came back with an old disk, no replacement could join |
+| A step was asked for with no cause | 2 | In `views-groups`, just after a subgroup's shrink. Not traced |
+| A spare was 90 ms late, and workers carried nothing | 2 | |
+
+The long tests on that code or a little later:
+
+| Test | Result |
+|---|---|
+| 28 fuzz targets, 60 s each | Nothing |
+| 30,000 forgetful seeds | No wrong sum or split outcome. Ten gave two causes, three a wrong name, and one a needless fence |
+| 20 tests of frameworks and Slurm | 18 passed. torchtitan could not be imported, for want of `httpx` |

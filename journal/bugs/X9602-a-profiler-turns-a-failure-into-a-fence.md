@@ -1,6 +1,6 @@
 # X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank
 
-**State:** open.
+**State:** open, on Python 3.10 and 3.11. It does not show on 3.13, whose exceptions carry their tracebacks at all times, as do those of 3.12.
 
 **Found by.** An independent tester of the fixes of counts, with real processes.
 
@@ -10,4 +10,4 @@
 
 **What a fix needs.** A way to tell which exception is passing that does not rest on its traceback. It has not been tried.
 
-**Test.** `python/tests/test_signals.py`, `test_a_profiler_does_not_turn_a_failure_into_a_fence`, which is expected to fail.
+**Test.** `python/tests/test_signals.py`, `test_a_profiler_does_not_turn_a_failure_into_a_fence`, which is expected to fail there, strictly.

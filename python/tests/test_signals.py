@@ -126,7 +126,9 @@ def test_an_acknowledge_that_is_interrupted_at_any_point_loses_no_call(job):
     assert job.run(main)[0] > 0
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="X9602: it fences, in some versions of Python")
+@pytest.mark.xfail(
+    sys.version_info < (3, 12), strict=True, raises=AssertionError, reason="X9602: it fences"
+)
 def test_a_profiler_does_not_turn_a_failure_into_a_fence(job):
     job.size = 2
 

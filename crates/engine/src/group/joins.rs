@@ -420,10 +420,12 @@ impl Group {
     }
 
     /// Takes any message. If a vote to join is of another epoch than this member's, the one that is behind is given the
-    /// close that it lacks. That waits until joins have timed out, since the log is nearly always about to bring it.
+    /// close that it lacks. If it lacks only one, that waits until joins have timed out, since the log is nearly always
+    /// about to bring it.
     pub(super) fn level_epochs(&self, message: &Message, effects: &mut Effects) {
         let is_vote = matches!(message.kind, MessageKind::CommitMessage(CommitMessage::Join(..)));
-        if !is_vote || !self.has_timed_out {
+        let is_far = message.epoch.abs_diff(self.epoch.number) > 1;
+        if !is_vote || !(is_far || self.has_timed_out) {
             return;
         }
         let Some(from) = self.membership.member_of(message.from) else { return };

@@ -367,6 +367,14 @@ fn nor_does_one_beside_collectives_and_sends_that_are_confirmed() {
 #[test]
 fn the_last_recovery_of_a_rare_seed_ends_in_time() {
     run(230, true);
+    run(4665, true);
+}
+
+/// Every process and the store's entries are lost, twice the job starts anew, and the entries come back.
+#[test]
+#[should_panic = "two views have one number"]
+fn known_issue_a_job_that_has_lost_everything_repeats_no_views_number() {
+    run(10_406, true);
 }
 
 #[test]
