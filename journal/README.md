@@ -184,3 +184,4 @@ The older entries use names that the code has since exchanged for the field's ow
 - [reading-the-script.md](reading-the-script.md): which of a script's values are its settings.
 - [leaving-last.md](leaving-last.md): when a Python process leaves its jobs.
 - [forks-and-buffers.md](forks-and-buffers.md): how a forked child gets whole outputs.
+- [free-cables.md](free-cables.md): who is asked before a cable is called free.

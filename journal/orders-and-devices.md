@@ -24,7 +24,7 @@ Only the owner overrides, so two machines cannot contend. The mark's highest bit
 
 ## Limits
 
-A rank counts as unmoved if one of its NICs has the address that the roster gives for it. So a new container that is handed the same NIC keeps its drain, though its network namespace is new.
-But a spare that takes over the addresses passes for the first machine. To tell those apart, the roster would need each NIC's hardware address.
+A card counts as the first if it has the hardware address that the roster gives, and its rank has one of the roster's IP addresses. So a new container that is handed the same NIC keeps its drain, though its network namespace is new.
+IP addresses alone were tried first, and a spare that took them over passed for the first machine. Hardware addresses alone would confuse machines on separate networks that have the same one. An interface with no Ethernet address is known by its kernel's boot.
 
 Two devices have one mark once in a million times. Orders that have not heard of each other are ranked to the millisecond.

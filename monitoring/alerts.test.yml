@@ -19,7 +19,9 @@ tests:
     input_series:
       - { series: 'graywire_rank_trouble{rank="1", state="exited"}', values: 1 1 stale }
       - { series: 'graywire_rank_trouble{rank="2", state="exited"}', values: 1x6 }
+      - { series: graywire_waiting_seconds, values: 0+60x6 }
     alert_rule_test:
+      - { eval_time: 1m, alertname: GraywireRankHoldsJobUp }
       - eval_time: 6m
         alertname: GraywireRankNotReplaced
         exp_alerts:

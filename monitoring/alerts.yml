@@ -5,8 +5,8 @@ groups:
     rules:
       - alert: GraywireRankHoldsJobUp
         # The wait is the library's own measure, so ranks that are briefly late at every step, or
-        # that end before the others, never match.
-        expr: graywire_rank_trouble{state!="unreachable"} and on (instance, job_name) graywire_waiting_seconds > 30
+        # that end before the others, never match. One that has exited has time to be replaced.
+        expr: graywire_rank_trouble{state!~"exited|unreachable"} and on (instance, job_name) graywire_waiting_seconds > 30
         labels: { severity: page }
         annotations:
           summary: "Rank {{ $labels.rank }} on server {{ $labels.server }}{{ with $labels.host }} ({{ . }}){{ end }} is {{ $labels.state }}"

@@ -1,15 +1,15 @@
 # CB15: `status` loses a rank whose NICs all have new addresses
 
-**State:** open.
+**State:** mended.
 
 **Found by.** The testing of NICs that change their addresses.
 
-**How it showed.** Once both of a host's NICs had new addresses, `status` said that its rank "cannot be reached (a firewall, or no route)". The job went on.
+**How it showed.** Once both of a host's NICs had new addresses, `status` could not reach its rank. Nor did a NIC answer that got its address after the start.
 
-**Cause.** A rank's control endpoint stays on its first addresses.
+**Cause.** The control endpoint stayed on its first addresses.
 
-**Fix.** None has been tried.
+**Fix.** It listens on each new one, and the directory follows the log's announcements of those.
 
-**Test.** `audit/repros/connectors/CB15-status-loses-a-renumbered-rank.py`.
+**Test.** `tools/cli/tests/network/reports.rs`, `a_rank_answers_after_all_its_nics_have_new_addresses`.
 
 **Cost.** None.

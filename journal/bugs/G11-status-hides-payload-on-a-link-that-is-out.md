@@ -1,10 +1,15 @@
 # G11: `status` says that traffic has left a link that carries all of it
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-D55. Of two servers, drain `node1:nic1`, and let `node0:nic0` die. The drained link is rightly used again, but has `in_use: false` and "moved to s1.n0". With three servers it held (2 of 2).
-*Cause.* `in_use` comes from the excluded set alone (`tools/console/src/status/links.rs:87`). *Fix.* Apply `spare_a_rail`'s test there. *Elsewhere.* `drain`'s confirmation reads that field.
+**How it showed.** Of two servers, `node1:nic1` was drained and `node0:nic0` died. The drained link carried all the payload, with `in_use: false`.
 
-**Test.** `audit/repros/operator/G11-status-hides-payload-on-a-link-that-is-out.py`.
+**Cause.** `in_use` came from the excluded set alone.
+
+**Fix.** A link is in use if it is on a living rail between two servers that have no rail in service, or if another job of its machine may use it. `drain` reads the same.
+
+**Test.** `tools/cli/tests/network/cables.rs`, `a_drained_link_that_is_the_last_rail_is_said_to_be_in_use`.
+
+**Cost.** Among more servers such a link is called used though the plans of the moment may not join those two.

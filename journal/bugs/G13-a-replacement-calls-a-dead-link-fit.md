@@ -1,6 +1,6 @@
 # G13: A replacement with a fresh `TMPDIR` calls a dead link fit
 
-**State:** partly mended. On a machine to which the rank had moved, it still does so for a moment.
+**State:** mended.
 
 **Found by.** The testing of the operator's tools.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Every replacement gave its file's word the newest version, before it had heard from its neighbours.
 
-**Fix.** Only one that has moved from the job's first machine does so. The others begin from the machine's verdict.
+**Fix.** Only one whose card is not its predecessor's does so, and it first hears the machine's running ranks. The first fix compared with the job's first machine, so each restart on a spare still did it.
 
-**Test.** `audit/repros/operator/G13-*.py` has the case that is left, and with `--in-place` the one that is mended.
+**Test.** `tools/cli/tests/network/drains.rs`, `a_rank_that_comes_to_a_spare_does_not_call_its_dead_link_fit`.
 
-**Cost.** A mended link serves its whole hold-down after a restart in place.
+**Cost.** A mended link serves its whole hold-down after a restart in place. A replacement reads the store once more, and on a spare with a paused rank waits 0.2 s.

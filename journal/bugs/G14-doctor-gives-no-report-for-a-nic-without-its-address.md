@@ -1,11 +1,15 @@
 # G14: `doctor` gives no report if a NIC has lost its address
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Other broken promise.** D58. A job runs there. `doctor` exits with 2 on that host, and the others say that it "did not arrive".
+**How it showed.** A NIC had lost its address. `doctor` exited with 2 there, and the others said that it "did not arrive".
 
-*Cause.* `crates/doctor/src/lib.rs:65` calls `choose`. *Fix.* Call `choose_with_dead`.
+**Cause.** It required an address of every interface, which a job does not.
 
-**Test.** `audit/repros/operator/G14-doctor-gives-no-report-for-a-nic-without-its-address.py`.
+**Fix.** Such a NIC is reported, and its paths are skipped.
+
+**Test.** `tools/cli/tests/network/doctor.rs`, `it_names_a_nic_that_has_lost_its_address`.
+
+**Cost.** None.

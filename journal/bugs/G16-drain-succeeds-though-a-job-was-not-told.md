@@ -1,10 +1,15 @@
 # G16: `drain` exits with 0 though a job was not told
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-D104, D56. If a job's local rank is paused, `drain` prints "not told", and succeeds. So too for a job of the last release (seen once).
-*Cause.* `tools/console/src/drain.rs:41`. *Fix.* Refuse while `jobs.troubles` is not empty.
+**How it showed.** A job's local rank was paused. `drain` printed "not told" and succeeded, and the pulled cable stopped that job.
 
-**Test.** `audit/repros/operator/G16-drain-succeeds-though-a-job-was-not-told.py`.
+**Cause.** A job that could not be asked was only mentioned.
+
+**Fix.** A rank on the link's machine asks every job there ([free-cables.md](../free-cables.md)). One that does not answer has the drain refused.
+
+**Test.** `tools/cli/tests/network/cables.rs`, `a_job_that_the_operators_machine_cannot_see_keeps_its_only_link`.
+
+**Cost.** A stopped job, or one of an older build, must be resumed or ended before its machine's links are drained.

@@ -1,11 +1,17 @@
 # G18: A cancelled `doctor` spoils the next
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Needless failure.** D58. It takes a standing store, no launch, and a run that is cancelled before its rank 0 came. Next time the others fail, and rank 0 still waits after 30 s.
+**How it showed.** With a standing store, a run was cancelled before its rank 0 came. In the next the others failed, and rank 0 waited.
 
-*Cause.* `Run::join` in the same file takes the dead ranks' claims. *Fix.* Have ranks confirm the plan.
+**Cause.** Rank 0 planned with the dead ranks' claims.
 
-**Test.** `audit/repros/operator/G18-an-interrupted-doctor-spoils-the-next.py`.
+**Fix.** Every rank confirms the plan, and one that finds its place taken ends that run for all.
+
+The same test shows a second mistake, which the work on LK15 found: with a NIC for each rank, only the first rank's was tested. That rank now opens those of its whole server.
+
+**Test.** `tools/cli/tests/network/doctor.rs`, `it_tests_the_nics_of_all_ranks_even_after_a_run_that_was_cancelled`.
+
+**Cost.** Two more rounds at the store.

@@ -1,11 +1,15 @@
 # G3: `LinkFlaps` names the healthy cable
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Wrong report.** D278. A host's one rank uses two NICs. `node2:nic1` flaps three times, and `nic_reroutes_total` is 3 for `node2:nic0`. The runbook says to change the named cable.
+**How it showed.** A host's one rank used two NICs. `nic1` flapped, and the count rose for `nic0`.
 
-*Cause.* A rank's totals get its preferred NIC's labels (`tools/console/src/metrics.rs:189`). *Fix.* Count by link. *Elsewhere.* Every `nic_` counter.
+**Cause.** A rank's totals had its preferred NIC's labels.
 
-**Test.** `audit/repros/operator/G3-the-flap-alert-names-the-healthy-cable.py`.
+**Fix.** Reroutes, bytes, frames and timeouts are counted for each NIC.
+
+**Test.** `tools/cli/tests/network/reports.rs`, `a_jobs_series_outlast_a_second_job_and_the_pause_of_its_only_rank_here`.
+
+**Cost.** Ten series for each NIC that a rank has opened, where there were ten for each rank.

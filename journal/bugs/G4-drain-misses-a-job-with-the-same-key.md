@@ -1,10 +1,15 @@
 # G4: `drain` and `status --all` miss a job that shares a key
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-D104, D277. Two launches run with one key, which the changelog allows. Only the later is seen, so the earlier's only link is "drained".
-*Cause.* Jobs are grouped by name and key (`crates/control/src/discovery.rs:26`), and other launches dropped (`client.rs:104`). *Fix.* Make each launch a job. *Elsewhere.* `metrics --all`.
+**How it showed.** Two launches ran with one key. Only the later was seen, so the earlier's only link was drained.
 
-**Test.** `audit/repros/operator/G4-drain-misses-a-job-with-the-same-key.py`.
+**Cause.** Jobs were grouped by name and key, and other launches dropped.
+
+**Fix.** Each launch is a job. A rank on the link's machine asks every job there ([free-cables.md](../free-cables.md)).
+
+**Test.** `tools/cli/tests/network/cables.rs`, `a_job_that_the_operators_machine_cannot_see_keeps_its_only_link`.
+
+**Cost.** `--all` and a serving exporter also show the lingering ranks of an earlier launch.

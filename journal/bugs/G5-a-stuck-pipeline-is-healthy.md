@@ -1,12 +1,15 @@
 # G5: A stuck pipeline is HEALTHY
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Wrong report.** D55, D104. Stage 0's data loader hangs, and the others wait in `receive`. `status` says HEALTHY, and `waiting_seconds` is 0. So too under PyTorch's `ScheduleGPipe` (seen once).
+**How it showed.** Stage 0's loader hung, and the others waited in `receive`. `status` said HEALTHY.
 
-*Cause.* Blame begins only at an open collective (`tools/console/src/status/waits.rs:53`, `ranks.rs:48`).
-*Fix.* Begin also at a message that has long been awaited.
+**Cause.** Blame began only at an open collective.
 
-**Test.** `audit/repros/operator/G5-a-stuck-pipeline-is-healthy.py`.
+**Fix.** It also begins at a message, once no rank has finished anything for 5 s. The message's age alone would blame a sound job for a receive that was posted early.
+
+**Test.** `python/tests/test_status.py`, `test_a_rank_is_named_though_no_collective_is_open`.
+
+**Cost.** A stuck pipeline is named after 5 s. A receive from any rank names nobody.

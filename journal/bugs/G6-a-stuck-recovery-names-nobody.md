@@ -1,11 +1,15 @@
 # G6: A rank that holds up a recovery is not named
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Wrong report.** D55. A hung rank costs the deadline, and the others wait in `resync`. `status` lists no problem, and `rank_trouble` is gone. Only the last failure's text mentions the rank.
+**How it showed.** A hung rank cost the deadline, and the others waited in `resync`. `status` listed no problem.
 
-*Cause.* G5's lines count no wait to join. *Fix.* Put that wait in the snapshot.
+**Cause.** No wait to join was counted.
 
-**Test.** `audit/repros/operator/G6-a-stuck-recovery-names-nobody.py`.
+**Fix.** Each rank reports the joins that it waits in, and a member that has not called is late.
+
+**Test.** `python/tests/test_status.py`, `test_a_rank_is_named_though_no_collective_is_open`.
+
+**Cost.** None.

@@ -1,11 +1,15 @@
 # G7: A machine that loses power pages nobody
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Other broken promise.** D278. When the step fails, `waiting_seconds` falls to 0, so `RankHoldsJobUp` ends while the job is still stopped. With a deadline under 30 s it never begins. `RankNotReplaced` matches only `exited`. The script applies the rules by hand to real scrapes; Prometheus was not run.
+**How it showed.** When the step failed, `waiting_seconds` fell to 0, so the page ended or never began.
 
-*Cause.* G6's, with `monitoring/alerts.yml:9`. *Fix.* G6's, and match `silent` and `missing` too.
+**Cause.** G6's.
 
-**Test.** `audit/repros/operator/G7-a-lost-machine-pages-nobody.py`.
+**Fix.** G6's. That alone began the wait again at the deadline, so a recovery now continues the failed step's wait. `RankSilent` pages after 5 min even if nobody waits.
+
+**Test.** `python/tests/test_status.py`, `test_a_recovery_continues_the_wait_of_the_step_that_failed`, and `monitoring/alerts.test.yml`.
+
+**Cost.** The older rules would page for a replacement that takes over 30 s, so `RankHoldsJobUp` leaves exited ranks to `RankNotReplaced`.

@@ -1,11 +1,15 @@
 # GA2: A new card inherits the drain for good
 
-**State:** open.
+**State:** mended.
 
 **Found by.** The testing of the fixes for drains and local users, one of which caused it. The older bug was worse.
 
-D290 (until the card is replaced). **New: 7c2265bb held, 2 of 2.**
-- **Trigger.** A link is drained, its rank is killed, the card gets another MAC address, and the rank restarts in place. The next job holds the new card drained too.
-- **Cause.** `has_moved` goes by IP addresses, so the card has the mark `FIRST`, and the job's order is written to its file. The documents admit this for a machine with the same addresses, but still promise that a new card ends a drain.
+**How it showed.** A link was drained, its rank was killed, the card got another MAC address, and the rank restarted in place. The next job held the new card drained. 7c2265bb did not.
 
-**Test.** `audit/repros/operator/GA2-a-new-card-inherits-the-drain-for-good.py`.
+**Cause.** G1's first fix knew a card by its IP address.
+
+**Fix.** G1's. An order is also written to the file of the card that the interface has at that moment, since one may be replaced under a running rank.
+
+**Test.** `tools/cli/tests/network/drains.rs`, `a_new_card_ends_a_drain_and_takes_the_next`.
+
+**Cost.** A rank that runs through the change keeps the old card's drain until `undrain`.

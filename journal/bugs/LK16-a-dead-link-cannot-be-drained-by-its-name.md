@@ -1,17 +1,15 @@
 # LK16: A dead link cannot be drained by its name
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links, at `7c2265bb`.
 
-**Breaks** D55, D104.
+**How it showed.** With a NIC for each rank, node1's `n0` died. `drain node1:n0` said that the job had no such link.
 
-**Trigger.** With LK15's layout, node1's n0 dies. On node0, `drain node1:n0` exits with 2: "none of this job's access links". `status` omits the interface, and suspects a firewall.
+**Cause.** Only the link's own rank knew its name or could write the order down, and it could be reached only by that link.
 
-**Shown** 2 of 2; control 0 of 2.
+**Fix.** Names are in the job's directory. Another rank of the machine passes the question on.
 
-**Cause.** Not traced. The name is missing just when the link's rank cannot be asked.
+**Test.** `tools/cli/tests/network/cables.rs`, `a_ranks_only_link_is_drained_by_its_name_when_it_is_dead`.
 
-**Fix.** Keep interfaces' names in the roster.
-
-**Test.** `audit/repros/links/LK16-a-dead-link-cannot-be-drained-by-its-name.py`.
+**Cost.** G1's.

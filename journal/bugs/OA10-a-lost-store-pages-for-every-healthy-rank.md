@@ -1,11 +1,15 @@
 # OA10: A lost store pages for every healthy rank
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**False page.** D278. The store is down and rank 0 is late. `RankHoldsJobUp` also fires for every rank of the other machines, as `missing`.
+**How it showed.** The store was down and rank 0 was late. `RankHoldsJobUp` also fired for every rank of the other machines.
 
-*Cause.* `metrics.rs:86` exports ranks that merely could not be located. *Fix.* With `store_trouble`, export that instead, and give it an alert: there is none.
+**Cause.** Ranks that could not be located were exported as `missing`.
 
-**Test.** `audit/repros/operator/OA10-a-lost-store-pages-for-every-healthy-rank.py`.
+**Fix.** OA3's locates them. The store has a metric and a ticket of its own. The first case was run again under a real Prometheus.
+
+**Test.** `tools/cli/tests/network/reports.rs`, `a_job_that_has_gone_is_not_found_and_a_lost_store_is_no_ranks_fault`.
+
+**Cost.** None.

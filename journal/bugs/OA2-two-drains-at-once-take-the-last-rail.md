@@ -1,12 +1,15 @@
 # OA2: Two drains at once take the last rail
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Needless failure.** D56. With separate subnets, drain `node0:nic0` and `node1:nic1` in parallel. Both exit with 0, at the first try each time. Pull both cables, and the job stops. For one server's two links both commands exit with 1, but both drains stand (seen once).
+**How it showed.** `node0:nic0` and `node1:nic1` were drained in parallel, on separate subnets. Both succeeded.
 
-*Cause.* `drain.rs:39` checks a survey from before the order, and `tell` never checks again.
-*Fix.* Have one rank decide orders in turn; or check again once all observers have the order, and withdraw it on any failure.
+**Cause.** The check was made only before the order.
 
-**Test.** `audit/repros/operator/OA2-two-drains-at-once-take-the-last-rail.py`.
+**Fix.** It is repeated after the order, which is withdrawn if a job then objects. At first both commands withdrew, so the earlier order now waits for the later to.
+
+**Test.** `tools/cli/tests/network/cables.rs`, `two_drains_at_once_leave_a_rail`.
+
+**Cost.** The later drain stands for some 0.3 s, in which the job keeps its last rail. A command that is killed then leaves it standing, unconfirmed.

@@ -1,11 +1,15 @@
 # OA3: `status` and `drain` lose the store with the master's link
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Wrong report.** D55, D104, beside D230. `MASTER_ADDR` is on `node0:nic0`, which dies. The job steps on. On other hosts `status` says that the store does not answer, and `drain node0:nic0` exits with 2: "none of this job's access links".
+**How it showed.** `MASTER_ADDR` was on a link that died. `status` on other hosts found no remote rank, and `drain` did not know the link.
 
-*Cause.* `describe_store` (`crates/control/src/listener.rs:117`) hands over one address, and not the other rails'. *Fix.* Hand over all that the rank knows.
+**Cause.** The command knew one address of the store, and only the store listed the ranks.
 
-**Test.** `audit/repros/operator/OA3-status-loses-the-store-with-the-masters-link.py`.
+**Fix.** Every rank keeps a copy of the directory. The command reads a local rank's, and tries the store's machine by its other NICs.
+
+**Test.** `tools/cli/tests/network/reports.rs`, `the_store_is_found_round_the_masters_dead_link`.
+
+**Cost.** Each rank holds every rank's addresses and names. `--store` still needs an address that works.

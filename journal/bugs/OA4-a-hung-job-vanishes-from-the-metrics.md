@@ -1,11 +1,15 @@
 # OA4: A hung job vanishes from the metrics
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Missed page.** D278. A job's only rank on the exporter's machine is stopped. Beside a second job, it has no samples, `job_found` is 1, and no alert is even pending.
+**How it showed.** A job's only rank on the exporter's machine was stopped. Beside a second job it had no samples, and nothing paged.
 
-*Cause.* `metrics.rs:256` ignores `jobs.troubles`. *Fix.* Export them, and page on that. Better, remember each job's store and key, and ask its other ranks.
+**Cause.** The exporter ignored jobs that it could not enter.
 
-**Test.** `audit/repros/operator/OA4-a-hung-job-vanishes-from-the-metrics.py`.
+**Fix.** It remembers each job, and asks its other ranks. One that it never saw is `job_unasked`, which pages. The first case was run again under a real Prometheus.
+
+**Test.** `tools/cli/tests/network/reports.rs`, `a_jobs_series_outlast_a_second_job_and_the_pause_of_its_only_rank_here`.
+
+**Cost.** None.

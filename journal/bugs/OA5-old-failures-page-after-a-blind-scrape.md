@@ -1,11 +1,15 @@
 # OA5: Old failures page after a blind scrape
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**False page.** D278. A job had three failures before Prometheus started. An exporter with `--store` cannot reach the ranks for 12 s. `failures_total` goes 3, 0, 3, and `StepsKeepFailing` fires.
+**How it showed.** An exporter could not reach the ranks for 12 s. `failures_total` went 3, 0, 3, and `StepsKeepFailing` fired.
 
-*Cause.* `status/mod.rs:122` gives 0 when no rank answers. *Fix.* Omit the sample then, and never let it fall within a launch.
+**Cause.** The count was that of the ranks which answered.
 
-**Test.** `audit/repros/operator/OA5-old-failures-page-after-a-blind-scrape.py`.
+**Fix.** The exporter never lets it fall within a launch, and G15's fix gives no sample for a job that is not found. The first case was run again under a real Prometheus.
+
+**Test.** `tools/console`, `the_count_of_failures_outlasts_its_witnesses`.
+
+**Cost.** None.

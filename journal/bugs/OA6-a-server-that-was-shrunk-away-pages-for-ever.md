@@ -1,11 +1,15 @@
 # OA6: A server that was shrunk away goes on paging
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**False page.** D278, D55, D52. Both links of a server are condemned for 10 s. Its rank ends and the job shrinks, as the runbook advises. 75 s later `ServerHasNoCleanLink` fires, and `status` is DEGRADED by the lapsed verdicts. No rank is left to end them.
+**How it showed.** Both links of a server were condemned, and the job shrank without it. `ServerHasNoCleanLink` fired for good.
 
-*Cause.* `metrics.rs:141` and `status/links.rs:120` ignore `left_out`. *Fix.* Leave out servers with no member.
+**Cause.** No rank was left to end the verdicts, and the reports ignored `left_out`.
 
-**Test.** `audit/repros/operator/OA6-a-server-that-was-shrunk-away-pages-for-ever.py`.
+**Fix.** Servers with no member are left out of both. The first case was run again under a real Prometheus.
+
+**Test.** `tools/console`, `the_verdicts_of_a_server_that_was_shrunk_away_trouble_nobody`.
+
+**Cost.** None.

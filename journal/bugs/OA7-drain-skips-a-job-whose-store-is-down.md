@@ -1,12 +1,15 @@
 # OA7: `drain` silently skips a job whose store is down
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Needless failure.** D104, D56. Two jobs share two hosts. One uses only `nic1`, and steps on while its store is down. `drain node1:nic1` on node0 exits with 0 and never mentions it. Pull the cable, and it stops. G16's fix misses this, as `troubles` is empty.
+**How it showed.** A job used only `nic1`, and its store was down. `drain node1:nic1` on node0 succeeded and never mentioned it.
 
-*Cause.* Names come only from ranks that answer (`status/place.rs:35`), and `drain.rs:26` takes an unknown name for an unused link.
-*Fix.* Put hosts and interfaces in the overview (as for LK16), and refuse while a job has links with no name.
+**Cause.** Names came only from ranks that answered, and an unknown name passed for an unused link. A job with no rank on the operator's machine was missed even with its store up.
 
-**Test.** `audit/repros/operator/OA7-drain-skips-a-job-whose-store-is-down.py`.
+**Fix.** A rank on the link's machine asks every job there ([free-cables.md](../free-cables.md)).
+
+**Test.** `tools/cli/tests/network/cables.rs`, `a_job_that_the_operators_machine_cannot_see_keeps_its_only_link`.
+
+**Cost.** A drain takes two more questions.

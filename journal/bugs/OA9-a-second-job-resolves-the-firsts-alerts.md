@@ -1,11 +1,15 @@
 # OA9: A second job restarts the first's alerts
 
-**State:** open.
+**State:** mended.
 
-**Found by.** The testing of the operator's tools, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of the operator's tools, at `7c2265bb`.
 
-**Missed page.** D278. A server has no clean link for 110 s, and nothing fires, since a short job ran twice beside it. Every `for:` begins again, so `DrainForgotten` needs four undisturbed hours.
+**How it showed.** A server had no clean link for 110 s and nothing fired, since a short job ran twice beside it.
 
-*Cause.* `metrics.rs:258` adds `job_name` only while there are several jobs, which changes every series. *Fix.* Always add it. *Elsewhere.* `#2` names (`jobs.rs:37`), and `host` and `interface`, which go while a rank is silent.
+**Cause.** `job_name` was added only while there were several jobs, which changed every series. So did `#2` names, and the names of a silent rank's links.
 
-**Test.** `audit/repros/operator/OA9-a-second-job-resolves-the-firsts-alerts.py`.
+**Fix.** A serving exporter always adds it, and a job keeps its name while it lasts. Links' names come from the directory. The first case was run again under a real Prometheus.
+
+**Test.** `tools/cli/tests/network/reports.rs`, `a_jobs_series_outlast_a_second_job_and_the_pause_of_its_only_rank_here`.
+
+**Cost.** Served samples have one more label.

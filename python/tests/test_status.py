@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 from network import Machine
@@ -118,3 +119,19 @@ def test_a_rank_is_named_though_no_collective_is_open(start, wait):
     ask = start(f"{HANG}world.{wait}", 3)
     eventually(lambda: [rank for _, rank in late_ranks(ask)] == [0])
     assert json.loads(ask("status", "--json"))["waiting_ms"] >= 250
+
+
+def test_a_recovery_continues_the_wait_of_the_step_that_failed(start, tmp_path):
+    failed = tmp_path / "failed"
+    recovery = f"""
+try:
+    world.barrier()
+except graywire.GraywireError:
+    open("{failed}", "w").close()
+    world.resync(1)
+"""
+    ask = start('import os; os.environ["GRAYWIRE_DEADLINE"] = "8"' + HANG + recovery, 3)
+    eventually(failed.exists)
+    waits = []
+    eventually(lambda: waits.append(json.loads(ask("status", "--json"))["waiting_ms"]) or waits[-1])
+    assert waits[-1] > 1000 * (time.time() - failed.stat().st_mtime + 1)

@@ -218,6 +218,8 @@ pub struct EventCounts {
     pub reroutes: BTreeMap<NicId, u64>,
     /// When a request of its caller's last succeeded.
     pub progress_at: Time,
+    /// Since when its caller has made requests of which none has succeeded.
+    pub trying_since: Option<Time>,
     /// The communicators that its caller is waiting to join or resync, and since when.
     pub joins: Vec<(GroupId, Time)>,
     /// When the last failure was, and why.

@@ -4,6 +4,7 @@
 //! questions are asked before the order and after it, since another may be given meanwhile.
 
 use std::io::{Error, ErrorKind, Result};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use graywire::control::{Job, Kept, Needs, OtherJob, Question, drain_version};
@@ -43,11 +44,18 @@ pub fn order(jobs: &Jobs, names: &str, drained: bool) -> Result<String> {
     for (((_, job), survey), links) in touched() {
         check(job, survey, links, drained).map_err(|it| in_job(survey, it))?;
     }
+    // Each job's confirmation waits for the others to have left the link.
+    for (((_, job), survey), links) in touched().skip(1) {
+        survey
+            .observers(job)
+            .first()
+            .map_or(Ok(()), |&it| give(job, it, links, drained, drain_version()))?;
+    }
     let mut lines = Vec::new();
-    for (told, (((_, job), survey), links)) in touched().enumerate() {
+    for (((_, job), survey), links) in touched() {
         let outcomes = tell(job, survey, links, drained).map_err(|it| in_job(survey, it));
         if outcomes.as_ref().is_err_and(|it| it.kind() == ErrorKind::InvalidInput) {
-            for (((_, job), survey), links) in touched().take(told + 1) {
+            for (((_, job), survey), links) in touched() {
                 withdraw(job, survey, links).map_err(|it| in_job(survey, it))?;
             }
         }
@@ -105,10 +113,8 @@ fn check(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Op
 
 /// Ends the drains of those `links` that had none at the `survey`.
 fn withdraw(job: &Job, survey: &Survey, links: &[Rank]) -> Result<()> {
-    let orders =
-        || survey.overview.faulty.iter().filter(|it| it.0.judge == VerdictSource::Operator);
     let new =
-        Vec::from_iter(links.iter().copied().filter(|&link| orders().all(|it| it.0.link != link)));
+        Vec::from_iter(links.iter().copied().filter(|&link| drains(survey).all(|it| it.1 != link)));
     tell(job, survey, &new, false).map(drop).map_err(|it| {
         Error::other(format!(
             "a job needs the link after all, so undrain it; to do so here failed: {it}"
@@ -116,24 +122,39 @@ fn withdraw(job: &Job, survey: &Survey, links: &[Rank]) -> Result<()> {
     })
 }
 
+fn give(job: &Job, to: SocketAddr, links: &[Rank], drained: bool, version: u64) -> Result<()> {
+    let order = |&link| job.ask::<()>(&[to], Question::Drain { link, drained, version }, FOLLOW_UP);
+    links.iter().try_for_each(|it| order(it).map(drop))
+}
+
 fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec<String>> {
     let version = drain_version();
     let (observers, until) = (survey.observers(job), Instant::now() + PATIENCE);
     let mut problem = "the job has not confirmed the order; see `graywire status`".to_owned();
+    let (mut is_kept, mut objection) = (false, None);
     // One rank is told, and the news must spread to the others as any verdict does. If it does not,
     // that rank may be cut off, and the next is told.
     for observer in observers.iter().cycle().take_while(|_| Instant::now() < until) {
-        for &link in links {
-            job.ask::<()>(&[*observer], Question::Drain { link, drained, version }, FOLLOW_UP)?;
+        if !is_kept && objection.is_none() {
+            give(job, *observer, links, drained, version)?;
         }
         std::thread::sleep(Duration::from_millis(200));
         let later = Survey::take(job)?;
-        let doubt = check(job, &later, links, drained)?;
+        let doubt = match check(job, &later, links, drained) {
+            // Of two drains that conflict, the later is withdrawn.
+            Err(error) if has_later_drain(&later, links) => {
+                objection = Some(error);
+                continue;
+            }
+            checked => checked?,
+        };
+        objection = None;
         let status = Status::of(&later);
         let outcome = |&link: &Rank| outcome(&status, &survey.link_name(link), drained);
         if let Some(lines) = links.iter().map(outcome).collect::<Option<Vec<_>>>() {
             let unkept =
                 links.iter().find_map(|&it| Some((it, keep(job, &later, it, drained).err()?)));
+            is_kept = unkept.is_none();
             problem = match (unkept, doubt) {
                 (Some((link, why)), _) => format!(
                     "this job obeys the order for {}, but the next job may not, since {why}; mend \
@@ -145,7 +166,18 @@ fn tell(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Vec
             };
         }
     }
-    Err(Error::new(ErrorKind::TimedOut, problem))
+    Err(objection.unwrap_or(Error::new(ErrorKind::TimedOut, problem)))
+}
+
+/// The version and link of each drain.
+fn drains(survey: &Survey) -> impl Iterator<Item = (u64, Rank)> {
+    let orders = survey.overview.faulty.iter().filter(|it| it.0.judge == VerdictSource::Operator);
+    orders.map(|(it, _)| (it.version, it.link))
+}
+
+fn has_later_drain(survey: &Survey, links: &[Rank]) -> bool {
+    drains(survey).any(|it| links.contains(&it.1))
+        && drains(survey).max().is_some_and(|it| !links.contains(&it.1))
 }
 
 /// Only a rank that has the link can write an order down. An emulated fabric keeps none.

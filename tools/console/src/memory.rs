@@ -38,3 +38,16 @@ impl Memory {
         jobs
     }
 }
+
+#[test]
+fn the_count_of_failures_outlasts_its_witnesses() {
+    let key = graywire::fresh_key().unwrap();
+    let socket = graywire::control::ControlSocket::bind([127, 0, 0, 1].into(), "").unwrap();
+    let name = format!("{:x}", key.tag("name", &[]));
+    let _mute = socket.open(Some(&name), Some(0), key, String::new(), |_| None).unwrap();
+    let find = |_| Job::found(Some(&name)).ok().filter(|it| it.1.is_ok());
+    let (found, mut memory) = (|| Vec::from_iter((0..100).find_map(find)), Memory::default());
+    memory.survey(found());
+    memory.jobs.values_mut().for_each(|it| it.1 = 3);
+    assert_eq!(crate::Status::of(&memory.survey(found()).surveys[0]).failures, 3);
+}

@@ -9,7 +9,7 @@ use graywire_control::{
 };
 use graywire_engine::{Detour, Snapshot};
 use graywire_join::bootstrap::Bootstrap;
-use graywire_join::directory::Directory;
+use graywire_join::directory::{Directory, Listing};
 use graywire_os::error::During;
 use graywire_os::tuning::LINGER;
 use graywire_watch::far_ends::far_ends;
@@ -110,8 +110,13 @@ impl Driver {
         }
     }
 
-    /// A job of one server sends nothing over its links.
+    /// A job on one machine sends nothing over its links, however many servers that poses as.
     fn uses(&self) -> Option<Vec<LinkUse>> {
+        let here = graywire_net::interface::all();
+        let is_here = |it: &Listing| here.iter().any(|own| own.address == it.control.ip());
+        if self.with_core(|core| core.directory().0.values().all(is_here)).ok()? {
+            return Some(Vec::new());
+        }
         let (overview, Identity { layout, settings, .. }) = (self.overview()?, self.identity());
         let (needs, server) = (Needs::of(&overview), layout.server_of(settings.rank));
         let links = needs.servers.get(&server).filter(|_| needs.servers.len() > 1);

@@ -9,12 +9,18 @@ use graywire_wire::Time;
 pub struct Progress {
     /// When a request last succeeded.
     pub at: Time,
+    /// When the first request after that was made.
+    pub trying_since: Option<Time>,
     joins: Vec<(Ticket, GroupId)>,
     /// When each join was first tried, since one that times out is usually tried again.
     first_tries: BTreeMap<GroupId, Time>,
 }
 
 impl Progress {
+    pub fn handle_request(&mut self, called_at: Time) {
+        self.trying_since.get_or_insert(called_at);
+    }
+
     pub fn handle_join(&mut self, called_at: Time, ticket: Ticket, group: GroupId) {
         self.joins.push((ticket, group));
         self.first_tries.entry(group).or_insert(called_at);
@@ -24,8 +30,11 @@ impl Progress {
     pub fn handle_completion(&mut self, now: Time, ticket: Ticket, is_ok: bool) {
         self.joins.retain(|it| it.0 != ticket);
         if is_ok {
-            self.at = now;
+            (self.at, self.trying_since) = (now, None);
             self.forget_ended();
+        } else {
+            // It was open already at the last success.
+            self.trying_since.get_or_insert(self.at);
         }
     }
 

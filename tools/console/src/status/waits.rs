@@ -67,12 +67,18 @@ fn standstill(survey: &Survey) -> Option<Duration> {
     idle.min().filter(|&it| it >= STANDSTILL)
 }
 
-/// The age of the oldest wait that holds the job up.
+/// The age of the oldest wait that holds the job up. A recovery continues the wait of the step that
+/// failed, so that an alert does not end at the deadline.
 pub fn longest_wait(survey: &Survey) -> Option<Duration> {
-    let (waits, standstill) = (survey.members().flat_map(|it| waits_of(0, it)), standstill(survey));
-    let counted = waits.filter_map(|(wait, age)| match wait {
-        Wait::Message(_) => Some(age.min(standstill?)),
-        Wait::Call(..) | Wait::Join(..) => Some(age),
+    let standstill = standstill(survey);
+    let counted = survey.members().flat_map(|reply @ Reply { answer, .. }| {
+        waits_of(0, reply).filter_map(move |(wait, age)| match wait {
+            Wait::Call(..) => Some(age),
+            Wait::Join(..) => {
+                Some(answer.tally.trying_since.map_or(age, |it| age.max(answer.now - it)))
+            }
+            Wait::Message(_) => Some(age.min(standstill?)),
+        })
     });
     counted.max()
 }

@@ -1,0 +1,29 @@
+# When a cable is free
+
+## The problem
+
+A drain binds every job on the link's machine, but `drain` and `status` judged by the jobs that they could survey from the operator's. Five ways were found to be told that a needed cable was free: G4, G11, G16, OA2 and OA7.
+
+## The options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Mend each: list all launches, refuse while any job is unasked or has a nameless link | A job with no rank on the operator's machine is still missed, as is every other job when the name is `s5.n3`. A paused job would block drains on machines where it has no rank |
+| Read the interface's counters | An idle or paused job sends nothing and still needs the link, and probes never stop |
+| Have ranks publish their needs on the machine's mesh | Jobs of one NIC and NCCL's plugin take no part in it, and they need their link most |
+| Have one rank decide orders in turn | It can be the one that is cut off, and it knows only its own job |
+| **A rank on the link's machine asks the jobs there** | |
+
+That rank finds them as an operator would, and needs no store. It asks on a thread of its own, since two jobs may be asking each other. Each job answers from `Needs`, which also judges the operator's own job.
+A job that does not answer objects. The questions are repeated after the order, and an objection then withdraws it.
+
+## What failed
+
+Jobs were first told and confirmed one after another. Those that share no detector then waited for each other until the command gave up, so all are told first.
+Two conflicting drains at first both withdrew. Now the earlier waits.
+
+## Limits
+
+Other users' jobs, and those in other network namespaces, are not seen. A job that starts later with only that link uses it, and `status` then says so.
