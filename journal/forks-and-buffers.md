@@ -25,4 +25,4 @@ The child must not write to memory that it shares with its parent, which may hav
 
 Shared memory is not a copy, so a child sees it change. A process with no descriptor left can neither make the copy nor read `smaps`, and forks as it did before.
 
-A strided tensor is written by PyTorch, under a lock that a fork takes. With one lock for all threads, a signal handler could deadlock on it, so at first the main thread took none. It now has its own, which a fork takes first.
+A strided tensor is written by PyTorch, under a lock that a fork takes. A signal handler could deadlock on it, so at first the main thread took none. A lock of its own [was no cure](bugs/OE8-a-handler-that-waits-for-a-fork-hangs.md). It is now held only inside native code, where no handler runs.

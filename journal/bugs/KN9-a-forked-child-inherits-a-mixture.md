@@ -1,6 +1,6 @@
 # KN9, CB5: A child that is forked during a call inherits a mixture
 
-**State:** mended, unless the process has no descriptor left as it forks.
+**State:** mended, unless the process has no descriptor left as it forks, or [no room of either kind](OE9-a-mixture-under-ulimit-f.md).
 
 **Found by.** A reading of the documents.
 

@@ -2,12 +2,15 @@
 
 import os
 import resource
+import signal
 import threading
+import time
 from pathlib import Path
 
 import pytest
 import torch
 import torch.distributed as dist
+from conftest import PATIENCE_S
 from test_torch_extras import init
 
 import graywire
@@ -119,6 +122,45 @@ def test_a_fork_waits_for_no_other_rank(job):
 
     job.size = 2
     assert job.run(main) == [2, 2]
+
+
+def test_a_signal_handler_may_wait_for_a_thread_that_forks(job):
+    def handle(*_):
+        thread = threading.Thread(target=lambda: os.waitpid(os.fork() or os._exit(0), 0))
+        thread.start(), thread.join(PATIENCE_S / 4)
+        assert not thread.is_alive()
+        signal.setitimer(signal.ITIMER_REAL, 0.02)
+
+    def main():
+        rank, tensor = init(), torch.zeros(COUNT)[::2]
+        signal.signal(signal.SIGALRM, handle)
+        if rank == 0:
+            handle()
+        for _ in range(40):
+            dist.all_reduce(tensor)
+        signal.signal(signal.SIGALRM, signal.SIG_IGN)
+
+    job.size = 2
+    job.run(main)
+
+
+@pytest.mark.parametrize("most_bytes", [resource.RLIM_INFINITY, 1 << 20])
+def test_a_lone_ranks_early_writes_are_undone_whatever_the_limit_on_files(job, most_bytes):
+    def main():
+        os.environ |= {"GRAYWIRE_SERVER": os.environ["RANK"], "LOCAL_RANK": "0"}
+        rank, seen = init(), set()
+        dist.all_reduce(torch.ones(COUNT))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (most_bytes,) * 2)
+        for _ in range(12):
+            tensor, (work,) = start("in place", rank)
+            while not work.is_completed():
+                seen.add(seen_by_a_child(tensor))
+                # A result overwrites the input early only between forks.
+                time.sleep(0.003)
+        return seen - {1, 2}
+
+    job.size = 2
+    assert job.run(main) == [set()] * 2
 
 
 def test_a_fork_with_no_room_for_a_copy_harms_neither_the_rank_nor_the_child(job):

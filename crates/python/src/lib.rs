@@ -53,6 +53,7 @@ mod native {
     use crate::{
         handle::wait_soundly,
         hooks::is_hooked,
+        shelter::run_locked,
         shelter::shelter,
         watch::{watch, watcher},
     };

@@ -22,6 +22,15 @@ pub fn shelter(py: Python<'_>, value: Py<PyAny>) -> PyResult<Py<PyAny>> {
     Ok(value)
 }
 
+/// Runs through `steps` under the `lock`. If they are native, no handler runs while it is held.
+#[pyfunction]
+pub fn run_locked(lock: Bound<'_, PyAny>, steps: Bound<'_, PyAny>) -> PyResult<()> {
+    let mut steps = steps.try_iter()?;
+    lock.call_method0("acquire")?;
+    let done = steps.try_for_each(|it| it.map(drop));
+    lock.call_method0("release").and(done)
+}
+
 #[pyclass(frozen)]
 struct StandIn {
     handler: Py<PyAny>,

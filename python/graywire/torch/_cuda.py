@@ -66,9 +66,9 @@ def refuse_capture() -> None:
         )
 
 
-def copy_all(pairs: Iterable[tuple[Tensor, Tensor]]) -> None:
-    """Takes each target with its source. The loop runs no Python, and so no signal handler."""
-    list(itertools.starmap(_copy, pairs))
+def copies(pairs: Iterable[tuple[Tensor, Tensor]]) -> Iterator[object]:
+    """Each step copies to a target from its source. None runs Python, and so no signal handler."""
+    return itertools.starmap(_copy, pairs)
 
 
 def _selecting(stream: torch.cuda.Stream) -> Iterator[None]:

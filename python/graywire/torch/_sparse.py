@@ -10,7 +10,7 @@ from torch import Tensor
 
 from graywire import Handle
 from graywire._communicator import Starter
-from graywire.torch._cuda import copy_all
+from graywire.torch._cuda import copies
 from graywire.torch._operation import Deferred, Operation
 from graywire.torch._tensors import Flat, View
 
@@ -41,7 +41,7 @@ class _Rows(Flat):
         with torch._C._InferenceMode(self._tensor.is_inference()), torch.no_grad():
             parts = self._indices, self._values, self._tensor.shape
             total = torch.sparse_coo_tensor(*parts, is_coalesced=True, check_invariants=False)
-            copy_all(zip(self._unwritten, [total], strict=False))
+            list(copies(zip(self._unwritten, [total], strict=False)))
         self._unwritten.clear()
 
 

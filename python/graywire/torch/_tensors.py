@@ -1,6 +1,5 @@
 """Tensors as buffers. A contiguous CPU tensor is used where it lies; any other goes through a copy."""
 
-import contextlib
 import hashlib
 import os
 import threading
@@ -12,8 +11,8 @@ from torch import Tensor
 from torch.distributed import ReduceOp
 
 from graywire import Buffer, Op
-from graywire._native import Memory
-from graywire.torch._cuda import Staging, copy_all, refuse_capture
+from graywire._native import Memory, run_locked
+from graywire.torch._cuda import Staging, copies, refuse_capture
 
 _DTYPES = {
     torch.float64: "f64",
@@ -43,20 +42,14 @@ PLAIN_OPS = {
     hash(ReduceOp(getattr(ReduceOp, name))): op for name, op in _OPS.items() if name != "PREMUL_SUM"
 }
 
-
-def _lock_against_forks() -> Any:
-    """Keeps a child from inheriting a tensor that another thread has half written."""
-    lock: Any = threading.RLock()
-    os.register_at_fork(
-        before=lock.acquire, after_in_parent=lock.release, after_in_child=lock._at_fork_reinit
-    )
-    return lock
-
-
-_other_writes = _lock_against_forks()
-#: A signal handler may wait for another thread's result while this is held. So that thread does not
-#: need it, and a fork takes it first, as it does the newest.
-_main_writes = _lock_against_forks()
+#: Keeps a child from inheriting a tensor that another thread has half written. A signal handler must
+#: never find it held, since it may wait for a thread that forks, or that writes a result.
+_no_fork: Any = threading.RLock()
+os.register_at_fork(
+    before=_no_fork.acquire,
+    after_in_parent=_no_fork.release,
+    after_in_child=_no_fork._at_fork_reinit,
+)
 
 
 def op_for(options: Any, tensor: Tensor) -> Op:
@@ -177,10 +170,7 @@ class Flat:
         emptied in place, and what the handler has interrupted finds nothing left to write.
         """
         if self._runs:
-            is_main = threading.get_ident() == threading.main_thread().ident
-            no_fork = _main_writes if is_main else _other_writes
-            with contextlib.nullcontext() if self.is_on_gpu else no_fork:
-                self._move(self._runs, to_buffer=False)
+            self._move(self._runs, to_buffer=False)
             self._runs.clear()
 
     def _allocate(self, like: Tensor, count: int) -> Tensor:
@@ -197,8 +187,10 @@ class Flat:
         with _any_thread(), torch._C._DisableFuncTorch():
             if self._staging:
                 self._staging.copy(pairs, to_host=to_buffer)
+            elif to_buffer:
+                list(copies(pairs))
             else:
-                copy_all(pairs)
+                run_locked(_no_fork, copies(pairs))
 
 
 class Scaled(Flat):

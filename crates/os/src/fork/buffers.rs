@@ -4,12 +4,13 @@
 
 use std::cell::Cell;
 use std::fs::File;
-use std::io::{self, Seek, Write};
+use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
 
 use graywire_engine::{Halted, Lookout, Repair};
 use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::sys::resource::{Resource, getrlimit};
 
 static LOANS: Mutex<Vec<Lookout>> = Mutex::new(Vec::new());
 
@@ -21,20 +22,32 @@ struct Fork {
     /// No call begins while this is held.
     loans: MutexGuard<'static, Vec<Lookout>>,
     halted: Vec<Halted>,
-    repairs: Vec<(Repair, File)>,
+    repairs: Vec<(Repair, File, Vec<u8>)>,
 }
 
-/// A file in memory, made at the first write. Unlike a buffer, it needs no address space.
+/// Holds a copy in a file in memory, which needs no address space, as far as `ulimit -f` allows.
 #[derive(Default)]
-struct Spill(Option<File>);
+struct Spill {
+    /// With the room that it has left.
+    file: Option<(File, u64)>,
+    rest: Vec<u8>,
+}
 
 impl Write for Spill {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match &mut self.0 {
-            Some(file) => file,
-            none => none.insert(memfd_create(c"fork", MFdFlags::MFD_CLOEXEC)?.into()),
-        }
-        .write(bytes)
+        let (file, room) = match &mut self.file {
+            Some(it) => it,
+            none => {
+                let file = memfd_create(c"fork", MFdFlags::MFD_CLOEXEC)?.into();
+                none.insert((file, getrlimit(Resource::RLIMIT_FSIZE)?.0))
+            }
+        };
+        let (first, rest) = bytes.split_at((*room).min(bytes.len() as u64) as usize);
+        file.write_all(first)?;
+        *room -= first.len() as u64;
+        self.rest.try_reserve(rest.len())?;
+        self.rest.extend_from_slice(rest);
+        Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -42,10 +55,10 @@ impl Write for Spill {
     }
 }
 
-fn repair(halted: &Halted) -> Option<(Repair, File)> {
+fn repair(halted: &Halted) -> Option<(Repair, File, Vec<u8>)> {
     let mut spill = Spill::default();
-    let (repair, mut file) = (halted.repair(&mut spill)?, spill.0?);
-    file.rewind().ok().map(|()| (repair, file))
+    let (repair, (mut file, _)) = (halted.repair(&mut spill)?, spill.file?);
+    file.rewind().ok().map(|()| (repair, file, spill.rest))
 }
 
 /// Covers this loan's output for as long as it lasts.
@@ -82,9 +95,10 @@ extern "C" fn in_parent() {
 
 extern "C" fn in_child() {
     let Some(Fork { mut loans, halted, repairs }) = FORK.take() else { return };
-    for (repair, file) in &repairs {
+    for (repair, file, rest) in &repairs {
         // SAFETY: this is such a copy, and the output lies in memory that it has its own copy of.
-        unsafe { repair.apply(file) }.expect("the file has what was written to it");
+        unsafe { repair.apply(file.chain(&rest[..])) }
+            .expect("the file has what was written to it");
     }
     // Threads that the child lacks may have held the loans' locks.
     std::mem::forget((halted, std::mem::take(&mut *loans)));
