@@ -14,4 +14,4 @@ The hook's list stays in `/run`. The agent names such a link in its first tick, 
 
 **Test.** `tools/cli/tests/agent/kept.rs`: `a_lost_carrier_outlasts_a_restart_though_the_switch_has_no_agent`.
 
-**Cost.** A cable that is pulled for good needs `graywire agent submit --clear`, where a restart used to forget it.
+**Cost.** A cable that is pulled for good needs `graywire agent submit --clear` before the restart that used to be enough. See [AE2](AE2-clear-does-not-end-a-lost-carrier.md).

@@ -19,4 +19,4 @@ To compare the announcements would not do, since a NIC has several names and a h
 
 **Test.** `python/tests/test_gnmi.py`: `test_a_host_that_announces_anothers_nic_does_not_take_its_link_out`. `tools/cli/tests/agent/strangers.rs`: `known_issue_any_host_with_the_key_can_take_anothers_link_out`.
 
-**Cost.** After a cable is moved, its new port's verdict may wait 5 s longer.
+**Cost.** After a cable is moved, its new port's verdict may wait [up to 20 s](AE3-a-moved-cable-is-muted.md).

@@ -19,6 +19,8 @@ const MAX_LOSSES: u64 = 100;
 /// few frames keep the budget for false alarms with it, and would take long to reach the usual one.
 const FEW_FRAMES: u64 = 25_000;
 const THRESHOLD_FOR_FEW: u8 = 8;
+/// A second burst within so many samples condemns, however clean the link was in between.
+const BURST_SAMPLES: u64 = 20;
 /// Traffic has paused if a recount has under one part in so many of the frames that would end a run.
 const PAUSED_PART: u64 = 64;
 /// The ratio of two shares that count as the same.
@@ -49,6 +51,8 @@ impl Run {
 pub struct Gauge {
     score: Score,
     run: Option<Run>,
+    /// The last sample that would have condemned, but for the rule against single bursts.
+    burst_sample: Option<u64>,
     /// The share lost in millionths, if a verdict waits to be taken.
     pub verdict_ppm: Option<u32>,
     /// When a sample last left a case against the link.
@@ -68,7 +72,13 @@ impl Gauge {
         (0..lost.clamp(1, MAX_LOSSES)).for_each(|_| self.score.add(piece));
         let threshold = if frames <= FEW_FRAMES { THRESHOLD_FOR_FEW } else { threshold };
         let is_lossy = is_lossy(frames, lost);
-        let threshold = if is_lossy && self.run.is_some() { threshold } else { u8::MAX };
+        let recurs = (self.burst_sample)
+            .is_some_and(|it| (2..=BURST_SAMPLES).contains(&sample.wrapping_sub(it)));
+        if is_lossy && self.score.height() >= threshold.into() {
+            self.burst_sample = Some(sample);
+        }
+        let threshold =
+            if is_lossy && (recurs || self.run.is_some()) { threshold } else { u8::MAX };
         let verdict_ppm = (0..TICKS_PER_SAMPLE).find_map(|tick| self.score.tick(tick, threshold));
         if verdict_ppm.is_some() || is_lossy && self.score.height() > 1 {
             self.suspected_at = Some(now);
@@ -78,7 +88,7 @@ impl Gauge {
             run.shares = [run.shares[1], lost as f64 / frames as f64];
             run.clean_frames_left = run.clean_frames_left.max(frames / 2);
             run.unconfirmed_ppm = verdict_ppm.or(run.unconfirmed_ppm);
-            if sample > run.first_sample + 1 {
+            if recurs || sample > run.first_sample + 1 {
                 self.confirm(frames, lost);
             }
         } else if let Some(run) = &mut self.run
@@ -104,7 +114,7 @@ impl Gauge {
 
     /// Drops the evidence so far.
     pub fn forget(&mut self) {
-        (self.score, self.run) = Default::default();
+        (self.score, self.run, self.burst_sample) = Default::default();
     }
 }
 

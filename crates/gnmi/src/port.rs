@@ -53,6 +53,8 @@ pub struct SwitchPort {
     pub(crate) heard: Heard,
     pub(crate) counters: Counters,
     pub(crate) stamp_ns: i64,
+    /// All the frames that it has received, and when that count last changed.
+    pub(crate) arrivals: (u64, Duration),
     pub(crate) receiving: Comparison,
     pub(crate) sending: Comparison,
     /// The good and the corrupt frames that have been scored.
@@ -85,6 +87,7 @@ impl SwitchPort {
             heard: Heard::default(),
             counters: Counters::default(),
             stamp_ns: i64::MIN,
+            arrivals: Default::default(),
             receiving: Comparison::new(End::Far),
             sending: Comparison::new(End::Own),
             scored: None,
@@ -116,6 +119,10 @@ impl SwitchPort {
     /// stands still, or a healthy link's few errors would be set against no frames at all.
     /// Nothing continues from 0, which a switch may serve while it has no count to give.
     pub(crate) fn score_errors(&mut self, received: &Count, threshold: u8, interval: Duration) {
+        let all = received.frames.wrapping_add(received.excused);
+        if all != self.arrivals.0 {
+            self.arrivals = (all, received.window.latest);
+        }
         let new @ [good, corrupt] = [received.frames, self.counters.corrupt()];
         match self.scored {
             Some([before, _]) if before == good => return,

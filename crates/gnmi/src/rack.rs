@@ -7,7 +7,7 @@ use graywire_detect::DetectorTuning;
 
 use crate::clock::Clock;
 use crate::comparison::{Count, End, Window};
-use crate::{Batch, Counter, HostCounts, Leaf, Settings, SwitchPort};
+use crate::{Batch, Counter, HostCounts, Leaf, Settings, SwitchPort, lldp};
 
 /// How often [`Rack::tick`] is due. The leaves of one sample have this long to arrive.
 pub const TICK: Duration = Duration::from_millis(40);
@@ -169,7 +169,9 @@ impl Rack {
         let is_mapped =
             |it: &SwitchPort| self.settings.ports.contains_key(&(it.switch, it.name.clone()));
         let rival = &self.ports[rival];
-        !is_mapped(&self.ports[place]) && (is_mapped(rival) || rival.heard.is_current(now))
+        // A switch may list a neighbour for minutes after its cable has moved.
+        let is_heard = rival.heard.is_current(now) && now < rival.arrivals.1 + lldp::INTERVAL;
+        !is_mapped(&self.ports[place]) && (is_mapped(rival) || is_heard)
     }
 
     /// Judges the samples that are whole by `now`.

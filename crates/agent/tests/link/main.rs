@@ -3,7 +3,7 @@
 mod model;
 
 use graywire_agent::{Evidence, PortConfig};
-use graywire_detect::false_alarms_per_loss;
+use graywire_detect::{Finding, false_alarms_per_loss};
 use graywire_wire::{Direction, Symptom};
 use model::{Frame, Link};
 
@@ -286,6 +286,18 @@ fn a_reseated_cable_counts_as_nearly_sound_in_its_hold_down_even_if_it_bounces()
         link.until(50, |it| both_say(it, 1_000_000)).unwrap();
         link.ends[0].nic.is_down = false;
         assert!(link.until(600, |it| both_say(it, 100)).is_some(), "it still counts as dead");
+    }
+}
+
+#[test]
+fn the_neighbour_is_told_the_worse_of_a_submission_and_an_ends_own_verdict() {
+    let mut link = settled(22, true, 0);
+    let lossy = Finding { symptom: Symptom::Lossy, direction: Direction::Up, loss_ppm: 300_000 };
+    link.ends[0].submitted = Some(lossy.with_hold(60_000));
+    for (is_down, loss_ppm) in [(true, 1_000_000), (false, 300_000)] {
+        link.ends[0].nic.is_down = is_down;
+        link.until(200, |_| false);
+        assert_eq!(link.verdict(1).unwrap().0.loss_ppm, loss_ppm);
     }
 }
 

@@ -58,6 +58,7 @@ pub struct End {
     pub port: Port,
     pub nic: Nic,
     pub is_running: bool,
+    pub submitted: Option<LinkFault>,
     phase: u64,
 }
 
@@ -83,7 +84,7 @@ impl Link {
             let sent = Sent { frames: u32::MAX - 9000, ..Sent::default() };
             let nic = Nic { has_colours, frames_per_ms, sent, ..Nic::default() };
             let port = Port::new(Address { agent: random.u32(..), port: random.u32(..) });
-            End { port, nic, is_running: true, phase: random.u64(..1000) }
+            End { port, nic, is_running: true, submitted: None, phase: random.u64(..1000) }
         });
         let (config, pending) = (PortConfig::new(12_500), BTreeMap::new());
         Self {
@@ -163,12 +164,12 @@ impl Link {
             }
         }
         for from in 0..2 {
-            let End { port, nic, is_running, phase } = &mut self.ends[from];
+            let End { port, nic, submitted, is_running, phase } = &mut self.ends[from];
             if *is_running && (self.step + *phase).is_multiple_of(TICK.as_micros() as u64 / STEP_US)
             {
                 let ports =
                     std::iter::once(&*port).chain(self.siblings.as_ref().map(|it| &it[from]));
-                port.tick(nic, port.liveness(ports), None, &self.config);
+                port.tick(nic, port.liveness(ports), *submitted, &self.config);
             }
             if nic.frames_per_ms > 0 {
                 let frame =
@@ -234,7 +235,7 @@ impl Link {
             Frame::Routed(_) => 0,
             _ => 1,
         };
-        let End { port, nic, is_running, .. } = &mut self.ends[to];
+        let End { port, nic, submitted, is_running, .. } = &mut self.ends[to];
         let is_merged = nic.counts_buffers && matches!(frame, Frame::Traffic(..));
         nic.received.frames += if is_merged { admitted.div_ceil(8) } else { admitted };
         match frame {
@@ -253,7 +254,7 @@ impl Link {
             }
             Frame::Routed(query) => _ = port.handle_routed_query(&query),
             Frame::Response(response) => {
-                _ = port.handle_response(nic, &response, None, &self.config)
+                _ = port.handle_response(nic, &response, *submitted, &self.config)
             }
         }
     }

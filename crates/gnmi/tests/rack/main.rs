@@ -159,6 +159,32 @@ fn nor_does_a_burst_that_a_sample_cuts_in_two() {
     }
 }
 
+#[test]
+fn bursts_that_recur_are_named_at_the_second() {
+    for phase_ms in (0..1000).step_by(50) {
+        let mut world = World::new(1, false, None);
+        world.rate = 5.0;
+        world.stays_healthy(5000 + phase_ms);
+        let is_named = [(); 2].map(|()| {
+            world.ends[FAR].corruption = 0.3;
+            let during = world.until(true, 900);
+            world.ends[FAR].corruption = 0.0;
+            during.or(world.until(true, 3100)).is_some()
+        });
+        assert_eq!(is_named, [false, true], "{phase_ms}");
+    }
+}
+
+#[test]
+fn a_port_that_receives_nothing_loses_its_claim_to_a_neighbour() {
+    let mut world = World::new(1, true, None);
+    world.stays_healthy(5000);
+    assert!(world.rack.yields_to(0, 1, Duration::from_secs(5)));
+    world.rate = 0.0;
+    world.stays_healthy(22_000);
+    assert!(!world.rack.yields_to(0, 1, Duration::from_secs(27)));
+}
+
 /// Until the traffic resumes, a link that stays faulty gives the very same counts.
 #[test]
 #[should_panic(expected = "it was condemned")]
