@@ -322,11 +322,6 @@ impl JobMembership {
         self.slots.iter().map(|slot| &slot.contact)
     }
 
-    /// Whether the ranks of `rank`'s server have several NICs between them.
-    pub fn has_several_nics(&self, rank: Rank) -> bool {
-        servers_with_rails(&self.slots).contains(&self.slots[rank as usize].server)
-    }
-
     /// The port at which each of those answers an operator, and its machine.
     pub fn hosts(&self) -> impl Iterator<Item = (u16, Arc<Host>)> {
         let host =
@@ -437,16 +432,15 @@ mod tests {
 
     #[test]
     fn subnets_are_separate_rails_only_where_a_server_has_several_nics() {
-        let job = |servers: [u64; 2]| {
+        let cross_rail = |servers: [u64; 2]| {
             let ranks = [0, 1].map(|rank| {
                 let mut it = RankInfo { server: servers[rank], ..rank_info(rank as u8) };
                 it.contact.nics = vec![([10, rank as u8, 0, 1], 9).into()];
                 it
             });
-            let job = JobMembership::of(&ranks).unwrap();
-            (job.has_several_nics(0), job.cross_rail)
+            JobMembership::of(&ranks).unwrap().cross_rail
         };
-        assert_eq!([job([0, 0]), job([0, 1])], [(true, false), (false, true)]);
+        assert_eq!([[0, 0], [0, 1]].map(cross_rail), [false, true]);
     }
 
     #[test]

@@ -168,11 +168,14 @@ fn route_to_job(settings: &Settings) -> Result<IpAddr, Error> {
     if target.ip().is_loopback() {
         return Ok(target.ip());
     }
-    let any = unspecified(target.ip());
-    // Connecting a UDP socket consults the routing table, and sends nothing.
-    let source =
-        UdpSocket::bind((any, 0)).and_then(|probe| probe.connect(target).and(probe.local_addr()));
-    Ok(source.during(&format!("finding a route to {}", target.ip()))?.ip())
+    source_for(target).during(&format!("finding a route to {}", target.ip()))
+}
+
+/// Connecting a UDP socket consults the routing table, and sends nothing.
+fn source_for(target: SocketAddr) -> std::io::Result<IpAddr> {
+    let probe = UdpSocket::bind((unspecified(target.ip()), 0))?;
+    probe.connect(target)?;
+    Ok(probe.local_addr()?.ip())
 }
 
 impl Interface {
@@ -188,6 +191,11 @@ impl Interface {
         let awaited =
             here.iter().find(is_awaited).filter(|_| self.awaits_ipv4 && self.address.is_ipv6());
         awaited.or_else(|| here.iter().find(is_alike).filter(|_| !is_kept))
+    }
+
+    /// Whether `other` is on this interface's subnet, or the routing table chooses this interface for it.
+    pub fn leads_to(&self, other: SocketAddr) -> bool {
+        self.is_near(other.ip()) || source_for(other).is_ok_and(|it| it == self.address)
     }
 
     /// Whether `other` is on this interface's subnet.

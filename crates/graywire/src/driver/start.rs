@@ -168,13 +168,16 @@ impl Driver {
         let map = match (&membership, fabric) {
             (Some(membership), _) => {
                 let is_posing = ports.is_posing(membership, rank);
-                if !is_posing && membership.has_several_nics(rank) {
+                let map = Map::of_membership(membership, rank, is_posing);
+                if !is_posing
+                    && (settings.interfaces.len() > 1 || ports.reaches_its_rail(&map, rank))
+                {
                     ports.pin();
                 }
                 for contact in membership.contacts() {
                     interface::follow_peer(&mut ports.interfaces, &settings, &contact.nics);
                 }
-                Map::of_membership(membership, rank, is_posing)
+                map
             }
             (None, attachment) => Map::of_fabric(attachment, &ports.rank_info, rank)?,
         };
@@ -347,6 +350,19 @@ impl Ports {
         (0..).zip(membership.contacts()).any(|(other, contact)| {
             layout.server_of(other) != layout.server_of(rank) && is_here(contact)
         })
+    }
+
+    /// Whether its only NIC is one of several in the server, and has a way of its own to the rest of its
+    /// rail. A scheduler may hand out other NICs on each host, and then only the routing table knows the way.
+    fn reaches_its_rail(&self, Map { nics, route, .. }: &Map, rank: Rank) -> bool {
+        let (layout, nic) = (nics.nics(), nics.homes_of(rank)[0]);
+        let ([own], Destination::Direct(addresses)) = (&self.interfaces[..], route) else {
+            return false;
+        };
+        layout.members_of(layout.server_of(nic)).len() > 1
+            && (0..layout.servers()).map(|it| layout.members_of(it)).all(|theirs| {
+                own.leads_to(addresses[theirs[layout.place_of(nic) % theirs.len()] as usize])
+            })
     }
 
     /// Keeps a rail's traffic on its own interface.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use graywire::connections::{Node, Receiver, Sender};
 use graywire::{Communicator, Settings};
 
-use crate::machine::{can_run, eventually};
+use crate::machine::{Process, can_run, eventually};
 use crate::site::{STEP_FOR_EVER, Site, ends};
 use crate::{assert_says, kill_link};
 
@@ -377,4 +377,38 @@ fn a_departure_is_told_though_much_is_undelivered() {
     nodes[0].leave();
     let is_reset = |it: Result<bool>| it.is_err_and(|it| it.kind() == ErrorKind::ConnectionReset);
     eventually("it is noticed", || is_reset(receiver.read(&mut message, &mut 0)));
+}
+
+/// Each rank names one NIC, and the last host has been given its NICs the other way round.
+fn step_on_crossed_nics(site: &Site) -> Vec<Process> {
+    let start = |rank: usize| {
+        site.hosts[rank / 2].shell("echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore");
+        let own = format!("GRAYWIRE_INTERFACES=nic{}", (rank + rank / 4) % 2);
+        site.launch(2, [rank], &own, STEP_FOR_EVER)
+    };
+    let job = (0..6).flat_map(start).collect();
+    site.status_with(0, "HEALTHY at step");
+    job
+}
+
+#[test]
+fn ranks_that_have_other_nics_on_each_host_go_by_the_routing_table() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let job = step_on_crossed_nics(&site);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert!(job.iter().all(|it| !it.log().contains("event=verdict")));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn known_issue_among_those_a_link_that_loses_what_it_sends_is_not_named() {
+    assert!(can_run(&["nft"]), "known issue, not run");
+    let site = Site::new(3, 2);
+    let job = step_on_crossed_nics(&site);
+    site.filter("iifname \"h1-nic0\" numgen random mod 20 == 0 drop");
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(job[2].log().contains("link=s1.n0 judge=host state=lossy"), "known issue");
 }
