@@ -381,8 +381,10 @@ impl Judge {
     }
 
     /// Cuts the large probes on narrow paths, as long as all the other NICs have such paths too.
+    /// Beside a path that is not narrow, cut probes would clear the link of losing full frames.
     fn review_widths(&mut self, now: Time) {
-        let are_all_narrow = self.siblings.widths().all(|it| it == Width::Narrow);
+        let are_all_narrow = self.siblings.widths().all(|it| it == Width::Narrow)
+            && self.sessions.iter().all(|it| it.is_excluded || it.width.get() != Width::Full);
         for (target, session) in self.sessions.iter_mut().enumerate() {
             session.width.expire(now);
             let is_cut = are_all_narrow && session.width.get() == Width::Narrow;

@@ -319,3 +319,12 @@ fn a_small_mtu_is_a_links_fault_only_beside_one_that_carries_full_frames() {
         assert_eq!(job.blamed(), blamed.into_iter().chain([2]).collect(), "{links:?} are narrow");
     }
 }
+
+#[test]
+fn one_servers_small_mtu_hides_no_loss_of_full_frames_among_the_others() {
+    let mut job = Job { busy: true, ..Job::new(DIRECT, 4, 1) };
+    job.star.faults[2..4].fill(Fault { mtu_bytes: Some(1200), ..Fault::default() });
+    job.run(300 * MS);
+    assert!(job.detect(Fault { min_bytes: 1300, ..up(0.05) }) < 500);
+    assert_eq!(job.blamed(), [0].into());
+}

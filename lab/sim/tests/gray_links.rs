@@ -435,3 +435,12 @@ fn a_dead_leaf_beside_a_short_group_is_cheap() {
     let ratio = ratio_without(fabric, 1 << 20, "leaf0");
     assert!(ratio <= 1.15, "{ratio}");
 }
+
+/// If the third loses that rail too, the ratio is 1.33.
+#[test]
+#[should_panic(expected = "dear")]
+fn known_issue_a_rail_that_one_server_keeps_costs_more_than_one_that_all_lose() {
+    let fabric = r#"servers = 3, nics = 4, frame_bytes = 2048, link_delay = "10us""#;
+    let ratio = ratio_without(fabric, 1 << 19, "s0.n0,s1.n0");
+    assert!(ratio <= 1.1 * 4.0 / 3.0, "dear: {ratio}");
+}
