@@ -13,7 +13,7 @@ No rule can be exact. Whether a value has changed the weights by step *N* shows,
 |---|---|
 | Every value must match | [Ran earlier](whose-snapshot.md): four tests lost their snapshots |
 | Every number must match, and no string | Not built. A count of restarts and a checkpoint's step are numbers |
-| Run `start` and the first steps again, and compare | Not built. It misses a later milestone, and an early step may overwrite a checkpoint. `start` is promised to run only if there is no snapshot |
+| Run `start` and the first steps again, and compare | Not built. It misses a later milestone, and an early step may overwrite a checkpoint. |
 | Record which values the steps read | Not built. They read the log's name too |
 | Wrap the clocks and generators, to see what is drawn | Not built. A script may draw before it imports `train` |
 | **Read the source: where the value comes from, and where the steps carry it** | Kept |
@@ -30,7 +30,7 @@ It is asked only about values that are known to differ, so a script that keeps t
 
 ## What it cannot see
 
-A value that is fetched by a computed name, or that only a library's code reads; and a script with no source. Python's and NumPy's generators do not show their seeds, so those are known only by the variables that the script has seeded them from.
+A value that only a library's code takes from the script's objects; and a script with no source. Python's and NumPy's generators do not show their seeds, so those are known only by the variables that the script has seeded them from.
 
 ## The tests on the old code
 

@@ -10,6 +10,6 @@
 
 **Fix.** After each hook the backward pass waits for the callbacks that the hook has left, and theirs. A first fix went on after 0.55 s if one seemed stuck, and a callback that slept on one rank was then overtaken (TC2). To put a call's origin in its signature would have failed sound steps, since a callback runs on either thread by chance.
 
-**Test.** `python/tests/test_torch_operands.py`, its last two tests.
+**Test.** `python/tests/test_torch_operands.py`, from `test_the_calls_of_a_hooks_callbacks_` on.
 
-**Cost.** A hook in Python no longer overlaps with the backward pass, unless it is one of PyTorch's three plain ones. That was not timed. A callback that waits for a later bucket raises after the join timeout. It also causes TC1.
+**Cost.** A hook whose callbacks can reach a collective call no longer overlaps with the backward pass. That was not timed. If such a callback waits for a later bucket, it raises after the join timeout. At first that held for every hook in Python, which caused [TC1](TC1-a-hook-waits-beside-another-groups-call.md).

@@ -1,6 +1,6 @@
 # KN26: A rank that is paused alone costs the deadline and the join timeout
 
-**State:** open.
+**State:** mended.
 
 **Found by.** A reading of the known issues, at `7c2265bb`.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The launcher hears only of ranks that exit.
 
-**Fix.** None yet. The process that forks the ranks could report those that are stopped, and the leader could end the job once the others are recovering.
+**Fix.** The process that forks the ranks reports those that a signal stops or continues. The leader starts a new job once other ranks are recovering, unless no restart is left.
 
-**Test.** `test_known_issue_kn26_` in `test_run_spares.py` is expected to fail.
+**Test.** `test_kn26_` in `test_run.py` and in `test_run_spares.py`.
 
-**Cost.** None.
+**Cost.** It counts as a restart. A wrapper's child, and a rank that a debugger or a cgroup has frozen, are not seen.

@@ -1,6 +1,6 @@
 # LD21: A restart compiles other kernels
 
-**State:** partly mended.
+**State:** mended.
 
 **Found by.** The following-up of other tests' leads, on `7c2265bb`.
 
@@ -10,8 +10,10 @@
 
 **Fix.** A snapshot holds what each compilation assumed of each input, and in which mode. A recovery assumes the same. Turning automatic sizes off would differ from a plain loop. Restoring only Dynamo's merged table would make the training kernel general where only validation's was.
 
-A snapshot also holds the entries of Inductor's caches that the rank has used, and a recovery finds those first. Restoring the tuning sizes was not built: they are unknown if the first compilation was itself a hit. Nor was `load_cache_artifacts`, which would put the entries beside another rank's under the same key. Left: graphs that Inductor does not cache.
+A snapshot also holds the entries of Inductor's caches that the rank has used, and a recovery finds those first. The tuning sizes alone would not do: they are unknown if the first compilation was itself a hit. `load_cache_artifacts` would put the entries beside another rank's under the same key.
 
-**Test.** The two `ld21_` scripts in `test_train_internals.py`, and `test_train_kernels.py`, whose case with the caches off is expected to fail.
+A graph that no cache has is generated anew. So each generation also notes the sizes that it was tuned for, and the guards that say which others it serves. A recovery gives Inductor those sizes while it generates that graph. The partitioner has run by then, on the new sizes. No test has shown that to change a bit.
 
-**Cost.** Survivors trace again too. One function of Dynamo's and two of each cache's are wrapped. Snapshots grow by the entries.
+**Test.** The two `ld21_` scripts in `test_train_internals.py`, and `test_train_kernels.py`, with the caches on and off. Nothing has run on a GPU, where Triton also tunes by timing.
+
+**Cost.** Survivors trace again too. One function of Dynamo's, one of Inductor's and two of each cache's are wrapped. Snapshots grow by the entries.

@@ -8,8 +8,8 @@
 
 **Cause.** Each changes something that is neither declared nor brought back by its own load.
 
-**Fix.** The first three are taken. The teacher must be declared. The others are still refused.
+**Fix.** The first three are taken, and so are `PostLocalSGDOptimizer`, ZeRO's bucket views and `vector_to_parameters`. To save the averager's count was not enough for the first of those, since averaging moves the parameters into one flat tensor. A load now does that too (`flats.py`). The teacher must be declared. Still refused: an object that saves an FSDP2 model itself, `torchdata.nodes` and `join`. No fix was tried for them.
 
-**Test.** `tb10_tb11_` and `tb19_` in `test_train_kinds.py`. `test_known_issue_tb11_` is expected to fail.
+**Test.** `tb10_tb11_`, `tb11_`, `tb15_` and `tb19_` in `test_train_kinds.py`. `test_known_issue_tb11_` is expected to fail.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # TB16: Under torchrun, the other hosts erase a named run that has failed on one
 
-**State:** open.
+**State:** mended.
 
 **Found by.** The testing of `train` with a fresh batch of scripts, on `4c32678a`.
 
@@ -8,8 +8,10 @@
 
 **Cause.** Each host judges the run's end by its own ranks.
 
-**Fix.** None. To keep the snapshots of every such run would fill the hosts' memory with those that have ended well. `graywire.run` knows how the whole run ended, and a save in the last step is covered under any launcher.
+**Fix.** An agent whose ranks have succeeded waits for the others in a last barrier. PyTorch loads Graywire's backend in the agent too, which wraps that barrier: it takes the marks of the ranks' success away, and puts them back once it has passed.
 
-**Test.** `audit/repros/leads/TB16-other-hosts-erase-a-failed-named-run.py` is expected to fail.
+The agent's exit status would not do, since it is 0 either way. A last meeting of the ranks would come before their statuses are known.
 
-**Cost.** None.
+**Test.** `test_tb16_` in `python/tests/test_snapshot_calls.py`.
+
+**Cost.** If one host ends over five minutes after another, which is torchrun's limit, the earlier keeps its copies. With `TORCH_DEVICE_BACKEND_AUTOLOAD=0` the bug is as before.

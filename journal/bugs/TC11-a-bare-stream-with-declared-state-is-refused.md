@@ -1,6 +1,6 @@
 # TC11: A stream with no `state_dict` that changes declared state is refused
 
-**State:** open.
+**State:** mended.
 
 **Found by.** The testing of the mended `train`.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A load reads the stream again after those have been loaded.
 
-**Fix.** None yet.
+**Fix.** A declared generator that a loader can reach is noted like a sampler's own. Whatever else the stream writes as it is read again is taken back.
 
-**Test.** The script TC11 in `audit/repros/leads` is expected to fail.
+**Test.** `tc11_` in `python/tests/test_train_loaders.py`.
 
 **Cost.** None.

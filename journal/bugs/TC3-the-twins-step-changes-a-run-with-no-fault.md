@@ -10,6 +10,6 @@
 
 **Fix.** The twin runs no step whose source names a call that may use a file, a socket or a process. `train` warns instead. That is a list of names, so a library's call that writes under another name still gets by.
 
-**Test.** `test_tc3_` in `test_snapshot_trials.py`. No test now has a sound step run on the twin.
+**Test.** `test_tc3_` in `test_snapshot_trials.py`. `test_bu6_a_step_that_is_doubted_and_sound_` there has a step run on the twin, with its log in memory.
 
 **Cost.** A script that saves checkpoints in its steps, as most do, gets only the warning.

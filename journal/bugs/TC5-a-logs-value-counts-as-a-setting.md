@@ -10,6 +10,6 @@
 
 **Fix.** A name that is called stands only for code. A time that is counted from a clock, and a test for `None`, do not count.
 
-**Test.** The tester's script holds. The suite has no test of these three.
+**Test.** `test_tc5_` in `python/tests/test_snapshot_trials.py`.
 
 **Cost.** The analysis goes by names, so more such cases are likely.

@@ -10,6 +10,6 @@
 
 **Fix.** A generator of the script's own is drawn only if its seed is. Strings are followed into the script's functions.
 
-**Test.** The tester's script holds. The suite has no test of it.
+**Test.** `test_tc6_` in `python/tests/test_snapshot_trials.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # TC7, TC10: Workers or a stream start from a later declared value
 
-**State:** partly mended. TC10 is, and TC7 is open.
+**State:** partly mended.
 
 **Found by.** The testing of the mended `train`.
 
@@ -8,8 +8,12 @@
 
 **Cause.** Only plain containers are noted for workers, and nothing is noted for a stream's pass.
 
-**Fix.** A stream's pass has the notes that `conditions.Inputs` takes for samplers. Nothing was tried for workers.
+**Fix.** A stream's pass has the notes that `conditions.Inputs` takes for samplers. Those notes now include an image (`images.py`) of every other declared value that the loader can reach: objects that save themselves, their parts, buffers, parameters and optimizers' settings. A load shows the image while the workers start, and then takes it back.
 
-**Test.** `tc10_` in `python/tests/test_train_loaders.py`. TC7's script in `audit/repros/leads` is expected to fail.
+To call `state_dict` and `load_state_dict` for this was not built. The first may make collective calls in the middle of a step, and the second may be right only once. To refuse whatever changes within the workers' reach would refuse every trainer whose own method collates.
 
-**Cost.** Such a stream's snapshot has two more copies of the declared containers.
+Left: a value too large for the image. An object may hold a whole data set, which cannot be copied into each snapshot. It could be digested, and its change refused, but a collator that holds a model and never reads its weights would then be refused too.
+
+**Test.** `tc7_` and `tc10_` in `python/tests/test_train_loaders.py`. `test_known_issue_` there is expected to fail.
+
+**Cost.** Such a loader's snapshot has up to three more copies of what it can reach, each of at most 16 MiB beyond the declared containers.

@@ -26,6 +26,9 @@ from torch.nn.parallel import DistributedDataParallel
 from training import bits, init
 
 from graywire.torch import Refused, Run, train
+from graywire.torch._train import chance
+from graywire.torch._train.packing import pack
+from graywire.torch._train.state import State
 
 STORED, STEPS = Path(__file__).with_name("stored"), 14
 
@@ -104,6 +107,28 @@ def test_nor_are_they_lost_to_another_script_or_to_a_start_that_fails_before_its
     assert all("a GRAYWIRE_RUN of its own" in it for it in start(tmp_path, command="other.py"))
     assert start(tmp_path, stop_at=8) == [""] * 2
     assert start(tmp_path) == [(8, True)] * 2
+
+
+def test_sd6_a_snapshot_with_no_notes_loads_a_generator_after_its_loader(job):
+    kind = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
+
+    class Feeder:
+        def state_dict(self):
+            return None
+
+        def load_state_dict(self, _):
+            next(iter(loader))
+
+    loader = kind(range(9), shuffle=True, generator=(generator := torch.Generator()))
+    state, wanted = State({"feeder": Feeder(), "generator": generator}), generator.get_state()
+    state.complete([], [("feeder.loader", loader)])
+
+    def main():
+        state.load([*state.save({}), pack(chance.generators()), *state.save_selves()], {})
+        assert torch.equal(generator.get_state(), wanted)
+
+    job.size = 1
+    job.run(main)
 
 
 def test_td6_neither_release_erases_the_others_running_job(job, tmp_path):

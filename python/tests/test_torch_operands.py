@@ -275,9 +275,15 @@ def test_a_hooks_callback_may_wait_for_the_last_bucket(job):
     job.run(main)
 
 
-def test_tc1_ranks_may_reach_a_hook_and_another_groups_call_in_different_orders(job):
+HELD = pytest.mark.xfail(strict=True, reason="TC1: the backward pass waits for such a callback")
+
+
+@pytest.mark.parametrize("calls", [False, pytest.param(True, marks=HELD, id="known_issue")])
+def test_tc1_ranks_may_reach_a_hook_and_another_groups_call_in_different_orders(job, calls):
     def hook(_, bucket):
         future = dist.all_reduce(bucket.buffer(), async_op=True).get_future()
+        if calls:
+            future = future.then(lambda it: dist.barrier() or it.value())
         return future.then(lambda it: it.value()[0] / dist.get_world_size())
 
     class Experts(torch.nn.ModuleList):
@@ -295,7 +301,7 @@ def test_tc1_ranks_may_reach_a_hook_and_another_groups_call_in_different_orders(
         model(torch.ones(600), dist.new_group()).sum().backward()
         return [it.grad.sum().item() for it in experts.parameters()]
 
-    job.size = 2
+    job.size, job.variables["GRAYWIRE_DEADLINE"] = 2, "5" if calls else "60"
     first, second = job.run(main)
     assert first == second and all(first)
 

@@ -274,6 +274,29 @@ def test_td3_a_worker_that_has_ended_stays_so_until_the_next_epoch(tmp_path, rew
     Trial(tmp_path, script).check([8])
 
 
+def a_value_is_too_large_to_note(_):
+    (level := Level()).weights = torch.zeros(2**21 + 1)
+    return following(level.note, Rows(lambda: level.weights[0]), level=level)
+
+
+def a_streams_place_depends_on_its_draws(_):
+    class Skipping(Opening):
+        def __iter__(self):
+            for row in super().__iter__():
+                self.at += random.randrange(99)
+                yield row
+
+    return epochs(Loader(Skipping(lambda: random.random()), 4, num_workers=1))
+
+
+@pytest.mark.xfail(strict=True, reason="TC7 and TD7: a new worker cannot start as the old one did")
+@pytest.mark.parametrize(
+    "script", [a_value_is_too_large_to_note, a_streams_place_depends_on_its_draws]
+)
+def test_known_issue_a_worker_gives_the_same_batches(tmp_path, script):
+    Trial(tmp_path, script, size=1).check([8])
+
+
 IMPORTER = """
 import torch, torch.distributed as dist, graywire.torch
 dist.init_process_group("graywire", store=dist.HashStore(), rank=0, world_size=1)
@@ -288,5 +311,5 @@ graywire.torch.train(build, 5, memory="memory")
 """
 
 
-def test_tf1_build_may_be_the_first_to_import_torchdata(tmp_path):
+def test_td10_build_may_be_the_first_to_import_torchdata(tmp_path):
     subprocess.run([sys.executable, "-c", IMPORTER], cwd=tmp_path, timeout=PATIENCE_S, check=True)

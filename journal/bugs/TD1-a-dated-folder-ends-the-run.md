@@ -1,0 +1,15 @@
+# TD1: A dated folder ends the run
+
+**State:** mended.
+
+**Found by.** The testing of `train` and the launcher, on `f1905124`.
+
+**How it showed.** `build` gave a trainer a dated folder from before `train`. The first killed rank ended the run as refused, and a restart went back to step 0. `7c2265bb` had resumed.
+
+**Cause.** All constants of `build` had to match, though the same value outside it was allowed to differ.
+
+**Fix.** A variable or attribute of the script's may differ if no step computes with it, and it comes from a value from before `build` or is a name that `build` has drawn.
+
+**Test.** `test_td1_` in `python/tests/test_train_checkpoints.py`.
+
+**Cost.** One that only names the data's files is excused too, and only the replayed step notices it.
