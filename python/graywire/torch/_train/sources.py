@@ -184,7 +184,11 @@ def is_constant(function: Any, depth: int = 4) -> bool:
         return function is print
     body = Body.of(function)
     results = [it.value for it in body.own_nodes() if isinstance(it, ast.Return) and it.value]
-    results += (it.body for it in body.root if isinstance(it, ast.Lambda))
+    names = {*body.code.co_names, *body.code.co_freevars, *body.code.co_varnames}
+    lambdas = [it.body for it in body.root if isinstance(it, ast.Lambda)]
+    # One line may have several, and this is none that uses other names.
+    own = [it for it in lambdas if {x.id for x in ast.walk(it) if type(x) is ast.Name} <= names]
+    results += own or lambdas
     for it in results:
         if isinstance(it, ast.BoolOp):
             results += it.values
