@@ -13,6 +13,7 @@ pub struct Needs {
     pub servers: BTreeMap<u32, Vec<NicId>>,
     /// The links that are out of service, or whose owners have exited.
     pub avoided: BTreeSet<NicId>,
+    excluded: BTreeSet<NicId>,
     faulty: BTreeSet<NicId>,
     dead: BTreeSet<NicId>,
     cross_rail: bool,
@@ -23,7 +24,8 @@ impl Needs {
     pub fn of(overview: &Overview) -> Self {
         let [exited, left_out] = [&overview.exited, &overview.left_out].map(BTreeSet::from_iter);
         let (mut servers, mut in_job) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        let mut avoided = BTreeSet::from_iter(overview.excluded.iter().copied());
+        let excluded = BTreeSet::from_iter(overview.excluded.iter().copied());
+        let mut avoided = excluded.clone();
         for (nic, place) in (0..).zip(&overview.nics) {
             servers.entry(place.server).or_default().push(nic);
             avoided.extend(exited.contains(&place.owner).then_some(nic));
@@ -38,6 +40,7 @@ impl Needs {
         Self {
             servers,
             avoided,
+            excluded,
             faulty: faults().map(|it| it.0).collect(),
             dead: dead.map(|it| it.0).collect(),
             cross_rail: overview.cross_rail,
@@ -69,20 +72,16 @@ impl Needs {
     /// Whether the job may send payload on this link of this `server`.
     pub fn uses(&self, server: u32, link: NicId) -> bool {
         let is_alive = |ends: &[NicId; 2]| !ends.iter().any(|it| self.dead.contains(it));
-        !self.avoided.contains(&link)
-            || self.separate_rails(server).any(|(other, rails)| {
+        !self.excluded.contains(&link)
+            || self.separate_rails(server).any(|(_, rails)| {
                 !rails.iter().any(|it| self.is_working(it))
                     && rails.iter().any(|it| it[0] == link && is_alive(it))
-                    && [server, other].iter().all(|it| self.is_attended(*it))
             })
     }
 
-    fn is_attended(&self, server: u32) -> bool {
-        self.servers[&server].iter().any(|it| !self.avoided.contains(it))
-    }
-
+    /// A rank that has exited may be replaced, and others may share its NIC, so only verdicts count.
     fn is_working(&self, ends: &[NicId; 2]) -> bool {
-        !ends.iter().any(|it| self.avoided.contains(it))
+        !ends.iter().any(|it| self.excluded.contains(it))
     }
 
     /// Each other server, with both ends of each rail to it. There are none if a route joins the rails.
@@ -110,6 +109,13 @@ mod tests {
             left_out,
             ..Overview::default()
         })
+    }
+
+    #[test]
+    fn an_exit_neither_bars_a_drain_elsewhere_nor_frees_a_link() {
+        let nics = NicPlace::one_each(3, 2);
+        let needs = Needs::of(&Overview { nics, exited: vec![4, 5], ..Overview::default() });
+        assert_eq!((needs.objection(&[1]), needs.uses(2, 5)), (None, true));
     }
 
     #[test]

@@ -24,13 +24,17 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub fn order(jobs: &Jobs, names: &str, drained: bool) -> Result<String> {
     let mut links = vec![Vec::new(); jobs.surveys.len()];
     for name in names.split(',').map(str::trim) {
-        let mut is_known = false;
-        for (survey, links) in jobs.surveys.iter().zip(&mut links) {
-            let link = resolve(survey, name)?;
-            is_known |= link.is_some();
-            links.extend(link);
+        let found = jobs.surveys.iter().map(|it| resolve(it, name)).collect::<Result<Vec<_>>>()?;
+        let takes = Vec::from_iter(
+            jobs.surveys
+                .iter()
+                .zip(&found)
+                .map(|(survey, link)| link.is_some_and(|it| can_carry_order(survey, it))),
+        );
+        for ((link, links), &is_taken) in found.iter().zip(&mut links).zip(&takes) {
+            links.extend(link.filter(|_| is_taken || !takes.contains(&true)));
         }
-        if !is_known {
+        if found.iter().all(Option::is_none) {
             return Err(match jobs.troubles.first() {
                 Some((_, it)) => Error::other(format!("no job that answers has {name}, and {it}")),
                 None => unknown(&jobs.surveys[0], name),
@@ -67,6 +71,13 @@ pub fn order(jobs: &Jobs, names: &str, drained: bool) -> Result<String> {
 /// Whether these names mean the same links in every job, as `HOST:INTERFACE` and `SWITCH:PORT` do.
 pub fn are_physical(names: &str) -> bool {
     names.split(',').all(|name| name.contains(':'))
+}
+
+/// A job of one server, or one that has lost the link's owner, is told only if no other job has
+/// the link. It is asked, and obeys, through the link's machine all the same.
+fn can_carry_order(survey: &Survey, link: Rank) -> bool {
+    let owner = survey.overview.nics.get(link as usize).map(|it| it.owner);
+    survey.servers().len() > 1 && owner.is_some_and(|it| !survey.overview.exited.contains(&it))
 }
 
 fn refusal(why: impl Into<String>) -> Error {

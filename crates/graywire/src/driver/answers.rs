@@ -44,10 +44,15 @@ pub fn open(
     let answer = move |question| match (driver_cell.get(), question) {
         (Some(driver), _) => driver.upgrade()?.answer(&own, question),
         (None, Question::Vitals) => postcard::to_allocvec(&own).ok(),
-        (None, Question::Uses) => {
-            postcard::to_allocvec(&LinkUse::all_needed(&own.interfaces, "it is still starting"))
-                .ok()
+        // Once it has started, it obeys the drain as any later job does.
+        (None, Question::Uses) if own.interfaces.len() > 1 => {
+            postcard::to_allocvec(&Vec::<LinkUse>::new()).ok()
         }
+        (None, Question::Uses) => postcard::to_allocvec(&LinkUse::all_needed(
+            &own.interfaces,
+            "it is starting with no other NIC",
+        ))
+        .ok(),
         (None, _) => None,
     };
     let store = describe_store(&bootstrap.store, bootstrap.access(settings));

@@ -49,7 +49,7 @@ fn a_job_that_the_operators_machine_cannot_see_keeps_its_only_link() {
         return;
     }
     let site = Site::new(3, 2);
-    let _wide = site.step(1, "GRAYWIRE_DETECTION=off");
+    let wide = site.step(1, "GRAYWIRE_DETECTION=off");
     let narrow = step_beside(&site, "GRAYWIRE_INTERFACES=nic1");
     eventually("both launches show", || site.json(1, "--all")["jobs"][1].is_object());
     let refusal = || {
@@ -72,6 +72,28 @@ fn a_job_that_the_operators_machine_cannot_see_keeps_its_only_link() {
     let _narrow = step_beside(&site, "GRAYWIRE_INTERFACES=nic1 MASTER_PORT=20010");
     eventually("a later job uses it", || nic1_carries_payload(&site, 1));
     site.status_with(0, "STILL ON IT");
+    wide[1].signal(Signal::SIGSTOP);
+    site.status_with(0, "rank 1: silent");
+    eventually("nor is it free with nobody to ask", || sick_link(&site, "s1.n1")["in_use"] == true);
+}
+
+#[test]
+fn jobs_that_are_starting_or_have_one_server_bar_no_drain() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    site.hosts[1].shell("ip link set dev nic1 down; ip link set dev nic1 name odd up");
+    let start = |host, variables: &str| site.launch(1, [host], variables, STEP_FOR_EVER);
+    let _job = [start(0, ""), start(1, "GRAYWIRE_INTERFACES=nic0,odd")];
+    let _starting = start(1, "GRAYWIRE_INTERFACES=nic0,odd GRAYWIRE_LAUNCH=starting");
+    let alone = "GRAYWIRE_INTERFACES=odd GRAYWIRE_LAUNCH=alone MASTER_ADDR=10.0.0.2";
+    let _alone = [0, 1].map(|rank| start(1, &format!("RANK={rank} {alone}")));
+    eventually("all three show", || {
+        let text = site.hosts[1].attempt("$GRAYWIRE status --all").1;
+        text.starts_with("3 jobs") && text.matches(" at step").count() == 2
+    });
+    eventually("it is drained", || site.hosts[1].attempt("$GRAYWIRE drain $(uname -n):odd").0 == 0);
 }
 
 #[test]

@@ -14,6 +14,9 @@ use super::Place;
 use crate::Survey;
 use crate::words::millis;
 
+/// Stands for the jobs of a machine that has no rank to ask. No job can have this name.
+const UNKNOWN_JOB: &str = "(unknown)";
+
 #[derive(Clone, Debug, Serialize)]
 pub struct FaultyLink {
     pub link: String,
@@ -101,6 +104,13 @@ pub fn diagnose(survey: &Survey) -> (Vec<FaultySwitch>, Vec<FaultyLink>) {
                     faulty.place.interface.as_ref().is_some_and(|name| it.may_use(name))
                 });
                 faulty.used_by = users.map(|it| it.name.clone()).collect();
+                let is_dead =
+                    own.iter().any(|it| matches!(it.symptom, Symptom::Silent | Symptom::NoCarrier));
+                let is_unasked =
+                    overview.topology.is_none() && !survey.other_jobs.contains_key(&server);
+                if is_unasked && !is_dead && !faulty.in_use {
+                    faulty.used_by.push(UNKNOWN_JOB.into());
+                }
                 faulty.in_use |= !faulty.used_by.is_empty();
             }
             (Link::Uplink { leaf, .. }, Some(topology)) => {
