@@ -166,7 +166,8 @@ The older entries use names that the code has since exchanged for the field's ow
 - [library-crates.md](library-crates.md): how the library was split along its seams, and what that costs.
 - [newcomer.md](newcomer.md): what stopped a reader who followed the manual from a wheel to a lost host.
 - [one-check.md](one-check.md): what moved from the first audit into the check.
-- [shared-bottleneck.md](shared-bottleneck.md): how probes jam a shared network, and a backoff that is kept as a patch.
+- [shared-bottleneck.md](shared-bottleneck.md): how probes jam a shared network, and their backoff.
+- [usable-bandwidth.md](usable-bandwidth.md): what a plan makes of a rail that most servers have lost.
 - [last-comparison.md](last-comparison.md): the third comparison with the first release.
 - [who-is-in-a-job.md](who-is-in-a-job.md): what is given, what is inferred, and what is compared at the join.
 - [record-of-errors.md](record-of-errors.md): one record of the errors that callers are handed.

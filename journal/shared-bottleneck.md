@@ -1,7 +1,7 @@
 # Probes behind a bottleneck that many servers share
 
 **Problem.** One job of 4,096 ranks never stepped, because its detectors kept their hosts' tunnels full ([Z2701](bugs/Z2701-the-detector-keeps-a-shared-bottleneck-full.md)).
-The product still has this fault. A model of it and a mend are in [a patch](../benchmarks/probe-backoff.patch), which has not met real ranks.
+Probes now back off (`probe/src/backoff.rs`). The model and the mend were first kept as a patch, which the rest of this page calls them.
 
 ## The model
 
@@ -37,4 +37,6 @@ The last queue holds 1.6 s. Trains fill it before any echo has shown it, since a
 By the design, a link that goes gray within 4 s of a jam is found later, and a dead link gets no verdict while the liveness checks by its server's other links are mostly lost. Neither cost was measured.
 
 With the patch, 111 of the simulator's tests (`hosts_alone`, `known_failures`, `gray_links`, `scale` and `direct`) and 68 of the prober's 69 passed unchanged, with the snapshot of times to a verdict.
-The slowest of the prober's, the engine's tests and all those with real processes were not run. The new tests were not run without the mend. All that, and a job of 4,096 real ranks, should come before it is applied.
+The slowest of the prober's, the engine's tests and all those with real processes were not run. The new tests were not run without the mend.
+
+It was applied later, unchanged. The simulator's and the prober's integration tests, the engine's jobs, and the command's tests in network namespaces then passed. No job of 4,096 real ranks has run with it.

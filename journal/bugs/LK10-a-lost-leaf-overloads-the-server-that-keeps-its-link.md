@@ -1,17 +1,15 @@
 # LK10: A lost leaf overloads the server that keeps its link
 
-**State:** open.
+**State:** partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
 
-**Found by.** The testing of links, at `7c2265bb`, whose lines are cited. No fix has been tried.
+**Found by.** The testing of links.
 
-**Breaks** B8, D37.
+**How it showed.** Four of five hosts lost one rail of two. Steps took 2.9 to 3.2 times as long, where 2.2 is promised.
 
-**Trigger.** Four of five hosts lose one rail of two. Steps take **2.9 to 3.2 times** as long, where 2.2 is promised. If all five lose it, they take under 2. One gray leaf above all five gets there by itself, since its last link often gets no verdict (`--gray`: 3 of 5).
+**Cause.** A plan counted only a server's own excluded links. The fifth passed for whole and got the others' work, though its rail led nowhere.
 
-**Shown** 3 of 3; control 0 of 2. One run each with four and eight NICs held.
+**Fix.** The planner [weighs what a server can use](../usable-bandwidth.md). The real job then took 2.41 times as long, in one run on a loaded machine. The rest was not traced.
 
-**Cause.** `multipath/src/health.rs:288` counts only a server's own excluded links. The fifth passes for whole and gets the others' work, though its rail leads nowhere. The last link escapes since its reflectors are all excluded (`probe/src/judge.rs:273`).
+**Test.** `lab/sim/tests/gray_links.rs`: `the_last_link_of_a_rail_earns_its_server_no_more_work`, whose scenario went from 5.3 to 2.05, and `known_issue_a_rail_that_one_server_keeps_costs_more_than_one_that_all_lose`.
 
-**Fix.** Where frames cannot cross rails, weigh each link by how much of its rail is in service. **Elsewhere:** drains.
-
-**Test.** `audit/repros/links/LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.py`.
+**Cost.** Of 19 simulated shapes, two became slower, by 3 and 13%. A re-plan carries one more word for each degraded server.

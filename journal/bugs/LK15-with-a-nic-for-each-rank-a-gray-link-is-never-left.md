@@ -13,4 +13,4 @@ NCCL's plugin is unchanged: a process with one interface has no other to move to
 
 **Test.** `python/tests/test_gray_links.py`, the cell `hosts3-ipv4-n0+n1-lost0-plain_all-up`.
 
-**Cost.** Such a job now needs what any job of several rails does: the same order of NICs on every host, and on routed rails a route by each NIC.
+**Cost.** The first version stopped jobs whose hosts have other NICs ([LE1](LE1-ranks-on-other-rails-never-start.md)). `status` and `drain` now take such a job's subnets for separate, even where a router joins them ([LE2](LE2-two-links-that-were-left-are-called-in-use.md)).

@@ -1,6 +1,6 @@
 # Z2701: The detectors of servers that share a bottleneck keep it full
 
-**State:** partly mended. Verdicts no longer pile up. The detector has changed since, and the run has not been repeated.
+**State:** partly mended. Verdicts no longer pile up, and probes back off. A shared queue of over a second still fails the first step, and the real run has not been repeated.
 
 **How it showed.** Servers were network namespaces, and each host's tunnel carried about 60,000 packets a second. All but six probed only after a loss.
 With 8 servers to a host, 1,024 ranks' steps went from 0.1 s to 1 s and stayed so, and two gray links of four were never left. With 34 to a host, 4,096 ranks made no step. One host's servers gave 402 false verdicts of silence, and its ranks still took every core minutes later.
@@ -8,10 +8,9 @@ With 8 servers to a host, 1,024 ranks' steps went from 0.1 s to 1 s and stayed s
 **Cause.** Inferred from the counts. Drops in the tunnel opened a test on every link, which took a server from under 200 packets a second to several thousand, and so kept the tunnel full.
 Each verdict then became a message from every rank to each of its neighbours, however many were still on their way, and each of those was scanned again for every later one.
 
-**Fix.** At most four messages of verdicts are on their way to a peer, and later news is merged (`multipath/src/news.rs`). That leaves the tests of links as they were.
+**Fix.** At most four messages of verdicts are on their way to a peer, and later news is merged (`multipath/src/news.rs`).
+[A model](../shared-bottleneck.md) shows that most of the load is a silence's single probes, which no budget limited. They now back off while all of a server's links are jammed, and the model's job then steps unless the queue holds over a second.
 
-**Tried.** [A model](../shared-bottleneck.md) shows that most of the load is a silence's single probes, which no budget limits. [A patch](../../benchmarks/probe-backoff.patch) backs them off, and the model's job then steps unless the queue holds over a second. It has not met real ranks, and is not applied.
+**Test.** `verdicts_do_not_pile_up_for_peers_that_are_slow_to_take_them`, in `crates/multipath/tests/crowds.rs`, held 4,500 messages before. `lab/sim/tests/shared_hosts.rs` has the model, with `known_issue_the_first_probes_fill_a_shared_queue_of_seconds`.
 
-**Test.** `verdicts_do_not_pile_up_for_peers_that_are_slow_to_take_them`, in `crates/multipath/tests/crowds.rs`, held 4,500 messages before. The rest has no test.
-
-**Cost.** No result is wrong. On 500 separate machines, each with its own tunnel, every detector ran and none gave a false verdict.
+**Cost.** By the design, a link that fails within 4 s of a jam is found later, which was not measured. No result is wrong. On 500 separate machines, each with its own tunnel, every detector ran and none gave a false verdict.

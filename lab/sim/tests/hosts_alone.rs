@@ -72,6 +72,13 @@ fn known_issue_a_mended_link_stays_out_while_a_tenant_fills_it() {
 }
 
 #[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_loss_that_comes_with_a_delay_passes_for_a_managed_queue() {
+    let delay = r#"at = "1500ms", target = "s1.n1", kind = "delay", by = "6ms""#;
+    assert_in_time(r#"steps = 2, compute = "1s", buckets = ["f32[1024]"]"#, &[delay, GRAY]);
+}
+
+#[test]
 fn the_jobs_old_queues_do_not_hold_up_the_verdict_on_a_link_that_loses_nearly_everything() {
     let fabric = r#"servers = 3, nics = 2, nic_rate = "200Mbit", queue_frames = 280"#;
     let job = r#"steps = 24, compute = "0ms", buckets = ["f32[131072]"]"#;
