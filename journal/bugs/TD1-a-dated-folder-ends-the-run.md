@@ -8,8 +8,8 @@
 
 **Cause.** All constants of `build` had to match, though the same value outside it was allowed to differ.
 
-**Fix.** A variable or attribute of the script's may differ if no step computes with it, and it comes from a value from before `build` or is a name that `build` has drawn.
+**Fix.** A variable or attribute of the script's may differ if no step computes with it, and it is a number from before `build`, or a name that is drawn.
 
 **Test.** `test_td1_` in `python/tests/test_train_checkpoints.py`.
 
-**Cost.** One that only names the data's files is excused too, and only the replayed step notices it.
+**Cost.** A name that differs and is not drawn, such as one with the scheduler's job number, must still be in `ignore`.

@@ -1,6 +1,6 @@
 # TD4: An old snapshot outranks a later checkpoint
 
-**State:** mended.
+**State:** open.
 
 **Found by.** The testing of `train` and the launcher, on `f1905124`.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A's memory is the same whether or not B has run. Only `start` can tell, and it was not asked.
 
-**Fix.** A named run's new launch asks `start` once, on a build that is thrown away. The checkpoint wins only if it is past the next snapshot's commit. To take any later one would trade a whole snapshot for a checkpoint that may lack the generators. A `start` that can only return a constant is not asked, since it may clear the run's logs.
+**Fix.** One was built and undone. A named run's new launch asked `start` once, on a build that it threw away, and took a checkpoint that was past the next snapshot's commit. The script then held. But a `start` that finds no checkpoint may begin the run's files anew, and one erased its metrics at every resumption (TE1). That is plainer use than this bug, and `7c2265bb` promises that `start` runs only if there is no snapshot.
 
-**Test.** `test_td4_` in `python/tests/test_train_checkpoints.py`.
+**Test.** `test_td4_` in `python/tests/test_train_checkpoints.py` is expected to fail.
 
-**Cost.** One more build and one reading of the checkpoint at each launch. `7c2265bb` promised that `start` runs only if there is no snapshot.
+**Cost.** None.

@@ -201,7 +201,15 @@ def by_a_constructor(memory, **options):
     return fit(memory, **options)
 
 
-@pytest.mark.parametrize("script", [by_a_keyword, by_a_method, by_a_constructor])
+def by_a_tables_default(memory, **options):
+    (config := {}).setdefault("seed", os.getpid())
+    torch.manual_seed(config["seed"])
+    return fit(memory, **options)
+
+
+@pytest.mark.parametrize(
+    "script", [by_a_keyword, by_a_tables_default, by_a_method, by_a_constructor]
+)
 def test_tc4_however_the_drawn_seed_is_passed_on(attempt, tmp_path, script):
     attempt(partial(script, tmp_path, dies_at=7))
     assert [attempt(partial(script, tmp_path)) for _ in range(2)] == [6, 8]

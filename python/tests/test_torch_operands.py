@@ -322,6 +322,7 @@ def test_a_callbacks_call_is_found_wherever_its_names_lead():
 
     state, named = State(), lambda it: getattr(dist, "barrier")()  # noqa: B009
     assert all(map(may_call, [state, state.again, lambda it: state(it), named]))
+    assert may_call(type("Scaled", (), {"__init__": lambda self, it: dist.barrier()}))
     del State.__call__
     assert not may_call(state.count)
 

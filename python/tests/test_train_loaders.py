@@ -204,6 +204,31 @@ def td7_a_stream_draws_as_it_is_opened(_):
     return epochs(Loader(Opening(lambda: random.random()), 4, num_workers=2))
 
 
+def td7_te7_or_shuffles_in_place_before_it_is_read(_):
+    class Eager(Opening):
+        def __iter__(self):
+            random.shuffle(order)
+            return super().__iter__()
+
+    order = list(range(99))
+    return epochs(Loader(Eager(lambda: order[0]), 4, num_workers=1))
+
+
+def test_te4_a_stream_that_has_drawn_its_order_again_is_refused(tmp_path):
+    class Endless(Opening):
+        def __iter__(self):
+            while True:
+                level = random.random()
+                while self.at < 12:
+                    self.at += 1
+                    yield torch.ones(8) * level
+                self.at = 0
+
+    trial = Trial(tmp_path, lambda _: epochs(Loader(Endless(None), 4, num_workers=1)), every=6)
+    assert not any(trial.run("harmed", stop=7))
+    assert "lacks an order that the stream has drawn" in trial.run("harmed")[0]
+
+
 def td8_or_seeds_a_generator(_):
     return epochs(Loader(Opening(lambda: random.seed(5)), 4, num_workers=1))
 

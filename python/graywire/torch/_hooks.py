@@ -26,6 +26,9 @@ _CALLS = re.compile(
     r"|^(reduce|gather|scatter|full_tensor|redistribute)$"
 )
 _LIBRARIES = {*sys.stdlib_module_names, "numpy", "torch", "graywire"}
+#: These run, or lead to what runs, though no code names them.
+_IMPLIED = {"__call__", "__enter__", "__exit__", "__getitem__", "__iter__", "forward", "_modules"}
+_MAKERS = {"__init__", "__post_init__"}
 _MOST_OBJECTS = 4096
 
 
@@ -89,9 +92,10 @@ def _parts(it: Any, words: set[str]) -> Iterator[Any]:
     elif issubclass(kind, dict | list | tuple):
         yield from list(it.values() if issubclass(kind, dict) else it)
     else:
+        wanted = words | _IMPLIED | (_MAKERS if issubclass(kind, type) else set())
         for holder in it.__mro__ if issubclass(kind, type) else (it, *kind.__mro__):
             with contextlib.suppress(TypeError):
-                for name in vars(holder).keys() & {*words, "__call__", "forward"}:
+                for name in vars(holder).keys() & wanted:
                     part = vars(holder)[name]
                     is_slot = type(part) is types.MemberDescriptorType
                     yield getattr(it, name, None) if is_slot else part

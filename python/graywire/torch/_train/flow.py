@@ -262,6 +262,8 @@ def _is_a_choice(body: Body, text: ast.AST) -> bool:
     match parent := body.parents[text]:
         case ast.Compare():
             return not isinstance(parent.ops[0], ast.Is | ast.IsNot)
+        case ast.Attribute(attr="lower" | "upper" | "casefold" | "strip"):
+            return _is_a_choice(body, body.parents[parent])
         case ast.Call() if word(parent.func) in ("get", "getattr"):
             return text in parent.args[: 1 + (word(parent.func) == "getattr")]
     return isinstance(parent, ast.Match) or getattr(parent, "slice", None) is text

@@ -92,10 +92,12 @@ class Judge:
         It must come from one that was there before, or be a name that `build` has drawn. ``sources``
         narrows the former to some paths.
         """
-        if not (found := self._built.get(path)) or not _is_the_scripts(*found[:2]):
+        if not (found := self._built.get(path)):
             return False
         it, name = found[2], last_name(path)
         is_text = isinstance(it, str | os.PathLike)
+        if not (_is_the_scripts(*found[:2]) or (is_text and type(found[0]) is dict)):
+            return False
         if self.session.flow.is_blind or self.session.flow.computes_with(name, is_text, False):
             return False
         if any(self.session.flow.searches(x, is_text) for x in self._names[id(found[0])]):
@@ -103,7 +105,10 @@ class Judge:
         assert self.session.seal.outer
         for source, (_, _, given) in _by_path(self.session.seal.outer.made).items():
             if (sources is None or source in sources) and _comes_from(it, given):
-                return True
+                # The analysis cannot follow a text into a library or a file, so it must be drawn too.
+                is_drawn = self.origins.is_drawn(last_name(source))
+                if is_drawn or not is_text:
+                    return True
         return is_text and type(self._build) is FunctionType and Origins(self._build).is_drawn(name)
 
     def settings(self, paths: set[str], has_moved: bool) -> set[str]:
@@ -147,8 +152,10 @@ class Judge:
         names = {name, *self._parameters(holder, key), *(() if type(key) is str else tables)}
         if any(flow.computes_with(x, is_text, callable(it)) for x in names):
             return True
-        start = getattr(self.session.run.start, "__code__", None)
-        if self.origins.is_drawn(name) or (start and name in start.co_names + start.co_consts):
+        start = self.session.run.start
+        start = getattr(start, "func", getattr(start, "__func__", start))
+        is_starts = type(start) is FunctionType and name in Origins(start).words
+        if self.origins.is_drawn(name) or is_starts:
             return False
         # Only its own code reads the options of one of PyTorch's layers.
         is_an_option = isinstance(holder, torch.nn.Module) and key in getattr(

@@ -104,13 +104,6 @@ class Lineages:
         mark(path, [self.attempt])
         unmark(path, marks(path) - {self.attempt})
 
-    def give_up(self, lineage: str) -> None:
-        """It is this call's, and the run has got further without it."""
-        self.standings[lineage] = Standing.FOREIGN
-        self.unfinished.discard(lineage)
-        self.spent.add(lineage)
-        self.past.add(lineage)
-
     def own(self) -> set[str]:
         return {it for it, standing in self.standings.items() if standing == Standing.OWN}
 

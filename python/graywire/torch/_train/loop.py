@@ -46,8 +46,7 @@ class Run:
     #: All that steps change, by name: modules, optimizers, tensors, random generators, lists,
     #: dictionaries, and objects with ``state_dict`` and ``load_state_dict``.
     state: dict[str, Any]
-    #: It may read a checkpoint, and returns the first step. It runs if there is no snapshot, and
-    #: when a named run is launched anew, in case the checkpoint is far ahead of the snapshot.
+    #: Runs only if there is no snapshot. It may read a checkpoint, and returns the first step.
     start: Callable[[], int] = lambda: 0
     #: What steps may change although no weight depends on it: objects, or the names of variables,
     #: of environment variables and of packages.

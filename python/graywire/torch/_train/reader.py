@@ -39,6 +39,8 @@ class Place(NamedTuple):
     opening: bytes | None = None
     #: The count of batches and torchdata's state, in the message before.
     earlier: tuple[int, Any] | None = None
+    #: A digest of a stream's last batch, if it drew nothing for that one and had drawn before.
+    last: str | None = None
 
 
 def saves_its_place(saved: Any) -> bool:
@@ -58,15 +60,20 @@ class Reader:
         """The last two are what is to be loaded, if anything is."""
         self._roots, self._wanted, self._saved = (dataset, collate), place, copy.deepcopy(saved)
         self._search()
-        self._place = Place(b"")
+        self._place, self._opening, self._told = Place(b""), b"", b""
+        self._rows: list[Any] = []
 
     def open(self, make: Any, *arguments: Any) -> Any:
         """Begins a pass, and returns PyTorch's fetcher for it."""
         if arguments[1] is not self._roots[0]:
             # The data set reads through a loader of its own.
             return make(*arguments)
-        if self._wanted:
-            chance.impose(self._holders, self._wanted.generators)
+        if place := self._wanted:
+            is_read_again = _has_drawn(place) and place.earlier and not has_ended(self._saved)
+            chance.impose(self._holders, (is_read_again and place.opening) or place.generators)
+            # `__iter__` may shuffle in place, so it must run only once.
+            if is_read_again and place.earlier:
+                _load_dataset(self._roots[0], place.earlier[1])
         self._place = Place(b"", opening=chance.note(self._holders))
         fetcher = make(*arguments)
         # A cycle would keep the last pass's stream open.
@@ -86,7 +93,7 @@ class Reader:
             if list(itertools.islice(fetcher.dataset_iter, 1)):
                 _load(fetcher, saved)
             fetcher.ended = True
-        elif place.batches and place.opening not in (None, place.generators):
+        elif _has_drawn(place):
             self._read_again(fetcher, describe, place, saved)
         self._search()
         chance.impose(self._holders, place.generators)
@@ -94,22 +101,31 @@ class Reader:
 
     def tell(self) -> Place:
         told, self._place = self._place, self._place._replace(opening=None, earlier=None)
-        return told._replace(generators=chance.note(self._holders))
+        told = told._replace(generators=chance.note(self._holders))
+        rows, self._rows = self._rows, []
+        if rows and self._opening != told.generators == self._told:
+            told = told._replace(last=_digest(rows[0]))
+        self._opening, self._told = told.opening or self._opening, told.generators
+        return told
 
     def _read_again(self, fetcher: Any, describe: Any, place: Place, saved: Any) -> None:
         assert place.opening
-        chance.impose(self._holders, place.opening)
         if not saved["fetcher_state"]:
+            chance.impose(self._holders, place.opening)
             if saved["dataset_state"] is None or not chance.fits(self._holders, place.generators):
                 fetcher.fetch(place.first)
                 _load(fetcher, saved)
         elif place.earlier:
+            has_arrived = False
             with contextlib.suppress(Exception):
-                _load(fetcher, place.earlier[1])
+                _load_iterator(fetcher, place.earlier[1])
                 for _ in range(place.earlier[0], place.batches):
-                    fetcher.fetch(place.first)
-                if not fetcher.ended and _digests(describe()) == _digests(saved):
-                    return
+                    rows = fetcher.fetch(place.first)
+                has_arrived = not fetcher.ended and _digests(describe()) == _digests(saved)
+            if has_arrived and place.last and _digest(rows) != place.last:
+                raise ValueError("a stream's `state_dict` lacks an order that the stream has drawn")
+            if has_arrived:
+                return
             # Its place depends on what it has drawn.
             chance.impose(self._holders, place.generators)
             _load(fetcher, saved)
@@ -117,7 +133,8 @@ class Reader:
     def _fetch(self, fetch: Any, indices: Any) -> Any:
         rows, place = fetch(indices), self._place
         first = place.first if place.batches else indices
-        self._place = place._replace(batches=place.batches + 1, first=first)
+        self._place = place._replace(batches=place.batches + 1, first=first, last=None)
+        self._rows = [rows] * isinstance(self._roots[0], torch.utils.data.IterableDataset)
         if not place.batches:
             self._search()
         return rows
@@ -130,12 +147,30 @@ def _load(fetcher: Any, saved: Any) -> None:
     """In torchdata's order."""
     # A stream that is given up may still write to its data set.
     fetcher.dataset_iter, fetcher.ended = None, False
-    if saved["dataset_state"] is not None:
-        fetcher.dataset.load_state_dict(copy.deepcopy(saved["dataset_state"]))
+    _load_dataset(fetcher.dataset, saved)
     if saved["fetcher_state"]:
         fetcher.dataset_iter = iter(fetcher.dataset)
-        if (its := saved["fetcher_state"]["dataset_iter_state"]) is not None:
-            fetcher.dataset_iter.load_state_dict(copy.deepcopy(its))
+        _load_iterator(fetcher, saved)
+
+
+def _load_dataset(dataset: Any, saved: Any) -> None:
+    if saved["dataset_state"] is not None:
+        dataset.load_state_dict(copy.deepcopy(saved["dataset_state"]))
+
+
+def _load_iterator(fetcher: Any, saved: Any) -> None:
+    if (its := saved["fetcher_state"]["dataset_iter_state"]) is not None:
+        fetcher.dataset_iter.load_state_dict(copy.deepcopy(its))
+
+
+def _has_drawn(place: Place) -> bool:
+    return bool(place.batches) and place.opening not in (None, place.generators)
+
+
+def _digest(rows: Any) -> str | None:
+    with contextlib.suppress(Exception):
+        return name_of(pack(rows))
+    return None
 
 
 def _digests(state: Any) -> dict[Any, str]:

@@ -24,7 +24,7 @@ from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, St
 from graywire.torch._train.pieces import Stream, cut, name_of
 from graywire.torch._train.records import Record, Table
 from graywire.torch._train.session import Session
-from graywire.torch._train.sources import Origins, is_constant
+from graywire.torch._train.sources import Origins
 from graywire.torch._train.watcher import EXITED
 
 _log = logging.getLogger("graywire")
@@ -66,8 +66,6 @@ class Snapshots:
         self.second_build = contextlib.ExitStack()
         #: For each lineage that was found to be another call's, what differed.
         self.differences: dict[str, str] = {}
-        #: The lineages that have been compared with the step that `start` gives.
-        self.weighed: set[str] = set()
         #: The furthest step that a living rank knows to have committed.
         self.reached = -1
         #: Until a fault, a host that cannot keep snapshots is refused. After one it may be a spare.
@@ -105,7 +103,7 @@ class Snapshots:
                 return []
             if streams := self.keeper.bring(found.record, found.holders):
                 self.offered, *streams = streams
-                if self.compared == found.lineage not in self.lineages.own() | self.weighed:
+                if self.compared == found.lineage not in self.lineages.own():
                     self.second_build.enter_context(identity.filling_new_tensors())
                 return streams
         raise GraywireError(f"something keeps damaging the snapshots in {self.memory}")
@@ -123,9 +121,7 @@ class Snapshots:
         earlier, self.label = self.label, outer._replace(made=made | outer.made)
         lineage, record = self.keeper.lineage, self.record
         standing = self.lineages.standings[lineage]
-        catch_up()
-        is_weighed = bool(record) and all(gather(lineage in self.weighed))
-        if record and standing != Standing.OWN and not is_weighed:
+        if record and standing != Standing.OWN:
             is_second, self.compared = self.compared == lineage, lineage
             # A record of version 1 has no labels, and is known by its run's name and its command.
             theirs = identity.decode(self.offered) if self.offered else self.label
@@ -146,9 +142,7 @@ class Snapshots:
                     self.differences[lineage] = words[0]
                     self.lineages.standings[lineage] = Standing.FOREIGN
                 return False
-            if self._has_asked_start(lineage, record, judge.session):
-                return False
-        elif record and standing == Standing.OWN:
+        elif record:
             self._check_replacements(judge)
         self.has_claimed = True
         self.lineages.adopt(lineage)
@@ -237,29 +231,6 @@ class Snapshots:
                 _log.warning("%s", how_to_resume(self.directory.root))
         self.directory.close()
         atexit.register(self._exit, has_returned=not error)
-
-    def _has_asked_start(self, lineage: str, record: Record, session: Session) -> bool:
-        """A named run may since have got further on other hosts. Only its checkpoint can show that.
-
-        Returns whether `start` has run, and so spoilt this build.
-        """
-        is_due = runs.name() and not runs.is_restart() and lineage not in self.weighed
-        if not all(gather(bool(is_due) and not is_constant(session.run.start))):
-            return False
-        self.weighed.add(lineage)
-        try:
-            at = int(session.run.start())
-        except Exception as error:
-            if _job.has_failed():
-                raise
-            at = 0
-            _log.warning("`start` has failed, so the snapshot is taken for the furthest: %r", error)
-        catch_up()
-        # Up to there, the job that made the snapshot may have written the checkpoint.
-        if (at := min(gather(at))) > record.due + 1:
-            self._warn_once(f"`start` is at step {at}, far past the snapshot of step {record.step}")
-            self.lineages.give_up(lineage)
-        return True
 
     def _check_replacements(self, judge: Judge) -> None:
         """One runs the script from its top, and may have come to another trial than the job is in."""

@@ -80,6 +80,8 @@ class Origins:
             frame = frame.f_back
         queue = [it for code, it in bodies.items() if is_beside(code, own)]
         self._calls: list[ast.Call] = []
+        #: Every name in that code.
+        self.words: set[str] = set()
         #: By name, what is assigned to a variable or given for a parameter, and only the latter.
         self._values: dict[str, list[ast.AST]] = {}
         self._arguments: dict[str, list[ast.AST]] = {}
@@ -87,6 +89,7 @@ class Origins:
         self._numbers: dict[ast.AST, int] = {}
         for body in queue:
             for node in body.own_nodes():
+                self.words.add(word(node))
                 if type(number := lookup(node, body.scope)) is int:
                     self._numbers[node] = number
                 for target, value in bindings(node):
@@ -178,45 +181,23 @@ class Origins:
         return False
 
 
-def is_constant(function: Any, depth: int = 4) -> bool:
-    """Whether its source shows that it returns only what is written there."""
-    if type(function) is not types.FunctionType or not depth:
-        return function is print
-    body = Body.of(function)
-    results = [it.value for it in body.own_nodes() if isinstance(it, ast.Return) and it.value]
-    names = {*body.code.co_names, *body.code.co_freevars, *body.code.co_varnames}
-    lambdas = [it.body for it in body.root if isinstance(it, ast.Lambda)]
-    # One line may have several, and this is none that uses other names.
-    own = [it for it in lambdas if {x.id for x in ast.walk(it) if type(x) is ast.Name} <= names]
-    results += own or lambdas
-    for it in results:
-        if isinstance(it, ast.BoolOp):
-            results += it.values
-        elif isinstance(it, ast.Call):
-            if word(it.func) != "append" and not is_constant(
-                lookup(it.func, body.scope), depth - 1
-            ):
-                return False
-        elif not isinstance(it, ast.Constant):
-            return False
-    return bool(body.root)
-
-
 def _is_a_seed(name: str) -> bool:
     return "seed" in name.lower()
 
 
 def _named_seeds(node: ast.AST) -> Iterator[tuple[str, ast.AST]]:
-    """The seeds among a table's entries, a call's keywords and the defaults of `argparse`."""
+    """The seeds among a table's entries, a call's keywords and the defaults of options."""
     named: list[tuple[Any, ast.AST]] = []
     match node:
         case ast.Dict():
             named += zip((getattr(it, "value", "") for it in node.keys), node.values, strict=True)
-        case ast.Call(args=[*_, ast.Constant(str(flag))]) if word(node.func) == "add_argument":
-            name = flag.lstrip("-").replace("-", "_")
-            named += ((name, it.value) for it in node.keywords if it.arg == "default")
         case ast.Call():
             named += ((it.arg, it.value) for it in node.keywords)
+            values = *node.args, *(it.value for it in node.keywords if it.arg == "default")
+            for it in node.args if word(node.func) not in ("print", "info") else ():
+                flag = it.value if isinstance(it, ast.Constant) else ""
+                if (name := str(flag).lstrip("-").replace("-", "_")).isidentifier():
+                    named += [(name, value) for value in values]
     return (it for it in named if isinstance(it[0], str) and _is_a_seed(it[0]))
 
 
