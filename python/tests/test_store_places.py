@@ -1,5 +1,6 @@
 """Stores that have gone back or moved, and ranks that have come to the wrong one."""
 
+import contextlib
 import os
 import secrets
 import shutil
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 from launchers import Site
 from test_errors import until
+from test_identity_names import known
 from test_rendezvous import free_port
 from test_starts import PLAIN, STAYING, assert_right, launch_of, network, pytestmark, start
 
@@ -197,3 +199,49 @@ def test_a_rank_that_lingers_from_a_launchs_first_run_does_not_take_the_store_fr
     old.send_signal(signal.SIGCONT), kill(lost), store.rank(1, "c1")
     site.hear("c1")
     assert b"set-aside" not in store.log.read_bytes()
+
+
+@pytest.mark.parametrize(
+    "container",
+    [
+        "",
+        pytest.param(
+            "unshare --pid --fork --kill-child --mount-proc",
+            marks=known("LD22: it cannot see the paused rank's process"),
+        ),
+    ],
+    ids=["beside it", "known issue in a container"],
+)
+def test_a_paused_ranks_replacement_starts_their_store_again(site, container):
+    site.program(
+        "script.py",
+        """
+        import graywire
+        try:
+            comm = graywire.init()
+        except graywire.GraywireError as error:
+            sys.exit(say(sys.argv[1], error))
+        say(sys.argv[1], comm.is_replacement), signal.pause()
+        """,
+    )
+    place = dict(RANK=0, WORLD_SIZE=1, GRAYWIRE_LAUNCH="one", GRAYWIRE_PREDECESSORS_STOPPED="true")
+    first = site.spawn(sys.executable, "script.py", "first", **place)
+    site.hear("first"), first.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, first.pid, os.WSTOPPED)
+    (daemon,) = holders_of_log(first.pid) - {first.pid}
+    os.kill(daemon, signal.SIGKILL)
+    place["GRAYWIRE_JOIN_TIMEOUT"] = 2 if container else 60
+    site.spawn(*container.split(), sys.executable, "script.py", "second", **place)
+    assert site.hear("second") == ["True"]
+
+
+def holders_of_log(rank):
+    """The processes that have the log of this process's store open."""
+    holders = {}
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            for file in (process / "fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if "graywire-store.log" in os.readlink(file):
+                        holders.setdefault(file.stat().st_ino, set()).add(int(process.name))
+    return next(it for it in holders.values() if rank in it)

@@ -79,10 +79,16 @@ impl Kit {
 
     /// It fails with `ConnectionReset` if the other end has gone.
     pub fn receive(line: impl AsFd) -> io::Result<Self> {
+        Self::read(line, RecvFlags::empty())
+    }
+
+    pub fn read(line: impl AsFd, flags: RecvFlags) -> io::Result<Self> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
         let (mut key, mut control) = (Key([0; 16]), RecvAncillaryBuffer::new(&mut space));
         let body = &mut [IoSliceMut::new(&mut key.0)];
-        if recvmsg(line, body, &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes < size_of::<Key>() {
+        if recvmsg(line, body, &mut control, flags | RecvFlags::CMSG_CLOEXEC)?.bytes
+            < size_of::<Key>()
+        {
             return Err(ErrorKind::ConnectionReset.into());
         }
         let files = control.drain().flat_map(|message| match message {

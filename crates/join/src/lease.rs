@@ -25,6 +25,7 @@ use nix::unistd::geteuid;
 use parking_lot::Mutex;
 
 use crate::kit::{Kit, Word, log_in_memory, log_on_disk};
+use crate::spare_kit::SpareKit;
 use crate::store_daemon::DaemonArgs;
 use crate::{Countdown, spawn};
 
@@ -79,7 +80,8 @@ impl Lease {
                     DaemonArgs { is_back: true, ..terms.daemon.clone() }.start(&kit, countdown)?;
                     break (kit, line, door);
                 }
-                Door::Open(door, line) => match await_kit(&line, countdown) {
+                Door::Open(door, line) => match await_kit((&door, &line), &terms.daemon, countdown)
+                {
                     Ok(kit) => break (kit, line, door),
                     // The last job's daemon has ended, or the first rank has given up.
                     Err(error) if error.kind() == ErrorKind::ConnectionReset => {}
@@ -95,6 +97,7 @@ impl Lease {
         let (key, address) = (kit.key, kit.listener.local_addr()?);
         let line = Arc::new(Mutex::new(line));
         let heir = Heir {
+            _spare: SpareKit::leave(&kit, &door).ok(),
             kit,
             door,
             daemon: terms.daemon,
@@ -160,6 +163,7 @@ impl Terms {
 /// of them may be paused.
 struct Heir {
     kit: Kit,
+    _spare: Option<SpareKit>,
     door: String,
     daemon: DaemonArgs,
     /// How long it leaves that to the others.
@@ -238,13 +242,20 @@ fn knock(door: &str, word: Word) -> io::Result<Line> {
     word.say(&line).map(|()| Arc::new(line))
 }
 
-fn await_kit(line: &Line, countdown: Countdown) -> io::Result<Kit> {
+fn await_kit(
+    (door, line): (&str, &Line),
+    daemon: &DaemonArgs,
+    countdown: Countdown,
+) -> io::Result<Kit> {
     while !wait(line, PollFlags::POLLIN, countdown.rest().min(LINGER)) {
         countdown.check().map_err(|error| {
             io::Error::other(format!(
                 "{error}; are this machine's other ranks, or its store, paused?"
             ))
         })?;
+        if let Some(kit) = SpareKit::take(door).filter(|it| !it.has_daemon()) {
+            daemon.start(&kit, countdown)?;
+        }
     }
     Kit::receive(line.as_fd())
 }

@@ -27,6 +27,7 @@ pub mod parts;
 pub mod presence;
 mod roll_call;
 mod site;
+mod spare_kit;
 pub mod spawn;
 pub mod store_daemon;
 mod turn;

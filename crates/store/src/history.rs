@@ -54,6 +54,8 @@ pub struct Reader {
     pub cursor: Cursor,
     /// The places in the replica of the entries that the store has shown.
     confirmed: Vec<bool>,
+    /// Whether it has met a damaged entry, and so waits for another disk or another member.
+    is_stuck: bool,
 }
 
 /// This client must stay away from the store that it has reached.
@@ -73,7 +75,6 @@ pub struct History {
     pub charter: Vec<StoreEntry>,
     /// The entries that stood when this client claimed their names.
     pub claims: Vec<StoreEntry>,
-    is_following: bool,
     instance: Option<NonZeroU64>,
     /// Whether the store lost something while this client was a guest.
     pub has_lapsed: bool,
@@ -93,7 +94,6 @@ impl History {
             outbox,
             charter,
             claims,
-            is_following: true,
             instance: None,
             has_lapsed: false,
             has_met_other_job: false,
@@ -139,7 +139,7 @@ impl History {
     /// The replica's entries that the store has not shown, among the first `count`.
     pub fn unconfirmed(&self, reader: &Reader, count: usize) -> Vec<StoreEntry> {
         let is_missing =
-            |place: &usize| self.is_following && reader.confirmed.get(*place) != Some(&true);
+            |place: &usize| self.follows(reader) && reader.confirmed.get(*place) != Some(&true);
         (0..count).filter(is_missing).map(|place| self.log[place].clone()).collect()
     }
 
@@ -147,7 +147,7 @@ impl History {
     pub fn handle_loss(&mut self) -> Result<bool, Distrusted> {
         match self.role {
             Role::Guest => {
-                (self.has_lapsed, self.is_following) = (true, false);
+                self.has_lapsed = true;
                 Ok(false)
             }
             Role::Keeper => Ok(true),
@@ -165,7 +165,7 @@ impl History {
 
     pub fn handle_batch(&mut self, reader: &mut Reader, batch: Batch) -> Result<(), Distrusted> {
         if batch.is_from_start {
-            reader.confirmed.clear();
+            (reader.confirmed, reader.is_stuck) = Default::default();
         }
         if std::mem::replace(&mut self.instance, batch.instance) != batch.instance {
             self.tell_instance();
@@ -189,7 +189,7 @@ impl History {
     }
 
     fn read(&mut self, reader: &mut Reader, entry: StoreEntry) -> Result<(), Distrusted> {
-        let Some(name) = self.keyspace.name(&entry.key).filter(|_| self.is_following) else {
+        let Some(name) = self.keyspace.name(&entry.key).filter(|_| self.follows(reader)) else {
             return Ok(());
         };
         let known = self.places.get(&entry.key).copied();
@@ -212,7 +212,7 @@ impl History {
             // It was read before it was tampered with.
             Err(_) if known.is_some() => {}
             // To skip it would leave this client with less than those who read it in time.
-            Err(error) => self.stop(error.to_string()),
+            Err(error) => self.stop(reader, error.to_string()),
         }
         reader.confirmed.resize(reader.confirmed.len().max(place + 1), false);
         reader.confirmed[place] = true;
@@ -230,9 +230,29 @@ impl History {
         Some(())
     }
 
-    fn stop(&mut self, why: String) {
-        self.is_following = false;
+    fn follows(&self, reader: &Reader) -> bool {
+        !self.has_lapsed && !reader.is_stuck
+    }
+
+    fn stop(&mut self, reader: &mut Reader, why: String) {
+        reader.is_stuck = true;
         tracing::error!(why, "the log can be followed no further");
         self.tell(Notice::Impaired(format!("its log can be followed no further: {why}")));
     }
+}
+
+#[test]
+fn a_client_that_has_met_a_damaged_entry_reads_on_once_the_store_has_a_sound_disk() {
+    let keyspace = Keyspace::log(graywire_wire::Key([1; 16]));
+    let (mut history, mut reader) = (History::new(keyspace), Reader::default());
+    let mut read = |entries: [StoreEntry; 2]| {
+        let (entries, reached) = (entries.into(), Cursor::default());
+        let batch = Batch { entries, is_from_start: true, reached, instance: None };
+        history.handle_batch(&mut reader, batch).unwrap();
+        Vec::from_iter(std::iter::from_fn(|| history.poll_output()))
+    };
+    let [a, b] = ["a", "b"].map(|it| keyspace.seal(it, it.as_bytes()).unwrap());
+    let damaged = StoreEntry { value: b.value.clone(), ..a.clone() };
+    assert!(matches!(read([damaged, b.clone()])[..], [Output::Notice(Notice::Impaired(_))]));
+    assert_eq!(read([a, b]), ["a", "b"].map(|it| Output::Entry(it.into())));
 }
