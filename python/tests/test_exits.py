@@ -185,10 +185,10 @@ def test_a_rank_that_dies_of_an_exception_is_named_at_once(run, sends):
     program = f"""
         import numpy
         comm, block = graywire.init(deadline=40), numpy.ones(2_000_000)
-        for _ in range({sends} * rank):
+        for _ in range({sends} * (rank == 1)):
             comm.start.send(block, 0)
         comm.barrier()
-        if rank == 0:
+        if rank != 1:
             began = time.monotonic()
             try:
                 comm.receive(block, tag=1)
@@ -196,4 +196,4 @@ def test_a_rank_that_dies_of_an_exception_is_named_at_once(run, sends):
                 print("rank 1" in str(error), time.monotonic() - began < 30)
         raise KeyError(time.sleep({sends} / 10))
     """
-    assert run(program, status=1) == ["True True", ""]
+    assert run(program, size=3, status=1) == ["True True", "", "True True"]

@@ -126,16 +126,18 @@ def test_any_rank_keeps_its_attempt_listed_for_a_replacement_that_comes_before_t
     await_status(job, "2 of 4 ranks answer")
 
 
-def test_a_backup_of_an_earlier_run_does_not_hide_the_one_that_runs(job):
+@pytest.mark.parametrize("launches", [1, 2])
+def test_a_backup_of_an_earlier_run_does_not_hide_the_one_that_runs(job, launches):
     job.size, kept = 1, []
     job.run(lambda: kept.append(graywire.init()))
     backup = job.back_up_store()
     job.signal(0, signal.SIGKILL)
     job.await_death(0)
     job.empty_store()
-    job.variables["GRAYWIRE_LAUNCH"] = "the next"
-    # The list of launches goes by the second.
-    time.sleep(1)
+    if launches == 2:
+        job.variables["GRAYWIRE_LAUNCH"] = "the next"
+        # The list of launches goes by the second.
+        time.sleep(1)
     job.run(lambda: kept.append(graywire.init()))
     job.restore_store(backup)
     await_status(job, "1 of 1 rank")
