@@ -1,8 +1,10 @@
 """Tells the library which script this interpreter runs, whatever its options and its profilers."""
 
 import contextlib
+import functools
 import hashlib
 import inspect
+import operator
 import os
 import queue
 import re
@@ -53,8 +55,8 @@ def describe_command() -> None:
     _native.origin(readable(os.environ), 0)
 
 
-def caller() -> tuple[int, int, int]:
-    """This thread's place in the program, the process's number as a child, and its restarts."""
+def caller() -> tuple[int, int, int, tuple[int, int]]:
+    """This thread's place in the program, the process's number as a child, its restarts and its threads."""
     lines = []
     for frame, line in traceback.walk_stack(inspect.currentframe()):
         if frame.f_globals.get("__package__") != __package__:
@@ -66,11 +68,34 @@ def caller() -> tuple[int, int, int]:
     module = sys.modules.get("multiprocessing")
     numbers = module.current_process()._identity if module else ()
     restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "")
-    return site, numbers[-1] if numbers else 0, int(restarts) if restarts.isdecimal() else 0
+    own, others = _works()
+    threads = _mark(own), functools.reduce(operator.or_, map(_mark, others), 0)
+    return (
+        site,
+        numbers[-1] if numbers else 0,
+        int(restarts) if restarts.isdecimal() else 0,
+        threads,
+    )
+
+
+def _mark(work: CodeType | None) -> int:
+    """A few of 64 bits, as in a Bloom filter."""
+    if work is None:
+        return 0
+    name = ascii((os.path.basename(work.co_filename), work.co_firstlineno, work.co_name))
+    return sum({1 << it % 64 for it in hashlib.sha256(name.encode()).digest()[:6]})
 
 
 def is_one_of_several_threads() -> bool:
     """Whether another thread is or was doing the same work as this one, as in a pool that runs trials."""
+    own, others = _works()
+    if own is not None and any(it is own for it in others):
+        _shared_work.append(own)
+    return any(it is own for it in _shared_work)
+
+
+def _works() -> tuple[CodeType | None, list[CodeType | None]]:
+    """The outermost function of this thread, and of each other that is not idle."""
     # `sysconfig` would import a module, which a rank that has dropped its privileges may not read.
     library = os.path.dirname(threading.__file__)
     plumbing = tuple(
@@ -84,10 +109,7 @@ def is_one_of_several_threads() -> bool:
         return next((it for it in reversed(codes) if not it.co_filename.startswith(plumbing)), None)
 
     works = {thread: work(frame) for thread, frame in sys._current_frames().items()}
-    own = works.pop(threading.get_ident(), None)
-    if own is not None and any(it is own for it in works.values()):
-        _shared_work.append(own)
-    return any(it is own for it in _shared_work)
+    return works.pop(threading.get_ident(), None), list(works.values())
 
 
 def _outermost_code() -> CodeType | None:

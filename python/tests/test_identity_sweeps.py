@@ -344,15 +344,31 @@ def test_known_issue_trials_that_differ_only_in_a_file_are_two_jobs(site):
     assert "1001" not in site.hear("sum-0", "sum-1")
 
 
-@known("SB6: the other thread may be a mere helper")
-def test_known_issue_trials_in_two_functions_on_threads_are_two_jobs(site):
+def test_trials_in_two_functions_on_threads_are_two_jobs(site):
     site.program(
         "script.py",
         """
         import threading
-        threading.Thread(target=lambda: wait("sum-1") if RANK else job("sum", 1)).start()
-        threading.Thread(target=lambda: job("sum", 1000) if RANK else wait("sum-0")).start()
-        wait(f"sum-{RANK}")
+        def trial(value):
+            wait(f"both-{RANK}"), job("sum", value)
+        threading.Thread(target=lambda: wait("sum-1") if RANK else trial(1)).start()
+        threading.Thread(target=lambda: trial(1000) if RANK else wait("sum-0")).start()
+        say(f"both-{RANK}"), wait(f"sum-{RANK}")
+        """,
+    )
+    site.launch("srun", "exec $PYTHON script.py", GRAYWIRE_JOIN_TIMEOUT=4)
+    assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+@known("SB6: these are the threads of one job whose ranks each have a function of their own")
+def test_known_issue_so_are_they_if_the_other_thread_has_yet_to_begin(site):
+    site.program(
+        "script.py",
+        """
+        import threading
+        first = lambda: job("sum", 1)
+        second = lambda: job("sum", 1000)
+        threading.Thread(target=[first, second][RANK]).start(), wait(f"sum-{RANK}")
         """,
     )
     site.launch("srun", "exec $PYTHON script.py")

@@ -231,6 +231,17 @@ def test_nor_does_torchruns_restart_join_a_rank_that_lingers_in_init(job, torchr
     job.results(0)
 
 
+def test_nor_if_the_restart_is_lent_the_same_store_and_no_agent_vouches_for_either(job, torchrun):
+    job.size = 2
+    job.variables |= {**torchrun, "GROUP_WORLD_SIZE": "2"}
+
+    def main():
+        with pytest.raises(ValueError, match="which start the worker is of"):
+            graywire.init()
+
+    job.run(main)
+
+
 def test_nor_one_whose_join_the_store_does_not_know_of(job, torchrun):
     job.size = 2
     job.variables |= {**torchrun, "GRAYWIRE_JOIN_TIMEOUT": "30"}

@@ -32,8 +32,10 @@ impl Firsts {
     pub fn of(turns: impl Iterator<Item = Turn> + Clone) -> Self {
         let start = turns.clone().find_map(|it| it.start);
         let child = turns.clone().find_map(|it| it.child);
+        let threads = turns.clone().next().unwrap_or_default().threads;
         let is_new = |it: Turn| {
             it.jobs.joined == 0
+                && !it.threads.are_crossed_with(threads)
                 && it.tries.is_none_or(|it| it.failed == 0)
                 && it.start.or(start) == start
                 && it.child.zip(child).is_none_or(|(own, first)| own.number == first.number)

@@ -9,7 +9,7 @@
 
 use std::fmt;
 
-use graywire_settings::{Caller, Kin, Origin, Progress, is_first_child_with_a_job};
+use graywire_settings::{Caller, Kin, Origin, Progress, Threads, is_first_child_with_a_job};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,7 @@ pub struct Turn {
     pub tries: Option<Tries>,
     pub child: Option<Child>,
     pub kin: Kin,
+    pub threads: Threads,
     /// Its launcher's [start](Origin::start), if it has one.
     pub start: Option<u64>,
 }
@@ -102,6 +103,11 @@ impl Turn {
             return Some(format!(
                 "rank {rank} is in its program's child number {}, but {other} in number {}; {REMEDY}",
                 own.number, theirs.number
+            ));
+        }
+        if self.threads.are_crossed_with(theirs.threads) {
+            return Some(format!(
+                "rank {rank} is in one of its program's threads, but {other} in another; {REMEDY}"
             ));
         }
         // A replacement may have skipped the jobs that the program makes elsewhere.

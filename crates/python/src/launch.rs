@@ -44,9 +44,9 @@ pub fn set_command(
 
 /// Where in its program this thread is.
 pub fn caller(py: Python<'_>) -> PyResult<Caller> {
-    let (site, child, restarts) =
+    let (site, child, restarts, (own, others)) =
         py.import("graywire._command")?.call_method0("caller")?.extract()?;
-    Ok(Caller { site, child, restarts })
+    Ok(Caller { site, child, restarts, threads: graywire::Threads { own, others } })
 }
 
 /// This process's origin as text, its script, whether it is wrapped, and its task.

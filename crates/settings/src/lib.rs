@@ -32,7 +32,7 @@ use launcher::{ATTEMPT, Placement, qualify};
 #[doc(hidden)]
 pub use launcher::{MEETING, PART, PROGRAM, has_word, without_word};
 #[doc(hidden)]
-pub use origin::{Caller, Command, Origin, set_command};
+pub use origin::{Caller, Command, Origin, Threads, set_command};
 #[doc(hidden)]
 pub use progress::{Kin, Progress};
 pub use rdma::RdmaSettings;

@@ -47,6 +47,27 @@ pub struct Caller {
     pub child: u32,
     /// How often its launcher has started the task again.
     pub restarts: u32,
+    /// What it and the other threads are running.
+    pub threads: Threads,
+}
+
+/// The functions that a process's threads run, as Bloom filters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Threads {
+    /// The caller's.
+    pub own: u64,
+    /// All the rest.
+    pub others: u64,
+}
+
+impl Threads {
+    /// Whether each caller's counterpart is another thread of the other's process.
+    pub fn are_crossed_with(self, other: Self) -> bool {
+        self.own != other.own
+            && self.own & !other.others == 0
+            && other.own & !self.others == 0
+            && self.own.min(other.own) > 0
+    }
 }
 
 /// A process's place in its launcher's task.

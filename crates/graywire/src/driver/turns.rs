@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use graywire_join::{Child, Jobs, Tries, Turn, parts};
 use graywire_os::host::digest;
-use graywire_settings::{Caller, Kin, MEETING, Origin, has_word};
+use graywire_settings::{Caller, Kin, MEETING, Origin, Threads, has_word};
 use parking_lot::Mutex;
 
 use crate::Settings;
@@ -26,6 +26,7 @@ pub struct Venue {
     /// A caller that makes the first join itself may leave without one, and has then failed no start.
     counts_tries: bool,
     child: Option<Child>,
+    threads: Threads,
     start: Option<u64>,
 }
 
@@ -71,7 +72,14 @@ impl Venue {
     /// A forked child has had none of its parent's jobs.
     pub fn named(name: &str) -> Self {
         let name = digest(format!("{} {name}", std::process::id()).as_bytes());
-        Self { name, site: None, counts_tries: true, child: None, start: None }
+        Self {
+            name,
+            site: None,
+            counts_tries: true,
+            child: None,
+            threads: Threads::default(),
+            start: None,
+        }
     }
 
     /// The same, as this `caller` comes to it.
@@ -79,6 +87,7 @@ impl Venue {
         let child = caller.zip(origin).and_then(|(caller, origin)| Child::of(caller, origin));
         Self {
             site: caller.map(|it| it.site),
+            threads: caller.map(|it| it.threads).unwrap_or_default(),
             child,
             start: origin.and_then(|it| it.start),
             ..self
@@ -132,6 +141,7 @@ impl Venue {
                 tries,
                 child,
                 kin: Kin::own(),
+                threads: self.threads,
                 start,
             }
         })
