@@ -17,7 +17,7 @@
 - Children that run trials side by side, since one may be a helper. A `fold1.yaml` on rank 1 whose trial 0 took too few page faults to be noticed.
 - Two `mpirun`s of version 5 across machines, with one host name, process id, key and `MASTER_ADDR`.
 
-These differ, but are still missed: the variables of a container, which cannot see its wrapper, and one that a later trial only adds.
+These differ, but are still missed: the variables of a container, which cannot see its wrapper, and one that a later trial only adds. A container keeps no note of the last trial, so its `SEED=1` beside another's `SEED=2` is also a job with a seed for each rank. A variable that only one rank has is also a retry with more logging. SC6's children side by side are also a job's child beside a helper, which the parents have made in either order.
 
 **Test.** `python/tests/test_identity_sweeps.py`, and `test_a_step_waits_for_its_own_rank_though_another_has_its_launch`. Expected to fail: `test_known_issue_trials_that_differ_only_in_a_file_are_two_jobs` and `test_known_issue_a_trial_that_fails_before_its_import_is_not_summed_with_the_next`.
 

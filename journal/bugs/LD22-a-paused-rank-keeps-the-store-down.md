@@ -1,6 +1,6 @@
 # LD22: A paused rank 0 keeps its store down
 
-**State:** open.
+**State:** partly mended.
 
 **Found by.** The testing of leads.
 
@@ -8,12 +8,13 @@
 
 **Cause.** The paused rank holds the store's door and port, and only a daemon answers there.
 
-**Fix.** None. These were weighed, and not built.
+**Fix.** Each rank leaves a copy of the store's descriptors and key unread in a socket. A new rank that gets no answer takes that by `pidfd_getfd`, and starts a daemon if there is none (`join/spare_kit.rs`). That needs the right to trace the paused rank, which Yama and a container's own process ids deny. These were weighed for the rest, and not built.
 
 | Option | What is against it |
 |---|---|
 | The replacement serves a second store at the spare port | A rank that was only slow would be left at a port which nobody serves, or two stores would decide |
-| It takes the descriptors from the paused rank, by `pidfd_getfd` | Yama and containers forbid that, and a keyless job's key is no descriptor |
-| A keeper process restarts the daemon | One more process for each job, and whatever kills the daemon by its name kills that too. It is the one to try |
+| A keeper process restarts the daemon | One more process for each job, and whatever kills the daemon by its name kills that too |
 
-**Test.** `audit/repros/leads/LD22-a-paused-rank-keeps-the-store-down.py`.
+**Test.** `python/tests/test_store_places.py`, `test_a_paused_ranks_replacement_starts_their_store_again`, whose case in a container is expected to fail.
+
+**Cost.** Two descriptors for each rank on the store's machine.

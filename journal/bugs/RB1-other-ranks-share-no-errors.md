@@ -10,6 +10,6 @@
 
 **Fix.** Ranks of one job must also have its port and store.
 
-**Test.** Its script held on real processes. No ordinary test has two ports under one launch.
+**Test.** `python/tests/test_errors.py`, `test_and_a_job_of_the_same_launch_in_which_the_process_has_another_rank`, which was not run on the old code.
 
 **Cost.** None.

@@ -8,8 +8,8 @@
 
 **Cause.** Whichever thread came first on each rank made the first job.
 
-**Fix.** A plain `init()` is refused while another thread is in the same outermost function, and is not idle at a queue. At first any `variables` lifted that, and an idle pool was refused (SC9). The last thread was let in once the others had been refused, so the function is now remembered (SC21). To refuse only the second call would be too late for the first one's sums. Threads that run different functions, are still missed, and so is one beside the main thread: that is also how a job runs beside a helper thread.
+**Fix.** A plain `init()` is refused while another thread is in the same outermost function, and is not idle at a queue. At first any `variables` lifted that, and an idle pool was refused (SC9). The last thread was let in once the others had been refused, so the function is now remembered (SC21). To refuse only the second call would be too late for the first one's sums. Threads that run different functions are kept apart if each one's function is also running in the other's process. If it has yet to begin there, or has ended, the processes are those of one job whose ranks each have a function of their own, so that cannot be mended.
 
-**Test.** `python/tests/test_identity_sweeps.py`, `test_trials_on_threads_must_be_named`. Expected to fail: `test_known_issue_trials_in_two_functions_on_threads_are_two_jobs`.
+**Test.** `python/tests/test_identity_sweeps.py`, `test_trials_on_threads_must_be_named`. Also `test_trials_in_two_functions_on_threads_are_two_jobs`. Expected to fail: `test_known_issue_so_are_they_if_the_other_thread_has_yet_to_begin`.
 
 **Cost.** Such threads must name their jobs, even if only one makes any.

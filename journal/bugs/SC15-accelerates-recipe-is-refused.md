@@ -1,6 +1,6 @@
 # SC15: Accelerate's recipe for Slurm is refused
 
-**State:** open.
+**State:** mended.
 
 **Found by.** The testing of the fixes for sweeps.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A worker finds the agents' rendezvous by `--rdzv-endpoint`, and Accelerate's command line names it otherwise.
 
-**Fix.** None has been tried. It could be looked for at the lent store, or at `--main_process_ip` and its port.
+**Fix.** A worker of Accelerate's takes the endpoint from `--main_process_ip` and its port, or else from Accelerate's file.
 
-**Test.** None of its own.
+**Test.** `python/tests/test_identity_sweeps.py`, `test_accelerate_may_be_the_agent_of_an_elastic_rendezvous`.
+
+**Cost.** None.

@@ -373,3 +373,11 @@ def test_known_issue_so_are_they_if_the_other_thread_has_yet_to_begin(site):
     )
     site.launch("srun", "exec $PYTHON script.py")
     assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+@known("SD5: rank 0 has the value that it would have if it were a trial behind")
+def test_known_issue_trials_may_pass_a_value_on_from_rank_to_rank(site):
+    site.program("script.py", 'job(int(os.environ["SEED"]) - RANK, 1)')
+    task = "for it in 1 2; do SEED=$((it + R)) $PYTHON script.py; done"
+    site.launch("srun", task, GRAYWIRE_JOIN_TIMEOUT=3)
+    assert site.hear("2-0", "2-1") == ["2", "2"]

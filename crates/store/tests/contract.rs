@@ -6,7 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use common::{FOREVER, Member, Relay, Store};
-use graywire_store::{Client, Error, MAX_ENTRY_BYTES, Notice};
+use graywire_store::{Client, Error, MAX_ENTRY_BYTES, Notice, Screen};
 
 macro_rules! on_both_backends {
     ($($test:ident),* $(,)?) => {
@@ -31,6 +31,7 @@ on_both_backends!(
     a_store_with_an_old_disk_is_refilled,
     branches_of_a_fork_are_merged,
     another_runs_store_is_left_alone,
+    an_earlier_runs_entries_are_set_aside,
     a_black_hole_is_noticed,
     entries_may_be_large_but_not_too_large,
 );
@@ -147,6 +148,27 @@ fn another_runs_store_is_left_alone(store: &mut dyn Store) {
     assert_eq!(fresh.read(1), ["new"]);
     assert_eq!(zombie.read(1), ["old"]);
     assert_eq!(fresh.client.wait_all("", 0, FOREVER).unwrap(), [("run".into(), b"second".into())]);
+}
+
+fn an_earlier_runs_entries_are_set_aside(store: &mut dyn Store) {
+    let relay = Relay::to(store.members()[0]);
+    let running = Member::keep(&store.address_of(&[relay.address]), "2");
+    let is_earlier_run = |own: &[u8], other: &[u8]| other < own;
+    running.client.screen(Screen { is_earlier_run, prefix: "", is_earlier_branch: |_, _| false });
+    running.say("new");
+    running.read(1);
+    relay.cut();
+    store.forget();
+    let earlier = Member::keep(&store.address(), "1");
+    earlier.say("old");
+    earlier.read(1);
+    relay.reopen();
+    earlier.await_notice(|it| *it == Notice::Outdated);
+    earlier.say("stale");
+    running.say("newer");
+    let newcomer = Member::join(&store.address());
+    assert_eq!([running.read(2), newcomer.read(2)], [["new", "newer"]; 2]);
+    assert_eq!(newcomer.client.wait("run", FOREVER).unwrap(), b"2");
 }
 
 fn a_black_hole_is_noticed(store: &mut dyn Store) {

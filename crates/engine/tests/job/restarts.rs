@@ -114,7 +114,7 @@ fn members_that_read_the_former_jobs_closes_before_and_after_the_restart_come_to
     assert_recovers(&mut job);
 }
 
-/// A driver keeps such a store from its engine only if it can see that the dropped history's processes have ended.
+/// A driver keeps such a store from its engine only if the machines' clocks show that the dropped history came first.
 #[test]
 #[should_panic(expected = "Superseded")]
 fn known_issue_a_backup_of_a_dropped_history_supersedes_healthy_ranks() {

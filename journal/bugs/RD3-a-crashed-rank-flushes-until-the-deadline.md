@@ -1,0 +1,15 @@
+# RD3: A Python rank that has raised flushes until the deadline
+
+**State:** partly mended.
+
+**Found by.** The check of clients' records.
+
+**How it showed.** It had started 320 MB of sends that nobody received. The others' barrier failed only at the deadline, and named nobody.
+
+**Cause.** The exit's flush waited for sends that were waiting for room.
+
+**Fix.** After an uncaught exception the job's open calls are abandoned first. Sends that have returned are still flushed, since to drop them would lose messages. So a paused receiver, or a subgroup's open send, can still hold the exit until its deadline.
+
+**Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`.
+
+**Cost.** None.
