@@ -9,6 +9,6 @@ That epoch's join had not committed, so no call was given this cause.
 
 **Cause.** By reading: a rank takes its server to be cut off if three of its four targets are silent. It then puts an exit that has no excuse down to itself (`Excuses::trace`). Targets that are since known to have exited still count.
 
-**Fix.** None. To leave those targets out has not been tried.
+**Fix.** None. To erase a target's silence when its exit is read mended this seed. But `every_stage_names_the_server_whose_links_are_dead` then failed, so it was taken out.
 
 **Test.** `lab/sim/tests/campaign.rs`, `known_issue_survivors_of_most_servers_name_themselves`.

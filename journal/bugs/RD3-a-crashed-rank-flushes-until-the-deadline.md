@@ -1,4 +1,4 @@
-# RD3: A Python rank that has raised flushes until the deadline
+# RD3 and SE5: A Python rank that has raised flushes until the deadline
 
 **State:** partly mended.
 
@@ -8,7 +8,7 @@
 
 **Cause.** The exit's flush waited for sends that were waiting for room.
 
-**Fix.** After an uncaught exception the job's open calls are abandoned first. Sends that have returned are still flushed, since to drop them would lose messages. So a paused receiver, or a subgroup's open send, can still hold the exit until its deadline.
+**Fix.** After an uncaught exception the job's open calls are abandoned first. Sends that have returned are still flushed, since to drop them would lose messages. So a paused receiver, or a subgroup's open send (SE5), can still hold the exit until its deadline.
 
 **Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`.
 

@@ -1,4 +1,4 @@
-# RD4: An uncaught exception passes for a close in good order
+# RD4, SE1 and SE3: An uncaught exception passes for a close in good order
 
 **State:** partly mended.
 
@@ -8,7 +8,7 @@
 
 **Cause.** The interpreter's exit said goodbye, whatever had caused it.
 
-**Fix.** After an uncaught exception it leaves as a crash does. A `with` block or a `finally` that closes first is still a close in good order, since that exception may yet be caught.
+**Fix.** After an uncaught exception it leaves as a crash does. A `with` block or a `finally` that closes first is still a close in good order, since that exception may yet be caught (SE3). At first an exception that pytest had caught counted too, as the testing of the fixes of starts found (SE1). That was checked by its script alone.
 
 **Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`.
 

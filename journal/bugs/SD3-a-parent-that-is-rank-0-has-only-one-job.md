@@ -1,6 +1,6 @@
-# SD3: A parent that is rank 0 can have only one job
+# SD3 and SE7: A parent that is rank 0 can have only one job
 
-**State:** mended.
+**State:** open. Its fix caused SE7, a wrong sum, and was undone.
 
 **Found by.** A fourth testing of starts.
 
@@ -8,8 +8,6 @@
 
 **Cause.** The new child had had fewer jobs, as a restarted sweep has.
 
-**Fix.** A process and its own child or grandchild need not have had as many jobs, if neither has had an error and they call from different places. The parent has chosen where its child begins.
+**Fix.** None. A parent and its own child were excused from having had as many jobs. The testing of the fixes of starts then killed a worker between two jobs, and its successor's first job was summed with the parent's second (SE7). Those are the same processes and calls as the healthy program's. A `GRAYWIRE_ATTEMPT` for each job starts it.
 
-**Test.** `python/tests/test_identity_sweeps.py`, `test_a_rank_may_start_the_others_afresh_for_each_job`.
-
-**Cost.** A parent that sends a new child to another trial than its own is believed.
+**Test.** Expected to fail: `python/tests/test_identity_sweeps.py`, `test_known_issue_a_rank_may_start_the_others_afresh_for_each_job`.

@@ -1,4 +1,4 @@
-# SD4: Lightning's launcher is refused if the script has run `git`
+# SD4 and SE6: Lightning's launcher is refused if the script has run `git`
 
 **State:** mended.
 
@@ -8,8 +8,8 @@
 
 **Cause.** The child has the script's whole path, so its parent passed for a wrapper that had run more programs than rank 0's.
 
-**Fix.** In a job with more ranks than tasks, an ancestor that runs the same script in the same interpreter is no wrapper.
+**Fix.** In a job with more ranks than tasks, an ancestor that runs the same script with the same interpreter and arguments is no wrapper. At first any argument with the script's name would do. The testing of the fixes of starts found that a sweep's driver then slipped a trial (SE6).
 
-**Test.** `python/tests/test_identity_sweeps.py`, `test_or_run_its_own_script_again_as_lightning_does_after_any_other_program`.
+**Test.** `python/tests/test_identity_sweeps.py`, `test_or_run_its_own_script_again_as_lightning_does_after_any_other_program`, and the test after it.
 
 **Cost.** None.

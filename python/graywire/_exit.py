@@ -105,4 +105,11 @@ def has_raised() -> bool:
 
 def is_crashing() -> bool:
     """Whether the process is leaving its jobs now, after such an exception."""
-    return _own().has_begun and has_raised()
+    # A test runner also notes the exceptions that it has caught.
+    trace = getattr(sys, "last_traceback", None)
+    has_left_main = (
+        trace is not None
+        and trace.tb_frame.f_back is None
+        and trace.tb_frame.f_code.co_name in ("<module>", "_run_module_as_main")
+    )
+    return _own().has_begun and has_raised() and (has_left_main or _own().has_raised)

@@ -141,19 +141,19 @@ def test_nor_are_the_helpers_that_come_before_a_parents_first_job(site):
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
 
-@pytest.mark.parametrize("way", ["spawn", "forkserver"])
-def test_a_rank_may_start_the_others_afresh_for_each_job(site, way):
+@known("SD3: these are the processes of a parent that restarts its worker between two jobs")
+def test_known_issue_a_rank_may_start_the_others_afresh_for_each_job(site):
     site.program(
         "script.py",
-        f"""
+        """
         import multiprocessing
         for name in ["first", "second"] * (__name__ == "__main__"):
             options = dict(target=job, args=("child", 1), kwargs=dict(variables=dict(RANK="1")))
-            (child := multiprocessing.get_context("{way}").Process(**options)).start()
+            (child := multiprocessing.get_context("spawn").Process(**options)).start()
             job(name, 1), child.join()
         """,
     )
-    place = dict(RANK=0, WORLD_SIZE=2, GRAYWIRE_LAUNCH="one", GRAYWIRE_JOIN_TIMEOUT=30)
+    place = dict(RANK=0, WORLD_SIZE=2, GRAYWIRE_LAUNCH="one", GRAYWIRE_JOIN_TIMEOUT=5)
     site.spawn(site.variables["PYTHON"], "script.py", **place)
     assert site.hear("first-0", "second-0") == ["2", "2"]
 
@@ -162,17 +162,17 @@ def test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_faile
     site.program(
         "script.py",
         """
-        value = int(sys.argv[2])
+        value = 1000 ** int(sys.argv[1][-1])
         say(f"began-{RANK}"), wait("began-0"), time.sleep(0.05)
         job("sum", value) if value == 1000**RANK else sys.exit(1)
         """,
     )
 
-    def agent(node, value):
+    def agent(node, seed):
         place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
-        return site.spawn(*site.torchrun, *place, "script.py", "--value", str(value))
+        return site.spawn(*site.torchrun, *place, "script.py", f"seed={seed}")
 
-    agent(0, 1), agent(1, 1).wait(), agent(1, 1000)
+    agent(0, 0), agent(1, 0).wait(), agent(1, 1)
     assert all("two runs" in it for it in site.hear("sum-0", "sum-1"))
 
 
@@ -242,9 +242,10 @@ def test_or_run_its_own_script_again_as_lightning_does_after_any_other_program(t
             "script.py",
             """
             import subprocess
-            if not (local := len(sys.argv) - 1):
+            if not (local := int(os.environ.get("AGAIN", 0))):
                 subprocess.run([sys.executable, "-c", "1"])
-                child = subprocess.Popen([sys.executable, os.path.abspath(__file__), "again"])
+                os.environ["AGAIN"] = "1"
+                child = subprocess.Popen([sys.executable, os.path.abspath(__file__)])
             place = dict(rank=2 * RANK + local, world_size=4)
             job(local, 1, init_method=f"file://{os.getcwd()}/store", **place)
             local or child.wait()
@@ -252,6 +253,26 @@ def test_or_run_its_own_script_again_as_lightning_does_after_any_other_program(t
         )
         site.launch("srun", "exec $PYTHON script.py")
         assert site.hear("0-0", "0-1", "1-0", "1-1") == ["4"] * 4
+
+
+def test_but_a_driver_that_is_given_the_scripts_name_is_a_wrapper(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        run = (
+            "import subprocess; [subprocess.run([sys.executable, sys.argv[1], it]) for it in 'ab']"
+        )
+        site.program("driver.py", run)
+        site.program(
+            "script.py",
+            """
+            sys.argv[1] == "ab"[RANK] or sys.exit()
+            local = int(not os.fork())
+            place = dict(rank=2 * RANK + local, world_size=4)
+            job(local, 1000**RANK, init_method=f"file://{os.getcwd()}/store", **place)
+            local or os.wait()
+            """,
+        )
+        site.launch("srun", "exec $PYTHON driver.py script.py")
+        assert all("wrapper" in it for it in site.hear("0-0", "0-1"))
 
 
 @pytest.mark.parametrize("option", ["-um ", "-m"])

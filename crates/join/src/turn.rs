@@ -9,7 +9,7 @@
 
 use std::fmt;
 
-use graywire_settings::{Caller, Kin, Origin, Progress, Threads, is_first_child_with_a_job};
+use graywire_settings::{Caller, Origin, Progress, Threads, is_first_child_with_a_job};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,6 @@ pub struct Turn {
     pub here: Option<(u64, Jobs)>,
     pub tries: Option<Tries>,
     pub child: Option<Child>,
-    pub kin: Kin,
     pub threads: Threads,
     /// Its launcher's [start](Origin::start), if it has one.
     pub start: Option<u64>,
@@ -113,12 +112,7 @@ impl Turn {
         // A replacement may have skipped the jobs that the program makes elsewhere.
         let is_same_call =
             self.here.zip(theirs.here).is_some_and(|(a, b)| a.0 == b.0 && a.1.fits(b.1));
-        // A rank that starts others for its next job has chosen where they begin. After an error
-        // it may only be replacing them.
-        let is_sent = self.kin.is_of_one_line_with(theirs.kin)
-            && [self.jobs, theirs.jobs].iter().all(|it| it.finished == it.joined)
-            && self.site() != theirs.site();
-        (!is_same_call && !is_sent && !self.jobs.fits(theirs.jobs)).then(|| {
+        (!is_same_call && !self.jobs.fits(theirs.jobs)).then(|| {
             format!(
                 "rank {rank} is at its program's job number {}, but {other} at number {}; {REMEDY}",
                 self.jobs, theirs.jobs

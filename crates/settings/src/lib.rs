@@ -34,7 +34,7 @@ pub use launcher::{MEETING, PART, PROGRAM, has_word, without_word};
 #[doc(hidden)]
 pub use origin::{Caller, Command, Origin, Threads, set_command};
 #[doc(hidden)]
-pub use progress::{Kin, Progress};
+pub use progress::Progress;
 pub use rdma::RdmaSettings;
 pub use trial::is_first_child_with_a_job;
 use variables::Variables;

@@ -140,9 +140,11 @@ impl Origin {
         let place = directory.clone().or_else(|| shells_directory(own));
 
         let program = |it: &Ancestor| fs::read_link(format!("/proc/{}/exe", it.pid)).ok();
-        let runs_script = |(it, words): (&Ancestor, &Vec<String>)| {
+        let runs_script = |(it, theirs): (&Ancestor, &Vec<String>)| {
+            let mut theirs = theirs.iter().skip(1).skip_while(|it| it.starts_with('-'));
             program(it) == program(own)
-                && words.iter().any(|it| Path::new(it).file_name() == Some(script))
+                && theirs.next().is_some_and(|it| Path::new(it).file_name() == Some(script))
+                && theirs.eq(words.iter().skip(1))
         };
         let first_run = line.iter().zip(&commands).rposition(runs_script).unwrap_or(0);
 
@@ -209,15 +211,14 @@ impl Origin {
         // A sweep's `--seed 1` on rank 1 looks like a rank, but its wrapper has started one program more.
         self.may_replace(other)
             || (self.is_wrapped, self.is_child) == (other.is_wrapped, other.is_child)
-                && self.is_like(other)
-                && (self.progress.is_in_step_with(other.progress)
-                    || self.named_command.is_like(self.seat, &other.named_command, other.seat))
+                && self.command.is_like(self.seat, &other.command, other.seat)
+                && (self.progress.is_in_step_with(other.progress) || self.is_like(other))
                 && !self.trial.is_apart_from(&other.trial)
     }
 
-    /// Whether their commands differ at most in each one's host and own numbers.
+    /// Whether their commands differ at most in each one's host, and in numbers that are named as its own.
     pub fn is_like(&self, other: &Self) -> bool {
-        self.command.is_like(self.seat, &other.command, other.seat)
+        self.named_command.is_like(self.seat, &other.named_command, other.seat)
     }
 
     /// Whether it may hold the same rank as the `other`.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 
-use graywire_os::host::{Ancestor, digest, machine, stat};
+use graywire_os::host::{Ancestor, stat};
 use serde::{Deserialize, Serialize};
 
 /// Places in [`stat`].
@@ -33,28 +33,6 @@ impl Progress {
     /// Whether the two tasks seem to have started as many programs.
     pub fn is_in_step_with(self, other: Self) -> bool {
         self.faults.abs_diff(other.faults) < A_PROGRAMS_FAULTS && self.elders == other.elders
-    }
-}
-
-/// Stands for a process, its parent and its grandparent.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Kin([Option<u64>; 3]);
-
-impl Kin {
-    /// This process's.
-    pub fn own() -> Self {
-        let place = (machine(), fs::read_link("/proc/self/ns/pid").ok());
-        let name =
-            |pid| digest(format!("{place:?} {pid} {:?}", field(pid, START_TICKS)).as_bytes());
-        let parent = |&pid: &u32| field(pid, PARENT)?.try_into().ok();
-        let mut line = std::iter::successors(Some(std::process::id()), parent).map(name);
-        Self(std::array::from_fn(|_| line.next()))
-    }
-
-    /// Whether one has started the other, perhaps through a fork server.
-    pub fn is_of_one_line_with(self, other: Self) -> bool {
-        let descends = |it: Self, from: Self| from.0[0].is_some() && it.0[1..].contains(&from.0[0]);
-        descends(self, other) || descends(other, self)
     }
 }
 

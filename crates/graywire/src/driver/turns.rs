@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use graywire_join::{Child, Jobs, Tries, Turn, parts};
 use graywire_os::host::digest;
-use graywire_settings::{Caller, Kin, MEETING, Origin, Threads, has_word};
+use graywire_settings::{Caller, MEETING, Origin, Threads, has_word};
 use parking_lot::Mutex;
 
 use crate::Settings;
@@ -140,7 +140,6 @@ impl Venue {
                 here: site.map(|it| (it, here)),
                 tries,
                 child,
-                kin: Kin::own(),
                 threads: self.threads,
                 start,
             }
