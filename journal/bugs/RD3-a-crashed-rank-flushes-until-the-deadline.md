@@ -10,6 +10,6 @@
 
 **Fix.** After an uncaught exception the job's open calls are abandoned first. Sends that have returned are still flushed, since to drop them would lose messages. So a paused receiver, or a subgroup's open send (SE5), can still hold the exit until its deadline.
 
-**Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`.
+**Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`. Expected to fail: `test_known_issue_so_is_one_that_has_more_to_end`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Fix.** After an uncaught exception it leaves as a crash does. A `with` block or a `finally` that closes first is still a close in good order, since that exception may yet be caught (SE3). At first an exception that pytest had caught counted too, as the testing of the fixes of starts found (SE1). That was checked by its script alone.
 
-**Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`.
+**Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`. Expected to fail: `test_known_issue_so_is_one_that_has_more_to_end`.
 
 **Cost.** The others' messages fail when a rank raises, as when it is killed.

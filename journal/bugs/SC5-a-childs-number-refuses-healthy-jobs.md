@@ -10,6 +10,6 @@
 
 **Fix.** It counts only within a task, and only if there is no such name. A child that starts a job also leaves a note for its parent's later ones, and children that are each their parent's first with a job fit, whatever their numbers. A parent's later jobs, or those with no directory to write to, are still refused after unequal helpers, with that remedy: that looks just like SA8.
 
-**Test.** `python/tests/test_identity_sweeps.py`, `test_nor_are_the_helpers_that_come_before_a_parents_first_job`. Also `test_but_not_if_each_trial_is_named`. It was not run on the old code, on which the bug's script failed. SC5 was checked by its script alone.
+**Test.** `python/tests/test_identity_sweeps.py`, `test_nor_are_the_helpers_that_come_before_a_parents_first_job`. Also `test_but_not_if_each_trial_is_named`. It was not run on the old code, on which the bug's script failed. SC5 was checked by its script alone. Expected to fail: `test_known_issue_a_parents_second_job_may_follow_a_helper_too`.
 
 **Cost.** None.

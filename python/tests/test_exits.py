@@ -197,3 +197,26 @@ def test_a_rank_that_dies_of_an_exception_is_named_at_once(run, sends):
         raise KeyError(time.sleep({sends} / 10))
     """
     assert run(program, size=3, status=1) == ["True True", "", "True True"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE3, SE5: the rest of RD4 and RD3")
+@pytest.mark.parametrize(
+    "ending",
+    ["with comm: raise KeyError", "[pair.start.send(block, 0) for _ in range(20)]; raise KeyError"],
+    ids=["in a with block", "with a subgroup's sends"],
+)
+def test_known_issue_so_is_one_that_has_more_to_end(run, ending):
+    program = f"""
+        import numpy
+        comm, block = graywire.init(deadline=5), numpy.ones(2_000_000)
+        pair = rank < 2 and comm.subgroup("pair", [0, 1])
+        comm.start.within(60).barrier().wait()
+        if rank == 1:
+            {ending}
+        try:
+            comm.start.within(2 + rank).receive(block).wait()
+        except graywire.GraywireError as error:
+            print(type(error).__name__)
+        raise KeyError
+    """
+    assert run(program, size=3, status=1)[0] == "StepFailed"

@@ -402,3 +402,34 @@ def test_known_issue_trials_may_pass_a_value_on_from_rank_to_rank(site):
     task = "for it in 1 2; do SEED=$((it + R)) $PYTHON script.py; done"
     site.launch("srun", task, GRAYWIRE_JOIN_TIMEOUT=3)
     assert site.hear("2-0", "2-1") == ["2", "2"]
+
+
+@known("SD1: nothing compares the variables of two agents")
+def test_known_issue_static_torchruns_that_differ_in_a_variable_are_two_runs(site):
+    site.program(
+        "script.py", 'job("sum", 1000**RANK) if int(os.environ["SEED"]) == RANK else sys.exit(1)'
+    )
+
+    def agent(node, seed):
+        place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
+        return site.spawn(*site.torchrun, *place, "script.py", SEED=seed)
+
+    agent(0, 0), agent(1, 0).wait(), agent(1, 1)
+    assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+@known("SC7: this is also a parent that has been started again, and is a trial behind")
+def test_known_issue_a_parents_second_job_may_follow_a_helper_too(site):
+    site.program(
+        "script.py",
+        """
+        import multiprocessing
+        fork = multiprocessing.get_context("fork")
+        RANK or fork.Process().start()
+        for name, seconds in [("first", "60"), ("second", "2")]:
+            os.environ["GRAYWIRE_JOIN_TIMEOUT"] = seconds
+            (child := fork.Process(target=job, args=(name, 1))).start(), child.join()
+        """,
+    )
+    site.launch("srun", "[ $R = 1 ] && $PYTHON -c 1; $PYTHON script.py; true")
+    assert site.hear("second-0", "second-1") == ["2", "2"]

@@ -245,3 +245,28 @@ def holders_of_log(rank):
                     if "graywire-store.log" in os.readlink(file):
                         holders.setdefault(file.stat().st_ino, set()).add(int(process.name))
     return next(it for it in holders.values() if rank in it)
+
+
+@known("Z4201: a newcomer goes to the latest part that is listed, whichever run's it is")
+def test_known_issue_a_backup_of_a_first_runs_later_job_keeps_no_replacement_out(site):
+    site.program(
+        "script.py",
+        """
+        import graywire
+        sys.argv[1] in "ab" and job("earlier", 1)
+        try:
+            comm = graywire.init()
+        except graywire.GraywireError as error:
+            sys.exit(say(sys.argv[1], repr(error)))
+        say(sys.argv[1], "joined"), wait("restored"), comm.resync(0), signal.pause()
+        """,
+    )
+    store, backup = Store(site), site.folder / "backup"
+    first = [store.serve(), store.rank(0, "a"), store.rank(1, "b")]
+    site.hear("a", "b")
+    kill(*first), store.log.rename(backup)
+    server, _, lost = store.serve(), store.rank(0, "c"), store.rank(1, "d")
+    site.hear("c", "d")
+    kill(server, lost), backup.rename(store.log)
+    store.serve(), site.say("restored"), store.rank(1, "e", GRAYWIRE_JOIN_TIMEOUT=4)
+    assert site.hear("e") == ["joined"]
