@@ -659,3 +659,5 @@ The long tests on that code or a little later:
 | 28 fuzz targets, 60 s each | Nothing |
 | 30,000 forgetful seeds | No wrong sum or split outcome. Ten gave two causes, three a wrong name, and one a needless fence |
 | 20 tests of frameworks and Slurm | 18 passed. torchtitan could not be imported, for want of `httpx` |
+| The Python suite on PyTorch 2.8 and Python 3.10 | 1,151 passed. One failed, since another test had deleted an option of Inductor's |
+| The same on the newest PyTorch and Python 3.13.0 | Every recovery of `train` failed (PK2), and the run was stopped. Once that was mended, 361 tests of exits, examples, the launcher and `train` passed, and one failed as it then did on 3.11 |
