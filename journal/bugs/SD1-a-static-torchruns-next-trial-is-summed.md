@@ -12,4 +12,4 @@
 
 **Test.** `python/tests/test_identity_sweeps.py`, `test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed`. Expected to fail: `test_known_issue_static_torchruns_that_differ_in_a_variable_are_two_runs`.
 
-**Cost.** Nodes with different arguments need a `GRAYWIRE_LAUNCH` if their clocks differ by more than torchrun takes to start. That was shown with 60 s (SE2), and is open, with no test. Ages that are exchanged in one round trip would need no clocks, and have not been tried.
+**Cost.** Nodes with different arguments need a `GRAYWIRE_LAUNCH` if their clocks differ by more than torchrun takes to start. That was shown with 60 s (SE2), and is open: `test_known_issue_static_nodes_with_other_arguments_and_clocks_are_one_job` is expected to fail. Ages that are exchanged in one round trip would need no clocks, and have not been tried.

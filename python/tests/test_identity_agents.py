@@ -1,6 +1,7 @@
 """Workers of torchrun's that have outlived their start, or are of another run."""
 
 import signal
+import subprocess
 import sys
 
 import pytest
@@ -116,3 +117,26 @@ def test_an_agent_that_shares_its_workers_session_is_seen(site):
     for node in range(2):
         site.spawn(*TORCHRUN, f"--node-rank={node}", *options, site.folder / "script.py")
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
+CLOCK_AHEAD = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t id, struct timespec *it) {
+    int result = syscall(SYS_clock_gettime, id, it);
+    if (id == CLOCK_REALTIME) it->tv_sec += 60;
+    return result;
+}
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE2: they pass for two runs")
+def test_known_issue_static_nodes_with_other_arguments_and_clocks_are_one_job(site):
+    library = site.folder / "clock.so"
+    compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(compiler, input=CLOCK_AHEAD, text=True, check=True)
+    site.program("script.py", 'job("only", 1)')
+    site.launch("static", "exec $PYTHON script.py --data /mnt/a", nodes=[0])
+    site.launch("static", "exec $PYTHON script.py --data /mnt/b", nodes=[1], LD_PRELOAD=library)
+    assert site.hear("only-1") == ["2"]
