@@ -21,7 +21,8 @@ The monitor's own frames count as asking. Until they did, a rank with nothing to
   that had time to end (direct seed 2420), and of 24 cuts near the verdict 4 leaked with it and 4 without.
 
 Which cuts of two servers leak moves with any change of timing, since it hangs on whether the server that is cut off has evidence enough to blame its own end. At the last count 1 seed of 12 did.
-So the known issue's test now has the carrier give the verdict, and the test beside it, which expects no leak, still passes partly by luck.
+So the known issue's test now has the carrier give the verdict, and the test beside it, which expects no leak, still passes partly by luck (BU61).
+A later search of 82 other onsets, with eight cuts each, found no leak. Nothing was changed to explain that, so the bug stays open.
 
 A job whose prober [stands by](../one-detector.md) for another's cannot tell a cut from a quiet link, and does not wait either.
 In direct mode a rank's sockets on NICs that other ranks monitor do not wait. No leak by them was found in 24 cuts of a rank whose own link was out. Having them wait made 36 more calls fail in 500 direct seeds, so they do not.

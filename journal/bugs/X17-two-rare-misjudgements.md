@@ -8,5 +8,6 @@
 In direct seed 91202207 a failure is put down to two ranks that lost touch, which the judge rules wrong.
 
 **Cause.** Neither was traced, and no fix was tried. The short seed has passed since a silence's rounds [back off](../payload-as-evidence.md), which is probably chance.
+No new seed for it was found among the 1,500 short ones from 56000000, which is far too few for one in 100,000.
 
 **Test.** `lab/sim/tests/known_failures.rs`, `known_issue_a_rare_misjudgement`.
