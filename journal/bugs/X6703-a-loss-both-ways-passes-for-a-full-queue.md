@@ -20,6 +20,29 @@ To ask for over three of large probes too left a link in 8 runs of 48 with queue
 
 **What is left.** With real ranks, the first fix and A9's discarded restart of tests, 3 of 20 onsets of 2 and 5% stayed, where 7 had. The two together were not measured so. On the model's busy cores, about 3 onsets of 40 are late at 5% each way, 6 at 10%, and 25 at 20%.
 
+**The second attempt.** A review proposed that a loss must not renew the spell that hides it, unless the train was later than the server's other NICs' are. That changed nothing, since the first spell alone outlasts the 200 ms.
+A trace showed what begins one. Four in five began with a train of large probes that had lost two to four by chance, though the path was already losing small ones singly.
+
+| Late onsets of 60, on the model's busy cores | 5% each way | 10% | 20% | 10% down | 20% up | 40% down |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 4 | 10 | 13 | 3 | 3 | 6 |
+| To renew a spell takes more delay than the other NICs have | 4 | 10 | 13 | 3 | 3 | 6 |
+| A crowd of small probes takes that delay | 4 | 11 | 11 | 3 | 3 | 9 |
+| A crowd must be lost in one direction | 2 | 7 | 11 | 3 | 3 | 6 |
+| **After a train that lost small probes in three places, a spell takes a second crowded train** | 1 | 0 | 2 | 0 | 0 | 2 |
+
+The last is [this patch](../../benchmarks/second-crowd.patch). It differs from the failed attempts above in that a path with no such losses is treated as before. The rule was chosen on those seeds, and judged on fresh ones.
+
+| Fresh seeds | Before | After |
+|---|--:|--:|
+| Late at 20% each way, of 40 | 6 | 0 |
+| A link left beside queues of 4,000 to 6,500 bytes, of 90 | 0 | 0 |
+| A link left when all lose 5 to 30% for 300 ms ([X3503](X3503-loss-that-rises-everywhere.md)), of 600 | 121 | 132 |
+| The same in repeated bursts, of 96 | 56 | 53 |
+
+**It is not applied.** With it, `flows_leave_a_spine_that_loses_much_or_everything` failed: steps cost 2.19 times at 10%, against a limit of 1.5. That was not traced, and the test was not run on the same code without the patch.
+The prober's other tests passed, as did the rest of `hosts_alone.rs`, `direct.rs` and `known_failures.rs`. The other simulated tests were not run, nor were real ranks.
+
 **Test.** `crates/probe/tests/blame.rs`: `a_datagram_that_is_lost_on_the_way_that_is_not_tried_is_no_sign_of_a_queue` and `known_issue_on_busy_cores_a_heavy_loss_both_ways_is_late`. `crates/probe/src/session/tests.rs`: `two_losses_in_a_short_train_are_no_crowd`.
 
 **Cost.** A void train gives no evidence.

@@ -14,7 +14,7 @@ On a later prober the seed missed again, with no probe lost on the gray link. It
 **Tried again,** with no timer: the averages are dropped after so many clean probes that 20 should have been lost. The test below then passed, but more healthy links were left, so it is not kept.
 The stale average also shields links from [X3503](X3503-loss-that-rises-everywhere.md) when the network's loss comes back, so that must be mended first.
 
-| Fresh seeds | Without | With |
+| Fresh seeds, all with X6703's patch | Without | With |
 |---|--:|--:|
 | Late for 5% just after the network's loss, of 60 | 56 | 18 |
 | A link left for one such loss of the network, of 600 | 132 | 136 |

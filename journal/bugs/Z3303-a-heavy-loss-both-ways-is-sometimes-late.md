@@ -14,7 +14,7 @@
 
 **Cause.** Not traced. It is neither the handing on of the probers' duty, nor new.
 
-**Fix.** None yet.
+**Fix.** It is probably [X6703](X6703-a-loss-both-ways-passes-for-a-full-queue.md), whose patch has not been tried here.
 
 **Test.** `audit/check/run --only 'machine-*'` has six such onsets.
 
