@@ -8,7 +8,7 @@
 
 **Cause.** A plan counted only a server's own excluded links. The fifth passed for whole and got the others' work, though its rail led nowhere.
 
-**Fix.** The planner [weighs what a server can use](../usable-bandwidth.md). The real job then took 2.41 times as long, in one run on a loaded machine. The rest was not traced.
+**Fix.** The planner [weighs what a server can use](../usable-bandwidth.md). The real job then took 2.41 times as long in one run, and 2.20 in another. In a third the fifth link was left too, and it took 1.61. The rest was not traced.
 
 **Test.** `lab/sim/tests/gray_links.rs`: `the_last_link_of_a_rail_earns_its_server_no_more_work`, whose scenario went from 5.3 to 2.05, and `known_issue_a_rail_that_one_server_keeps_costs_more_than_one_that_all_lose`.
 
