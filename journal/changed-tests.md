@@ -1778,3 +1778,33 @@ A model that wrote none of these changes ruled on each, at `82ea8b53`. It read t
 | 51 scripts of `audit/repros` | Removed | Each bug has an ordinary test, which its file in `bugs/` names; LD17's is under PY6, and PR12's under PY11. Most were matched by name, not read. Many use a simulated network, where the script ran real processes |
 
 Seven other changes were looser, and were tightened as the reader asked: the proof that payload is altered, ST7's deleted expected failure, a wider excuse in `virtual_run.py`, the untested refusal of a sampler, new waits before the faults in `late_nics.rs` and in `test_seen_exits.py`, and 4 rounds of forks for 12.
+
+## Since f1905124
+
+A model that wrote none of these changes ruled on each, at `e7e6adcd`. It read the differences, and ran no test. Rows marked † are about tests that are themselves newer than `f1905124`.
+
+| Test | Change | Ruling |
+|---|---|---|
+| LK10's script in `audit/repros` | Removed | **Looser.** The real job still took 2.41 times as long, where 2.2 is promised. The simulated test of that shape passes, and the expected failure has another shape |
+| `lab/judge` | A link that returns between two flaps is timed from its next loss, and not at all if none follows | **Looser,** on purpose (LK7). The old rule timed a clean link. A return during a loss is judged as before |
+| `test_identity_sweeps.py`, SD3's test † | It is expected to fail, and has no case for `forkserver` | **Looser,** on purpose. Its fix caused a wrong sum (SE7) and was undone |
+| `test_identity_sweeps.py`, the test of Lightning's launcher † | The child has its parent's arguments | Follows an intended change (SE6). A child with other arguments is no longer tried |
+| `switch_word.rs` | Each watcher has its own lease and ticket | Follows an intended change (LK2), and is as exact. Replays and expiry are still tried |
+| `slurm.rs` | A submission outlasts the agent's restart | Follows an intended change. The old assertion was the bug (OA8). The node must still resume |
+| `test_torch_operands.py` | A callback that waits for a later bucket must raise only if it also makes a call | Follows an intended change (TC1). A new test has the other kind finish |
+| `rounding.rs` | Another digest | Follows an intended change (LK10, LK11), and is as exact |
+| `test_identity_sweeps.py`, SB6's expected failure | It must pass, but waits until both threads have begun | As strict, with the new expected failure for a thread that has yet to begin |
+| `test_forks.py` | No pause between forks, and 24 must strike a half-written buffer. A child with no room is checked too | Stricter. CB16 has an expected failure |
+| `test_snapshot_trials.py` | Q5's seed is passed by position, and another test has the keyword. A doubted step's bits are compared again | Stricter. With the row above, this undoes the first three looser changes of the last table |
+| Expected failures in `drains.rs`, `test_run_spares.py`, `test_snapshot_trials.py`, `test_store_places.py`, `test_train_kernels.py` and `test_train_kinds.py` | They must pass. KN26's now reports its pause, and LD21's sets the same options inside its script | Stricter |
+| `test_signals.py` | X9602's expected failure is strict, and only before Python 3.12 | Stricter |
+| `audit/check` | A call may be 10 ms late, and an unruly caller's not at all, where both had 50. Fewer stalls excuse a failure. Two trials are back | Stricter. Only those two have the longer time limit, or the spared store |
+| The engine's model checks | A resync may follow a restart, and calls go through three changes for two | Stricter |
+| `messages.rs`, `message_fuzz.rs`, the contracts of `nic` and `store`, `test_restarts.py`, `test_exits.py` †, `test_train_loaders.py`, `alerts.test.yml` and `collectives.sh` | More cases, seeds, ranks or assertions, beside the old ones | Stricter |
+| `lab/link` | A stall ends with its event | Follows an intended change (LK13) |
+| `lab/sim` | Guests may share a host's kernel | As strict: only if a scenario asks |
+| `scripts/test-versions` | The newest PyTorch runs on Python 3.13 | As strict |
+| The models of `agent` and `gnmi`, the tests of `join`, `plan`, `probe` and `settings`, `test_gnmi.py`, the test of a static torchrun's next trial †, and X6204's unit test | They follow the code, move, share a helper, or spell an argument otherwise | As strict. SC22's expected failure in `join` must pass |
+| 49 other scripts of `audit/repros` | Removed | Each bug has an ordinary test, which its file in `bugs/` names; CB5's is under KN9. What is left of LD22, LK9, TC1 and TC7 is expected to fail. Most were matched by name, not read. Many use a model, where the script ran real processes |
+
+LK10's script was then restored.

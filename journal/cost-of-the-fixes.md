@@ -38,3 +38,19 @@ Graywire's median is above the start's range at 256 MiB (173 ms against 156, up 
 at 25 MiB it was 1 ms slower in each pair of runs, and no cost shows in the other four rows, where the 83 ms beside the dead NIC did not recur.
 Three runs neither establish a cost nor rule one out: Gloo and Open MPI were also slower in the candidate's runs (by 5 to 6% at 256 MiB and 14 to 19% at 25 MiB), and the start itself took 166 to 204 ms at 256 MiB in the earlier table.
 The runs say nothing of `train`'s start and snapshots, the launcher or the plugin.
+
+## At `1a8d6b08`
+
+The method and the machine were the same.
+
+| All-reduce, ms; runs 1, 2, 3 | Graywire, start | Graywire, candidate | Gloo, start | Gloo, candidate | Open MPI, start | Open MPI, candidate |
+|---|--:|--:|--:|--:|--:|--:|
+| 25 MiB | 19, 17, 18 | 19, 18, 18 | 46, 42, 42 | 43, 40, 45 | 26, 24, 25 | 27, 24, 27 |
+| 256 MiB | 176, 150, 163 | 182, 179, 157 | 357, 365, 313 | 386, 339, 373 | 269, 252, 257 | 246, 247, 283 |
+| 4 KiB | 0.46, 0.48, 0.50 | 0.61, 0.42, 0.60 | 7.69, 7.80, 8.01 | 8.35, 7.72, 8.26 | 0.04, 0.04, 0.04 | 0.04, 0.04, 0.04 |
+| 25 MiB, 2 hosts of 4 ranks | 35, 30, 31 | 30, 32, 35 | 53, 55, 55 | 58, 54, 54 | 37, 31, 32 | 35, 33, 40 |
+| 8 MiB on links of 1 Gbit/s | 54, 55, 55 | 55, 54, 55 | 101, 101, 101 | 102, 104, 101 | 68, 73, 71 | 72, 69, 73 |
+| ... and one NIC loses 0.5% | 69, 69, 74 | 69, 70, 69 | 101, 104, 101 | 105, 101, 101 | 82, 82, 75 | 83, 78, 81 |
+| ... and one NIC is dead | 77, 74, 73 | 73, 79, 75 | all stall | all stall | all stall | all stall |
+
+The medians are again higher at 256 MiB (179 ms against 163) and at 4 KiB (0.60 against 0.48), by as much as at `865f73bc`. The ranges overlap, but two sets of runs now agree, so a cost of about 10% and 25% is likely. It has not been traced.

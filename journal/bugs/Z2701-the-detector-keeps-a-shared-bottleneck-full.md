@@ -14,6 +14,6 @@ Each verdict then became a message from every rank to each of its neighbours, ho
 **Test.** `verdicts_do_not_pile_up_for_peers_that_are_slow_to_take_them`, in `crates/multipath/tests/crowds.rs`, held 4,500 messages before. `lab/sim/tests/shared_hosts.rs` has the model, with `known_issue_the_first_probes_fill_a_shared_queue_of_seconds`.
 
 **Cost.** By the design, a link that fails within 4 s of a jam is found later, which was not measured.
-When all links lose 5, 10 or 30% for 300 ms, one is left in 101 of 480 simulated jobs, where it was in 66 ([X3503](X3503-loss-that-rises-everywhere.md)).
-Probably the controls then send too few probes. With no verdict of loss while a probe's price is 2 or more (in `Judge::may_fail`), it was 9 of 480, but that change came too late to be kept.
+When all links lose 5, 10 or 30% for 300 ms, the backoff had one left in 101 of 480 simulated jobs, where it had been 66 ([X3503](X3503-loss-that-rises-everywhere.md)).
+Probably the controls then send too few probes. So there is no verdict of loss while a probe's price is 2 or more (in `Judge::may_fail`), and it is 9 of 480. `a_heavy_loss_on_all_links_seldom_takes_one_out`, in `hosts_alone.rs`, has the first 96.
 No result is wrong. On 500 separate machines, each with its own tunnel, every detector ran and none gave a false verdict.

@@ -402,7 +402,9 @@ impl Judge {
         let Some(asked_at) = test.asked_at else { return false };
         let wait = CONTROL_WAIT + 4 * self.sessions[0].base_round_trip().min(CONTROL_WAIT / 4);
         let is_heavy = loss_ppm as f32 >= HEAVY_LOSS * 1e6;
-        let awaits_siblings = self.siblings.begin_to_lose()
+        // In a backoff they send too few probes to show what they lose.
+        let awaits_siblings = self.siblings.backoff.price() >= 2.0
+            || self.siblings.begin_to_lose()
             || is_heavy
                 && self.siblings.are_unsure()
                 && (now < asked_at + UNSURE_WAIT || self.siblings.lose_any());

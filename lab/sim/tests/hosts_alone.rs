@@ -334,3 +334,18 @@ fn known_issue_a_gray_spine_is_never_left() {
     let report = report(1, fabric, job, &[spine]);
     assert!(report.faults[0].rerouted_ms.is_some(), "never left: {report}");
 }
+
+/// The probes then back off, so the other links send too few to show that they lose as much.
+#[test]
+fn a_heavy_loss_on_all_links_seldom_takes_one_out() {
+    let leaves_one = |&seed: &usize| {
+        let (nics, speed) = (2 + seed / 3 % 2, ["100Mbit", "1Gbit"][seed / 6 % 2]);
+        let fabric = format!(r#"servers = 4, nics = {nics}, nic_rate = "{speed}""#);
+        let job = r#"steps = 12, compute = "60ms", buckets = ["f32[1024]"]"#;
+        let loss = r#"at = "100ms", for = "300ms", target = "access", kind = "loss""#;
+        let loss = format!("{loss}, rate = {}", [0.3, 0.1, 0.05][seed % 3]);
+        !report(seed as u64, &fabric, job, &[&loss]).reroutes.is_empty()
+    };
+    let left = (8000..8096).filter(leaves_one).count();
+    assert!(left <= 5, "a link was left in {left} jobs of 96");
+}
