@@ -1,6 +1,6 @@
 # BU51: gNMI takes over 3 s for frame errors on a quiet link
 
-**State:** cannot be mended.
+**State:** impossible.
 
 **Found by.** A reading of [the journal](../gnmi.md), which says that the case was taken out of its test.
 

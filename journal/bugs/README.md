@@ -8,74 +8,37 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 
 - [BU13: Three jobs on a loaded machine did not go on](BU13-jobs-on-a-loaded-machine-did-not-go-on.md). Open. It has not been seen again.
 - [BU24: A GPU's message has no way but a queue pair](BU24-a-gpus-message-needs-a-queue-pair.md). Open. No fix has been tried, since it needs a GPU to test.
+- [BU25: About 5 direct seeds in 1,000 leave a healthy link](BU25-direct-seeds-that-leave-a-healthy-link.md). Open. It is traced, and no fix was tried.
+- [BU26: `link-bound.toml` twice had 8 false reroutes with no fault](BU26-false-reroutes-with-no-fault.md). Open. It has not been reproduced, and no test shows it.
+- [BU28: A loss that comes with a delay is never found by hosts](BU28-a-loss-that-comes-with-a-delay.md).
 - [BU32: Badly starved ranks put a lost server down to a healthy rank](BU32-starved-ranks-name-a-healthy-one.md).
-- [CB9: On Python 3.13 a forked rank's exception is missed](CB9-a-forked-ranks-exception-is-missed-on-3-13.md).
-- [CB15: `status` loses a rank whose NICs all have new addresses](CB15-status-loses-a-renumbered-rank.md).
-- [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md).
+- [BU27, BU30, BU31, BU33, BU35 to BU39, KN33, KN34, KN36: Promises that were narrowed, and misses that were understated](BU35-promises-that-were-narrowed.md). Open. Each miss is in the README's known issues or in the guarantees' limits.
+- [BU53: The outside check has blind spots](BU53-the-checks-blind-spots.md). Open. They are limits of the check, and no fault of the product is known to hide in them.
 - [DL1: An exit after a failure in a subgroup is given two causes](DL1-an-exit-after-a-failure-elsewhere-has-two-causes.md).
 - [DL2: When most servers have been silent, each survivor puts an exit down to itself](DL2-survivors-of-most-servers-name-themselves.md).
-- [E7: gNMI refuses a trusted certificate of X.509 version 1](E7-version-1-certificate.md).
-- [G3: `LinkFlaps` names the healthy cable](G3-the-flap-alert-names-the-healthy-cable.md).
-- [G4: `drain` and `status --all` miss a job that shares a key](G4-drain-misses-a-job-with-the-same-key.md).
-- [G5: A stuck pipeline is HEALTHY](G5-a-stuck-pipeline-is-healthy.md).
-- [G6: A rank that holds up a recovery is not named](G6-a-stuck-recovery-names-nobody.md).
-- [G7: A machine that loses power pages nobody](G7-a-lost-machine-pages-nobody.md).
-- [G11: `status` says that traffic has left a link that carries all of it](G11-status-hides-payload-on-a-link-that-is-out.md).
-- [G12: A restarted agent forgets a link with no carrier](G12-slurm-resumes-a-node-with-a-dead-link.md).
-- [G14: `doctor` gives no report if a NIC has lost its address](G14-doctor-gives-no-report-for-a-nic-without-its-address.md).
-- [G15: A job that has gone is still found by `--store`](G15-a-job-that-has-gone-is-still-found.md).
-- [G16: `drain` exits with 0 though a job was not told](G16-drain-succeeds-though-a-job-was-not-told.md).
-- [G17: The last rail is drained if each rank lists only its own NIC](G17-the-last-rail-is-drained.md).
-- [G18: A cancelled `doctor` spoils the next](G18-an-interrupted-doctor-spoils-the-next.md).
-- [GA2: A new card inherits the drain for good](GA2-a-new-card-inherits-the-drain-for-good.md).
-- [KN21: Forged LLDP, or the agents' key, takes another host's link out](KN21-forged-lldp-and-the-agents-key.md). Open. No fix has been tried, and no test shows it.
 - [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
-- [KN26: A rank that is paused alone costs the deadline and the join timeout](KN26-a-paused-rank-costs-the-join-timeout.md).
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
-- [LD22: A paused rank 0 keeps its store down](LD22-a-paused-rank-keeps-the-store-down.md).
-- [LK1: gNMI does not name a link whose job has long steps](LK1-gnmi-never-names-a-link-of-a-job-with-long-steps.md).
-- [LK2: A link returns though a second watcher holds it out](LK2-a-link-returns-though-a-watcher-holds-it-out.md).
-- [LK3: A shrunk job never leaves a gray link](LK3-a-shrunk-job-never-leaves-a-gray-link.md).
-- [LK4: Agents keep a job on a gray link beside a sound one](LK4-agents-keep-a-job-on-a-gray-link.md).
-- [LK5: Switches without jumbo frames blind the hosts' detector](LK5-a-small-path-mtu-blinds-the-detector.md).
-- [LK6: Graywire's switches are late for a nearly dead link](LK6-switches-are-late-for-a-nearly-dead-link.md).
-- [LK7: A flap that is left at once is ruled broken](LK7-a-flap-that-is-left-at-once-is-ruled-broken.md).
-- [LK8: A neighbour that LLDP learns again frees a bad link](LK8-a-relearnt-lldp-neighbour-frees-a-bad-link.md).
-- [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md).
-- [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md).
-- [LK11: A dead leaf beside a short last group costs 1.27](LK11-a-dead-leaf-beside-a-short-group-is-dear.md).
-- [LK13: `fault clear` does not end a stall](LK13-a-stall-outlives-its-event.md).
-- [LK14: A verdict never crosses a shrunk job](LK14-a-verdict-never-crosses-a-shrunk-job.md).
-- [LK15: With a NIC for each rank, a link that loses what it sends is never left](LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.md).
-- [LK16: A dead link cannot be drained by its name](LK16-a-dead-link-cannot-be-drained-by-its-name.md).
-- [OA2: Two drains at once take the last rail](OA2-two-drains-at-once-take-the-last-rail.md).
-- [OA3: `status` and `drain` lose the store with the master's link](OA3-status-loses-the-store-with-the-masters-link.md).
-- [OA4: A hung job vanishes from the metrics](OA4-a-hung-job-vanishes-from-the-metrics.md).
-- [OA5: Old failures page after a blind scrape](OA5-old-failures-page-after-a-blind-scrape.md).
-- [OA6: A server that was shrunk away goes on paging](OA6-a-server-that-was-shrunk-away-pages-for-ever.md).
-- [OA7: `drain` silently skips a job whose store is down](OA7-drain-skips-a-job-whose-store-is-down.md).
-- [OA9: A second job restarts the first's alerts](OA9-a-second-job-resolves-the-firsts-alerts.md).
-- [OA10: A lost store pages for every healthy rank](OA10-a-lost-store-pages-for-every-healthy-rank.md).
-- [OA14: `--clear` at the link's other end says "withdrawn", and the verdict stands](OA14-clear-at-the-other-end-withdraws-nothing.md).
-- [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md).
-- [SC15: Accelerate's recipe for Slurm is refused](SC15-accelerates-recipe-is-refused.md).
-- [ST16: A rootless container ignores root's agent](ST16-a-rootless-container-ignores-the-agent.md).
-- [TB16: Under torchrun, the other hosts erase a named run that has failed on one](TB16-other-hosts-erase-a-failed-named-run.md).
-- [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
-- [TC11: A stream with no `state_dict` that changes declared state is refused](TC11-a-bare-stream-with-declared-state-is-refused.md).
+- [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
+- [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md).
+- [OE5: Two jobs of one key and launch drain the wrong link](OE5-two-jobs-of-one-launch-drain-the-wrong-link.md).
+- [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md).
+- [RD1: A look at a spare `irecv` stops the job](RD1-a-look-at-a-spare-irecv-stops-the-job.md).
+- [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md). Open. No fix is possible without a wrong sum.
+- [SD3 and SE7: A parent that is rank 0 can have only one job](SD3-a-parent-that-is-rank-0-has-only-one-job.md). Open. Its fix caused SE7, a wrong sum, and was undone.
+- [SD5: `SEED=$((i + RANK))` stops a wrapper's second trial](SD5-a-seed-for-each-rank-stops-the-second-trial.md).
+- [SE8: A later run's backup keeps replacements from a run that was restored after it](SE8-a-later-runs-backup-keeps-replacements-out.md).
+- [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md).
 - [VB10: An exit that only a reset shows waits for the deadline if its host answers no dial](VB10-a-reset-exit-is-unseen-if-the-port-is-silent.md). Open. It is what the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md) cost. That bug was worse, since the rules against two jobs trust exits.
+- [VE1: A job that has lost everything repeats a view's number](VE1-a-views-number-is-repeated.md). Open. It has shown only in simulation.
 - [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
-- [X8802: In one seed, a recovery times out after every fault has ended](X8802-a-recovery-times-out-after-all-faults.md). Open. It costs one join timeout.
 - [X8901: A shrunk job ends with its last founder, while a rank that it left out is silent](X8901-a-shrunk-job-ends-with-its-last-founder.md). Open. It is the cost of [X2401](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md)'s fix, and two jobs were worse. One attempt has failed.
 - [X9104: Hosts alone do not take a mended link back while a tenant keeps it full](X9104-no-return-beside-a-tenant.md).
-- [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md).
+- [X9602: Under a profiler or a tracer, a plain `StepFailed` may also fence the rank](X9602-a-profiler-turns-a-failure-into-a-fence.md). Open, on Python 3.10 and 3.11. It does not show on 3.13, whose exceptions carry their tracebacks at all times, as do those of 3.12.
 - [Z2601: A loss of the whole network excuses a gray link, even after it has ended](Z2601-a-loss-that-has-ended-excuses-a-gray-link.md).
 - [Z3202: Work that is queued on the GPU after a call can hold that call up](Z3202-later-gpu-work-holds-up-a-call.md).
 - [Z3303: Hosts alone are sometimes late for a link that loses 5% in both directions](Z3303-a-heavy-loss-both-ways-is-sometimes-late.md).
-- [Z4103: A model with a restart reaches no OK call after a resync](Z4103-a-model-reaches-no-call-after-a-resync.md).
-- [Z4201: A launch that loses every process and its store runs anew, and a backup of its first run then bars replacements](Z4201-one-launch-that-runs-twice.md).
 
 ## Partly mended
 
@@ -83,23 +46,27 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
 - [BU3 and SA8: Two jobs with one identity are summed](BU3-two-jobs-with-one-identity.md).
 - [BU6: Some scripts are refused only at their first fault](BU6-refused-only-at-the-first-fault.md).
+- [BU52: Two model checks of views were cut down when they did not end](BU52-model-checks-were-cut-down.md). Partly mended. No model has the five ways in which the engine differs, and three tests of regrowth still promise less.
+- [BU56, BU57, BU59, BU60: Tests that failed now and then, or may](BU56-tests-that-failed-now-and-then.md). Partly mended. BU57's two failures have no proven cause.
 - [BU58: Frames for an earlier predecessor count as forged](BU58-frames-of-earlier-predecessors.md). Partly mended. A frame that is five restarts old still counts as forged.
 - [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
-- [G1, G2, G19: A replacement erases a drain, loses one, or takes one to another machine](G1-an-order-belongs-to-a-device.md). Partly mended. A spare that takes over the first machine's IP addresses passes for it.
-- [G13: A replacement with a fresh `TMPDIR` calls a dead link fit](G13-a-replacement-calls-a-dead-link-fit.md). Partly mended. On a machine to which the rank had moved, it still does so for a moment.
+- [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
 - [J1, Q15: A restarted sweep's next trial ends with the last one's weights](J1-a-restarted-sweep-resumes-the-finished-trial.md).
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
 - [KN2 (and BU1, KN1): State that cannot be seen spoils a run](KN2-state-that-cannot-be-seen.md).
-- [KN9, CB5: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md). Partly mended. A strided tensor that the main thread is writing can still be caught by another thread's fork.
 - [KN10: CRC32C alone passes one corrupt frame in four billion](KN10-crc32c-alone.md). Partly mended. What goes by RDMA still has only the NIC's CRC if its user turns the tag off.
 - [KN11: RDMA trusts a NIC not to write after its queue pair is destroyed](KN11-a-nic-that-writes-after-its-fence.md). Partly mended. The library no longer trusts the fence, unless tags are off. NCCL's plugin must.
 - [KN14, BU5: A second host is lost before the first one's copies are made again](KN14-a-second-host-is-lost-before-the-copies-are-remade.md).
+- [KN21: Forged LLDP, or the agents' key, takes another host's link out](KN21-forged-lldp-and-the-agents-key.md). Partly mended. Forged LLDP is refused where one watcher sees both ports. The key is open.
 - [KN27: In the outside check, steps fail with no grave fault, and blame a healthy rank](KN27-steps-fail-with-no-grave-fault.md). Partly mended. The errors give the true cause. A step whose work does not fit its deadline still fails, and the check still reports it.
 - [KN31: A step that fails beside a very slow NIC names nobody](KN31-a-very-slow-nic-is-not-named.md). Partly mended. Nobody is named if only one server sends to the slow one, if the call has a root, or if only its sending is slow.
-- [LD21: A restart compiles other kernels](LD21-a-restart-compiles-other-kernels.md).
+- [LD22: A paused rank 0 keeps its store down](LD22-a-paused-rank-keeps-the-store-down.md).
+- [LE1: Ranks that have other NICs on each host never start](LE1-ranks-on-other-rails-never-start.md). Partly mended. Such a job runs, but its gray links may get no verdict, as in the last release.
+- [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md). Partly mended. A burst still condemns if a sample cuts it evenly and the traffic then pauses.
+- [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS`, libfabric or NCCL's plugin.
@@ -113,15 +80,19 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [RB3: A lower step is taken for lost state](RB3-a-lower-step-is-taken-for-lost-state.md).
 - [RB13: A shrink loses the last holders' steps unsaid](RB13-a-shrink-loses-the-last-holders-steps.md).
 - [RB17: A failed job is counted as finished](RB17-a-failed-job-is-counted-as-finished.md).
+- [RD3 and SE5: A Python rank that has raised flushes until the deadline](RD3-a-crashed-rank-flushes-until-the-deadline.md).
+- [RD4, SE1 and SE3: An uncaught exception passes for a close in good order](RD4-an-exception-passes-for-a-close.md).
 - [SB6, SC9 and SC21: Two threads' trials are summed](SB6-two-threads-trials-are-summed.md).
 - [SC5 and SC7: A child's number refuses healthy jobs](SC5-a-childs-number-refuses-healthy-jobs.md).
-- [SC22: A late rank slips a trial, after a join that some ranks missed](SC22-late-ranks-slip-a-trial.md).
+- [SD1 and SE4: A static torchrun's next trial is summed with the last](SD1-a-static-torchruns-next-trial-is-summed.md).
+- [SD2: A wrapper's second job is refused if it is given `--rank`](SD2-a-rank-option-is-refused-by-page-faults.md).
 - [ST7, SB16 and SC16: A restarted sweep meets the next trial](ST7-a-restarted-sweep-meets-the-next-trial.md).
 - [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
-- [TC4: A drawn seed counts as chosen](TC4-a-drawn-seed-counts-as-chosen.md).
-- [TC7, TC10: Workers or a stream start from a later declared value](TC7-workers-start-from-a-later-declared-value.md). Partly mended. TC10 is, and TC7 is open.
-- [TC9: A replacement with another setting is taken](TC9-a-replacement-with-another-setting-is-taken.md).
+- [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
+- [TC7, TC10: Workers or a stream start from a later declared value](TC7-workers-start-from-a-later-declared-value.md).
+- [TD7, TD8: A worker draws again as it opens its data](TD7-a-worker-draws-again-as-it-opens.md).
+- [TE4: An endless stream goes back to its first order](TE4-an-endless-stream-goes-back-to-its-first-order.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -137,25 +108,25 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X4401: Hosts alone leave a healthy link whose queue holds under three packets](X4401-queues-of-under-three-packets.md).
 - [X4602: Where a kernel cannot sign, the loss of a whole server is told only at the deadline](X4602-no-exit-is-seen-where-kernels-cannot-sign.md). Partly mended. It is still so if every process of that server is killed at once, as when a container or a control group ends, or if `tail` cannot be run.
 - [X4603: A pause that ends just before the margin can fail the step](X4603-a-pause-just-before-the-margin.md). Partly mended. It is a cost of the fix of [R16](R16-stale-sender.md). The rest is impossible: a pause of all other servers at once, in direct mode.
-- [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Partly mended. About one forgetful seed in 7,000 still gives two causes. Sums, outcomes and steps were right.
+- [X4906: With a store that forgets, a rare failure has two causes, or its two names in the wrong order](X4906-two-rare-seeds-with-a-store-that-forgets.md). Partly mended. About one forgetful seed in 3,000 still gives two causes. Sums, outcomes and steps were right.
 - [X5602: Beyond 256 ranks and without the store, a rank that needs another path may be fenced before it tries one](X5602-a-crowd-is-slow-to-find-a-third-server.md). Partly mended. It remains beyond about a hundred servers, for one that reaches only one other. It is what [X4604](X4604-a-large-recovery-floods-its-cores.md) cost, and that bug was worse.
 - [X5603: A firewall that admits only the ranks' first source ports makes every few losses a stall](X5603-a-firewall-that-admits-only-the-first-ports.md). Partly mended. Each NIC still stalls for about 0.6 s once in 100 s. It came with [R6](R6-a-gray-spine-is-never-left.md)'s fix, and the dead spine was worse. `GRAYWIRE_PORTS` avoids it.
 - [X5901: A recovery that times out on some ranks leaves the next call with the last failure's cause](X5901-a-recovery-that-times-out-leaves-the-last-cause.md). Partly mended. No healthy rank is blamed, but the server that was cut off may go unnamed.
 - [X6002: Of neighbouring servers that exit together, the inner ones are never known to have exited](X6002-exits-at-once-are-never-seen.md). Partly mended. It remains among twelve servers or more, for one that exits together with both of its neighbours and those half way round the ring.
-- [X6209: A backup from a history that an earlier restore had dropped makes healthy ranks `Superseded`](X6209-a-backup-of-a-lost-branch-evicts-healthy-ranks.md). Partly mended. It remains for a rank that cannot see the end of the dropped history's process, as on another machine, and for a job of which only some ranks had been restarted in that history.
 - [X6703: A loss in both directions passes for a full queue, and the link stays](X6703-a-loss-both-ways-passes-for-a-full-queue.md). Partly mended. On busy cores a loss of 5% or more each way is still at times late, or missed.
 - [X8601: A liveness connection still outlives its processes after a long pause, or an exit in a cut](X8601-a-late-fin-holds-its-port.md). Partly mended. A port is now held for an hour at most, where connections are signed. It is a hole in the fix of [X7801](X7801-liveness-connections-outlive-their-processes.md).
 - [X9101: Hosts alone leave a healthy link with a long queue if their reflectors pause](X9101-a-peers-pause-beside-a-queue.md). Partly mended. It is still open for queues of over 120 ms.
 - [X9103: After a stall, hosts alone are late to leave a dead link](X9103-a-stall-and-an-unseen-queue-add-up.md). Partly mended. A stall of over about 170 ms still makes the next seconds' verdicts late, which is listed with [A9](A9-hosts-alone-are-late.md).
 - [X9605: Messages to many peers still starve a collective](X9605-messages-to-many-peers-starve-a-collective.md). Partly mended. It is what is left of [X9201](X9201-a-message-starves-a-collective.md).
 - [Z1001: A step fails at half its deadline, and the error blames a healthy rank](Z1001-a-halved-deadline-blames-a-healthy-rank.md). Partly mended. A rank whose long waits come one after another must still give up early ([H2](H2-a-starved-rank-returns-late.md)).
-- [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Verdicts no longer pile up. The detector has changed since, and the run has not been repeated.
+- [Z2701: The detectors of servers that share a bottleneck keep it full](Z2701-the-detector-keeps-a-shared-bottleneck-full.md). Partly mended. Verdicts no longer pile up, and probes back off. A shared queue of over a second still fails the first step, and the real run has not been repeated.
 - [Z3500: A datagram of cargo that comes twice spoils its train](Z3500-repeated-cargo-spoils-a-train.md). Partly mended. Repeated cargo that is mostly zeros, or is forged to match, still costs its train.
 
 ## Impossible
 
 - [BU20: After a loss of power, one host's ranks are not replaced without the launcher's word](BU20-a-lost-quorum-needs-the-launchers-word.md).
 - [BU22: Survivors get `LeftOut` though nothing had shrunk](BU22-survivors-are-warned-though-nothing-had-shrunk.md).
+- [BU51: gNMI takes over 3 s for frame errors on a quiet link](BU51-frame-errors-on-a-quiet-link.md).
 - [K8: A straggler in the last part of the deadline fails the step](K8-a-straggler-in-the-margin.md). Impossible. The margin is stated, and is limit 2.
 - [K15, K36: What cannot be had by design](K15-what-cannot-be-had-by-design.md). Impossible. Each is said where the promise is made.
 - [K34: An idle rank takes more than 1% of a core](K34-an-idle-rank-is-not-cheap.md). Impossible. With a kernel's sockets, no rate of probes keeps both that and the 200 ms, which come first.
@@ -181,6 +152,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 
 ## Not a bug
 
+- [AE2: `--clear` leaves a port whose cable was pulled for good sick until a restart](AE2-clear-does-not-end-a-lost-carrier.md). Not a bug in the agent. The manual was wrong, and is mended.
 - [X5801: In direct mode a dead link once cost real ranks a third](X5801-a-dead-link-cost-real-ranks-a-third.md). Not a bug of its own. The third was noise, and what such a link does cost is [R9](R9-short-calls.md)'s.
 
 ## Mended
@@ -189,8 +161,15 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [A5 = K3, K2, K4, L4, K19, K20, K21: Healthy ranks are fenced because the store is lost or slow](A5-failed-needs-the-store.md). Mended. A job of two servers that loses one of them and the store is still fenced ([X1408](X1408-two-servers-lose-one-and-the-store.md)), and ranks may be given different causes ([X1405](X1405-two-causes-for-one-failure.md)). K3's shrink has [a file of its own](K3-no-shrink-while-the-first-host-is-away.md).
 - [A8: Among three hosts, a link that receives nothing is never left](A8-a-deaf-link-among-three-hosts.md). Mended, but for two links that are dead both ways, which is impossible.
 - [A12: Congestion on a shallow queue takes healthy links out](A12-shallow-queues.md).
+- [AE1: gNMI never names a link whose errors come in repeated bursts](AE1-gnmi-misses-bursts-that-recur.md).
+- [AE3: A bad cable that is moved to another port is muted by its old LLDP entry](AE3-a-moved-cable-is-muted.md).
+- [AE4: A link's revival hides a submitted verdict from its other end](AE4-a-revival-hides-a-submission.md).
 - [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
 - [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
+- [BU10, BU40, BU41: The README overstated, and fuzz targets lay in a patch](BU40-the-readme-overstated.md).
+- [BU45 = KN41: The outside check was looser than the audit that it replaced](BU45-the-check-was-loosened.md).
+- [BU46: The suite met no RDMA fault with the default detector](BU46-rdma-met-no-fault-with-the-detector.md).
+- [BU47, BU48: Seeded tests left out the default settings, and three cases were lost](BU47-seeded-tests-left-out-the-defaults.md).
 - [BU49: The check's stubborn caller was cut short](BU49-the-stubborn-caller-was-cut-short.md).
 - [C1: A conjugate or negative CUDA view is sent with the wrong sign](C1-conjugate-cuda-views.md).
 - [C2, C3: A call has no deadline while it waits for the GPU, and holds up other groups](C2-no-deadline-while-waiting-for-the-gpu.md).
@@ -210,9 +189,14 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [CB6: An endless chain of callbacks holds the exit](CB6-an-endless-chain-holds-the-exit.md).
 - [CB7: A strided result cannot land under `torch.func.grad`](CB7-a-result-cannot-land-under-a-transform.md).
 - [CB8: A fork aborts a rank that is short of address space](CB8-a-fork-aborts-under-ulimit-v.md).
+- [CB9: On Python 3.13 a forked rank's exception is missed](CB9-a-forked-ranks-exception-is-missed-on-3-13.md).
 - [CB10, CB11: A `multiprocessing` child's end is misjudged](CB10-a-childs-end-is-misjudged.md).
 - [CB12, TC2: DDP's PowerSGD hook sums different tensors](CB12-powersgd-sums-different-tensors.md).
 - [CB13: The allocator takes the room for a neighbour's heap](CB13-arenas-take-a-neighbours-window.md).
+- [CB15: `status` loses a rank whose NICs all have new addresses](CB15-status-loses-a-renumbered-rank.md).
+- [CE1: Ranks that must resync join again, and sum two steps](CE1-a-second-init-escapes-a-resync.md).
+- [CE2: A destroyed subgroup's receive outlasts a recovery](CE2-a-destroyed-groups-receive-outlasts-a-recovery.md).
+- [CE3: One damaged entry keeps a rank from the log for good](CE3-a-damaged-entry-stops-a-client-for-good.md).
 - [CN1: A polled buffer gets its flag before its data](CN1-a-polled-flag-before-its-data.md).
 - [CN2: The plugin's RDMA stays at a NIC's old address](CN2-rdma-stays-at-a-nics-old-address.md).
 - [CN3: Two verdicts of light loss stop a GPU's messages](CN3-verdicts-stop-a-gpus-messages.md).
@@ -234,6 +218,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [E4: A script's `__file__` is relative](E4-file-is-relative.md).
 - [E5, Q20: Launchers never meet if the head calls itself 127.0.1.1](E5-the-head-resolves-to-its-loopback.md).
 - [E6: One cut-off pod ends a healthy Kubernetes Job](E6-a-cut-off-pod-fails-the-job.md).
+- [E7: gNMI refuses a trusted certificate of X.509 version 1](E7-version-1-certificate.md).
 - [E8: A wrapped rank outlives its launcher](E8-a-wrapped-rank-outlives-its-launcher.md).
 - [E9: `PET_NODE_RANK` is ignored](E9-pet-node-rank-is-ignored.md).
 - [E10: `GRAYWIRE_LAUNCHER=slurm` stops NCCL's plugin](E10-plugin-with-a-named-launcher.md).
@@ -243,9 +228,24 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [F3: Workers outlive `close`, with their ports and memory](F3-workers-outlive-close.md).
 - [F4: Under `ulimit -f`, ranks with workers cannot meet their neighbours](F4-neighbours-never-meet-under-ulimit-f.md).
 - [F5: A rank under `ulimit -v` breaks down beside a neighbour without one](F5-unequal-ulimit-v.md).
+- [G1, G2, G19: A replacement erases a drain, loses one, or takes one to another machine](G1-an-order-belongs-to-a-device.md).
+- [G3: `LinkFlaps` names the healthy cable](G3-the-flap-alert-names-the-healthy-cable.md).
+- [G4: `drain` and `status --all` miss a job that shares a key](G4-drain-misses-a-job-with-the-same-key.md).
+- [G5: A stuck pipeline is HEALTHY](G5-a-stuck-pipeline-is-healthy.md).
+- [G6: A rank that holds up a recovery is not named](G6-a-stuck-recovery-names-nobody.md).
+- [G7: A machine that loses power pages nobody](G7-a-lost-machine-pages-nobody.md).
 - [G8: With the last release's store, a job starts but takes no replacement](G8-the-last-releases-store-takes-no-replacement.md).
 - [G9: Mixed releases name no build](G9-mixed-releases-name-no-build.md).
 - [G10: `doctor` ends the store of a running job](G10-doctor-ends-a-running-jobs-store.md).
+- [G11: `status` says that traffic has left a link that carries all of it](G11-status-hides-payload-on-a-link-that-is-out.md).
+- [G12: A restarted agent forgets a link with no carrier](G12-slurm-resumes-a-node-with-a-dead-link.md).
+- [G13: A replacement with a fresh `TMPDIR` calls a dead link fit](G13-a-replacement-calls-a-dead-link-fit.md).
+- [G14: `doctor` gives no report if a NIC has lost its address](G14-doctor-gives-no-report-for-a-nic-without-its-address.md).
+- [G15: A job that has gone is still found by `--store`](G15-a-job-that-has-gone-is-still-found.md).
+- [G16: `drain` exits with 0 though a job was not told](G16-drain-succeeds-though-a-job-was-not-told.md).
+- [G17: The last rail is drained if each rank lists only its own NIC](G17-the-last-rail-is-drained.md).
+- [G18: A cancelled `doctor` spoils the next](G18-an-interrupted-doctor-spoils-the-next.md).
+- [GA2: A new card inherits the drain for good](GA2-a-new-card-inherits-the-drain-for-good.md).
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
 - [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).
@@ -297,8 +297,10 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [K35: One death pages as several failures](K35-one-death-pages.md). Mended. Its other half, the clock that is behind, is with S16.
 - [K37: `doctor` calls a sound path slow when its machine is busy](K37-doctor-blames-a-sound-nic.md).
 - [KN3: A GPU that fails after the commit raises on its rank alone](KN3-a-gpu-fails-after-the-commit.md).
+- [KN9, CB5: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md). Mended, unless the process has no descriptor left as it forks, or [no room of either kind](OE9-a-mixture-under-ulimit-f.md).
 - [KN18: Whoever reaches PyTorch's store can join a keyless job](KN18-anyone-joins-a-keyless-job.md).
 - [KN18, BU8: With no key, anyone who reaches the launchers can join them](KN18-anyone-joins-keyless-launchers.md).
+- [KN26: A rank that is paused alone costs the deadline and the join timeout](KN26-a-paused-rank-costs-the-join-timeout.md).
 - [KN42 = BU44: The outside check's known findings could hide new bugs](KN42-known-findings-could-hide-new-ones.md). Mended. An entry can still hide a like finding in its own trials, up to its count.
 - [L2: `launch` exits with 0 though a rank died before it had finished](L2-launch-exits-0-though-a-rank-died.md).
 - [L5, K6: The store runs out of descriptors, to its own ranks or to a stranger](L5-the-store-runs-out-of-descriptors.md).
@@ -322,9 +324,24 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [LD16 (and KN39): On PyTorch 2.8, `train` refuses every script](LD16-train-refuses-everything-on-pytorch-2-8.md).
 - [LD18: A subgroup's `shrink_group` fails the default group](LD18-a-subgroups-shrink-fails-the-default-group.md).
 - [LD19: A restart loads each tensor into another](LD19-a-restart-loads-by-position.md).
+- [LD21: A restart compiles other kernels](LD21-a-restart-compiles-other-kernels.md).
 - [LD24: A snapshot commits on a lapsed lease](LD24-a-snapshot-commits-on-a-lapsed-lease.md).
 - [LD25: A woken spare leads by an old plan](LD25-a-woken-spare-leads-by-an-old-plan.md).
+- [LE3: One host's small MTU hides the others' loss of large frames](LE3-one-narrow-host-hides-others-loss-of-large-frames.md).
+- [LK1: gNMI does not name a link whose job has long steps](LK1-gnmi-never-names-a-link-of-a-job-with-long-steps.md).
+- [LK2: A link returns though a second watcher holds it out](LK2-a-link-returns-though-a-watcher-holds-it-out.md).
+- [LK3: A shrunk job never leaves a gray link](LK3-a-shrunk-job-never-leaves-a-gray-link.md).
+- [LK4: Agents keep a job on a gray link beside a sound one](LK4-agents-keep-a-job-on-a-gray-link.md).
+- [LK5: Switches without jumbo frames blind the hosts' detector](LK5-a-small-path-mtu-blinds-the-detector.md).
+- [LK6: Graywire's switches are late for a nearly dead link](LK6-switches-are-late-for-a-nearly-dead-link.md).
+- [LK7: A flap that is left at once is ruled broken](LK7-a-flap-that-is-left-at-once-is-ruled-broken.md).
+- [LK8: A neighbour that LLDP learns again frees a bad link](LK8-a-relearnt-lldp-neighbour-frees-a-bad-link.md).
+- [LK11: A dead leaf beside a short last group costs 1.27](LK11-a-dead-leaf-beside-a-short-group-is-dear.md).
 - [LK12: On IPv6 rails, a link that cannot send is never left](LK12-on-ipv6-a-link-that-cannot-send-is-never-left.md).
+- [LK13: `fault clear` does not end a stall](LK13-a-stall-outlives-its-event.md).
+- [LK14: A verdict never crosses a shrunk job](LK14-a-verdict-never-crosses-a-shrunk-job.md).
+- [LK15: With a NIC for each rank, a link that loses what it sends is never left](LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.md).
+- [LK16: A dead link cannot be drained by its name](LK16-a-dead-link-cannot-be-drained-by-its-name.md).
 - [M1: A child forked after a close loses its own memory](M1-a-forked-child-loses-its-memory.md).
 - [M2 = U5: A close or a breakdown leaves all or half of a result behind an error](M2-a-stop-leaves-a-result-behind-an-error.md).
 - [M3: `allocate` after `close` wipes a neighbour's committed result](M3-allocating-after-a-close-wipes-a-loan.md).
@@ -362,12 +379,31 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [O14: Jobs run back to back with one key sometimes cannot start](O14-the-next-job-meets-the-last-store.md). Mended. The repro ran 420 jobs, but it does not always show the bug.
 - [O15: The default store deletes a live job's log](O15-the-store-deletes-a-live-log.md).
 - [OA1, GA1: A drain is confirmed before its machine has it](OA1-a-drain-is-confirmed-too-soon.md).
+- [OA2: Two drains at once take the last rail](OA2-two-drains-at-once-take-the-last-rail.md).
+- [OA3: `status` and `drain` lose the store with the master's link](OA3-status-loses-the-store-with-the-masters-link.md).
+- [OA4: A hung job vanishes from the metrics](OA4-a-hung-job-vanishes-from-the-metrics.md).
+- [OA5: Old failures page after a blind scrape](OA5-old-failures-page-after-a-blind-scrape.md).
+- [OA6: A server that was shrunk away goes on paging](OA6-a-server-that-was-shrunk-away-pages-for-ever.md).
+- [OA7: `drain` silently skips a job whose store is down](OA7-drain-skips-a-job-whose-store-is-down.md).
 - [OA8: A restarted agent forgets a submitted verdict](OA8-a-restarted-agent-forgets-a-submission.md).
+- [OA9: A second job restarts the first's alerts](OA9-a-second-job-resolves-the-firsts-alerts.md).
+- [OA10: A lost store pages for every healthy rank](OA10-a-lost-store-pages-for-every-healthy-rank.md).
 - [OA11: A replacement that reaches a restored store first is `Superseded`](OA11-a-replacement-on-a-restored-store-is-superseded.md).
 - [OA12: To withdraw a submission erases a dead link's record](OA12-a-withdrawal-erases-a-dead-links-record.md).
 - [OA13: A dead link's record that met a full disk is never written](OA13-a-record-that-met-a-full-disk.md).
+- [OA14: `--clear` at the link's other end says "withdrawn", and the verdict stands](OA14-clear-at-the-other-end-withdraws-nothing.md).
 - [OA15 and SC19: A key with a final newline locks `status --store` out](OA15-a-key-with-a-final-newline-locks-the-operator-out.md).
 - [OA16: A Kubernetes service named `graywire` stops every rank's `init`](OA16-a-kubernetes-service-named-graywire-stops-every-rank.md).
+- [OE1: `status` calls a link free when it could not ask](OE1-status-calls-a-link-free-when-it-could-not-ask.md).
+- [OE2: A rank that has exited bars every drain](OE2-a-rank-that-has-exited-bars-every-drain.md).
+- [OE3: A job that is starting bars a drain](OE3-a-job-that-is-starting-bars-a-drain.md).
+- [OE4: A job of one server bars a drain](OE4-a-job-of-one-server-bars-a-drain.md).
+- [OE7: `status` calls a link free whose owner has left](OE7-status-calls-a-link-free-whose-owner-has-left.md).
+- [OE8: A signal handler that waits for a thread which forks hangs](OE8-a-handler-that-waits-for-a-fork-hangs.md). Mended. CB5's fix caused it.
+- [OE9: Under `ulimit -f` a forked child inherits a mixture](OE9-a-mixture-under-ulimit-f.md). Mended, unless address space is short too. CB8's last fix caused it.
+- [PK1: The wheel outgrew its limit](PK1-the-wheel-outgrew-its-limit.md).
+- [PK2: `train` fails on Python 3.13.0](PK2-train-fails-on-python-3-13-0.md).
+- [PK3: A test deletes one of Inductor's options](PK3-a-test-deletes-inductors-option.md).
 - [PR1: Two jobs under one torchrun are summed together](PR1-two-jobs-under-one-torchrun.md).
 - [PR2, KN15: One host's memory is briefly full, and every host erases its snapshots](PR2-a-full-host-erases-every-snapshot.md).
 - [PR4: Spawned ranks never meet in a shell of `srun`](PR4-no-start-in-a-shell-of-srun.md).
@@ -447,6 +483,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [RB16: A side group's ranks recover differently](RB16-side-groups-recover-differently.md).
 - [RB18: `shrink_group` discards a confirmed message](RB18-a-shrink-discards-a-message.md).
 - [RB20, VB8: A failed `init` is not counted](RB20-a-failed-init-is-not-counted.md).
+- [RD2: A spare receive fails later receives from anyone](RD2-a-spare-receive-fails-a-receive-from-anyone.md).
 - [S1 = T5, S2 = K14, T6 = S11: Under PyTorch the key protects nothing, and groups share it](S1-the-key-under-pytorch.md).
 - [S3: VLAN-tagged traffic with DSCP 5 or 7 condemns a healthy link](S3-tagged-traffic-condemns.md).
 - [S4: The agent erases DSCP 5 and 7 from other people's traffic](S4-dscp-erased.md). Mended, but for the first frames of a clash, which is impossible.
@@ -484,6 +521,11 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [SC12: A cheap failure leaves no trace](SC12-a-cheap-failure-leaves-no-trace.md).
 - [SC13: One rank's bad setting fails the others' start](SC13-a-bad-setting-fails-the-others.md).
 - [SC14: A task with several ranks is refused](SC14-a-task-with-several-ranks-is-refused.md).
+- [SC15: Accelerate's recipe for Slurm is refused](SC15-accelerates-recipe-is-refused.md).
+- [SC22: A late rank slips a trial, after a join that some ranks missed](SC22-late-ranks-slip-a-trial.md).
+- [SD0: A rank that has dropped its privileges does not start](SD0-a-rank-that-has-dropped-its-privileges-does-not-start.md).
+- [SD4 and SE6: Lightning's launcher is refused if the script has run `git`](SD4-a-script-that-runs-git-is-refused.md).
+- [SD6: An old snapshot with a loader is refused](SD6-an-old-snapshot-with-a-loader-is-refused.md).
 - [ST1: A killed torchrun's worker joins the next run](ST1-the-last-runs-worker-joins-the-next.md).
 - [ST2: On one node a restart joins the last attempt](ST2-a-restart-joins-the-last-attempt.md).
 - [ST3: A second static torchrun evicts a healthy rank](ST3-a-second-torchrun-evicts-a-rank.md).
@@ -498,6 +540,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [ST13 and SA5: A profiler or a `tee` on one rank splits the job](ST13-a-profiler-splits-the-job.md).
 - [ST14: A keyless `init` that is tried again never meets](ST14-a-retried-init-never-meets.md).
 - [ST15: Survivors miss a store at its other port](ST15-survivors-never-find-the-store-at-its-other-port.md).
+- [ST16: A rootless container ignores root's agent](ST16-a-rootless-container-ignores-the-agent.md).
 - [ST17: An orphan passes for the new round's worker](ST17-an-orphan-passes-for-a-worker.md).
 - [ST18: A stranger joins a job of one machine](ST18-a-stranger-joins-a-job-of-one-machine.md).
 - [ST19: Two masters share one log](ST19-two-masters-share-one-log.md).
@@ -546,13 +589,27 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [TB8, TB10: Some values are refused only at the fault](TB8-an-empty-shard-cannot-be-loaded.md).
 - [TB12: A failed named run is erased under torchrun](TB12-a-failed-named-run-is-erased-under-torchrun.md).
 - [TB13, TB14: A `state_dict` changes a run with no fault](TB13-a-state-dict-changes-a-run-with-no-fault.md).
+- [TB16: Under torchrun, the other hosts erase a named run that has failed on one](TB16-other-hosts-erase-a-failed-named-run.md).
 - [TB17, TB18: A new interpreter disowns or refuses its snapshot](TB17-every-restart-of-a-llama-goes-back-to-start.md).
 - [TB21: A second call's snapshot from the last release is refused](TB21-an-old-second-calls-snapshot-is-refused.md).
 - [TC3: The twin's step changes a run with no fault](TC3-the-twins-step-changes-a-run-with-no-fault.md).
+- [TC4: A drawn seed counts as chosen](TC4-a-drawn-seed-counts-as-chosen.md).
 - [TC5: A log's value counts as a setting](TC5-a-logs-value-counts-as-a-setting.md).
 - [TC6: A random search gets the last trial's weights](TC6-a-random-search-gets-the-last-trials-weights.md).
 - [TC8: A worker's generator is lost](TC8-a-workers-generator-is-lost.md).
+- [TC9: A replacement with another setting is taken](TC9-a-replacement-with-another-setting-is-taken.md).
+- [TC11: A stream with no `state_dict` that changes declared state is refused](TC11-a-bare-stream-with-declared-state-is-refused.md).
 - [TC12: A finished trial's hosts displace the living run](TC12-a-finished-trials-hosts-displace-the-living-run.md).
+- [TD1: A dated folder ends the run](TD1-a-dated-folder-ends-the-run.md).
+- [TD2: A checkpoint that is read before `train` is refused](TD2-a-checkpoint-read-before-train-is-refused.md).
+- [TD3: A stream's last batches end the run](TD3-a-streams-last-batch-ends-the-run.md).
+- [TD5: A logged rate costs the snapshot](TD5-a-logged-rate-costs-the-snapshot.md).
+- [TD6: Two releases erase each other's snapshots](TD6-two-releases-erase-each-others-snapshots.md).
+- [TD9: A worker that is killed during a snapshot ends the run](TD9-a-killed-worker-ends-the-run.md).
+- [TD10: A `build` that imports torchdata is refused](TD10-build-imports-torchdata.md).
+- [TE2: Another word is taken for a log's name](TE2-another-word-is-taken-for-a-logs-name.md).
+- [TE3, TE5, TE6: Stricter readings refuse sound scripts](TE3-sound-scripts-lose-their-snapshots-again.md).
+- [TE7: A stream shuffles its shards twice](TE7-a-stream-shuffles-its-shards-twice.md).
 - [U1: `resync` does nothing on a communicator that has not failed](U1-resync-is-no-rendezvous.md).
 - [U2: A join that has timed out still votes](U2-a-timed-out-join-votes.md).
 - [U3 = U4: Both sides of a cut shrink each other away, and a second shrink reopens the first](U3-both-sides-shrink.md).
@@ -717,6 +774,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X6205: A process that was refused makes `status` call its rank silent](X6205-a-refused-process-hides-its-rank.md).
 - [X6206: `status` of another build calls healthy ranks gone](X6206-status-of-another-build.md). Mended. A command from before this fix still does so.
 - [X6207: A replacement on another machine than its server's makes all wait, and nothing says why](X6207-a-rank-apart-from-its-server.md). Mended as to the reason, which is now given at once; the wait is impossible to avoid.
+- [X6209: A backup from a history that an earlier restore had dropped makes healthy ranks `Superseded`](X6209-a-backup-of-a-lost-branch-evicts-healthy-ranks.md). Mended, unless the machines' clocks put the two starts in the wrong order.
 - [X6210: `doctor` often passes a NIC that loses 0.1 to 0.2%](X6210-doctor-misses-a-light-loss.md).
 - [X6211, X6208: A replacement goes by claims that the store has lost or given away](X6211-a-failed-start-vouches-for-a-running-rank.md).
 - [X6212: The end of one process is taken for that of another with its incarnation](X6212-the-end-of-a-process-with-the-same-incarnation.md).
@@ -795,6 +853,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X8701: State that `train` cannot see is neither rolled back nor handed over](X8701-what-train-cannot-see.md).
 - [X8702: `train` raises if a replacement needs what could not be recorded](X8702-what-is-lost-with-a-rank.md).
 - [X8801: A rank that learns of its joins late gets one warning for the ends of several processes](X8801-one-warning-for-several-joins.md).
+- [X8802: In one seed, a recovery times out after every fault has ended](X8802-a-recovery-times-out-after-all-faults.md).
 - [X8902: A subgroup that has grown whole cannot shrink, if its last winners had ended unseen](X8902-a-regrown-subgroup-cannot-shrink.md).
 - [X8903: A shrink that replacements have won gives way to one that they had never read of](X8903-a-winner-gives-way-to-an-older-one.md). Mended. It was a hole in the fix of [X1804](X1804-replacements-win-a-generation-again.md).
 - [X9102: An echo that queued for over 38 ms may not end a silence](X9102-an-echo-of-a-forgotten-probe.md).
@@ -932,4 +991,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [Z4100: The fuzzer's insider forges no segment that is accepted](Z4100-the-insiders-forgeries-are-refused.md).
 - [Z4101: A receipt that names no rank of the job panics an engine](Z4101-a-receipt-for-no-rank-panics.md).
 - [Z4102, BU16: `status` believes any size that a rank claims](Z4102-status-believes-any-size.md).
+- [Z4103: A model with a restart reaches no OK call after a resync](Z4103-a-model-reaches-no-call-after-a-resync.md).
+- [Z4201: A launch that loses every process and its store runs anew, and a backup of its first run then bars replacements](Z4201-one-launch-that-runs-twice.md). Mended, unless the machines' clocks put the two runs in the wrong order, or the first had come to a later job of its program.
 - [Z4202: A healthy rank is fenced where its call should fail](Z4202-two-needless-fences.md). Mended. The cause of the second case is inferred.

@@ -10,6 +10,6 @@
 
 **Fix.** Where no route is known to join the rails, it refuses an order that would leave two servers of the job with no clean rail in common.
 
-**Test.** `tools/console/src/drain.rs`, `the_last_rail_between_two_servers_is_not_drained`, and through the command `tools/cli/tests/network/nics.rs`, `the_command_does_not_drain_the_last_rail_between_two_servers`.
+**Test.** `crates/control/src/needs.rs`, `the_last_rail_between_two_servers_is_not_drained`, and through the command `tools/cli/tests/network/nics.rs`, `the_command_does_not_drain_the_last_rail_between_two_servers`.
 
 **Cost.** It also refuses where a router or a third server would have served, since it cannot tell. A rank's overview has one more field.
