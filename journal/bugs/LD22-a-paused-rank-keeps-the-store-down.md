@@ -15,6 +15,8 @@
 | The replacement serves a second store at the spare port | A rank that was only slow would be left at a port which nobody serves, or two stores would decide |
 | A keeper process restarts the daemon | One more process for each job, and whatever kills the daemon by its name kills that too |
 
+The name that says where the spare is was first a listener's, which nothing served. Whoever connected waited for ever, as `another_user_reads_nothing_and_takes_no_name_that_a_job_needs` did. It is now that of a datagram socket which takes nothing.
+
 **Test.** `python/tests/test_store_places.py`, `test_a_paused_ranks_replacement_starts_their_store_again`, whose case in a container is expected to fail.
 
 **Cost.** Two descriptors for each rank on the store's machine.

@@ -5,13 +5,14 @@
 //! the right to trace that rank, and a view of its process id.
 
 use std::io;
+use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 
 use graywire_os::fork::Unshared;
 use graywire_os::host::digest;
-use graywire_os::local::{is_same_user, listeners};
+use graywire_os::local::{is_same_user, sockets};
 use rustix::net::RecvFlags;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
@@ -19,7 +20,7 @@ use crate::kit::Kit;
 
 pub struct SpareKit {
     _parcel: Unshared<UnixStream>,
-    _sign: Unshared<UnixListener>,
+    _sign: Unshared<UnixDatagram>,
 }
 
 impl SpareKit {
@@ -28,14 +29,16 @@ impl SpareKit {
         let parcel = Unshared::new(parcel);
         kit.send(&sender)?;
         let name = format!("{}{}/{}", signs(door), std::process::id(), parcel.as_raw_fd());
-        let sign = UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
+        let sign = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
+        // Nothing serves it, so it must take neither connections nor data.
+        sign.shutdown(Shutdown::Read)?;
         Ok(Self { _parcel: parcel, _sign: Unshared::new(sign) })
     }
 
     /// The kit of this `door`, from any rank that has it. Anyone may have put up a sign.
     pub fn take(door: &str) -> Option<Kit> {
         let prefix = signs(door);
-        listeners(&prefix).ok()?.into_iter().find_map(|name| {
+        sockets(&prefix).ok()?.into_iter().find_map(|name| {
             let (pid, number) = name.strip_prefix(&prefix)?.split_once('/')?;
             let pid = Pid::from_raw(pid.parse().ok().filter(|&it: &i32| it > 0)?)?;
             let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;

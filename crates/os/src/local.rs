@@ -91,9 +91,19 @@ pub fn connect_to_own(name: &str) -> io::Result<UnixStream> {
 
 /// The names of anyone's listeners that begin with `prefix`.
 pub fn listeners(prefix: &str) -> io::Result<BTreeSet<String>> {
+    names(prefix, |flags| flags == LISTENING)
+}
+
+/// The same for sockets of any kind.
+pub fn sockets(prefix: &str) -> io::Result<BTreeSet<String>> {
+    names(prefix, |_| true)
+}
+
+fn names(prefix: &str, is_wanted: impl Fn(&str) -> bool) -> io::Result<BTreeSet<String>> {
     let mut found = BTreeSet::new();
     for line in String::from_utf8_lossy(&std::fs::read("/proc/thread-self/net/unix")?).lines() {
-        if let [_, _, _, LISTENING, _, _, _, path] = Vec::from_iter(line.split_whitespace())[..]
+        if let [_, _, _, flags, _, _, _, path] = Vec::from_iter(line.split_whitespace())[..]
+            && is_wanted(flags)
             && let Some(name) = path.strip_prefix('@').filter(|name| name.starts_with(prefix))
         {
             found.insert(name.into());
