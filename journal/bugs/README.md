@@ -23,6 +23,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md).
 - [OE5: Two jobs of one key and launch drain the wrong link](OE5-two-jobs-of-one-launch-drain-the-wrong-link.md).
 - [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md).
+- [PK4: A program failed to start while another thread was in `init`](PK4-a-program-fails-to-start-beside-init.md). Open. It has been seen once.
 - [RD1: A look at a spare `irecv` stops the job](RD1-a-look-at-a-spare-irecv-stops-the-job.md).
 - [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md). Open. No fix is possible without a wrong sum.
 - [SD3 and SE7: A parent that is rank 0 can have only one job](SD3-a-parent-that-is-rank-0-has-only-one-job.md). Open. Its fix caused SE7, a wrong sum, and was undone.
