@@ -167,7 +167,8 @@ def test_another_user_who_takes_and_drops_a_keyless_stores_name_keeps_no_ranks_a
     site.program(
         "script.py",
         """
-        import graywire, socket, subprocess
+        # NumPy's import writes the environment, which fails another thread's `subprocess`.
+        import graywire, numpy, socket, subprocess
         def doors():
             own = subprocess.getoutput(f"ls -l /proc/{os.getpid()}/fd")
             lines = [it.split() for it in open("/proc/net/unix", errors="replace") if " @gw-store/" in it]
