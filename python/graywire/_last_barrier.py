@@ -7,11 +7,15 @@ whatever comes of that. So the marks of its ranks' success are taken away until 
 import contextlib
 import functools
 import os
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
 _LINKS = Path("/dev/shm")
 _LAST_BARRIER = "torchelastic/agent/terminal_state"
+#: Keys in the agents' store. The first counts those that have marks and are in the barrier.
+_LISTENERS, _ALL_HAVE_HEARD = "graywire/last_barrier/listeners", "graywire/last_barrier/heard"
+_SLOWEST_LISTENER = timedelta(seconds=30)
 _EXITED, _AWAITING = "mark.exited", "mark.awaiting"
 
 
@@ -32,11 +36,24 @@ def watch() -> None:
     @functools.wraps(barrier)
     def watched(*arguments: Any, **named: Any) -> None:
         is_last = named.get("key_prefix") == _LAST_BARRIER
-        marks = _rename(_marks() if is_last else [], _AWAITING)
+        if not (marks := _rename(_marks() if is_last else [], _AWAITING)):
+            barrier(*arguments, **named)
+            return
+        named["store"].add(_LISTENERS, 1)
         barrier(*arguments, **named)
         _rename(marks, _EXITED)
+        _await_listeners(named["store"])
 
     store.barrier = watched
+
+
+def _await_listeners(store: Any) -> None:
+    """One agent takes the store with it, and a slower one may not yet have heard of the good end."""
+    with contextlib.suppress(RuntimeError):
+        if store.add(_LISTENERS, -1):
+            store.wait([_ALL_HAVE_HEARD], _SLOWEST_LISTENER)
+        else:
+            store.set(_ALL_HAVE_HEARD, "")
 
 
 def _stem(agent: int) -> str:

@@ -1,5 +1,6 @@
 """`python -m graywire.run` on real processes. A host is a launcher, forked from the test's process."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -60,17 +61,26 @@ note("same", torch.equal(trained.weight.to_local(), state["model"].weight.to_loc
 """
 
 
+def free_udp_port():
+    """It is below those that the kernel gives out, and other tests find TCP's of that number held."""
+    for port in range(12_000, 13_000):
+        with contextlib.suppress(OSError), socket.socket() as holder:
+            holder.bind(("127.0.0.1", port))
+            with socket.socket(type=socket.SOCK_DGRAM) as probe:
+                probe.bind(("127.0.0.1", port))
+            holder.detach()
+            return port
+    raise OSError("no port is free")
+
+
 class Cluster:
     def __init__(self, folder, script, *flags):
         self.folder, self.launchers = folder, {}
         (folder / "script.py").write_text(script)
         (folder / "events").touch()
-        with socket.socket(type=socket.SOCK_DGRAM) as probe:
-            probe.bind(("127.0.0.1", 0))
-            endpoint = f"--rdzv-endpoint=127.0.0.1:{probe.getsockname()[1]}"
         self.command = [
             "",
-            endpoint,
+            f"--rdzv-endpoint=127.0.0.1:{free_udp_port()}",
             f"--rdzv-id={folder}",
             *flags,
             f"{folder}/script.py",

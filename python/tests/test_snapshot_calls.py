@@ -14,6 +14,7 @@ import pytest
 import torch
 import torch.distributed as dist
 from conftest import PATIENCE_S, Job
+from test_rendezvous import free_port
 from test_train_runs import await_empty
 from training import init
 
@@ -59,6 +60,23 @@ if os.environ["RANK"] == os.environ["TORCHELASTIC_RESTART_COUNT"] == "0":
     while not os.path.exists("exited"):
         time.sleep(0.01)
     raise OSError("the weights could not be saved")
+"""
+
+#: It comes last to the last barrier, and loses its core before it has asked how that ended.
+SLOW_AGENT = """
+import time
+from torch.distributed import run
+from torch.distributed.elastic.utils import store
+
+def slowly(store, world_size, key_prefix, enter=store._barrier_nonblocking):
+    is_last = key_prefix.endswith("terminal_state")
+    time.sleep(is_last / 2)
+    key = enter(store, world_size, key_prefix)
+    time.sleep(is_last * 2)
+    return key
+
+store._barrier_nonblocking = slowly
+run.main()
 """
 
 
@@ -280,28 +298,35 @@ def test_under_torchrun_a_script_that_catches_its_error_keeps_its_named_run(tmp_
     assert list(tmp_path.glob("memory/*/*/record-*"))
 
 
-def test_tb16_under_torchrun_a_host_erases_a_named_run_only_if_all_have_ended_well(tmp_path):
-    def start(status):
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            flags = f"--nnodes=2 --master-addr=127.0.0.1 --master-port={probe.getsockname()[1]}"
-        agents = []
-        for at, host in enumerate(hosts):
-            host.mkdir(exist_ok=True)
-            ending = f"raise SystemExit({status * (at == 0)})"
-            (host / "program.py").write_text(SAVER.partition("if os")[0] + ending)
-            command = f"-m torch.distributed.run {flags} --node-rank={at} program.py".split()
-            options = dict(cwd=host, env=os.environ | {"GRAYWIRE_RUN": "a"}, stdout=subprocess.PIPE)
-            agents.append(subprocess.Popen([sys.executable, *command], **options))
-        return b"".join(it.communicate(timeout=PATIENCE_S)[0] for it in agents)
+def on_two_hosts(folder, status, second=("-m", "torch.distributed.run")):
+    """Runs a named run under two torchruns, of which the first one's rank exits with ``status``."""
+    flags = f"--nnodes=2 --master-addr=127.0.0.1 --master-port={free_port()}"
+    agents = []
+    for at, torchrun in enumerate([("-m", "torch.distributed.run"), second]):
+        (host := folder / str(at)).mkdir(exist_ok=True)
+        ending = f"raise SystemExit({status * (at == 0)})"
+        (host / "program.py").write_text(SAVER.partition("if os")[0] + ending)
+        command = [sys.executable, *torchrun, *flags.split(), f"--node-rank={at}", "program.py"]
+        options = dict(cwd=host, env=os.environ | {"GRAYWIRE_RUN": "a"}, stdout=subprocess.PIPE)
+        agents.append(subprocess.Popen(command, **options))
+    return b"".join(it.communicate(timeout=PATIENCE_S)[0] for it in agents)
 
-    hosts = tmp_path / "first", tmp_path / "second"
-    assert b"started" in start(1)
+
+def test_tb16_under_torchrun_a_host_erases_a_named_run_only_if_all_have_ended_well(tmp_path):
+    hosts = tmp_path / "0", tmp_path / "1"
+    assert b"started" in on_two_hosts(tmp_path, 1)
     # A watcher that took that for a good end would have erased them by now.
     time.sleep(1)
     assert all(list(it.glob("memory/*/*/record-*")) for it in hosts)
-    assert b"started" not in start(0)
+    assert b"started" not in on_two_hosts(tmp_path, 0)
     for it in hosts:
         await_empty(it / "memory")
+
+
+def test_tf1_an_agent_that_is_slow_in_the_last_barrier_still_hears_of_a_good_end(tmp_path):
+    assert b"started" in on_two_hosts(tmp_path, 0, second=("-c", SLOW_AGENT))
+    for it in "01":
+        await_empty(tmp_path / it / "memory")
 
 
 def test_a_ranks_orphans_keep_nothing_in_memory(attempt, tmp_path):
