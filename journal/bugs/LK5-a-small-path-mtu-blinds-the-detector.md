@@ -16,6 +16,6 @@ If all have narrow paths, large probes on those are cut to 1,024 bytes. A first 
 **Test.** `python/tests/test_gray_links.py`, the cells with `plain_ports` and `plain_its_ports`; `a_small_mtu_is_a_links_fault_only_beside_one_that_carries_full_frames`, in `crates/probe/tests/blame.rs`.
 
 Of the table's 256 cells, 217 have passed, on builds from before and after [LE3](LE3-one-narrow-host-hides-others-loss-of-large-frames.md)'s fix, and 39 of five hosts were not reached.
-`hosts4-ipv6-n0n1-lost1-plain_ports-up` failed once on overloaded cores, where a link had no verdict for 30 s. It passed when run again, and the cause was not found.
+`hosts4-ipv6-n0n1-lost1-plain_ports-up` failed once on overloaded cores, where a link had no verdict for 30 s. It passed when run again. [LF1](LF1-a-narrow-server-bears-witness-against-a-healthy-link.md) was probably the cause.
 
 **Cost.** One flag in a probe, and two bits in a report. On a narrow path, a loss that spares frames of 1,024 bytes is not named. `status` says nothing of the small MTU, which `doctor` reports.

@@ -241,7 +241,7 @@ impl Judge {
     /// or recent false alarm to cast doubt on that.
     pub fn is_directed(&self, now: Time, size: Size) -> bool {
         self.open_tests(size).any(|(_, test, _)| test.is_directed)
-            && !self.sessions.iter().any(|it| it.is_congested(now))
+            && !self.sessions.iter().any(|it| it.is_congested(now, Size::Full))
             && (!self.is_routine(now, size) || self.sessions.iter().any(|it| it.needs_ballast(now)))
     }
 
@@ -300,6 +300,9 @@ impl Judge {
             let counts = outcome.counts[kind % 2];
             if is_trusted {
                 self.siblings.add(kind, target, counts);
+                if let Some(Some(large)) = self.tests.get_mut(kind + 2) {
+                    large.add_small(target, counts);
+                }
                 let is_new = self.is_on_duty && counts.lost > 0.0 && self.tests[kind].is_none();
                 if is_new && self.open_kind(now, kind) {
                     opened = Some(WAYS[kind % 2]);
@@ -324,6 +327,12 @@ impl Judge {
 
     fn decide(&mut self, now: Time, kind: usize) {
         let (rates, direction) = (self.hypotheses(kind), self.direction_of(kind));
+        let is_narrowed = |it: &SequentialTest| {
+            !targets::too_narrow(&self.sessions, kind, it.targets()).is_empty()
+        };
+        if self.tests[kind].as_ref().is_some_and(is_narrowed) {
+            self.open_kind(now, kind);
+        }
         let awaits_width = self.awaits_width(kind);
         let Some(test) = &mut self.tests[kind] else { return };
         test.expire(now);
@@ -334,10 +343,15 @@ impl Judge {
             }
         }
         let Some(test) = &self.tests[kind] else { return };
-        let failure = test.failure(now, rates).filter(|&it| self.may_fail(now, test, it));
+        let failure = test.failure(now, rates).filter(|&it| self.may_fail(now, kind, test, it));
         if failure.is_some() && awaits_width {
             // A reflector that has decided gets no more trains, which are what settles the width.
             self.tests[kind].iter_mut().for_each(SequentialTest::forget_all);
+        } else if failure.is_some() && self.awaits_small(kind, test) {
+            for test in self.tests[kind].iter_mut() {
+                test.forget_all();
+                test.clean_small.get_or_insert(0.0);
+            }
         } else if let Some(loss_ppm) = failure {
             self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });
             self.owed[kind] = true;
@@ -375,6 +389,15 @@ impl Judge {
             && self.siblings.widths().all(|it| it != Width::Full)
     }
 
+    /// Whether a test of large probes has only one reflector that is wide enough, and that one may lose small
+    /// probes too. The tests of those have the other reflectors as well, and can tell which end is at fault.
+    fn awaits_small(&self, kind: usize, test: &SequentialTest) -> bool {
+        Size::BOTH[kind / 2] == Size::Full
+            && self.is_in_service()
+            && targets::lone_one(&self.sessions, test.targets())
+                .is_some_and(|it| it.is_excluded || test.clean_small < Some(CONTROL_PROBES))
+    }
+
     fn note_width(&mut self) {
         let fit = self.sessions.iter().filter(|it| !it.is_excluded);
         self.siblings.width = fit.map(|it| it.width.get()).max().unwrap_or_default();
@@ -384,7 +407,7 @@ impl Judge {
     /// Beside a path that is not narrow, cut probes would clear the link of losing full frames.
     fn review_widths(&mut self, now: Time) {
         let are_all_narrow = self.siblings.widths().all(|it| it == Width::Narrow)
-            && self.sessions.iter().all(|it| it.is_excluded || it.width.get() != Width::Full);
+            && self.sessions.iter().all(|it| it.is_excluded || !it.width.is_wide());
         for (target, session) in self.sessions.iter_mut().enumerate() {
             session.width.expire(now);
             let is_cut = are_all_narrow && session.width.get() == Width::Narrow;
@@ -398,7 +421,7 @@ impl Judge {
     }
 
     /// Whether those who could show that a loss of `loss_ppm` is not this link's own have had their say.
-    fn may_fail(&self, now: Time, test: &SequentialTest, loss_ppm: u32) -> bool {
+    fn may_fail(&self, now: Time, kind: usize, test: &SequentialTest, loss_ppm: u32) -> bool {
         let Some(asked_at) = test.asked_at else { return false };
         let wait = CONTROL_WAIT + 4 * self.sessions[0].base_round_trip().min(CONTROL_WAIT / 4);
         let is_heavy = loss_ppm as f32 >= HEAVY_LOSS * 1e6;
@@ -408,8 +431,9 @@ impl Judge {
             || is_heavy
                 && self.siblings.are_unsure()
                 && (now < asked_at + UNSURE_WAIT || self.siblings.lose_any());
-        let awaits_reflector = targets::lone_one(&self.sessions, test.targets())
-            .is_some_and(|it| it.cleared_at < asked_at + CLEARED_FOR);
+        let awaits_reflector = Size::BOTH[kind / 2] == Size::Small
+            && targets::lone_one(&self.sessions, test.targets())
+                .is_some_and(|it| it.cleared_at < asked_at + CLEARED_FOR);
         now >= asked_at + wait && !(self.is_in_service() && (awaits_siblings || awaits_reflector))
     }
 

@@ -122,6 +122,8 @@ pub(crate) struct SequentialTest {
     pub is_directed: bool,
     /// The delay at which small probes have passed meanwhile. A managed queue would have dropped those too.
     pub cleared_delay: Duration,
+    /// Once large probes have failed with a lone reflector, how many small ones in a row that one has not lost.
+    pub clean_small: Option<f32>,
 }
 
 impl SequentialTest {
@@ -137,6 +139,7 @@ impl SequentialTest {
             is_precaution: false,
             is_directed: false,
             cleared_delay: Duration::ZERO,
+            clean_small: None,
         }
     }
 
@@ -145,12 +148,13 @@ impl SequentialTest {
         let shown = |target| self.targets.iter().find(|it| it.0 == target).map(|it| it.1);
         Self {
             to_fail: if targets.len() > 1 { self.to_fail } else { TO_FAIL },
+            clean_small: self.clean_small.filter(|_| self.targets().eq(targets.iter().copied())),
             targets: targets.iter().map(|&it| (it, shown(it).unwrap_or_default())).collect(),
             ..self
         }
     }
 
-    pub fn targets(&self) -> impl Iterator<Item = usize> {
+    pub fn targets(&self) -> impl Iterator<Item = usize> + Clone {
         self.targets.iter().map(|&(target, _)| target)
     }
 
@@ -179,6 +183,14 @@ impl SequentialTest {
             }
         }
         self.has_stood_out |= rates.expects_loss && self.pooled_ratio(rates) >= TO_STAND_OUT;
+    }
+
+    /// Takes what small probes to `target` have shown, on the way that this test tries with large ones.
+    pub fn add_small(&mut self, target: usize, counts: Counts) {
+        let is_lone = self.targets().eq([target]);
+        if let Some(clean) = self.clean_small.as_mut().filter(|_| is_lone) {
+            *clean = if counts.lost > 0.0 { 0.0 } else { *clean + counts.probes };
+        }
     }
 
     /// Ends the leniency of a first test, and payload's credit. Beside a queue that drops hundreds

@@ -109,6 +109,8 @@ pub(crate) struct Session {
     congested_until: Time,
     /// If no small probe has been lost in that spell, how many large ones have been amid ballast.
     lone_losses: Option<u32>,
+    /// Whether only trains of large probes have been crowded in that spell.
+    is_spell_of_large: bool,
     /// The last probe that was missing from the train which began that.
     crowded_out: Option<u32>,
     /// A moving average of the delay at which short trains have lost several probes, in this spell of congestion.
@@ -142,6 +144,7 @@ impl Session {
             base: BaseRoundTrip::default(),
             congested_until: Time::ZERO,
             lone_losses: None,
+            is_spell_of_large: false,
             crowded_out: None,
             overflow_delay: None,
             large_time: Duration::MAX,
@@ -163,9 +166,14 @@ impl Session {
     pub fn set_cut(&mut self, is_cut: bool) {
         self.is_cut = is_cut;
         self.trains.retain(|it| it.size == Size::Small);
-        if self.lone_losses.take().is_some() {
+        if self.lone_losses.take().is_some() | std::mem::take(&mut self.is_spell_of_large) {
             self.congested_until = Time::ZERO;
         }
+    }
+
+    /// Whether its large probes are too large for it, or seem to be.
+    pub fn loses_all_large(&self) -> bool {
+        !self.is_cut && self.width.is_black_hole()
     }
 
     pub fn is_mute(&self, now: Time) -> bool {
@@ -178,8 +186,11 @@ impl Session {
         now < self.congested_until && !self.queues_mark
     }
 
-    pub fn is_congested(&self, now: Time) -> bool {
-        now < self.congested_until && self.lone_losses.is_none()
+    /// Whether a queue may explain the loss of probes of this `size`.
+    pub fn is_congested(&self, now: Time, size: Size) -> bool {
+        now < self.congested_until
+            && self.lone_losses.is_none()
+            && !(size == Size::Small && self.is_spell_of_large && self.loses_all_large())
     }
 
     /// Whether the only sign of congestion is that many large probes are lost.

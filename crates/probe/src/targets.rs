@@ -18,7 +18,7 @@ use graywire_topology::{EndpointId, Layout, NicId, NicMap};
 use graywire_wire::{Direction, Rank, Time};
 
 use crate::session::{Location, Session};
-use crate::signal::{SMALL_DOWN, WAYS};
+use crate::signal::{SMALL_DOWN, Size, WAYS};
 
 /// The most reflectors that one test hears.
 pub(crate) const TARGETS: usize = 3;
@@ -150,12 +150,7 @@ pub(crate) fn replacement(
 /// A faulty reflector could get a healthy link declared faulty, so one serves only a link that is already
 /// out of service, or beside the last that is fit, whose own fault it can expose. A last resort may answer by another NIC,
 /// so it can stand in only on the way up. On the way down, a [lone one](lone_one) must then clear itself.
-pub(crate) fn for_a_test(
-    now: Time,
-    all: &[Session],
-    kind: usize,
-    is_in_service: bool,
-) -> Vec<usize> {
+fn witnesses(now: Time, all: &[Session], kind: usize, is_in_service: bool) -> Vec<usize> {
     let answering = |excluded: bool, last_resort: bool| {
         (0..all.len()).filter(move |&index| {
             let it = &all[index];
@@ -188,6 +183,29 @@ pub(crate) fn for_a_test(
         }
         _ => targets,
     }
+}
+
+/// The [`witnesses`] for a test of this `kind`, but for those that are too narrow for it.
+pub(crate) fn for_a_test(
+    now: Time,
+    all: &[Session],
+    kind: usize,
+    is_in_service: bool,
+) -> Vec<usize> {
+    let targets = witnesses(now, all, kind, is_in_service);
+    let narrow = too_narrow(all, kind, targets.iter().copied());
+    targets.into_iter().filter(|it| !narrow.contains(it)).collect()
+}
+
+/// Those of a test's `targets` that lose all of its large probes, though this link carries them to another.
+pub(crate) fn too_narrow(
+    all: &[Session],
+    kind: usize,
+    targets: impl Iterator<Item = usize> + Clone,
+) -> Vec<usize> {
+    let is_link_wide = Size::BOTH[kind / 2] == Size::Full
+        && targets.clone().any(|it| all[it].width.carries(kind % 2));
+    targets.filter(|&it| is_link_wide && all[it].loses_all_large()).collect()
 }
 
 fn fit(all: &[Session]) -> impl Iterator<Item = &Session> {

@@ -328,3 +328,51 @@ fn one_servers_small_mtu_hides_no_loss_of_full_frames_among_the_others() {
     assert!(job.detect(Fault { min_bytes: 1300, ..up(0.05) }) < 500);
     assert_eq!(job.blamed(), [0].into());
 }
+
+/// Three servers with no route between their rails. The second has a small MTU.
+fn beside_a_narrow_server(seed: u64) -> Job {
+    let mut job = Job { busy: true, ..unrouted(seed) };
+    job.star.faults[2..4].fill(Fault { mtu_bytes: Some(1200), ..Fault::default() });
+    job.run(300 * MS);
+    job
+}
+
+/// The gray link's own judge may be late, or have spoken already.
+#[test]
+fn a_narrow_server_is_no_second_witness_against_a_gray_links_neighbour() {
+    for seed in 0..6 {
+        let mut job = beside_a_narrow_server(seed);
+        let now = job.star.now;
+        job.star.hosts[4].prober.set_duty(now, false);
+        job.star.faults[4] = down(0.05);
+        job.run(800 * MS);
+        assert_eq!(job.blamed(), [].into(), "seed {seed}");
+        let now = job.star.now;
+        job.star.hosts[4].prober.set_duty(now, true);
+        job.run(800 * MS);
+        assert_eq!(job.blamed(), [4].into(), "seed {seed}");
+    }
+}
+
+/// Only the two wide servers see it, so either end may be left.
+#[test]
+fn but_a_loss_of_full_frames_alone_is_still_found_beside_it() {
+    for seed in 0..6 {
+        let mut job = beside_a_narrow_server(seed);
+        let took = job.detect(Fault { min_bytes: 1300, ..[up, down][seed as usize % 2](0.05) });
+        assert!(took < 3000, "seed {seed}: {took} ms");
+        assert!(job.blamed().is_subset(&[0, 4].into()), "seed {seed}: {:?}", job.blamed());
+    }
+}
+
+#[test]
+fn on_busy_cores_a_small_mtu_does_not_pass_for_a_full_queue() {
+    for seed in 0..12 {
+        let mut job = on_busy_cores(seed);
+        job.star.faults[2..4].fill(Fault { mtu_bytes: Some(1200), ..Fault::default() });
+        job.run(300 * MS);
+        let took = job.detect(up(0.05));
+        assert!(took < 300, "seed {seed}: {took} ms");
+        assert_eq!(job.blamed(), [0].into(), "seed {seed}");
+    }
+}

@@ -9,6 +9,9 @@
 //! A busy link's queues are never empty, and a wire that loses many large frames looks like a full
 //! queue that counts bytes. So while only large probes are lost, each goes amid *ballast*: small
 //! ones of three times its bytes. A queue that refuses the large one would soon refuse some of those.
+//!
+//! A path with a small MTU looks like such a queue too. So while it carries no large probe at all,
+//! small ones are judged by their own trains alone.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -132,7 +135,7 @@ impl Session {
         if train.is_ballasted() {
             return Some(self.weigh_ballasted(now, &train, had_ballast));
         }
-        let was_congested = self.is_congested(now);
+        let was_congested = self.is_congested(now, *size);
         let is_crowd = CROWD * lost > length && (lost > RUN || *size == Size::Full);
         let is_crowded = !self.queues_mark
             && !is_void
@@ -140,7 +143,7 @@ impl Session {
             && (length > SHORT_TRAIN || *size == Size::Full && !was_congested)
             && (pairs().any(is_overflow)
                 || echoed.last().is_some_and(|it| is_crowd || it.0 + RUN < length));
-        if !was_congested {
+        if !self.is_congested(now, Size::Full) {
             self.overflow_delay = None;
         } else if let Some(met) = least_delay.filter(|_| lost > 1) {
             self.overflow_delay = Some(self.overflow_delay.map_or(met, |it| (3 * it + met) / 4));
@@ -205,7 +208,9 @@ impl Session {
             self.congested_until = now + CONGESTED_FOR;
         }
         let begins_spell = is_crowded && !was_congested && !had_ballast;
+        self.is_spell_of_large &= !(is_crowded && *size == Size::Small);
         if begins_spell {
+            self.is_spell_of_large = *size == Size::Full;
             self.lone_losses = (spares_small && !is_marked).then_some(0);
             let place = train.replies.iter().rposition(Option::is_none);
             self.crowded_out = place.map(|it| train.first.wrapping_add(it as u32));
@@ -221,7 +226,7 @@ impl Session {
             counts,
             delay: least_delay.map(|it| if self.queues_mark { Duration::ZERO } else { it }),
             is_unexplained,
-            shows_congestion: begins_spell || had_ballast && was_congested,
+            shows_congestion: begins_spell || had_ballast && self.is_congested(now, *size),
             came_whole: *focus == Direction::Both
                 && echoed.len() >= 2 * SHORT_TRAIN
                 && echoed.iter().filter(|it| it.1.is_first).count() == 1,
