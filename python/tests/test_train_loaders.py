@@ -214,17 +214,59 @@ def td7_te7_or_shuffles_in_place_before_it_is_read(_):
     return epochs(Loader(Eager(lambda: order[0]), 4, num_workers=1))
 
 
-def test_te4_a_stream_that_has_drawn_its_order_again_is_refused(tmp_path):
-    class Endless(Opening):
+def td7_its_place_depends_on_its_draws(_):
+    class Skipping(Opening):
         def __iter__(self):
-            while True:
-                level = random.random()
-                while self.at < 12:
-                    self.at += 1
-                    yield torch.ones(8) * level
-                self.at = 0
+            for row in super().__iter__():
+                self.at += random.randrange(99)
+                yield row
 
-    trial = Trial(tmp_path, lambda _: epochs(Loader(Endless(None), 4, num_workers=1)), every=6)
+    return epochs(Loader(Skipping(lambda: random.random()), 4, num_workers=1))
+
+
+def td7_or_it_takes_a_state_with_a_shuffle_buffer_only_as_it_is_opened(_):
+    class Buffered(data.IterableDataset):
+        def __init__(self):
+            self.now = self.first = 9, tuple(range(9))
+
+        def __iter__(self):
+            at, rows = self.first[0], list(self.first[1])
+            while True:
+                rows.append(at := at + 1)
+                row = rows.pop(random.randrange(10))
+                self.now = at, tuple(rows)
+                yield torch.ones(8) * row / 80
+
+        def state_dict(self):
+            return {"now": self.now}
+
+        def load_state_dict(self, saved):
+            self.now = self.first = saved["now"]
+
+    return epochs(Loader(Buffered(), 4, num_workers=2, snapshot_every_n_steps=3))
+
+
+class Endless(Opening):
+    """It draws a level for each of its own epochs, and does not save that."""
+
+    def __init__(self, length, row):
+        self.length, self.row, self.at = length, row, 0
+
+    def __iter__(self):
+        while True:
+            level = random.random()
+            while self.at < self.length:
+                self.at += 1
+                yield torch.ones(8) * self.row(level, self.at)
+            self.at = 0
+
+
+@pytest.mark.parametrize("augment", [float, random.random])
+def test_te4_a_stream_that_has_drawn_its_order_again_is_refused(tmp_path, augment):
+    def script(_):
+        return epochs(Loader(Endless(11, lambda level, _: level + augment()), 4, num_workers=1))
+
+    trial = Trial(tmp_path, script, every=6)
     assert not any(trial.run("harmed", stop=7))
     assert "lacks an order that the stream has drawn" in trial.run("harmed")[0]
 
@@ -304,19 +346,14 @@ def a_value_is_too_large_to_note(_):
     return following(level.note, Rows(lambda: level.weights[0]), level=level)
 
 
-def a_streams_place_depends_on_its_draws(_):
-    class Skipping(Opening):
-        def __iter__(self):
-            for row in super().__iter__():
-                self.at += random.randrange(99)
-                yield row
-
-    return epochs(Loader(Skipping(lambda: random.random()), 4, num_workers=1))
+def an_order_that_was_drawn_again_gives_the_last_batch_alike(_):
+    return epochs(Loader(Endless(16, lambda level, at: level * (at > 12)), 4, num_workers=1))
 
 
-@pytest.mark.xfail(strict=True, reason="TC7 and TD7: a new worker cannot start as the old one did")
+@pytest.mark.xfail(strict=True, reason="TC7 and TE4: a new worker cannot start as the old one did")
 @pytest.mark.parametrize(
-    "script", [a_value_is_too_large_to_note, a_streams_place_depends_on_its_draws]
+    "script",
+    [a_value_is_too_large_to_note, an_order_that_was_drawn_again_gives_the_last_batch_alike],
 )
 def test_known_issue_a_worker_gives_the_same_batches(tmp_path, script):
     Trial(tmp_path, script, size=1).check([8])

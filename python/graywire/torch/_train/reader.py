@@ -2,6 +2,7 @@
 
 A data set may make, seed or draw from a generator as it is first read, and does so again in a new
 worker. So that worker first reads a batch for nothing, from the generators that the pass began with.
+In a stream it then reads the last batch again, and goes on only if that comes out as it did.
 """
 
 import contextlib
@@ -13,6 +14,7 @@ import logging
 import sys
 import types
 import weakref
+from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import torch
@@ -28,6 +30,10 @@ _MOST_OBJECTS = 20_000
 _INCREMENTS = "torchdata.stateful_dataloader.incremental_state"
 
 
+#: A count of batches, with torchdata's state and the generators after those.
+Mark = tuple[int, Any, bytes]
+
+
 class Place(NamedTuple):
     """What a worker has beside the state that torchdata saves."""
 
@@ -37,9 +43,9 @@ class Place(NamedTuple):
     first: Any = None
     #: The generators when the pass began. A message leaves them out if the last one had them.
     opening: bytes | None = None
-    #: The count of batches and torchdata's state, in the message before.
-    earlier: tuple[int, Any] | None = None
-    #: A digest of a stream's last batch, if it drew nothing for that one and had drawn before.
+    #: Where a stream was in the two messages before, or the only one.
+    earlier: tuple[Mark, ...] = ()
+    #: A digest of a stream's last batch, if it has drawn in this pass.
     last: str | None = None
 
 
@@ -60,7 +66,7 @@ class Reader:
         """The last two are what is to be loaded, if anything is."""
         self._roots, self._wanted, self._saved = (dataset, collate), place, copy.deepcopy(saved)
         self._search()
-        self._place, self._opening, self._told = Place(b""), b"", b""
+        self._place, self._opening = Place(b""), b""
         self._rows: list[Any] = []
 
     def open(self, make: Any, *arguments: Any) -> Any:
@@ -72,9 +78,9 @@ class Reader:
             is_read_again = _has_drawn(place) and place.earlier and not has_ended(self._saved)
             chance.impose(self._holders, (is_read_again and place.opening) or place.generators)
             # `__iter__` may shuffle in place, so it must run only once.
-            if is_read_again and place.earlier:
-                _load_dataset(self._roots[0], place.earlier[1])
-        self._place = Place(b"", opening=chance.note(self._holders))
+            if is_read_again:
+                _load_dataset(self._roots[0], place.earlier[0][1])
+        self._place, self._rows = Place(b"", opening=chance.note(self._holders)), []
         fetcher = make(*arguments)
         # A cycle would keep the last pass's stream open.
         fetch = functools.partial(type(fetcher).fetch, weakref.proxy(fetcher))
@@ -97,15 +103,15 @@ class Reader:
             self._read_again(fetcher, describe, place, saved)
         self._search()
         chance.impose(self._holders, place.generators)
-        self._place = place
+        self._place, self._rows = place, []
 
     def tell(self) -> Place:
-        told, self._place = self._place, self._place._replace(opening=None, earlier=None)
+        told, self._place = self._place, self._place._replace(opening=None, earlier=())
         told = told._replace(generators=chance.note(self._holders))
         rows, self._rows = self._rows, []
-        if rows and self._opening != told.generators == self._told:
+        self._opening = told.opening or self._opening
+        if rows and self._opening != told.generators:
             told = told._replace(last=_digest(rows[0]))
-        self._opening, self._told = told.opening or self._opening, told.generators
         return told
 
     def _read_again(self, fetcher: Any, describe: Any, place: Place, saved: Any) -> None:
@@ -116,19 +122,33 @@ class Reader:
                 fetcher.fetch(place.first)
                 _load(fetcher, saved)
         elif place.earlier:
-            has_arrived = False
             with contextlib.suppress(Exception):
-                _load_iterator(fetcher, place.earlier[1])
-                for _ in range(place.earlier[0], place.batches):
-                    rows = fetcher.fetch(place.first)
-                has_arrived = not fetcher.ended and _digests(describe()) == _digests(saved)
-            if has_arrived and place.last and _digest(rows) != place.last:
-                raise ValueError("a stream's `state_dict` lacks an order that the stream has drawn")
-            if has_arrived:
-                return
-            # Its place depends on what it has drawn.
-            chance.impose(self._holders, place.generators)
-            _load(fetcher, saved)
+                self._pass_the_opening(fetcher, describe, place)
+                if _gives_the_last_batch(fetcher, place) and _is_at(describe(), saved):
+                    return
+            # A stream may take its state only as it is opened.
+            _, state, generators = place.earlier[-1]
+            chance.impose(self._holders, generators)
+            _load(fetcher, state)
+            if not _gives_the_last_batch(fetcher, place):
+                raise ValueError(
+                    "a stream's `state_dict` lacks an order that the stream has drawn, or something "
+                    "else that its rows depend on: its last batch came out otherwise when read again"
+                )
+
+    def _pass_the_opening(self, fetcher: Any, describe: Any, place: Place) -> None:
+        """The stream draws what it did as it was first opened, and then goes to the last mark."""
+        (first, state, _), *later = place.earlier
+        _load_iterator(fetcher, state)
+        for batches, state, generators in later:
+            for _ in range(first, batches):
+                fetcher.fetch(place.first)
+            # Its place may depend on what it has drawn.
+            if not _is_at(describe(), state):
+                _load_dataset(fetcher.dataset, state)
+                _load_iterator(fetcher, state)
+            self._search()
+            chance.impose(self._holders, generators)
 
     def _fetch(self, fetch: Any, indices: Any) -> Any:
         rows, place = fetch(indices), self._place
@@ -141,6 +161,15 @@ class Reader:
 
     def _search(self) -> None:
         self._holders = [self._roots[0], *_generators_in(list(self._roots))]
+
+
+def _gives_the_last_batch(fetcher: Any, place: Place) -> bool:
+    """Reads on from the last mark."""
+    with contextlib.suppress(StopIteration):
+        for _ in range(place.earlier[-1][0], place.batches):
+            rows = fetcher.fetch(place.first)
+        return not fetcher.ended and place.last in (None, _digest(rows))
+    return False
 
 
 def _load(fetcher: Any, saved: Any) -> None:
@@ -169,12 +198,24 @@ def _has_drawn(place: Place) -> bool:
 
 def _digest(rows: Any) -> str | None:
     with contextlib.suppress(Exception):
-        return name_of(pack(rows))
+        return name_of(pack(_values_in(rows)))
     return None
 
 
-def _digests(state: Any) -> dict[Any, str]:
-    return {key: name_of(pack(it)) for key, it in sys.modules[_INCREMENTS]._flatten(state).items()}
+def _values_in(rows: Any) -> Any:
+    """A tokenizer's mapping has attributes too, which may not pickle alike in two processes."""
+    if isinstance(rows, Mapping):
+        return [*map(_values_in, rows.values())]
+    if not isinstance(rows, list | tuple):
+        return rows
+    return repr(rows) if set(map(type, rows)) <= {int, float, str} else [*map(_values_in, rows)]
+
+
+def _is_at(state: Any, wanted: Any) -> bool:
+    def digests(it: Any) -> dict[Any, str]:
+        return {key: name_of(pack(x)) for key, x in sys.modules[_INCREMENTS]._flatten(it).items()}
+
+    return digests(state) == digests(wanted)
 
 
 def _generators_in(queue: list[Any]) -> list[Any]:

@@ -53,7 +53,7 @@ def _take(holder: Any, take: Any, message: Any) -> None:
     if place and last:
         earlier = last.earlier
         if place.batches != last.batches and message["fetcher_state"]:
-            earlier = last.batches, holder.get_state()
+            earlier = *earlier[-1:], (last.batches, holder.get_state(), last.generators)
         place = place._replace(opening=last.opening, earlier=earlier)
     take(holder, message)
     vars(holder)[GENERATORS] = place
