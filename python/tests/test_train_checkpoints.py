@@ -1,5 +1,6 @@
 """Scripts that write logs and checkpoints, and read those when they start again."""
 
+import argparse
 import contextlib
 import os
 import signal
@@ -135,6 +136,27 @@ def test_td5_a_rate_since_the_checkpoint_may_be_summed_for_a_log(attempt, tmp_pa
                 print(f"{rate} steps"), super().step(n)
 
         return fit(tmp_path, lambda seen: Timed("runs", dies_at, seen))
+
+    assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, 6]
+
+
+def test_te3_a_step_that_only_a_helper_of_start_reads_is_no_setting(attempt, tmp_path):
+    def script(saved_at, dies_at):
+        def resume():
+            return options.resume_step
+
+        def build():
+            def step(n):
+                it.step(n)
+                it.total.add_(getattr(options, f"{'ab'[n % 2]}_weight"))
+
+            it = Trainer("runs", dies_at, seen)
+            return Run(step, {"total": it.total}, lambda: resume(), ignore=[seen])
+
+        options, seen = argparse.Namespace(a_weight=1, b_weight=2, resume_step=saved_at), []
+        with contextlib.suppress(KeyboardInterrupt):
+            train(build, STEPS, every=2, memory=tmp_path)
+        return seen[0]
 
     assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, 6]
 

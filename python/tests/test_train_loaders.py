@@ -1,19 +1,23 @@
 """A load brings back what samplers, streams and workers have drawn and read."""
 
 import functools
+import gc
+import os
 import random
+import select
+import signal
 import subprocess
 import sys
 
 import numpy as np
 import pytest
 import torch
-from conftest import PATIENCE_S
+from conftest import PATIENCE_S, fork
 from plain_loop import Trial
 from test_train_internals import feeding, fitting, layers
 from torch.utils import data
 
-from graywire.torch._train import reader
+from graywire.torch._train import loaders, reader
 
 Loader = pytest.importorskip("torchdata.stateful_dataloader").StatefulDataLoader
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -357,6 +361,48 @@ def an_order_that_was_drawn_again_gives_the_last_batch_alike(_):
 )
 def test_known_issue_a_worker_gives_the_same_batches(tmp_path, script):
     Trial(tmp_path, script, size=1).check([8])
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+def test_tg1_an_old_builds_workers_are_told_to_end(job, is_loaded):
+    def main():
+        # A worker that is not told is waited for that long, and then killed.
+        data._utils.MP_STATUS_CHECK_INTERVAL = PATIENCE_S / 4
+        loaders.watch()
+        next(iter(loader := Loader(range(99), 4, num_workers=1)))
+        if is_loaded:
+            loaders.load(loader, *loaders.save(loader))
+        (worker,), loader.cycle = loader._iterator._workers, loader
+        del loader
+        gc.collect()
+        return worker.exitcode
+
+    job.size = 1
+    assert job.run(main) == [0]
+
+
+def test_tg2_a_killed_ranks_workers_end_though_their_batches_are_unread():
+    def main():
+        def row():
+            os.write(write, b".")
+            return np.ones((2**17, 8))
+
+        loaders.watch()
+        os.setsid()
+        _ = iter(Loader(Rows(row), None, num_workers=1, collate_fn=lambda it: it.numpy().tobytes()))
+        # The worker has sent its first row once it has begun its second.
+        os.read(read, 1), os.read(read, 1)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    (read, write), (gone, held) = os.pipe(), os.pipe()
+    (rank := fork.Process(target=main)).start()
+    os.close(held)
+    has_ended = select.select([gone], [], [], PATIENCE_S)[0]
+    if not has_ended:
+        os.killpg(rank.pid, signal.SIGKILL)
+    rank.join()
+    os.close(read), os.close(write), os.close(gone)
+    assert has_ended and rank.exitcode == -signal.SIGKILL
 
 
 IMPORTER = """

@@ -5,7 +5,9 @@ loader's own `state_dict`, so that the script's checkpoints stay as a plain loop
 """
 
 import functools
+import multiprocessing.queues
 import sys
+import weakref
 from typing import Any
 
 import torch
@@ -46,6 +48,10 @@ def _start_all(iterator: Any, start: Any, loader: Any, checkpoint: Any) -> None:
             start(iterator, loader, checkpoint)
     finally:
         loader.worker_init_fn = prepare
+    # An old build is collected as a cycle. Queues that were a part of it would be closed before the
+    # iterator could tell its workers to end, and it would wait 5 s for each. So they are held from
+    # outside, for as long as this attribute lasts: a load moves the attributes to another iterator.
+    weakref.finalize(iterator._workers_done_event, len, iterator._index_queues)
 
 
 def _take(holder: Any, take: Any, message: Any) -> None:
@@ -67,6 +73,10 @@ def _gather(iterator: Any, update: Any, *arguments: Any, **options: Any) -> None
 
 def _start(prepare: Any, collate: Any, places: Any, states: dict[int, Any], number: int) -> None:
     """Runs in the worker's process."""
+    # With the generators, a few messages fill the pipe, and a rank that was killed never reads them.
+    for it in getattr(multiprocessing.current_process(), "_args", ()):
+        if isinstance(it, multiprocessing.queues.Queue):
+            it.cancel_join_thread()
     if prepare:
         prepare(number)
     module: Any = sys.modules[_WORKER]
