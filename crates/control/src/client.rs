@@ -17,7 +17,9 @@ use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 
-use crate::discovery::{Scope, choose, enter, latest, list_launches, only, unread, visit};
+use crate::discovery::{
+    Scope, choose, enter, group, latest, list_launches, only, unite, unread, visit,
+};
 use crate::listener::{ControlListener, job_name, launch_mark};
 use crate::packet::{ANSWER, MAX_BYTES, Packet, QUESTION};
 use crate::{DIRECTORY_PAGE, Host, JobId, Question, Vitals};
@@ -80,7 +82,7 @@ impl Job {
 
     /// The same, with what tells it from other jobs.
     pub fn found(wanted: Option<&str>) -> Result<Found, Error> {
-        let (id, listeners) = only(choose(ControlListener::all()?, wanted, false)?)?;
+        let (id, listeners) = only(choose(Self::all_here()?, wanted, false)?)?;
         let job = Self::reach(&id, &listeners);
         Ok((id, job))
     }
@@ -88,10 +90,25 @@ impl Job {
     /// All the jobs in this `scope` that are `wanted`.
     /// Each is reached on a thread of its own, and may fail by itself.
     pub fn find_all(wanted: Option<&str>, scope: Scope) -> Result<Vec<Found>, Error> {
-        let jobs = choose(ControlListener::all()?, wanted, scope == Scope::Everywhere)?;
+        let jobs = choose(Self::all_here()?, wanted, scope == Scope::Everywhere)?;
         let jobs = if scope == Scope::Latest { latest(&jobs) } else { jobs };
         let reached = at_once(&jobs, |(id, listeners)| Self::reach(id, listeners));
         Ok(jobs.into_iter().map(|it| it.0).zip(reached).collect())
+    }
+
+    fn all_here() -> Result<BTreeMap<JobId, Vec<ControlListener>>, Error> {
+        Ok(unite(group(ControlListener::all()?), |id, listeners| {
+            let mut ranks = BTreeSet::from_iter(
+                listeners.iter().filter_map(|it| it.rank.and(Some(it.address))),
+            );
+            if let Ok(mut job) = Self::reach(id, listeners) {
+                if job.hosts.is_empty() {
+                    job.learn(job.copy_directory().unwrap_or_default());
+                }
+                ranks.extend(job.ranks.into_values());
+            }
+            ranks
+        }))
     }
 
     fn reach(id: &JobId, listeners: &[ControlListener]) -> Result<Self, Error> {
@@ -149,7 +166,7 @@ impl Job {
                 return Err(Error::new(ErrorKind::NotFound, problem));
             }
             let launch = launch.map(|it| launch_mark(key, it));
-            Ok((JobId { name: name.clone(), mark: 0, launch }, Ok(job)))
+            Ok((JobId { name: name.clone(), mark: 0, launch, store: None }, Ok(job)))
         };
         let mut launches = list_launches(store, &access)?;
         match reach(launches.pop().as_ref()) {
@@ -269,7 +286,7 @@ impl Job {
 }
 
 /// Does the `work` for each of the `items` on a thread of its own.
-fn at_once<I: Sync, T: Send>(
+pub(crate) fn at_once<I: Sync, T: Send>(
     items: &[I],
     work: impl Fn(&I) -> Result<T, Error> + Sync,
 ) -> Vec<Result<T, Error>> {
@@ -384,9 +401,7 @@ mod tests {
         let post = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "").unwrap();
         let _endpoint = post.open(None, Some(0), key, store, |_| None);
         let (_, listeners) =
-            choose(ControlListener::all().unwrap(), Some(&job_name(None, key)), false)
-                .unwrap()
-                .remove(0);
+            choose(Job::all_here().unwrap(), Some(&job_name(None, key)), false).unwrap().remove(0);
         let (access, store) = (0..100).find_map(|_| enter(&listeners)).unwrap();
         let ca = Some(std::env::current_dir().unwrap().join("ca.pem"));
         assert_eq!((&store[..], access.credentials), ("etcd://one:1", Credentials { ca, ..given }));

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::io::{Error, ErrorKind};
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use graywire_join::launches;
 use graywire_os::tuning::SHORT_PATIENCE;
 use graywire_store::{Access, Client};
 
+use crate::client::at_once;
 use crate::listener::{self, ControlListener, JobId, launch_mark, listed_name};
 
 /// Any one welcome will do, but some of a machine's processes may be stopped.
-const MAX_KNOCKS: usize = 64;
+pub const MAX_KNOCKS: usize = 64;
 
 /// Which of a machine's jobs are meant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +27,7 @@ pub enum Scope {
     Everywhere,
 }
 
-/// Each launch is a job. A monitor of switches has no launch, and belongs to all of its key.
+/// Each launch at each store is a job. A monitor of switches has no launch, and belongs to all of its key.
 pub fn group(listeners: Vec<ControlListener>) -> BTreeMap<JobId, Vec<ControlListener>> {
     let (ranks, monitors): (Vec<_>, Vec<_>) =
         listeners.into_iter().partition(|it| it.rank.is_some());
@@ -43,14 +45,37 @@ pub fn group(listeners: Vec<ControlListener>) -> BTreeMap<JobId, Vec<ControlList
     jobs
 }
 
+/// A job's ranks may spell its store's address differently. So of the `jobs` that differ in nothing
+/// else, this makes one of those that have a rank in common. `ranks` finds where a job's listen.
+pub fn unite(
+    jobs: BTreeMap<JobId, Vec<ControlListener>>,
+    ranks: impl Fn(&JobId, &[ControlListener]) -> BTreeSet<SocketAddr> + Sync,
+) -> BTreeMap<JobId, Vec<ControlListener>> {
+    let (jobs, mut united) = (Vec::from_iter(jobs), BTreeMap::<_, Vec<_>>::new());
+    for alike in jobs.chunk_by(|(one, _), (other, _)| one.launch_id() == other.launch_id()) {
+        let found = match alike {
+            [_] => vec![Ok(BTreeSet::new())],
+            _ => at_once(alike, |(id, listeners)| Ok(ranks(id, listeners))),
+        };
+        let found = Vec::from_iter(found.into_iter().map(Result::unwrap_or_default));
+        let mut leaders = Vec::new();
+        for (index, own) in found.iter().enumerate() {
+            let earlier = found[..index].iter().position(|it| !it.is_disjoint(own));
+            leaders.push(earlier.map_or(index, |it| leaders[it]));
+            let leader = united.entry(alike[leaders[index]].0.clone()).or_default();
+            leader.extend(alike[index].1.iter().cloned());
+        }
+    }
+    united
+}
+
 /// The jobs that are `wanted`, of which there is at least one, each with its listeners. Unless it is to
 /// look `everywhere`, those that run in the current directory are preferred.
 pub fn choose(
-    listeners: Vec<ControlListener>,
+    mut jobs: BTreeMap<JobId, Vec<ControlListener>>,
     wanted: Option<&str>,
     everywhere: bool,
 ) -> Result<Vec<(JobId, Vec<ControlListener>)>, Error> {
-    let mut jobs = group(listeners);
     if let Some(wanted) = wanted {
         jobs.retain(|id, listeners| {
             id.name == listed_name(wanted)
@@ -86,7 +111,7 @@ pub fn latest(jobs: &[(JobId, Vec<ControlListener>)]) -> Vec<(JobId, Vec<Control
 }
 
 /// The one of these `jobs` that is meant. Ranks of an earlier launch may linger, so of one key's
-/// launches that is the latest.
+/// launches that is the latest. Nothing says which of two stores' launches that is.
 pub fn only(
     mut jobs: Vec<(JobId, Vec<ControlListener>)>,
 ) -> Result<(JobId, Vec<ControlListener>), Error> {
@@ -99,12 +124,18 @@ pub fn only(
         let listed = Vec::from_iter(each).join(", ");
         return Err(refusal(format!("several jobs are running; pick one with --job: {listed}")));
     }
-    let listeners = Vec::from_iter(jobs.iter().flat_map(|it| it.1.clone()));
-    let latest = enter(&listeners).and_then(|(access, store)| {
-        let listed = list_launches(&store, &access).ok()?;
+    let mut stores = BTreeMap::<_, Vec<_>>::new();
+    jobs.iter().for_each(|it| stores.entry(it.0.store).or_default().extend(it.1.clone()));
+    let latest_at = |listeners: &Vec<_>| {
+        let (access, store) = enter(listeners).ok_or(ErrorKind::TimedOut)?;
+        let listed = list_launches(&store, &access)?;
         let mut marks = listed.iter().rev().map(|it| Some(launch_mark(access.key, it)));
-        marks.find_map(|mark| jobs.iter().position(|it| it.0.launch == mark))
-    });
+        Ok(marks.find(|&mark| jobs.iter().any(|it| it.0.launch == mark)))
+    };
+    let stores = Vec::from_iter(stores.into_values());
+    let marks = Vec::from_iter(at_once(&stores, latest_at).into_iter().flatten().flatten());
+    let meant = Vec::from_iter((0..jobs.len()).filter(|&it| marks.contains(&jobs[it].0.launch)));
+    let latest = meant.first().copied().filter(|_| meant.len() == 1);
     let pids = BTreeSet::from_iter(jobs.iter().map(|it| it.1[0].pid));
     latest.map(|it| jobs.remove(it)).ok_or_else(|| {
         let problem = "several launches of the job have ranks here, and the store does not say which is the latest";

@@ -16,7 +16,8 @@ use graywire_wire::{Key, Rank};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{MsgFlags, send};
 
-use crate::listener::{ControlListener, job_name, launch_mark};
+use crate::listener::{ControlListener, job_name, launch_mark, store_mark};
+use crate::nameplate::Nameplate;
 use crate::packet::{ANSWER, MAX_BYTES, PART_BYTES, Packet, QUESTION};
 use crate::{Question, errands};
 
@@ -31,6 +32,7 @@ pub struct ControlSocket {
     sockets: Vec<Unshared<UdpSocket>>,
     address: SocketAddr,
     launch: Option<String>,
+    interfaces: Vec<String>,
 }
 
 /// Answers on a thread of its own, until it is dropped.
@@ -54,6 +56,7 @@ struct ControlServer<F> {
     new_addresses: mpsc::Receiver<IpAddr>,
     own: ControlListener,
     listener: Unshared<UnixListener>,
+    nameplates: Vec<Unshared<UnixListener>>,
     owner: Unshared<UnixStream>,
     key: Key,
     store: String,
@@ -89,12 +92,22 @@ impl ControlSocket {
             let socket = bind(address)?;
             socket.local_addr().map(|it| (socket, it.port()))
         })?;
-        Ok(Self { sockets, address: (preferred, port).into(), launch: None })
+        Ok(Self {
+            sockets,
+            address: (preferred, port).into(),
+            launch: None,
+            interfaces: Vec::new(),
+        })
     }
 
     /// Has it answer for a rank of this launch.
     pub fn for_launch(self, launch: &str) -> Self {
         Self { launch: Some(launch.into()), ..self }
+    }
+
+    /// Has it show the machine's other jobs that its rank has these interfaces.
+    pub fn with_interfaces(self, interfaces: &[String]) -> Self {
+        Self { interfaces: interfaces.to_vec(), ..self }
     }
 
     /// Where questions must be sent.
@@ -112,18 +125,20 @@ impl ControlSocket {
         store: String,
         answer: impl FnMut(Question) -> Option<Vec<u8>> + Send + 'static,
     ) -> io::Result<ControlEndpoint> {
-        let Self { sockets, address, launch } = self;
+        let Self { sockets, address, launch, interfaces } = self;
         let own = ControlListener {
             job: job_name(job, key),
             mark: key.tag("job mark", &[]) as u16,
             pid: std::process::id(),
             rank,
             address,
-            launch: launch.map(|it| launch_mark(key, &it)),
+            launch: launch.as_ref().map(|it| launch_mark(key, it)),
+            store: launch.map(|_| store_mark(key, &store)),
             salt: hex::encode(&fresh_key().map_err(io::Error::other)?.0[..8]),
         };
         let (presence, owner) = UnixStream::pair()?;
         let (listener, owner) = (Unshared::new(own.listen()?), Unshared::new(owner));
+        let nameplates = Nameplate::put_up(&own.job, &interfaces)?;
         let ticket = fresh_key().map_err(io::Error::other)?.tag("ticket", &[]);
         let (addresses, new_addresses) = mpsc::channel();
         let sockets = sockets.into_iter().map(Arc::new).collect();
@@ -132,6 +147,7 @@ impl ControlSocket {
             new_addresses,
             own,
             listener,
+            nameplates,
             owner,
             key,
             store,
@@ -149,6 +165,7 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
     fn serve(&mut self) -> bool {
         let sources = [self.owner.as_fd(), self.listener.as_fd()].into_iter();
         let sources = sources.chain(self.sockets.iter().map(|socket| socket.as_fd()));
+        let sources = sources.chain(self.nameplates.iter().map(|it| it.as_fd()));
         let mut sources =
             Vec::from_iter(sources.map(|source| PollFd::new(source, PollFlags::POLLIN)));
         let _ = poll(&mut sources, PollTimeout::NONE);
@@ -160,6 +177,9 @@ impl<F: FnMut(Question) -> Option<Vec<u8>>> ControlServer<F> {
         }
         let admit = |_| ControlListener::admit(&self.listener, self.key, &self.store);
         let _ = (0..MAX_READS).try_for_each(admit);
+        for nameplate in &self.nameplates {
+            Nameplate::answer(nameplate, || (self.answer)(Question::Uses));
+        }
         (0..self.sockets.len()).for_each(|index| _ = self.reply(index));
         std::thread::sleep(PAUSE);
         true

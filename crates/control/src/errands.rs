@@ -1,6 +1,7 @@
 //! What a rank asks the other ranks of its machine, for an operator who may be elsewhere and who
 //! has not the keys of their jobs.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use graywire_os::tuning::SHORT_PATIENCE;
@@ -8,7 +9,8 @@ use graywire_wire::Key;
 
 use crate::discovery::{enter, group};
 use crate::listener::ControlListener;
-use crate::{Job, Kept, LinkUse, NCCL_JOB, OtherJob, Question};
+use crate::nameplate::{self, Nameplate};
+use crate::{Job, Kept, LinkUse, NCCL_JOB, OtherJob, Question, Reach, device};
 
 /// The answer to a `question` that is an errand, from the rank that is listed as `own`.
 pub fn run(own: &ControlListener, key: Key, question: Question) -> Option<Vec<u8>> {
@@ -20,15 +22,53 @@ pub fn run(own: &ControlListener, key: Key, question: Question) -> Option<Vec<u8
             let kept = ask::<Kept>(key, owners, Question::Keep { link }).pop()?;
             postcard::to_allocvec(&kept).ok()
         }
-        _ => std::thread::scope(|scope| {
-            let start = |ranks: Vec<_>| {
-                std::thread::Builder::new().spawn_scoped(scope, move || other_job(&ranks))
-            };
-            let threads = Vec::from_iter(group(others).into_values().map(start));
-            let jobs: Option<Vec<_>> = threads.into_iter().map(|it| it.ok()?.join().ok()).collect();
-            postcard::to_allocvec(&Vec::from_iter(jobs?.into_iter().flatten())).ok()
-        }),
+        _ => postcard::to_allocvec(&other_jobs(siblings, others)?).ok(),
     }
+}
+
+/// The asker's own job is among them if it has two interfaces of one cable.
+fn other_jobs(
+    siblings: Vec<ControlListener>,
+    others: Vec<ControlListener>,
+) -> Option<Vec<OtherJob>> {
+    let [own, foreign] = Nameplate::here().ok()?;
+    let plates = own.iter().chain(&foreign);
+    let cables = BTreeSet::from_iter(plates.map(|it| (&it.interface[..], &it.cable.name[..])));
+    // The same use, under the name of each other interface of its cable.
+    let aliases = |link: &LinkUse| {
+        let own = device(&link.interface);
+        let is_its = |cable| cable == own || cables.contains(&(own, cable));
+        let alias = |&(interface, _): &(&str, _)| LinkUse {
+            interface: interface.into(),
+            through: Some(link.interface.clone()),
+            ..link.clone()
+        };
+        Vec::from_iter(cables.iter().filter(|it| it.0 != own && is_its(it.1)).map(alias))
+    };
+    let with_aliases = |mut job: OtherJob| {
+        job.links.iter_mut().for_each(|it| it.extend(Vec::from_iter(it.iter().flat_map(aliases))));
+        job
+    };
+    let as_aliases = || {
+        let job = cables.iter().any(|it| it.0 != it.1).then(|| other_job(&siblings))??;
+        let links = job.links.map(|it| it.iter().flat_map(aliases).collect());
+        Some(OtherJob { links, ..job })
+    };
+    let groups = group(others);
+    let mut tasks: Vec<Box<dyn FnOnce() -> Vec<OtherJob> + Send>> = vec![
+        Box::new(|| as_aliases().into_iter().collect()),
+        Box::new(|| nameplate::other_users(&foreign).into_iter().map(with_aliases).collect()),
+        Box::new(|| nameplate::borrowers().into_iter().map(with_aliases).collect()),
+    ];
+    for ranks in groups.values() {
+        tasks.push(Box::new(|| other_job(ranks).into_iter().map(with_aliases).collect()));
+    }
+    std::thread::scope(|scope| {
+        let start = |task| std::thread::Builder::new().spawn_scoped(scope, task);
+        let threads = Vec::from_iter(tasks.into_iter().map(start));
+        let jobs: Option<Vec<_>> = threads.into_iter().map(|it| it.ok()?.join().ok()).collect();
+        jobs.map(|it| it.concat())
+    })
 }
 
 /// `None` for a job on loopback, which uses no link. NCCL's plugin only answers there.
@@ -44,6 +84,7 @@ fn other_job(ranks: &[ControlListener]) -> Option<OtherJob> {
         name: first.job.clone(),
         pid: first.pid,
         links,
+        reach: Reach::Own,
     })
 }
 

@@ -15,6 +15,7 @@ mod discovery;
 mod endpoint;
 mod errands;
 mod listener;
+mod nameplate;
 mod needs;
 mod packet;
 
@@ -91,7 +92,7 @@ pub enum Question {
     },
     /// Answered with a [`LinkUse`] for each link that the job has on the rank's machine.
     Uses,
-    /// Answered with an [`OtherJob`] for each of the user's other jobs on the rank's machine.
+    /// Answered with an [`OtherJob`] for each of the other jobs on the rank's machine.
     OtherJobs,
 }
 
@@ -100,7 +101,7 @@ pub enum Question {
 pub type Kept = Result<Option<bool>, String>;
 
 /// What one job wants with one of a machine's links.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LinkUse {
     /// The link's interface.
     pub interface: String,
@@ -108,6 +109,8 @@ pub struct LinkUse {
     pub is_used: bool,
     /// Why the job cannot give it up, if it cannot.
     pub objection: Option<String>,
+    /// The job's own interface, if that is another of the same cable, as a VLAN of it is.
+    pub through: Option<String>,
 }
 
 impl LinkUse {
@@ -117,6 +120,7 @@ impl LinkUse {
             interface: it.clone(),
             is_used: true,
             objection: Some(why.into()),
+            through: None,
         };
         interfaces.iter().map(needed).collect()
     }
@@ -131,6 +135,19 @@ pub struct OtherJob {
     pub pid: u32,
     /// `None` if none of those answered.
     pub links: Option<Vec<LinkUse>>,
+    /// Whether this user's drains bind it.
+    pub reach: Reach,
+}
+
+/// Whose a job is, beside the one that was asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// The same user's, so it obeys the same drains.
+    Own,
+    /// Another user's.
+    OtherUser,
+    /// It is in another network namespace, and cannot be asked.
+    OtherNamespace,
 }
 
 impl OtherJob {
@@ -147,11 +164,19 @@ impl OtherJob {
         }
     }
 
-    /// A name may be a label such as `eth0:1`, which is the same cable.
-    fn uses_of(&self, interface: &str) -> impl Iterator<Item = &LinkUse> {
-        let links = self.links.iter().flatten();
-        links.filter(move |it| it.interface.split(':').next() == interface.split(':').next())
+    /// The other interfaces by which it sends on the cable of this one.
+    pub fn uses_through(&self, interface: &str) -> impl Iterator<Item = &str> {
+        self.uses_of(interface).filter(|it| it.is_used).filter_map(|it| it.through.as_deref())
     }
+
+    fn uses_of(&self, interface: &str) -> impl Iterator<Item = &LinkUse> {
+        self.links.iter().flatten().filter(move |it| device(&it.interface) == device(interface))
+    }
+}
+
+/// An interface's name may be a label such as `eth0:1`, which is the same device.
+fn device(interface: &str) -> &str {
+    interface.split(':').next().unwrap_or_default()
 }
 
 impl Question {

@@ -32,17 +32,27 @@ pub struct ControlListener {
     pub address: SocketAddr,
     /// The [`launch_mark`] of a rank that is known to have a launch.
     pub launch: Option<u16>,
+    /// The [`store_mark`] of its store, which tells apart jobs that were given one key and launch.
+    pub store: Option<u16>,
     /// Random, so that no other user can take the socket's name first.
     pub salt: String,
 }
 
-/// Tells a job from all others on a machine: its name, and the marks of its key and its launch.
+/// Tells a job from all others on a machine: its name, and the marks of its key, launch and store.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct JobId {
     /// What `--job` calls it.
     pub name: String,
     pub(crate) mark: u16,
     pub(crate) launch: Option<u16>,
+    pub(crate) store: Option<u16>,
+}
+
+impl JobId {
+    /// All but its store.
+    pub(crate) fn launch_id(&self) -> (&str, u16, Option<u16>) {
+        (&self.name, self.mark, self.launch)
+    }
 }
 
 /// What a job is called: by its launcher's name for it, or else by its key.
@@ -53,6 +63,11 @@ pub fn job_name(given: Option<&str>, key: Key) -> String {
 /// Tells apart the launches of one key.
 pub fn launch_mark(key: Key, launch: &str) -> u16 {
     key.tag("launch mark", &[launch.as_bytes()]) as u16
+}
+
+/// Stands for the address in a [description](describe_store) of a store, as it is spelt there.
+pub fn store_mark(key: Key, store: &str) -> u16 {
+    key.tag("store mark", &[store.split('\0').next().unwrap_or_default().as_bytes()]) as u16
 }
 
 /// A name that is not short and plain is replaced by its digest.
@@ -75,6 +90,7 @@ impl ControlListener {
             let mut fields = name.split('/');
             let last = fields.next_back()?;
             let (launch, salt) = last.split_once('.').unwrap_or(("", last));
+            let (store, salt) = salt.split_once('.').unwrap_or(("", salt));
             Some(Self {
                 job: fields.next()?.into(),
                 mark: fields.next()?.parse().ok()?,
@@ -82,6 +98,7 @@ impl ControlListener {
                 rank: fields.next()?.parse().ok(),
                 address: fields.next()?.parse().ok()?,
                 launch: u16::from_str_radix(launch, 16).ok(),
+                store: u16::from_str_radix(store, 16).ok(),
                 salt: salt.into(),
             })
         };
@@ -91,14 +108,15 @@ impl ControlListener {
     }
 
     pub fn job_id(&self) -> JobId {
-        JobId { name: self.job.clone(), mark: self.mark, launch: self.launch }
+        JobId { name: self.job.clone(), mark: self.mark, launch: self.launch, store: self.store }
     }
 
     fn name(&self) -> String {
         let Self { job, mark, pid, address, salt, .. } = self;
         let rank = self.rank.map_or("-".into(), |rank| rank.to_string());
-        let launch = self.launch.map_or(String::new(), |mark| format!("{mark:x}."));
-        let name = format!("{}{job}/{mark}/{pid}/{rank}/{address}/{launch}{salt}", prefix());
+        let [launch, store] =
+            [self.launch, self.store].map(|it| it.map_or(String::new(), |it| format!("{it:x}.")));
+        let name = format!("{}{job}/{mark}/{pid}/{rank}/{address}/{launch}{store}{salt}", prefix());
         name.chars().take(MAX_SOCKET_NAME_BYTES).collect()
     }
 

@@ -1,13 +1,14 @@
 //! Asks the kernel which socket holds an abstract name. `/proc/net/unix` cannot be believed on that,
 //! since anyone can add lines to it by a name that has newlines.
 
-use netlink_packet_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
-use netlink_packet_sock_diag::SockDiagMessage;
+use netlink_packet_core::{Emitable, Parseable};
+use netlink_packet_sock_diag::SOCK_DIAG_BY_FAMILY;
 use netlink_packet_sock_diag::unix::nlas::UnixDiagName;
-use netlink_packet_sock_diag::unix::{ShowFlags, StateFlags, UnixRequest};
-use netlink_sys::Socket;
+use netlink_packet_sock_diag::unix::{ShowFlags, StateFlags, UnixRequest, UnixResponse};
 use netlink_sys::protocols::NETLINK_SOCK_DIAG;
 use nix::sys::socket::SockType;
+
+use crate::netlink;
 
 /// The inode of the socket that a connection of this `kind` to `name` reaches, if the kernel tells.
 pub fn inode(name: &str, kind: SockType) -> Option<u64> {
@@ -18,26 +19,11 @@ pub fn inode(name: &str, kind: SockType) -> Option<u64> {
     };
     let question =
         UnixRequest { state_flags, inode: 0, show_flags: ShowFlags::NAME, cookie: [0xff; 8] };
-    let mut request = NetlinkMessage::from(SockDiagMessage::UnixRequest(question));
-    request.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
-    request.finalize();
-    let (socket, mut bytes) = (Socket::new(NETLINK_SOCK_DIAG).ok()?, vec![0; request.buffer_len()]);
-    request.serialize(&mut bytes);
-    socket.send(&bytes, 0).ok()?;
+    let mut request = vec![0; question.buffer_len()];
+    question.emit(&mut request);
     let wanted = UnixDiagName::Abstract(name.into());
-    loop {
-        let (packet, _) = socket.recv_from_full().ok()?;
-        let mut rest = &packet[..];
-        while !rest.is_empty() {
-            let message = NetlinkMessage::deserialize(rest).ok()?;
-            rest = rest.get(message.header.length as usize..)?;
-            let NetlinkPayload::InnerMessage(SockDiagMessage::UnixResponse(it)) = message.payload
-            else {
-                return None;
-            };
-            if it.header.kind == kind as u8 && it.name() == Some(&wanted) {
-                return Some(it.header.inode.into());
-            }
-        }
-    }
+    let bodies = netlink::dump(NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, &request)?;
+    let mut sockets = bodies.iter().filter_map(|it| UnixResponse::parse(&it[..]).ok());
+    let holder = sockets.find(|it| it.header.kind == kind as u8 && it.name() == Some(&wanted));
+    holder.map(|it| it.header.inode.into())
 }

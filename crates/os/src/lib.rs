@@ -4,6 +4,7 @@
 #![allow(missing_docs, reason = "only the library's other crates use these names")]
 
 pub mod background;
+pub mod cables;
 mod clock;
 pub mod error;
 pub mod fork;
@@ -11,6 +12,7 @@ pub mod holder;
 pub mod host;
 pub mod inbox;
 pub mod local;
+mod netlink;
 pub mod ports;
 pub mod private_dir;
 mod process;

@@ -21,6 +21,7 @@ use crate::holder;
 
 const CANNOT_TELL: &str = "a process of this machine was not trusted, since nothing here tells \
     `nobody` in a user namespace from other users; if it is this job's, run the job as another user";
+const OWN_TABLE: &str = "/proc/thread-self/net/unix";
 /// The flags of a listener in `/proc/net/unix`.
 const LISTENING: &str = "00010000";
 
@@ -91,17 +92,36 @@ pub fn connect_to_own(name: &str) -> io::Result<UnixStream> {
 
 /// The names of anyone's listeners that begin with `prefix`.
 pub fn listeners(prefix: &str) -> io::Result<BTreeSet<String>> {
-    names(prefix, |flags| flags == LISTENING)
+    names(OWN_TABLE.as_ref(), prefix, |flags| flags == LISTENING)
 }
 
-/// The same for sockets of any kind.
+/// The same, in the other network namespaces that have a process which this one can see.
+pub fn listeners_elsewhere(prefix: &str) -> BTreeSet<String> {
+    // Each namespace's table has an inode of its own, and it takes no rights to read that.
+    let inode = |path: &Path| Some(path.metadata().ok()?.ino());
+    let mut seen = BTreeSet::from_iter(inode(OWN_TABLE.as_ref()));
+    let read = |table: PathBuf| {
+        let namespace = inode(&table).filter(|it| !seen.contains(it))?;
+        let found = names(&table, prefix, |flags| flags == LISTENING).ok()?;
+        seen.insert(namespace);
+        Some(found)
+    };
+    let processes = std::fs::read_dir("/proc").into_iter().flatten().flatten();
+    processes.map(|it| it.path().join("net/unix")).filter_map(read).flatten().collect()
+}
+
+/// The names of this namespace's sockets of any kind that begin with `prefix`.
 pub fn sockets(prefix: &str) -> io::Result<BTreeSet<String>> {
-    names(prefix, |_| true)
+    names(OWN_TABLE.as_ref(), prefix, |_| true)
 }
 
-fn names(prefix: &str, is_wanted: impl Fn(&str) -> bool) -> io::Result<BTreeSet<String>> {
+fn names(
+    table: &Path,
+    prefix: &str,
+    is_wanted: impl Fn(&str) -> bool,
+) -> io::Result<BTreeSet<String>> {
     let mut found = BTreeSet::new();
-    for line in String::from_utf8_lossy(&std::fs::read("/proc/thread-self/net/unix")?).lines() {
+    for line in String::from_utf8_lossy(&std::fs::read(table)?).lines() {
         if let [_, _, _, flags, _, _, _, path] = Vec::from_iter(line.split_whitespace())[..]
             && is_wanted(flags)
             && let Some(name) = path.strip_prefix('@').filter(|name| name.starts_with(prefix))

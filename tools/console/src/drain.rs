@@ -7,7 +7,7 @@ use std::io::{Error, ErrorKind, Result};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use graywire::control::{Job, Kept, Needs, OtherJob, Question, drain_version};
+use graywire::control::{Job, Kept, Needs, OtherJob, Question, Reach, drain_version};
 use graywire_scenario::Link;
 use graywire_wire::{Rank, VerdictSource};
 
@@ -115,11 +115,23 @@ fn check(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Op
                 return Err(refusal(format!("{}, and {objection}", who(other))));
             }
             if other.may_use(&interface) {
-                doubt = Some(format!("{}, and has not left it", who(other)));
+                doubt = Some(format!("{}, and {}", who(other), remedy(other, &interface)));
             }
         }
     }
     Ok(doubt)
+}
+
+/// What an operator can do about an `other` job that may still use this `interface`.
+fn remedy(other: &OtherJob, interface: &str) -> String {
+    match (other.reach, other.uses_through(interface).next()) {
+        (Reach::Own, None) => "has not left it".into(),
+        (Reach::Own, Some(own)) => format!("has the same cable as {own}; drain that too"),
+        (Reach::OtherUser, _) => "is another user's, who must drain it too".into(),
+        (Reach::OtherNamespace, _) => {
+            "has it in another network namespace, so only a drain there can confirm that".into()
+        }
+    }
 }
 
 /// Ends the drains of those `links` that had none at the `survey`.

@@ -88,6 +88,8 @@ pub(super) fn serve(
         snapshot: None,
         tally: Default::default(),
     };
+    let socket =
+        ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "")?.with_interfaces(&own.interfaces);
     let answer = move |question| {
         let (reply, replies) = mpsc::channel();
         commands.post(Command::Inspect(reply));
@@ -142,7 +144,6 @@ pub(super) fn serve(
             _ => None,
         }
     };
-    let socket = ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "")?;
     Ok((socket.open(Some(NCCL_JOB), Some(rank), key, String::new(), answer)?, place))
 }
 

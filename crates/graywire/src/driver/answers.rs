@@ -28,6 +28,7 @@ pub fn open(
     interfaces: Vec<String>,
     driver_cell: DriverCell,
 ) -> Result<ControlEndpoint, Error> {
+    let control_socket = control_socket.with_interfaces(&interfaces);
     let host = nix::unistd::gethostname().unwrap_or_default();
     let own = Vitals {
         rank: settings.rank,
@@ -132,6 +133,7 @@ impl Driver {
                 interface: host.ok()??.cards.get(interface as usize)?.name.clone(),
                 is_used: needs.uses(server, link),
                 objection: needs.objection(&[link]),
+                through: None,
             })
         };
         Some(links.into_iter().flatten().filter_map(describe).collect())

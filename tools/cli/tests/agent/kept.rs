@@ -1,6 +1,6 @@
 //! What an agent has confirmed or found outlasts its process.
 
-use crate::machine::{Machine, can_run, eventually};
+use crate::machine::{Machine, can_run, eventually, stored};
 use crate::pair;
 
 fn files(machine: &Machine, folder: &str) -> usize {
@@ -86,5 +86,28 @@ fn a_submission_is_withdrawn_at_the_links_other_end() {
         submit(&b, "--clear");
         eventually("it is withdrawn", || files(&a, "submitted") == 0);
         eventually("both know", || a.metric("link_sick", "") + b.metric("link_sick", "") == 0.0);
+    }
+}
+
+/// Each release's agent left its file when the far end of `e0` went down. The name ends with the cookie
+/// of a namespace, which is the only thing changed here.
+#[test]
+fn an_earlier_releases_dead_link_is_recalled_until_it_answers() {
+    if !can_run(&[]) {
+        return;
+    }
+    for release in ["c8ec037e", "7c2265bb"] {
+        let [a, b] = pair();
+        a.shell("ip link set dev e0 address 2:0:0:0:0:1; mkdir -m 755 silent");
+        for file in std::fs::read_dir(stored(release).join("silent")).unwrap().flatten() {
+            let name = file.file_name().into_string().unwrap();
+            let name = format!("silent/{}-{}", name.rsplit_once('-').unwrap().0, a.cookie());
+            std::fs::copy(file.path(), a.folder.path().join(name)).unwrap();
+        }
+        let agent = a.agent("", "");
+        agent.says("symptom=silent");
+        let _far = b.agent("", "");
+        agent.says("verdict=fit");
+        eventually("the record ends", || files(&a, "silent") == 0);
     }
 }

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -40,6 +41,11 @@ pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "never: {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// The folder of what this `release` has written.
+pub fn stored(release: &str) -> PathBuf {
+    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/stored").join(release)
 }
 
 pub struct Machine {
@@ -125,10 +131,25 @@ impl Machine {
         agent
     }
 
+    /// What `ip` takes for its namespace.
+    pub fn path(&self) -> String {
+        format!("/proc/{}/fd/{}", std::process::id(), self.namespace.as_raw_fd())
+    }
+
+    /// The number that the kernel gives its namespace and no other. Before Linux 5.14 it is zero.
+    #[allow(unsafe_code)]
+    pub fn cookie(&self) -> u64 {
+        let socket = self.within(|| std::os::unix::net::UnixDatagram::unbound().unwrap());
+        let (fd, mut cookie, mut length) = (socket.as_raw_fd(), 0_u64, 8);
+        let (level, name) = (libc::SOL_SOCKET, libc::SO_NETNS_COOKIE);
+        // SAFETY: the kernel writes at most `length` bytes, which is the size of `cookie`.
+        unsafe { libc::getsockopt(fd, level, name, (&raw mut cookie).cast(), &raw mut length) };
+        cookie
+    }
+
     /// Joins its interface `own` to `other`'s interface `theirs`.
     pub fn connect(&self, own: &str, other: &Self, theirs: &str) {
-        let fd = std::os::fd::AsRawFd::as_raw_fd(&other.namespace);
-        let path = format!("/proc/{}/fd/{fd}", std::process::id());
+        let path = other.path();
         self.shell(&format!("ip link add name {own} up type veth peer name {theirs} netns {path}"));
         other.shell(&format!("ip link set dev {theirs} up"));
         // It carries nothing until the kernel has got round to its carrier.

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::machine::{Process, can_run, eventually};
+use crate::machine::{Machine, Process, can_run, eventually};
 use crate::site::{STEP_FOR_EVER, Site};
 use crate::{assert_says, kill_link};
+
+/// With no detector, nothing but a drain moves traffic.
+const QUIET: &str = "GRAYWIRE_DETECTION=off";
 
 /// Starts a job on hosts 1 and 2 alone, with the key of the site's other jobs.
 fn step_beside(site: &Site, variables: &str) -> Vec<Process> {
@@ -15,7 +18,7 @@ fn step_beside(site: &Site, variables: &str) -> Vec<Process> {
     let start =
         |rank: usize| site.launch(1, [rank + 1], &format!("RANK={rank} {job}"), STEP_FOR_EVER);
     let ranks = Vec::from_iter((0..2).flat_map(start));
-    let ask = format!("$GRAYWIRE status --job {}", ranks[0].child.id());
+    let ask = format!("env {variables} $GRAYWIRE status --job {}", ranks[0].child.id());
     eventually("it steps", || site.hosts[1].attempt(&ask).1.contains(" at step"));
     ranks
 }
@@ -28,11 +31,7 @@ fn sick_link(site: &Site, name: &str) -> Value {
 
 /// Whether this host's `nic1` sends a good part of what the host does. Probes are little.
 fn nic1_carries_payload(site: &Site, host: usize) -> bool {
-    let sent = || {
-        let read =
-            |nic| site.hosts[host].shell(&format!("awk '/{nic}:/ {{ print $10 }}' /proc/net/dev"));
-        ["nic0", "nic1"].map(|nic| read(nic).trim().parse::<u64>().unwrap())
-    };
+    let sent = || [0, 1].map(|rail| site.bytes(host, rail)[1]);
     let (before, mut added) = (sent(), [0; 2]);
     eventually("the host sends", || {
         std::thread::sleep(Duration::from_millis(200));
@@ -49,24 +48,17 @@ fn a_job_that_the_operators_machine_cannot_see_keeps_its_only_link() {
         return;
     }
     let site = Site::new(3, 2);
-    let wide = site.step(1, "GRAYWIRE_DETECTION=off");
+    let wide = site.step(1, QUIET);
     let narrow = step_beside(&site, "GRAYWIRE_INTERFACES=nic1");
     eventually("both launches show", || site.json(1, "--all")["jobs"][1].is_object());
-    let refusal = || {
-        let (status, text) = site.hosts[0].attempt("$GRAYWIRE drain s1.n1");
-        assert_ne!(status, 0, "{text}");
-        text
-    };
-    eventually("it is refused", || refusal().contains("with no clean link"));
+    site.refuses_to_drain("s1.n1", "with no clean link");
     narrow[0].signal(Signal::SIGSTOP);
-    eventually("and while that is paused", || refusal().contains("it is stopped"));
+    site.refuses_to_drain("s1.n1", "it is stopped");
     assert_eq!(sick_link(&site, "s1.n1"), Value::Null);
 
     drop(narrow);
     let both = step_beside(&site, "GRAYWIRE_DETECTION=off MASTER_PORT=20000");
-    eventually("it is drained", || site.hosts[0].attempt("$GRAYWIRE drain s1.n1").0 == 0);
-    assert!(!nic1_carries_payload(&site, 1));
-    eventually("it is called free", || sick_link(&site, "s1.n1")["in_use"] == false);
+    is_drained_and_free(&site);
 
     drop(both);
     let _narrow = step_beside(&site, "GRAYWIRE_INTERFACES=nic1 MASTER_PORT=20010");
@@ -75,6 +67,138 @@ fn a_job_that_the_operators_machine_cannot_see_keeps_its_only_link() {
     wide[1].signal(Signal::SIGSTOP);
     site.status_with(0, "rank 1: silent");
     eventually("nor is it free with nobody to ask", || sick_link(&site, "s1.n1")["in_use"] == true);
+}
+
+/// Drains `s1.n1`, which is not confirmed. The command would wait long for that, so it is ended.
+#[track_caller]
+fn is_left_by_all_but(site: &Site, job: &str) {
+    let give = || site.hosts[0].start("$GRAYWIRE drain s1.n1");
+    let mut order = give();
+    eventually("only that job uses it", || {
+        if let Some(status) = order.child.try_wait().unwrap() {
+            assert!(!status.success());
+            order = give();
+        }
+        sick_link(site, "s1.n1")["used_by"] == json!([job])
+    });
+    eventually("its counter agrees", || nic1_carries_payload(site, 1));
+}
+
+#[track_caller]
+fn is_drained_and_free(site: &Site) {
+    site.drain(0, "s1.n1");
+    assert!(!nic1_carries_payload(site, 1));
+    eventually("it is called free", || sick_link(site, "s1.n1")["in_use"] == false);
+}
+
+#[test]
+fn two_jobs_of_one_key_and_launch_are_told_apart() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let _wide = site.step(1, QUIET);
+    let narrow = step_beside(&site, "GRAYWIRE_LAUNCH=test GRAYWIRE_INTERFACES=nic1");
+    eventually("both show", || site.json(1, "--all")["jobs"][1].is_object());
+    site.refuses_to_drain("s1.n1", "with no clean link");
+    let (status, text) = site.hosts[1].attempt("$GRAYWIRE drain s1.n1");
+    assert_ne!(status, 0, "{text}");
+    drop(narrow);
+    is_drained_and_free(&site);
+}
+
+#[test]
+fn ranks_that_spell_their_store_differently_are_one_job() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let _job = [
+        site.launch(2, 0..3, QUIET, STEP_FOR_EVER),
+        site.launch(2, [3], &format!("{QUIET} MASTER_ADDR=10.1.0.1"), STEP_FOR_EVER),
+    ];
+    site.status_with(0, "HEALTHY at step");
+    eventually("one shows", || site.json(1, "--all")["jobs"].as_array().map(Vec::len) == Some(1));
+    site.drain(1, "s1.n1");
+    assert!(!nic1_carries_payload(&site, 1));
+}
+
+/// Gives hosts 1 and 2 a macvlan of `nic1` that is called `sub`.
+fn add_macvlans(site: &Site) {
+    for host in [1, 2] {
+        site.hosts[host].shell(&format!(
+            "ip link add link nic1 name sub up type macvlan; ip address add 10.9.0.{host}/24 dev sub"
+        ));
+    }
+}
+
+#[test]
+fn a_macvlan_is_its_nics_cable() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    add_macvlans(&site);
+    let _wide = site.step(1, QUIET);
+    let narrow = step_beside(&site, "GRAYWIRE_INTERFACES=sub");
+    site.refuses_to_drain("s1.n1", "with no clean link");
+    drop(narrow);
+
+    let both = "GRAYWIRE_JOB=both GRAYWIRE_INTERFACES=nic0,sub MASTER_PORT=20000";
+    let _both = step_beside(&site, &format!("{QUIET} {both}"));
+    is_left_by_all_but(&site, "both");
+    site.drain(1, "s0.n1 --job both");
+    is_drained_and_free(&site);
+}
+
+#[test]
+fn another_users_job_holds_a_cable_until_that_user_drains_it() {
+    if !can_run(&["setpriv"]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let _wide = site.step(1, QUIET);
+    let stranger = site.as_other_user("");
+    let theirs = step_beside(&site, &format!("{QUIET} GRAYWIRE_JOB=theirs {stranger}"));
+    is_left_by_all_but(&site, "theirs");
+    let their_drain = format!("env {stranger} $GRAYWIRE drain s0.n1");
+    eventually("they drain it", || site.hosts[1].attempt(&their_drain).0 == 0);
+    is_drained_and_free(&site);
+    theirs[0].signal(Signal::SIGSTOP);
+    eventually("a stopped job proves nothing", || sick_link(&site, "s1.n1")["in_use"] == true);
+}
+
+/// Moves hosts 1 and 2's macvlans into containers, and starts a job there that needs them.
+fn step_in_containers(site: &Site) -> ([Process; 2], [Machine; 2]) {
+    let containers = [1, 2].map(|host| {
+        let container = Machine::new();
+        let add = format!("ip link add link nic1 name sub netns {} type macvlan", container.path());
+        site.hosts[host].shell(&add);
+        container
+            .shell(&format!("ip link set dev sub up; ip address add 10.9.0.{host}/24 dev sub"));
+        container
+    });
+    let job = "WORLD_SIZE=2 MASTER_ADDR=10.9.0.1 GRAYWIRE_INTERFACES=sub GRAYWIRE_JOB=guest";
+    let ranks = [0, 1].map(|rank| {
+        site.launch_on(&containers[rank], &format!("RANK={rank} {job}"), STEP_FOR_EVER)
+    });
+    eventually("it steps", || containers[0].attempt("$GRAYWIRE status").1.contains(" at step"));
+    (ranks, containers)
+}
+
+#[test]
+fn a_containers_macvlan_holds_its_cable_and_no_other() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let _wide = site.step(1, QUIET);
+    let guest = step_in_containers(&site);
+    site.drain(0, "s2.n0");
+    eventually("it is undrained", || site.hosts[0].attempt("$GRAYWIRE undrain s2.n0").0 == 0);
+    is_left_by_all_but(&site, "guest");
+    drop(guest);
+    is_drained_and_free(&site);
 }
 
 #[test]
@@ -93,7 +217,7 @@ fn jobs_that_are_starting_or_have_one_server_bar_no_drain() {
         let text = site.hosts[1].attempt("$GRAYWIRE status --all").1;
         text.starts_with("3 jobs") && text.matches(" at step").count() == 2
     });
-    eventually("it is drained", || site.hosts[1].attempt("$GRAYWIRE drain $(uname -n):odd").0 == 0);
+    site.drain(1, "$(uname -n):odd");
 }
 
 #[test]
@@ -103,7 +227,7 @@ fn a_drained_link_that_is_the_last_rail_is_said_to_be_in_use() {
     }
     let site = Site::new(2, 2);
     let _job = site.step(1, "");
-    eventually("it is drained", || site.hosts[0].attempt("$GRAYWIRE drain s1.n1").0 == 0);
+    site.drain(0, "s1.n1");
     site.switch.shell("ip link set dev h0-nic0 down");
     site.status_with(0, "link s0.n0 has no carrier");
     eventually("it is used again", || nic1_carries_payload(&site, 1));
@@ -116,7 +240,7 @@ fn two_drains_at_once_leave_a_rail() {
         return;
     }
     let site = Site::new(2, 2);
-    let _job = site.step(1, "GRAYWIRE_DETECTION=off");
+    let _job = site.step(1, QUIET);
     for _ in 0..4 {
         let links = ["s0.n0", "s1.n1"];
         let orders = links.map(|it| format!("($GRAYWIRE drain {it} && echo confirmed {it}) &"));
@@ -146,6 +270,6 @@ fn a_ranks_only_link_is_drained_by_its_name_when_it_is_dead() {
     site.status_with(0, "HEALTHY at step");
     site.filter(&kill_link("h1-nic0"));
     site.status_with(0, "link s1.n0 carries nothing");
-    eventually("it is drained", || site.hosts[0].attempt("$GRAYWIRE drain $(uname -n):odd").0 == 0);
+    site.drain(0, "$(uname -n):odd");
     assert_says(&site.hosts[1].shell("cat */link-*.json"), "drained");
 }

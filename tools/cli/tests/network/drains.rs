@@ -1,14 +1,12 @@
 //! An order belongs to a device, wherever the rank that had the device is started again.
 
-use std::time::Duration;
-
 use graywire::{Communicator, Key, Settings};
 use graywire_wire::VerdictSource;
 use nix::sys::signal::Signal;
 
 use crate::assert_says;
 use crate::machine::{can_run, eventually};
-use crate::site::{STEP_FOR_EVER, Site};
+use crate::site::{STEP_FOR_EVER, Site, together};
 
 /// Two ranks in this process. Every order is for the link that rank 1 prefers.
 struct Job<'a> {
@@ -28,16 +26,11 @@ impl<'a> Job<'a> {
     fn join(&self, rank: usize, host: usize) -> Communicator {
         let settings = Settings {
             key: Some(self.key),
-            deadline: Duration::from_secs(60),
-            join_timeout: Duration::from_secs(60),
-            master: "10.0.0.1".into(),
             master_port: self.port,
-            interfaces: vec!["nic0".into(), "nic1".into()],
-            local_rank: Some(0),
             launch: Some(format!("test {}", self.port)),
-            ..Settings::new(rank as u32, 2)
+            ..self.site.settings(rank as u32, 2)
         };
-        self.site.hosts[host].within(|| Communicator::init(crate::site::anew(settings)).unwrap())
+        self.site.start_here(host, settings, Communicator::init)
     }
 
     fn replace_on(&mut self, host: usize, meanwhile: impl FnOnce(&Communicator)) {
@@ -72,10 +65,7 @@ impl<'a> Job<'a> {
 }
 
 fn both<T: Send>(work: impl Fn(usize) -> T + Sync) -> [T; 2] {
-    std::thread::scope(|scope| {
-        let second = scope.spawn(|| work(1));
-        [work(0), second.join().unwrap()]
-    })
+    together(|| work(0), || work(1)).into()
 }
 
 #[test]
@@ -131,7 +121,7 @@ fn a_job_of_one_server_keeps_a_drain() {
     }
     let site = Site::new(1, 2);
     let _job = site.step(2, "TMPDIR=.");
-    eventually("it is confirmed", || site.hosts[0].attempt("$GRAYWIRE drain s0.n1").0 == 0);
+    site.drain(0, "s0.n1");
     eventually("it is kept", || site.hosts[0].attempt("grep drained */link-*.json").0 == 0);
 }
 
@@ -224,7 +214,7 @@ fn a_new_card_ends_a_drain_and_takes_the_next() {
     job.comes_to(false);
 
     change_card(2);
-    eventually("it is drained", || site.hosts[0].attempt("$GRAYWIRE drain s1.n0").0 == 0);
+    site.drain(0, "s1.n0");
     drop(job);
     Job::with_rank_1_on(&site, 1, 20_020).comes_to(true);
 }

@@ -14,6 +14,7 @@ mod nics;
 mod reports;
 mod site;
 mod store;
+mod stored;
 mod strangers;
 mod users;
 

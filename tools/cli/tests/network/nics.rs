@@ -7,7 +7,7 @@ use graywire::connections::{Node, Receiver, Sender};
 use graywire::{Communicator, Settings};
 
 use crate::machine::{Process, can_run, eventually};
-use crate::site::{STEP_FOR_EVER, Site, ends};
+use crate::site::{STEP_FOR_EVER, Site, ends, together};
 use crate::{assert_says, kill_link};
 
 fn node(site: &Site, host: usize, nics: &str, change: fn(Settings) -> Settings) -> Node {
@@ -47,8 +47,7 @@ fn a_job_uses_a_nic_that_was_made_again() {
     let site = Site::new(3, 2);
     let _job = site.step(1, "");
     remake_first_nic(&site);
-    let sent = || site.hosts[1].shell("awk '/nic0/ { print $10 }' /proc/net/dev");
-    eventually("it carries payload", || sent().trim().parse::<u64>().unwrap() > 1 << 20);
+    eventually("it carries payload", || site.bytes(1, 0)[1] > 1 << 20);
 }
 
 fn renumber(site: &Site, nic: usize) {
@@ -59,10 +58,8 @@ fn renumber(site: &Site, nic: usize) {
 
 /// A test of whether the second host's NIC has since received far more than probes amount to.
 pub fn watch_for_payload(site: &Site, nic: usize) -> impl Fn() -> bool {
-    let counter = format!("awk '/nic{nic}/ {{ print $2 }}' /proc/net/dev");
-    let read = move || site.hosts[1].shell(&counter).trim().parse::<u64>().unwrap();
-    let before = read();
-    move || read() - before > 8 << 20
+    let [before, _] = site.bytes(1, nic);
+    move || site.bytes(1, nic)[0] - before > 8 << 20
 }
 
 /// The last time, its peers may still have connections to the address, and to the very port.
@@ -131,22 +128,8 @@ fn a_replacement_tells_of_a_nic_that_has_its_first_address_again() {
     if !can_run(&["nft"]) {
         return;
     }
-    let (site, deadline) = (Site::new(2, 2), Duration::from_secs(60));
-    let key = graywire::fresh_key().ok();
-    let join = |rank: u32| {
-        let settings = Settings {
-            key,
-            deadline,
-            join_timeout: deadline,
-            master: "10.0.0.1".into(),
-            interfaces: vec!["nic0".into(), "nic1".into()],
-            local_rank: Some(0),
-            launch: Some("test".into()),
-            ..Settings::new(rank, 2)
-        };
-        site.hosts[rank as usize]
-            .within(|| Communicator::init(crate::site::anew(settings)).unwrap())
-    };
+    let site = Site::new(2, 2);
+    let join = |rank| site.start_here(rank as usize, site.settings(rank, 2), Communicator::init);
     let (first, mut second) = together(|| join(0), || join(1));
     for change in ["add 10.2.0.99/24 dev nic1", "flush dev nic1"] {
         drop(second);
@@ -167,14 +150,8 @@ fn the_command_does_not_drain_the_last_rail_between_two_servers() {
     }
     let site = Site::new(2, 2);
     let _job = site.step(1, "");
-    // On a busy machine a rank may be too slow to answer.
-    let drain = |link: &str| site.hosts[0].attempt(&format!("$GRAYWIRE drain {link}"));
-    eventually("the first link is drained", || drain("s1.n1").0 == 0);
-    eventually("the second is refused", || {
-        let (status, said) = drain("s0.n0");
-        assert_ne!(status, 0, "{said}");
-        said.contains("no clean rail in common")
-    });
+    site.drain(0, "s1.n1");
+    site.refuses_to_drain("s0.n0", "no clean rail in common");
 }
 
 /// Until the last of them comes, the first is just what a replacement in the wrong place would be.
@@ -183,18 +160,8 @@ fn a_servers_ranks_can_be_moved_one_by_one() {
     if !can_run(&["nft"]) {
         return;
     }
-    let (site, key) = (Site::new(3, 1), graywire::fresh_key().ok());
-    let connect = |rank: u32, host: usize| {
-        let settings = Settings {
-            key,
-            master: "10.0.0.1".into(),
-            interfaces: vec!["nic0".into()],
-            join_timeout: Duration::from_secs(60),
-            launch: Some("test".into()),
-            ..Settings::new(rank, 3)
-        };
-        site.hosts[host].within(|| Communicator::connect(crate::site::anew(settings)).unwrap())
-    };
+    let site = Site::new(3, 1);
+    let connect = |rank, host| site.start_here(host, site.settings(rank, 3), Communicator::connect);
     let join = |[a, b, c]: [&Communicator; 3]| {
         let recover = |it: &Communicator| it.recover().unwrap();
         together(|| recover(a), || together(|| recover(b), || recover(c)));
@@ -214,18 +181,8 @@ fn a_replacement_that_is_placed_apart_from_its_server_is_told_so() {
     if !can_run(&["nft"]) {
         return;
     }
-    let (site, key) = (Site::new(2, 1), graywire::fresh_key().ok());
-    let connect = |rank: u32, host: usize| {
-        let settings = Settings {
-            key,
-            master: "10.0.0.1".into(),
-            interfaces: vec!["nic0".into()],
-            join_timeout: Duration::from_secs(60),
-            launch: Some("test".into()),
-            ..Settings::new(rank, 2)
-        };
-        site.hosts[host].within(|| Communicator::connect(crate::site::anew(settings)).unwrap())
-    };
+    let site = Site::new(2, 1);
+    let connect = |rank, host| site.start_here(host, site.settings(rank, 2), Communicator::connect);
     let (first, second) = together(|| connect(0, 0), || connect(1, 0));
     together(|| first.recover().unwrap(), || second.recover().unwrap());
     drop(second);
@@ -240,13 +197,6 @@ fn a_replacement_that_is_placed_apart_from_its_server_is_told_so() {
     drop(misplaced);
     let beside = connect(1, 0);
     together(|| first.recover().unwrap(), || beside.recover().unwrap());
-}
-
-fn together<A: Send, B>(first: impl FnOnce() -> A + Send, second: impl FnOnce() -> B) -> (A, B) {
-    std::thread::scope(|scope| {
-        let (first, second) = (scope.spawn(first), second());
-        (first.join().unwrap(), second)
-    })
 }
 
 #[test]

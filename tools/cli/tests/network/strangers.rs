@@ -284,7 +284,7 @@ fn another_user_who_takes_the_names_of_dead_ranks_holds_up_no_replacement() {
         let base =
             graywire::Settings { launch: Some("test".into()), ..graywire::Settings::new(rank, 3) };
         let settings = graywire::Settings { key, deadline, join_timeout: deadline, ..base };
-        host.within(|| graywire::Communicator::init(crate::site::anew(settings)).unwrap())
+        site.start_here(0, settings, graywire::Communicator::init)
     };
     let mut ranks = std::thread::scope(|scope| {
         Vec::from(

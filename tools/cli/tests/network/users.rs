@@ -75,10 +75,7 @@ fn a_rootless_container_believes_roots_agent_and_no_other_users() {
         listener.bind(&SockAddr::unix("\0graywire-agent/127.0.0.1").unwrap()).unwrap();
         listener.listen(128).map(|()| listener).unwrap()
     });
-    site.hosts.iter().for_each(|it| _ = it.shell("chmod 1777 .; cp $GRAYWIRE graywire"));
-    let rootless =
-        "TMPDIR=. setpriv --reuid 4321 unshare --map-user=4321 sh -c 'exec ./graywire \"$@\"'";
-    let job = site.launch(1, 0..2, rootless, STEP_FOR_EVER);
+    let job = site.launch(1, 0..2, &site.as_other_user("unshare --map-user=4321"), STEP_FOR_EVER);
     stranger.set_nonblocking(true).unwrap();
     let mut line = None;
     eventually("the rank tries the stranger", || {
