@@ -133,7 +133,8 @@ impl ControlSocket {
             rank,
             address,
             launch: launch.as_ref().map(|it| launch_mark(key, it)),
-            store: launch.map(|_| store_mark(key, &store)),
+            // On the emulated fabric a job has a key of its own, and each rank its own way to the store.
+            store: launch.filter(|_| !interfaces.is_empty()).map(|_| store_mark(key, &store)),
             salt: hex::encode(&fresh_key().map_err(io::Error::other)?.0[..8]),
         };
         let (presence, owner) = UnixStream::pair()?;

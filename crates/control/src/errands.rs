@@ -10,7 +10,7 @@ use graywire_wire::Key;
 use crate::discovery::{enter, group};
 use crate::listener::ControlListener;
 use crate::nameplate::{self, Nameplate};
-use crate::{Job, Kept, LinkUse, NCCL_JOB, OtherJob, Question, Reach, device};
+use crate::{Job, Kept, LinkUse, NCCL_JOB, OtherJob, Question, Reach, Vitals, device};
 
 /// The answer to a `question` that is an errand, from the rank that is listed as `own`.
 pub fn run(own: &ControlListener, key: Key, question: Question) -> Option<Vec<u8>> {
@@ -21,6 +21,9 @@ pub fn run(own: &ControlListener, key: Key, question: Question) -> Option<Vec<u8
             let owners = siblings.iter().filter(|it| it.rank == Some(owner));
             let kept = ask::<Kept>(key, owners, Question::Keep { link }).pop()?;
             postcard::to_allocvec(&kept).ok()
+        }
+        Question::Siblings => {
+            postcard::to_allocvec(&ask::<Vitals>(key, siblings.iter(), Question::Vitals)).ok()
         }
         _ => postcard::to_allocvec(&other_jobs(siblings, others)?).ok(),
     }

@@ -94,6 +94,9 @@ pub enum Question {
     Uses,
     /// Answered with an [`OtherJob`] for each of the other jobs on the rank's machine.
     OtherJobs,
+    /// Answered with the [`Vitals`] of those of the job's ranks that answer on this rank's machine,
+    /// since one's only link may be dead.
+    Siblings,
 }
 
 /// Whether the order that was written down is a drain, `None` if the job keeps no orders, or why
@@ -187,7 +190,7 @@ impl Question {
 
     /// Whether it has a rank ask others.
     fn is_errand(self) -> bool {
-        matches!(self, Self::KeepThrough { .. } | Self::OtherJobs)
+        matches!(self, Self::KeepThrough { .. } | Self::OtherJobs | Self::Siblings)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use graywire_engine::NicId;
-use graywire_wire::Symptom;
+use graywire_wire::{Symptom, VerdictSource};
 
 use crate::Overview;
 
@@ -16,6 +16,8 @@ pub struct Needs {
     excluded: BTreeSet<NicId>,
     faulty: BTreeSet<NicId>,
     dead: BTreeSet<NicId>,
+    /// The links that would be out of service with no drain.
+    condemned: BTreeSet<NicId>,
     cross_rail: bool,
 }
 
@@ -37,7 +39,10 @@ impl Needs {
         let faults = || overview.faulty.iter().filter_map(|(it, _)| Some((it.link, it.fault?)));
         let dead =
             faults().filter(|it| matches!(it.1.symptom, Symptom::Silent | Symptom::NoCarrier));
+        let verdicts = overview.faulty.iter().filter(|it| it.0.judge != VerdictSource::Operator);
+        let condemned = verdicts.map(|it| it.0.link).filter(|it| excluded.contains(it)).collect();
         Self {
+            condemned,
             servers,
             avoided,
             excluded,
@@ -48,7 +53,8 @@ impl Needs {
     }
 
     /// Why the job cannot give up all these `links`, if it cannot. Ranks never give up a server's
-    /// last link, nor the last rail between two servers if no route joins the rails.
+    /// last link, nor the last rail between two servers if no route joins the rails. But a link
+    /// that they have left already, for a third server's help, is not theirs to give up.
     pub fn objection(&self, links: &[NicId]) -> Option<String> {
         let is_spare = |nic: &NicId| {
             !links.contains(nic) && !self.faulty.contains(nic) && !self.avoided.contains(nic)
@@ -59,9 +65,12 @@ impl Needs {
             if !nics.iter().any(is_spare) {
                 return Some(format!("that would leave server {server} with no clean link"));
             }
-            let (other, _) = self.separate_rails(server).find(|(_, rails)| {
+            let is_lost_anyway =
+                nics.iter().all(|it| !links.contains(it) || self.condemned.contains(it));
+            let (other, _) = self.separate_rails(server).find(|(other, rails)| {
                 rails.iter().any(|it| is_given_up(it))
                     && rails.iter().all(|it| is_given_up(it) || !self.is_working(it))
+                    && !(is_lost_anyway && self.has_forwarder([server, *other], links))
             })?;
             Some(format!(
                 "that would leave servers {server} and {other} with no clean rail in common"
@@ -73,10 +82,22 @@ impl Needs {
     pub fn uses(&self, server: u32, link: NicId) -> bool {
         let is_alive = |ends: &[NicId; 2]| !ends.iter().any(|it| self.dead.contains(it));
         !self.excluded.contains(&link)
-            || self.separate_rails(server).any(|(_, rails)| {
+            || self.separate_rails(server).any(|(other, rails)| {
                 !rails.iter().any(|it| self.is_working(it))
                     && rails.iter().any(|it| it[0] == link && is_alive(it))
+                    && !self.has_forwarder([server, other], &[])
             })
+    }
+
+    /// Whether a third server has a working rail to both of this `pair`, without these `links`.
+    /// Ranks prefer that to a link that is out of service.
+    fn has_forwarder(&self, pair: [u32; 2], links: &[NicId]) -> bool {
+        let is_clean = |it: &NicId| !links.contains(it) && !self.avoided.contains(it);
+        let mut thirds = self.servers.iter().filter(|it| !pair.contains(it.0));
+        thirds.any(|(_, theirs)| {
+            let mut ends = pair.iter().filter_map(|it| self.servers.get(it));
+            ends.all(|own| own.iter().zip(theirs).any(|it| is_clean(it.0) && is_clean(it.1)))
+        })
     }
 
     /// A rank that has exited may be replaced, and others may share its NIC, so only verdicts count.

@@ -209,7 +209,7 @@ fn keep(job: &Job, survey: &Survey, link: Rank, drained: bool) -> Result<()> {
         return Ok(());
     }
     let place = survey.overview.nics.get(link as usize).ok_or(ErrorKind::NotFound)?;
-    let (whom, question) = match survey.ranks.contains_key(&place.owner) {
+    let (whom, question) = match survey.reaches(place.owner) {
         true => (job.ranks.get(&place.owner).copied(), Question::Keep { link }),
         false => (
             survey.speaker_for(job, place.server),

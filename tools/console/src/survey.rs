@@ -30,6 +30,8 @@ pub struct Survey {
     pub(crate) located: BTreeSet<Rank>,
     pub(crate) store_trouble: Option<String>,
     pub(crate) ranks: BTreeMap<Rank, Reply<Vitals>>,
+    /// Those of them that answered only through another rank of their server.
+    pub(crate) relayed: BTreeSet<Rank>,
     /// Whether a rank that did not answer has since taken part in a collective, as all ranks did.
     pub(crate) is_stepping: bool,
     pub(crate) overview: Overview,
@@ -74,8 +76,39 @@ impl Survey {
         for reply in readings.map_err(|_| io::ErrorKind::Other)??.into_values() {
             survey.read(reply.answer);
         }
-        survey.other_jobs = survey.ask_other_jobs(job, survey.overview.excluded.iter().copied())?;
+        let (other_jobs, relayed) = std::thread::scope(|scope| {
+            let relayed = scope.spawn(|| survey.ask_siblings(job));
+            (survey.ask_other_jobs(job, survey.overview.excluded.iter().copied()), relayed.join())
+        });
+        survey.other_jobs = other_jobs?;
+        for reply in relayed.map_err(|_| io::ErrorKind::Other)?? {
+            survey.relayed.insert(reply.answer.rank);
+            survey.ranks.insert(reply.answer.rank, reply);
+        }
         Ok(survey)
+    }
+
+    /// The answers of silent ranks, by way of their servers' others. A rank that has one NIC is cut
+    /// off from the operator if that is out of service, or if the operator's on its rail is.
+    fn ask_siblings(&self, job: &Job) -> io::Result<Vec<Reply<Vitals>>> {
+        if self.overview.topology.is_some() || self.overview.excluded.is_empty() {
+            return Ok(Vec::new());
+        }
+        let is_silent = |it: &Rank| self.located.contains(it) && !self.ranks.contains_key(it);
+        let silent = self.located.iter().copied().filter(is_silent);
+        let servers = BTreeSet::from_iter(silent.filter_map(|it| self.server_of(it)));
+        let speakers =
+            Vec::from_iter(servers.into_iter().filter_map(|it| self.speaker_for(job, it)));
+        let replies = job.ask::<Vec<Vitals>>(&speakers, Question::Siblings, ERRAND)?.into_values();
+        let each = replies.flat_map(|Reply { answer, asked, heard }| {
+            answer.into_iter().map(move |answer| Reply { answer, asked, heard })
+        });
+        Ok(each.filter(|it| is_silent(&it.answer.rank)).collect())
+    }
+
+    /// Whether this rank has answered by itself.
+    pub(crate) fn reaches(&self, rank: Rank) -> bool {
+        self.ranks.contains_key(&rank) && !self.relayed.contains(&rank)
     }
 
     /// The other jobs of each server that has one of these `links`, if any of its ranks answers.
@@ -100,7 +133,8 @@ impl Survey {
 
     /// A rank of this `server` that has answered.
     pub(crate) fn speaker_for(&self, job: &Job, server: u32) -> Option<SocketAddr> {
-        job.ranks.get(self.ranks.keys().find(|&&it| self.server_of(it) == Some(server))?).copied()
+        let can_speak = |&&it: &&Rank| self.server_of(it) == Some(server) && self.reaches(it);
+        job.ranks.get(self.ranks.keys().find(can_speak)?).copied()
     }
 
     pub(crate) fn of(replies: impl Iterator<Item = Reply<Vitals>>) -> Self {
@@ -130,7 +164,8 @@ impl Survey {
 
     /// Three ranks as far apart as can be, so that one cut-off server does not speak for the job.
     pub(crate) fn observers(&self, job: &Job) -> Vec<SocketAddr> {
-        let running = self.ranks.iter().filter(|(_, it)| it.answer.snapshot.is_some());
+        let running =
+            self.ranks.iter().filter(|it| it.1.answer.snapshot.is_some() && self.reaches(*it.0));
         let all: Vec<_> = running.filter_map(|(rank, _)| job.ranks.get(rank)).collect();
         let picks = [0, all.len() / 2, all.len().saturating_sub(1)];
         picks.into_iter().filter_map(|at| all.get(at).copied().copied()).collect()

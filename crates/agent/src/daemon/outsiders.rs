@@ -13,13 +13,12 @@ impl Daemon {
         let at = self.place_of(&interface)?;
         let watched = &mut self.ports[at];
         // Its neighbour may have gone for good. But to withdraw a submission says nothing of that.
-        let is_gone = fault.is_none() && watched.submitted.is_none();
+        let is_gone = fault.is_none() && watched.submitted().is_none();
         if is_gone && watched.port.silence().is_some() {
             watched.port.forget_silence();
         }
         watched.trial.is_unplugged_for_good |= is_gone;
-        let is_elsewhere = fault.is_none() && watched.submitted().is_none();
-        watched.withdrawal = watched.port.withdrawal().filter(|_| is_elsewhere);
+        watched.withdrawal = watched.port.withdrawal().filter(|_| is_gone);
         watched.submitted_at = watched.port.sequence();
         watched.submitted = fault.map(|mut it| {
             it.loss_ppm = it.loss_ppm.min(1_000_000);

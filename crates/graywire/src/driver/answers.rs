@@ -112,7 +112,10 @@ impl Driver {
                 postcard::to_allocvec(&page.ok()?).ok()
             }
             Question::Uses => postcard::to_allocvec(&self.uses()?).ok(),
-            Question::Switches | Question::KeepThrough { .. } | Question::OtherJobs => None,
+            Question::Switches
+            | Question::KeepThrough { .. }
+            | Question::OtherJobs
+            | Question::Siblings => None,
         }
     }
 

@@ -1,5 +1,6 @@
 //! From settings to a running engine.
 
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, TcpListener};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -341,15 +342,16 @@ impl Ports {
         Ok((ports, control_socket))
     }
 
-    /// Whether this host poses as several servers, whose traffic must be free to loop back.
+    /// Whether this host poses as several servers, whose traffic must be free to loop back. The
+    /// `membership` has the first processes, so a replacement may find that one of another server began here.
     fn is_posing(&self, membership: &JobMembership, rank: Rank) -> bool {
         let layout = membership.layout();
         let is_here = |contact: &Contact| {
             self.here.iter().any(|own| own.address == contact.liveness_connection.ip())
         };
-        (0..).zip(membership.contacts()).any(|(other, contact)| {
-            layout.server_of(other) != layout.server_of(rank) && is_here(contact)
-        })
+        let here = (0..).zip(membership.contacts()).filter(|it| is_here(it.1));
+        let servers = BTreeSet::from_iter(here.map(|it| layout.server_of(it.0)));
+        servers.len() > 1 && servers.contains(&layout.server_of(rank))
     }
 
     /// Whether its only NIC is one of several in the server, and has a way of its own to the rest of its

@@ -111,3 +111,18 @@ fn an_earlier_releases_dead_link_is_recalled_until_it_answers() {
         eventually("the record ends", || files(&a, "silent") == 0);
     }
 }
+
+#[test]
+fn a_submission_that_has_lapsed_does_not_take_the_word_that_a_port_is_unused() {
+    if !can_run(&[]) {
+        return;
+    }
+    let [host, switch] = pair();
+    let _agent = host.agent("", "");
+    submit(&host, "--loss 0.01 --seconds 1");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    switch.shell("ip link set dev e0 down");
+    eventually("it is written", || files(&host, "unplugged") == 1);
+    submit(&host, "--clear");
+    eventually("the port counts as unused", || files(&host, "unplugged") == 0);
+}

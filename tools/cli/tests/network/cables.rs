@@ -168,22 +168,35 @@ fn another_users_job_holds_a_cable_until_that_user_drains_it() {
     eventually("a stopped job proves nothing", || sick_link(&site, "s1.n1")["in_use"] == true);
 }
 
-/// Moves hosts 1 and 2's macvlans into containers, and starts a job there that needs them.
-fn step_in_containers(site: &Site) -> ([Process; 2], [Machine; 2]) {
-    let containers = [1, 2].map(|host| {
+/// One on each of hosts 1 and 2, with the macvlan `subR` of each of these `rails`' NICs.
+fn containers(site: &Site, rails: &[usize]) -> [Machine; 2] {
+    [1, 2].map(|host| {
         let container = Machine::new();
-        let add = format!("ip link add link nic1 name sub netns {} type macvlan", container.path());
-        site.hosts[host].shell(&add);
+        for rail in rails {
+            let (name, path) = (format!("sub{rail}"), container.path());
+            site.hosts[host].shell(&format!(
+                "ip link add link nic{rail} name {name} netns {path} type macvlan"
+            ));
+            container.shell(&format!(
+                "ip link set dev {name} up; ip address add 10.9.{rail}.{host}/24 dev {name}"
+            ));
+        }
         container
-            .shell(&format!("ip link set dev sub up; ip address add 10.9.0.{host}/24 dev sub"));
-        container
-    });
-    let job = "WORLD_SIZE=2 MASTER_ADDR=10.9.0.1 GRAYWIRE_INTERFACES=sub GRAYWIRE_JOB=guest";
+    })
+}
+
+/// Starts the job `guest` on these `interfaces`.
+fn step_in(site: &Site, containers: &[Machine; 2], interfaces: &str) -> [Process; 2] {
+    let job = format!("WORLD_SIZE=2 MASTER_ADDR=10.9.1.1 GRAYWIRE_INTERFACES={interfaces} {QUIET}");
     let ranks = [0, 1].map(|rank| {
-        site.launch_on(&containers[rank], &format!("RANK={rank} {job}"), STEP_FOR_EVER)
+        site.launch_on(
+            &containers[rank],
+            &format!("RANK={rank} GRAYWIRE_JOB=guest {job}"),
+            STEP_FOR_EVER,
+        )
     });
     eventually("it steps", || containers[0].attempt("$GRAYWIRE status").1.contains(" at step"));
-    (ranks, containers)
+    ranks
 }
 
 #[test]
@@ -193,12 +206,25 @@ fn a_containers_macvlan_holds_its_cable_and_no_other() {
     }
     let site = Site::new(3, 2);
     let _wide = site.step(1, QUIET);
-    let guest = step_in_containers(&site);
+    let containers = containers(&site, &[1]);
+    let guest = step_in(&site, &containers, "sub1");
     site.drain(0, "s2.n0");
     eventually("it is undrained", || site.hosts[0].attempt("$GRAYWIRE undrain s2.n0").0 == 0);
     is_left_by_all_but(&site, "guest");
     drop(guest);
     is_drained_and_free(&site);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn known_issue_a_drain_in_a_container_does_not_see_the_hosts_job() {
+    assert!(can_run(&[]), "known issue, not run");
+    let site = Site::new(3, 2);
+    let containers = containers(&site, &[0, 1]);
+    let _guest = step_in(&site, &containers, "sub0,sub1");
+    let _narrow = step_beside(&site, "GRAYWIRE_INTERFACES=nic1");
+    let is_confirmed = || containers[0].attempt("$GRAYWIRE drain s0.n1").0 == 0;
+    assert!(!(0..5).any(|_| is_confirmed()), "known issue: it was called free");
 }
 
 #[test]
@@ -232,6 +258,22 @@ fn a_drained_link_that_is_the_last_rail_is_said_to_be_in_use() {
     site.status_with(0, "link s0.n0 has no carrier");
     eventually("it is used again", || nic1_carries_payload(&site, 1));
     eventually("it is said to be", || sick_link(&site, "s1.n1")["in_use"] == true);
+}
+
+#[test]
+fn links_of_two_rails_are_free_if_a_third_server_joins_their_hosts() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(3, 2);
+    let _job = site.step(1, QUIET);
+    site.drain(0, "s1.n1");
+    site.refuses_to_drain("s2.n0", "no clean rail in common");
+    site.switch.shell("ip link set dev h2-nic0 down");
+    site.status_with(0, "link s2.n0 has no carrier");
+    eventually("it carries no payload", || !nic1_carries_payload(&site, 1));
+    eventually("it is called free", || sick_link(&site, "s1.n1")["in_use"] == false);
+    site.drain(0, "s2.n0");
 }
 
 #[test]
@@ -270,6 +312,9 @@ fn a_ranks_only_link_is_drained_by_its_name_when_it_is_dead() {
     site.status_with(0, "HEALTHY at step");
     site.filter(&kill_link("h1-nic0"));
     site.status_with(0, "link s1.n0 carries nothing");
+    for host in [0, 1] {
+        site.status_with(host, "6 of 6 ranks answer");
+    }
     site.drain(0, "$(uname -n):odd");
     assert_says(&site.hosts[1].shell("cat */link-*.json"), "drained");
 }

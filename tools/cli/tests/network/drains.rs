@@ -102,6 +102,40 @@ fn a_drain_stays_with_its_machine_as_the_rank_leaves_and_returns() {
 }
 
 #[test]
+fn a_replacement_obeys_the_drains_of_a_machine_where_another_server_began() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(4, 2);
+    let join = |rank, host| site.start_here(host, site.settings(rank, 3), Communicator::init);
+    let (first, (second, third)) =
+        together(|| join(0, 0), || together(|| join(1, 1), || join(2, 2)));
+    let is_drained = |link| {
+        let faulty = first.snapshot().unwrap().faulty;
+        faulty.iter().any(|it| (it.0.link, it.0.judge) == (link, VerdictSource::Operator))
+    };
+    let replace = |old: Communicator, stays: &Communicator, host| {
+        let rank = old.rank();
+        drop(old);
+        let recover = |it: &Communicator| {
+            it.barrier().unwrap_err();
+            it.recover().unwrap();
+            it.resync_at(0).unwrap();
+        };
+        let start = || {
+            let new = join(rank, host);
+            new.resync_at(0).map(|()| new).unwrap()
+        };
+        together(start, || together(|| recover(&first), || recover(stays))).0
+    };
+    site.drain(0, "s1.n0");
+    let second = replace(second, &third, 3);
+    eventually("the drain stays behind", || !is_drained(1));
+    let _third = replace(third, &second, 1);
+    eventually("it binds the next rank there", || is_drained(2));
+}
+
+#[test]
 fn a_rank_that_restarts_in_place_keeps_the_drain_that_it_missed() {
     if !can_run(&[]) {
         return;

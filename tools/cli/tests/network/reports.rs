@@ -1,9 +1,13 @@
 //! What `status` and `metrics` say when a store, a machine or a whole job is lost.
 
+use std::time::Duration;
+
+use graywire::{Communicator, Key, Settings};
 use nix::sys::signal::Signal;
+use serde_json::Value;
 
 use crate::machine::{can_run, eventually};
-use crate::site::{STEP_FOR_EVER, Site};
+use crate::site::{STEP_FOR_EVER, Site, together};
 use crate::{assert_says, kill_link};
 
 const STORE: &str = "10.0.0.1:7000";
@@ -97,4 +101,34 @@ fn a_rank_answers_after_all_its_nics_have_new_addresses() {
     for host in [0, 1] {
         site.status_with(host, "2 of 2 ranks answer");
     }
+}
+
+/// Rank 1 of the outer job waits in the inner one, which has no process on host 0.
+#[test]
+#[should_panic = "known issue"]
+fn known_issue_a_rank_that_waits_in_an_unseen_job_is_called_late() {
+    assert!(can_run(&[]), "known issue, not run");
+    let site = Site::new(3, 1);
+    let _outer_first = site.launch(1, [0], "WORLD_SIZE=2", STEP_FOR_EVER);
+    let _outer = site.start_here(1, site.settings(1, 2), Communicator::init);
+    let inner = |rank: u32| {
+        let (master, key) = ("10.0.0.2".into(), Some(Key([7; 16])));
+        let settings = Settings { master, key, ..site.settings(rank, 2) };
+        site.start_here(rank as usize + 1, settings, Communicator::init)
+    };
+    let (waits, last) = together(|| inner(0), || inner(1));
+    let mut status = Value::Null;
+    let (waited, ()) = together(
+        || waits.barrier(),
+        || {
+            std::thread::sleep(Duration::from_millis(500));
+            eventually("the outer job has long waited", || {
+                status = site.json(0, "");
+                status["answering"] == 2 && status["waiting_ms"].as_u64() > Some(1000)
+            });
+            last.barrier().unwrap();
+        },
+    );
+    waited.unwrap();
+    assert!(status["late"][0]["rank"] != 1, "known issue: {status}");
 }

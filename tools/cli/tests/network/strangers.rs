@@ -341,8 +341,10 @@ fn another_user_reads_nothing_and_takes_no_name_that_a_job_needs() {
             let (socket, mut said) =
                 (Socket::new(Domain::UNIX, Type::STREAM, None).unwrap(), Vec::new());
             socket.connect(&SockAddr::unix(format!("\0{name}")).unwrap()).unwrap();
-            std::io::Read::read_to_end(&mut &socket, &mut said).unwrap()
+            std::io::Read::read_to_end(&mut &socket, &mut said).map(|_| said).unwrap()
         });
-        assert_eq!(said, 0, "{name}");
+        // A nameplate lists the links that its job uses, and one of a single server uses none.
+        let public: &[u8] = if name.starts_with("gw-nic/") { &[0] } else { &[] };
+        assert_eq!(said, public, "{name}");
     }
 }
