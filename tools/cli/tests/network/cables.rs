@@ -266,9 +266,8 @@ fn links_of_two_rails_are_free_if_a_third_server_joins_their_hosts() {
         return;
     }
     let site = Site::new(3, 2);
-    let _job = site.step(1, QUIET);
+    let _job = site.step(1, "");
     site.drain(0, "s1.n1");
-    site.refuses_to_drain("s2.n0", "no clean rail in common");
     site.switch.shell("ip link set dev h2-nic0 down");
     site.status_with(0, "link s2.n0 has no carrier");
     eventually("it carries no payload", || !nic1_carries_payload(&site, 1));

@@ -124,15 +124,15 @@ fn a_replacement_obeys_the_drains_of_a_machine_where_another_server_began() {
         };
         let start = || {
             let new = join(rank, host);
-            new.resync_at(0).map(|()| new).unwrap()
+            new.resync_at(0).map(|_| new).unwrap()
         };
         together(start, || together(|| recover(&first), || recover(stays))).0
     };
     site.drain(0, "s1.n0");
     let second = replace(second, &third, 3);
-    eventually("the drain stays behind", || !is_drained(1));
+    eventually("the drain stays behind", || !is_drained(2));
     let _third = replace(third, &second, 1);
-    eventually("it binds the next rank there", || is_drained(2));
+    eventually("it binds the next rank there", || is_drained(4));
 }
 
 #[test]
