@@ -18,7 +18,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use serde::de::DeserializeOwned;
 
 use crate::discovery::{
-    Scope, choose, enter, group, latest, list_launches, only, unite, unread, visit,
+    Scope, at_once, choose, enter, group, latest, list_launches, only, unite, unread, visit,
 };
 use crate::listener::{ControlListener, job_name, launch_mark};
 use crate::packet::{ANSWER, MAX_BYTES, Packet, QUESTION};
@@ -283,17 +283,6 @@ impl Job {
         }
         round.replies.into_iter().map(|(from, reply)| Ok((from, reply?))).collect()
     }
-}
-
-/// Does the `work` for each of the `items` on a thread of its own.
-pub(crate) fn at_once<I: Sync, T: Send>(
-    items: &[I],
-    work: impl Fn(&I) -> Result<T, Error> + Sync,
-) -> Vec<Result<T, Error>> {
-    std::thread::scope(|scope| {
-        let threads = Vec::from_iter(items.iter().map(|it| scope.spawn(|| work(it))));
-        threads.into_iter().map(|it| it.join().map_err(|_| ErrorKind::Other)?).collect()
-    })
 }
 
 /// One question, to many.

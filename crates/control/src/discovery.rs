@@ -10,7 +10,6 @@ use graywire_join::launches;
 use graywire_os::tuning::SHORT_PATIENCE;
 use graywire_store::{Access, Client};
 
-use crate::client::at_once;
 use crate::listener::{self, ControlListener, JobId, launch_mark, listed_name};
 
 /// Any one welcome will do, but some of a machine's processes may be stopped.
@@ -154,4 +153,15 @@ pub fn visit(store: &str, access: &Access, launch: Option<String>) -> Result<Cli
 
 pub fn unread(why: impl Display) -> Error {
     Error::other(format!("cannot read the job's directory: {why}"))
+}
+
+/// Does the `work` for each of the `items` on a thread of its own.
+pub fn at_once<I: Sync, T: Send>(
+    items: &[I],
+    work: impl Fn(&I) -> Result<T, Error> + Sync,
+) -> Vec<Result<T, Error>> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(items.iter().map(|it| scope.spawn(|| work(it))));
+        threads.into_iter().map(|it| it.join().map_err(|_| ErrorKind::Other)?).collect()
+    })
 }
