@@ -18,16 +18,21 @@ const LEAST_WINDOW: f32 = 16.0;
 const MOST_PRICE: f32 = 256.0;
 /// The share lost that begins a backoff, and the least that keeps one going.
 const CHOKING_LOSS: [f32; 2] = [0.5, 0.125];
+/// The second holds for so long after the first was last seen. A wire's loss does not fall with the load,
+/// and would keep a backoff going for ever. A jam's rises again as the price falls.
+const JAM_MEMORY: Duration = CONGESTED_FOR.saturating_mul(4);
 
 pub(crate) struct Backoff {
     loss: f32,
     price: f32,
     reviewed_at: Time,
+    /// When this backoff began, or last lost enough to begin one.
+    renewed_at: Time,
 }
 
 impl Default for Backoff {
     fn default() -> Self {
-        Self { loss: 0.0, price: 1.0, reviewed_at: Time::ZERO }
+        Self { loss: 0.0, price: 1.0, reviewed_at: Time::ZERO, renewed_at: Time::ZERO }
     }
 }
 
@@ -40,7 +45,9 @@ impl Backoff {
 
     /// Whether this NIC loses so much that it would back off, if its server's others did too.
     pub fn is_choked(&self) -> bool {
-        self.loss > (CHOKING_LOSS[0] / self.price).max(CHOKING_LOSS[1])
+        let is_recent = self.reviewed_at - self.renewed_at < JAM_MEMORY;
+        let price = if is_recent { self.price } else { 1.0 };
+        self.loss > (CHOKING_LOSS[0] / price).max(CHOKING_LOSS[1])
     }
 
     /// How many times its usual cost a probe is charged.
@@ -51,6 +58,9 @@ impl Backoff {
     /// Raises the price if the whole server `is_jammed`, and otherwise lets it fall.
     pub fn review(&mut self, now: Time, is_jammed: bool, round: Duration) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        if self.price <= 1.0 || self.loss > CHOKING_LOSS[0] {
+            self.renewed_at = now;
+        }
         let fading = (-elapsed.div_duration_f32(CONGESTED_FOR)).exp2();
         let rise = elapsed.div_duration_f32(round).min(1.0).exp2();
         self.price = (self.price * if is_jammed { rise } else { fading }).clamp(1.0, MOST_PRICE);

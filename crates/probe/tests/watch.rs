@@ -250,3 +250,30 @@ fn what_a_sibling_lost_before_it_mended_is_no_excuse() {
         assert!(took < 200, "seed {seed}: {took} ms");
     }
 }
+
+/// Neither link's loss is the probes' doing, so no price lowers it.
+#[test]
+fn a_backoff_ends_though_the_better_link_still_loses() {
+    let both_ways = |share| Fault { loss_up: share, ..down(share) };
+    let mut job = watched(DIRECT, 3, 2);
+    job.star.hosts.iter_mut().for_each(|nic| nic.astray = Some(Vec::new()));
+    job.run(100 * MS);
+    job.star.faults[0..2].fill(both_ways(0.5));
+    job.run(1000 * MS);
+    job.star.faults[1] = both_ways(0.08);
+    job.run(7000 * MS);
+    assert_eq!(job.verdicts.first().map(|it| it.1.link), Some(0));
+}
+
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_just_after_a_backoff_a_gray_link_is_left_late() {
+    let mut job = watched(DIRECT, 3, 2);
+    job.run(100 * MS);
+    job.star.faults.fill(Fault { loss_up: 0.3, ..down(0.3) });
+    job.run(500 * MS);
+    job.star.faults.fill(Fault::default());
+    job.star.faults[0] = up(0.01);
+    job.run(200 * MS);
+    assert_eq!(job.blamed(), [0].into(), "late");
+}
