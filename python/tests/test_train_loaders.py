@@ -4,6 +4,7 @@ import functools
 import gc
 import os
 import random
+import re
 import select
 import signal
 import subprocess
@@ -218,14 +219,64 @@ def td7_te7_or_shuffles_in_place_before_it_is_read(_):
     return epochs(Loader(Eager(lambda: order[0]), 4, num_workers=1))
 
 
-def td7_its_place_depends_on_its_draws(_):
+def test_td7_a_stream_that_draws_as_it_opens_and_draws_its_place_is_refused(tmp_path):
     class Skipping(Opening):
         def __iter__(self):
             for row in super().__iter__():
                 self.at += random.randrange(99)
                 yield row
 
-    return epochs(Loader(Skipping(lambda: random.random()), 4, num_workers=1))
+    def script(_):
+        return epochs(Loader(Skipping(lambda: random.random()), 4, num_workers=1))
+
+    assert "its last batch came out otherwise" in refusal_of_a_recovery(tmp_path, script)
+
+
+def refusal_of_a_recovery(folder, script):
+    trial = Trial(folder, script, every=6)
+    assert not any(trial.run("harmed", stop=7))
+    return trial.run("harmed")[0]
+
+
+class Choosing(Opening):
+    """Its generator is a local variable of an inner iterator's, and draws a level now and then."""
+
+    def __init__(self, length):
+        self.length, self.at, self.level = length, 0, 0
+
+    def __iter__(self):
+        for level in self.levels():
+            yield torch.ones(8) * level
+
+    def levels(self):
+        generator = random.Random(1)
+        while True:
+            if self.at % self.length == 0:
+                self.level = generator.random()
+            self.at += 1
+            yield self.level
+
+    def state_dict(self):
+        return {"at": self.at, "level": self.level}
+
+    def load_state_dict(self, saved):
+        self.at, self.level = saved["at"], saved["level"]
+
+
+def tg5_a_workers_stream_has_a_local_generator(_):
+    return epochs(Loader(Choosing(10), 4, num_workers=1))
+
+
+def tg5_or_had_one_only_before_its_load(_):
+    class Once(Choosing):
+        def levels(self):
+            if not self.at:
+                self.level = (generator := np.random.default_rng(1)).random() + generator.random()
+            while True:
+                self.at += 1
+                yield self.level + self.at / 80
+
+    return epochs(Loader(Once(None), 4, num_workers=1))
 
 
 def td7_or_it_takes_a_state_with_a_shuffle_buffer_only_as_it_is_opened(_):
@@ -270,9 +321,7 @@ def test_te4_a_stream_that_has_drawn_its_order_again_is_refused(tmp_path, augmen
     def script(_):
         return epochs(Loader(Endless(11, lambda level, _: level + augment()), 4, num_workers=1))
 
-    trial = Trial(tmp_path, script, every=6)
-    assert not any(trial.run("harmed", stop=7))
-    assert "lacks an order that the stream has drawn" in trial.run("harmed")[0]
+    assert "lacks an order that the stream has drawn" in refusal_of_a_recovery(tmp_path, script)
 
 
 def td8_or_seeds_a_generator(_):
@@ -295,7 +344,7 @@ def tb7_an_inner_data_sets_transform_has_a_generator(_):
     return fitting(layers(), lambda n: next(batches) if n % 2 else None, loader=loader)
 
 
-@pytest.mark.parametrize("name", [it for it in dir() if it.startswith(("ta", "tb", "tc", "td"))])
+@pytest.mark.parametrize("name", [it for it in dir() if re.match(r"t[a-g]\d", it)])
 def test_every_step_has_a_plain_loops_bits(tmp_path, name):
     Trial(tmp_path, globals()[name]).check([8])
 
@@ -352,6 +401,32 @@ def a_value_is_too_large_to_note(_):
 
 def an_order_that_was_drawn_again_gives_the_last_batch_alike(_):
     return epochs(Loader(Endless(16, lambda level, at: level * (at > 12)), 4, num_workers=1))
+
+
+def a_stream_with_no_worker_has_a_local_generator(_):
+    return epochs(Loader(Choosing(10), 4))
+
+
+def a_stream_reads_ahead_after_a_load(_):
+    class Packed(Opening):
+        def __iter__(self):
+            for document in range(self.at[0], 99):
+                self.at = document + 1, self.at[1] + 13
+                while self.at[1]:
+                    self.at = self.at[0], self.at[1] - 1
+                    yield torch.ones(8) * (13 * self.at[0] - self.at[1]) / 80
+
+    (rows := Packed(None)).at = 0, 0
+    batches = iter(loader := Loader(rows, 2))
+    return fitting(layers(), lambda _: next(batches), loader=loader)
+
+
+@pytest.mark.xfail(strict=True, reason="TG4 and TG5: a load does not bring a stream's frame back")
+@pytest.mark.parametrize(
+    "script", [a_stream_reads_ahead_after_a_load, a_stream_with_no_worker_has_a_local_generator]
+)
+def test_known_issue_a_stream_goes_on_as_it_would_have(tmp_path, script):
+    Trial(tmp_path, script, size=1).check([8])
 
 
 @pytest.mark.xfail(strict=True, reason="TC7 and TE4: a new worker cannot start as the old one did")

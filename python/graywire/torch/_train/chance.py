@@ -63,14 +63,14 @@ def put(generator: Any, state: Any) -> None:
 
 def note(holders: list[Any]) -> bytes:
     """The states of the host's global generators and of these objects' own, quick to compare."""
-    return pickle.dumps([*map(_plain, held(holders))])
+    return pickle.dumps([*map(plain, held(holders))])
 
 
 def impose(holders: list[Any], noted: bytes) -> None:
     """A generator that has been made since, or has yet to be made, is left out."""
     for generator, state in zip(held(holders), pickle.loads(noted), strict=False):
-        if _form(_plain(generator)) == _form(state):
-            _put_plain(generator, state)
+        if _form(plain(generator)) == _form(state):
+            put_plain(generator, state)
 
 
 def fits(holders: list[Any], noted: bytes) -> bool:
@@ -83,24 +83,24 @@ def _form(state: Any) -> Any:
 
 def completed(holders: list[Any], noted: bytes) -> bytes:
     states = pickle.loads(noted)
-    return pickle.dumps([*states, *map(_plain, held(holders)[len(states) :])])
+    return pickle.dumps([*states, *map(plain, held(holders)[len(states) :])])
 
 
 def note_each(holders: list[Any]) -> dict[int, bytes]:
-    return {at: pickle.dumps(_plain(it)) for at, it in enumerate(held(holders))}
+    return {at: pickle.dumps(plain(it)) for at, it in enumerate(held(holders))}
 
 
 def impose_some(holders: list[Any], noted: dict[int, bytes]) -> None:
     found = held(holders)
     for at, state in noted.items():
-        _put_plain(found[at], pickle.loads(state))
+        put_plain(found[at], pickle.loads(state))
 
 
-def _plain(generator: Any) -> Any:
+def plain(generator: Any) -> Any:
     return it.numpy() if isinstance(it := state_of(generator), torch.Tensor) else it
 
 
-def _put_plain(generator: Any, state: Any) -> None:
+def put_plain(generator: Any, state: Any) -> None:
     put(generator, torch.from_numpy(state) if isinstance(generator, torch.Generator) else state)
 
 

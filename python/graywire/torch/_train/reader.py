@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 import torch
 
-from graywire.torch._train import chance
+from graywire.torch._train import chance, frames
 from graywire.torch._train.callbacks import is_foreign, words_in
 from graywire.torch._train.packing import pack
 from graywire.torch._train.pieces import name_of
@@ -30,8 +30,8 @@ _MOST_OBJECTS = 20_000
 _INCREMENTS = "torchdata.stateful_dataloader.incremental_state"
 
 
-#: A count of batches, with torchdata's state and the generators after those.
-Mark = tuple[int, Any, bytes]
+#: A count of batches, with torchdata's state and both kinds of generators after those.
+Mark = tuple[int, Any, bytes, dict[str, bytes] | None]
 
 
 class Place(NamedTuple):
@@ -47,6 +47,8 @@ class Place(NamedTuple):
     earlier: tuple[Mark, ...] = ()
     #: A digest of a stream's last batch, if it has drawn in this pass.
     last: str | None = None
+    #: The generators among a stream's local variables.
+    variables: dict[str, bytes] | None = None
 
 
 def saves_its_place(saved: Any) -> bool:
@@ -101,17 +103,21 @@ class Reader:
             fetcher.ended = True
         elif _has_drawn(place):
             self._read_again(fetcher, describe, place, saved)
+            if place.variables:
+                frames.impose(fetcher.dataset_iter, place.variables)
         self._search()
         chance.impose(self._holders, place.generators)
         self._place, self._rows = place, []
 
-    def tell(self) -> Place:
+    def tell(self, fetcher: Any) -> Place:
         told, self._place = self._place, self._place._replace(opening=None, earlier=())
         told = told._replace(generators=chance.note(self._holders))
         rows, self._rows = self._rows, []
         self._opening = told.opening or self._opening
-        if rows and self._opening != told.generators:
-            told = told._replace(last=_digest(rows[0]))
+        if rows:
+            told = told._replace(variables=frames.note(fetcher.dataset_iter))
+            if told.variables or self._opening != told.generators:
+                told = told._replace(last=_digest(rows[0]))
         return told
 
     def _read_again(self, fetcher: Any, describe: Any, place: Place, saved: Any) -> None:
@@ -123,11 +129,12 @@ class Reader:
                 _load(fetcher, saved)
         elif place.earlier:
             with contextlib.suppress(Exception):
-                self._pass_the_opening(fetcher, describe, place)
-                if _gives_the_last_batch(fetcher, place) and _is_at(describe(), saved):
+                has_passed = self._pass_the_opening(fetcher, describe, place)
+                is_alike = has_passed and _gives_the_last_batch(fetcher, place)
+                if is_alike and _is_at(describe(), saved):
                     return
-            # A stream may take its state only as it is opened.
-            _, state, generators = place.earlier[-1]
+            # Its place may depend on what it has drawn since it was opened.
+            _, state, generators, _ = place.earlier[-1]
             chance.impose(self._holders, generators)
             _load(fetcher, state)
             if not _gives_the_last_batch(fetcher, place):
@@ -135,25 +142,31 @@ class Reader:
                     "a stream's `state_dict` lacks an order that the stream has drawn, or something "
                     "else that its rows depend on: its last batch came out otherwise when read again"
                 )
+            if not _is_at(describe(), saved):
+                # It has read ahead, so the saved generators would be behind it.
+                chance.impose(self._holders, place.generators)
+                _load(fetcher, saved)
 
-    def _pass_the_opening(self, fetcher: Any, describe: Any, place: Place) -> None:
-        """The stream draws what it did as it was first opened, and then goes to the last mark."""
-        (first, state, _), *later = place.earlier
+    def _pass_the_opening(self, fetcher: Any, describe: Any, place: Place) -> bool:
+        """The stream draws what it did as it was first opened. Says if it comes to the last mark."""
+        (first, state, *_), *later = place.earlier
         _load_iterator(fetcher, state)
-        for batches, state, generators in later:
+        for batches, state, generators, variables in later:
             for _ in range(first, batches):
                 fetcher.fetch(place.first)
-            # Its place may depend on what it has drawn.
             if not _is_at(describe(), state):
-                _load_dataset(fetcher.dataset, state)
-                _load_iterator(fetcher, state)
+                return False
             self._search()
             chance.impose(self._holders, generators)
+            frames.impose(fetcher.dataset_iter, variables or {})
+        return True
 
     def _fetch(self, fetch: Any, indices: Any) -> Any:
         rows, place = fetch(indices), self._place
         first = place.first if place.batches else indices
-        self._place = place._replace(batches=place.batches + 1, first=first, last=None)
+        self._place = place._replace(
+            batches=place.batches + 1, first=first, last=None, variables=None
+        )
         self._rows = [rows] * isinstance(self._roots[0], torch.utils.data.IterableDataset)
         if not place.batches:
             self._search()
@@ -193,7 +206,8 @@ def _load_iterator(fetcher: Any, saved: Any) -> None:
 
 
 def _has_drawn(place: Place) -> bool:
-    return bool(place.batches) and place.opening not in (None, place.generators)
+    is_changed = place.variables or place.opening != place.generators
+    return bool(place.batches and place.opening and is_changed)
 
 
 def _digest(rows: Any) -> str | None:

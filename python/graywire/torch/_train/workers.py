@@ -59,7 +59,8 @@ def _take(holder: Any, take: Any, message: Any) -> None:
     if place and last:
         earlier = last.earlier
         if place.batches != last.batches and message["fetcher_state"]:
-            earlier = *earlier[-1:], (last.batches, holder.get_state(), last.generators)
+            mark = last.batches, holder.get_state(), last.generators, last.variables
+            earlier = *earlier[-1:], mark
         place = place._replace(opening=last.opening, earlier=earlier)
     take(holder, message)
     vars(holder)[GENERATORS] = place
@@ -90,7 +91,7 @@ def _start(prepare: Any, collate: Any, places: Any, states: dict[int, Any], numb
     def tell(number: int, kind: Any, fetcher: Any, dataset: Any) -> Any:
         state = functools.partial(describe, number, kind, fetcher, dataset)
         reader.resume(fetcher, state)
-        return state() | {GENERATORS: reader.tell()}
+        return state() | {GENERATORS: reader.tell(fetcher)}
 
     module._make_state_dict = tell
     kinds.create_fetcher = staticmethod(functools.partial(reader.open, kinds.create_fetcher))

@@ -1,0 +1,41 @@
+"""The random generators that a running stream keeps in its local variables."""
+
+import gc
+import pickle
+import types
+from typing import Any
+
+from graywire.torch._train import chance
+
+_MOST_ITERATORS = 64
+
+
+def note(stream: Any) -> dict[str, bytes]:
+    return {path: pickle.dumps(chance.plain(it)) for path, it in _generators(stream).items()}
+
+
+def impose(stream: Any, noted: dict[str, bytes]) -> None:
+    """A stream that has been opened again may not have made them all."""
+    for path, it in _generators(stream).items():
+        if path in noted:
+            chance.put_plain(it, pickle.loads(noted[path]))
+
+
+def _generators(stream: Any) -> dict[str, Any]:
+    """Also those of the iterators that it reads. One whose path is not its own is left out."""
+    found: dict[str, list[Any]] = {}
+    queue, seen = [("", stream)], {id(stream)}
+    for path, it in queue:
+        parts, variables = gc.get_referents(it), getattr(it, "__dict__", {})
+        if type(it) is types.GeneratorType and it.gi_frame:
+            path, variables = f"{path}/{it.__qualname__}", it.gi_frame.f_locals
+            # Before Python 3.11, the frame is what holds the iterator of a `for`.
+            parts += gc.get_referents(it.gi_frame)
+        for name, value in variables.items():
+            if type(value) in chance.GENERATORS:
+                found.setdefault(f"{path} {name} {type(value).__module__}", []).append(value)
+        for part in (*parts, *variables.values()):
+            if hasattr(type(part), "__next__") and id(part) not in seen:
+                seen.add(id(part))
+                queue += [(path, part)] * (len(queue) < _MOST_ITERATORS)
+    return {path: its[0] for path, its in found.items() if len(its) == 1}
