@@ -267,6 +267,31 @@ def tg5_a_workers_stream_has_a_local_generator(_):
     return epochs(Loader(Choosing(10), 4, num_workers=1))
 
 
+def test_tg5_with_no_worker_its_recovery_is_refused(tmp_path):
+    def script(_):
+        return epochs(Loader(Choosing(11), 4))
+
+    assert "gave other bits when it was run again" in refusal_of_a_recovery(tmp_path, script)
+
+
+def test_tg5_but_not_if_the_stream_brings_it_back(tmp_path):
+    class Skipping(Choosing):
+        def levels(self):
+            generator = np.random.default_rng(1)
+            for _ in range(self.at):
+                generator.random()
+            while True:
+                self.at += 1
+                yield generator.random()
+
+    def script(_):
+        """The first snapshot comes after one batch."""
+        batches = iter(loader := Loader(Skipping(None), 4))
+        return fitting(layers(), lambda n: next(batches) if n else None, loader=loader)
+
+    Trial(tmp_path, script, size=1).check([2, 8])
+
+
 def tg5_or_had_one_only_before_its_load(_):
     class Once(Choosing):
         def levels(self):
@@ -403,7 +428,7 @@ def an_order_that_was_drawn_again_gives_the_last_batch_alike(_):
     return epochs(Loader(Endless(16, lambda level, at: level * (at > 12)), 4, num_workers=1))
 
 
-def a_stream_with_no_worker_has_a_local_generator(_):
+def no_replayed_step_reads_a_stream_with_a_local_generator(_):
     return epochs(Loader(Choosing(10), 4))
 
 
@@ -423,7 +448,8 @@ def a_stream_reads_ahead_after_a_load(_):
 
 @pytest.mark.xfail(strict=True, reason="TG4 and TG5: a load does not bring a stream's frame back")
 @pytest.mark.parametrize(
-    "script", [a_stream_reads_ahead_after_a_load, a_stream_with_no_worker_has_a_local_generator]
+    "script",
+    [a_stream_reads_ahead_after_a_load, no_replayed_step_reads_a_stream_with_a_local_generator],
 )
 def test_known_issue_a_stream_goes_on_as_it_would_have(tmp_path, script):
     Trial(tmp_path, script, size=1).check([8])

@@ -3,10 +3,13 @@
 import gc
 import pickle
 import types
+from collections.abc import Iterable
 from typing import Any
 
 from graywire.torch._train import chance
 
+#: An attribute of an iterator's.
+USE = "<local generators>"
 _MOST_ITERATORS = 64
 
 
@@ -19,6 +22,35 @@ def impose(stream: Any, noted: dict[str, bytes]) -> None:
     for path, it in _generators(stream).items():
         if path in noted:
             chance.put_plain(it, pickle.loads(noted[path]))
+
+
+class Use:
+    """Of a stream with no worker. No load can set its generators, but a replay must leave them alike.
+
+    One counts from the snapshot after a batch has drawn from it, unless that batch made it.
+    """
+
+    def __init__(self, counted: Iterable[str] = (), states: Iterable[bytes] = ()) -> None:
+        self._counted, self._drawn = [*counted], {*counted}
+        self._last: dict[str, tuple[Any, bytes]] = {}
+        #: Of those that count, after the last batch.
+        self.states = [*states]
+
+    def __reduce__(self) -> Any:
+        """A copy of a loader is no part of the state."""
+        return Use, ()
+
+    def follow(self, stream: Any) -> None:
+        """Comes after each batch."""
+        now = {k: (it, pickle.dumps(chance.plain(it))) for k, it in _generators(stream).items()}
+        for path, (it, state) in self._last.items():
+            if path in now and now[path][0] is it and now[path][1] != state:
+                self._drawn.add(path)
+        self._last, self.states = now, [now[it][1] for it in self._counted if it in now]
+
+    def save(self) -> tuple[list[str], list[bytes]]:
+        self._counted = sorted(self._drawn)
+        return self._counted, self.states
 
 
 def _generators(stream: Any) -> dict[str, Any]:

@@ -19,7 +19,7 @@ from typing import Any
 import numpy as np
 import torch
 
-from graywire.torch._train import chance, conditions, reader, streams, workers
+from graywire.torch._train import chance, conditions, frames, reader, streams, workers
 from graywire.torch._train.packing import pack
 from graywire.torch._train.pieces import name_of
 
@@ -86,6 +86,8 @@ def save_order(loader: Any) -> Any:
     names = _DRAW, workers.GENERATORS, workers.INHERITED
     draw, states, inherited = (getattr(loader._iterator, it, None) for it in names)
     more = {workers.INHERITED: inherited, streams.PASSES: streams.save(loader._iterator)}
+    if use := getattr(loader._iterator, frames.USE, None):
+        more[frames.USE] = use.save()
     is_unused = loader._initial_iter_for_state_dict
     return conditions.note(loader), draw and vars(draw), states, is_unused, more
 
@@ -101,6 +103,8 @@ def ordered(loader: Any, order: Any) -> Iterator[None]:
         vars(loader).pop(name, None)
     if loader._iterator is not None:
         _redraw(loader._iterator)
+        if use := wanted.get(frames.USE):
+            vars(loader._iterator)[frames.USE] = frames.Use(*use)
         loader._initial_iter_for_state_dict = is_unused
     conditions.impose(loader, noted)
 
@@ -138,6 +142,8 @@ def order_of(iterator: Any) -> dict[str, str]:
         # Under another name, the load is rehearsed again.
         key = "<order>" if len(draw.batches) < conditions.MOST_NOTES else "<long order>"
         parts[key] = name_of(pack(_variables(order, is_whole=True)))
+    if not iterator._finished and (use := vars(iterator).get(frames.USE)) and use.states:
+        parts[frames.USE] = name_of(pack(use.states))
     rows = getattr(getattr(iterator, "_dataset_fetcher", None), "dataset_iter", None)
     if not (
         iterator._finished

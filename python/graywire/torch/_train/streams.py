@@ -7,7 +7,7 @@ and counts the batches twice. So what each pass drew from is noted here, and a l
 from dataclasses import dataclass, field
 from typing import Any
 
-from graywire.torch._train import chance, conditions, workers
+from graywire.torch._train import chance, conditions, frames, workers
 
 #: An attribute of an iterator's, and of a loader's during a load.
 PASSES = "<passes>"
@@ -94,7 +94,11 @@ def _reset(iterator: Any, reset: Any, loader: Any, *arguments: Any, **options: A
 
 def _next(iterator: Any, take: Any) -> Any:
     if not (passes := vars(iterator).get(PASSES)):
-        return take(iterator)
+        rows = take(iterator)
+        if iterator._dataset_kind and hasattr(iterator, "_dataset_fetcher"):
+            use = vars(iterator).setdefault(frames.USE, frames.Use())
+            use.follow(iterator._dataset_fetcher.dataset_iter)
+        return rows
     holders, it = conditions.holders(iterator), passes[-1]
     before, left = chance.note_each(holders), vars(iterator).get(_LEFT, {})
     if not it.batches:
