@@ -4,6 +4,8 @@ import argparse
 import contextlib
 import os
 import signal
+import subprocess
+import sys
 import time
 from functools import partial
 
@@ -17,6 +19,7 @@ from test_train_internals import layers, stepping
 from training import init
 
 from graywire.torch import Run, train
+from graywire.torch._train import twin
 
 # ruff: noqa: F811
 
@@ -70,6 +73,46 @@ def test_td1_or_make_one(attempt, tmp_path):
         return fit(tmp_path, lambda seen: Trainer(f"runs/{os.getpid()}", dies_at, seen))
 
     assert [attempt(partial(script, it)) for it in (7, -1)] == [0, 6]
+
+
+NUMBERED = """
+import os, pathlib, sys, torch, torch.distributed as dist, graywire.torch
+dist.init_process_group("graywire", store=dist.HashStore(), rank=0, world_size=1)
+os.makedirs(counted := f"runs/{len(list(pathlib.Path().glob('runs/*'))):03d}")
+scheduled = pathlib.Path(os.environ["SLURM_JOB_ID"])
+scheduled.mkdir()
+
+def build():
+    best, last = os.path.join(counted, "best.pt"), scheduled / "last.pt"
+    def step(n):
+        print(n, flush=True), torch.save(n, best), torch.save(n, last)
+        if n == 7:
+            os._exit(0)
+    return graywire.torch.Run(step, {})
+
+graywire.torch.train(build, 9, every=2, memory="memory")
+"""
+
+
+def test_tg3_or_one_that_is_numbered_by_a_count_or_by_the_scheduler(tmp_path):
+    (tmp_path / "program.py").write_text(NUMBERED)
+    for job, first in ("4711", b"0"), ("4712", b"6"):
+        variables = os.environ | {"GRAYWIRE_RUN": "a", "SLURM_JOB_ID": job}
+        options = dict(cwd=tmp_path, env=variables, timeout=PATIENCE_S)
+        assert subprocess.check_output([sys.executable, "program.py"], **options).startswith(first)
+
+
+def test_tg6_a_later_snapshot_waits_no_longer_for_a_twins_sake(attempt, tmp_path):
+    def script():
+        def build():
+            return Run(seen.append, {"it": Saving("runs", -1, None)}, ignore=[seen, waits])
+
+        waits, seen = [], []
+        twin.catch_up = lambda wait=twin.catch_up: (waits.append(len(seen)), wait())
+        train(build, STEPS, every=2, memory=tmp_path)
+        return max(waits)
+
+    assert attempt(script) == 2
 
 
 def test_td1_but_no_setting(attempt, tmp_path):
@@ -138,6 +181,21 @@ def test_td5_a_rate_since_the_checkpoint_may_be_summed_for_a_log(attempt, tmp_pa
         return fit(tmp_path, lambda seen: Timed("runs", dies_at, seen))
 
     assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, 6]
+
+
+@pytest.mark.xfail(strict=True, reason="TG7: it looks like a trial with another first state")
+def test_known_issue_build_may_take_a_declared_value_from_a_checkpoint(attempt, tmp_path):
+    def script(best, dies_at):
+        def build():
+            it = Trainer("runs", dies_at, seen)
+            return Run(it.step, {"total": it.total, "notes": {"best": best}}, ignore=[seen])
+
+        seen = []
+        with contextlib.suppress(KeyboardInterrupt):
+            train(build, STEPS, every=2, memory=tmp_path)
+        return seen[0]
+
+    assert [attempt(partial(script, *it)) for it in ((9.5, 7), (0.5, -1))] == [0, 6]
 
 
 def test_te3_a_step_that_only_a_helper_of_start_reads_is_no_setting(attempt, tmp_path):

@@ -106,8 +106,8 @@ class Judge:
         for source, (_, _, given) in _by_path(self.session.seal.outer.made).items():
             if (sources is None or source in sources) and _comes_from(it, given):
                 # The analysis cannot follow a text into a library or a file, so it must be drawn too.
-                is_drawn = self.origins.is_drawn(last_name(source))
-                if is_drawn or not is_text:
+                origins, its = self.origins, last_name(source)
+                if not is_text or origins.is_drawn(its) or origins.is_a_new_folder(its):
                     return True
         return is_text and type(self._build) is FunctionType and Origins(self._build).is_drawn(name)
 

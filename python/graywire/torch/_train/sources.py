@@ -22,6 +22,9 @@ _FRESH |= {"SystemRandom", "randbits", "randbelow", "token_bytes", "token_hex", 
 _UNSEEDED = {"default_rng", "Random", "RandomState", "SeedSequence", "seed"}
 #: These differ from one process to the next.
 _OWN = {"getpid", "getppid", "gethostname", "uname", "strftime", "mkdtemp", "TemporaryDirectory"}
+#: A run's folder is numbered by how many there are, or by the scheduler.
+_LISTINGS = {"glob", "listdir", "iterdir", "scandir"}
+_JOB_NUMBERS = {"SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}
 _DRAWS = {"randint", "randrange", "getrandbits", "random"}
 
 
@@ -147,6 +150,14 @@ class Origins:
 
     def is_drawn(self, name: str) -> bool:
         return self._has(ast.Name(name), self._sources, set())
+
+    def is_a_new_folder(self, name: str) -> bool:
+        """Whether the script makes a folder of that name, and numbers it anew at each start."""
+        makers = (it for it in self._calls if word(it.func) in ("mkdir", "makedirs"))
+        if name not in (word(part) for it in makers for part in ast.walk(it)):
+            return False
+        root = ast.Name(name)
+        return self._has(root, _LISTINGS, set()) or self._has(root, _JOB_NUMBERS, set(), False)
 
     def is_a_time(self, name: str) -> bool:
         """Whether it is counted from a clock's reading, as a deadline is."""

@@ -59,7 +59,9 @@ class Twin:
         """Loads the streams if a value has begun to change. All ranks do this together."""
         had, fresh = living.had, living.fresh
         changed = {re.sub(r"\d+", "", it) for it in had | fresh if had.get(it) != fresh.get(it)}
-        catch_up()
+        # Later snapshots have a step's deadline, as they do with no twin.
+        if self.proven is None:
+            catch_up()
         is_new = self.proven is None or not changed <= self.proven
         rows = gather((complaint, is_new, self.proven is None and self._is_entangled(living)))
         if any(it[2] for it in rows):
