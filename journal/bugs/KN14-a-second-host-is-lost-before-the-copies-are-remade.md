@@ -11,7 +11,7 @@
 **Fix.** The directory is named after the run, and outlives a launcher by a minute. Every return to `start` is logged. The benchmark gives each host its own memory, and checks each return against the files.
 It now shows [2 returns in 504 kills](../life-of-snapshots.md#returns-to-start). In one, both copies were destroyed. In the other a copy was on the spare, which no recovery searched. Each launcher now looks for the run's copies once the plan has told it the run's name, and free places go first to the hosts that have the newest. At first a launcher that had yet to learn that name could be passed over, so the plan now waits for it. The 504 kills were not run again. A piece still has one copy until the next job has entered `train`.
 
-No design closes that window: with *k* copies, *k* hosts can be lost before one more is made. It could be shortened, if launchers copied pieces between jobs. That was not built. They exchange only datagrams, so it needs a second authenticated channel for gigabytes of pickles, and would do nothing under torchrun. A third copy would take half as much memory again, and refuse runs that now fit.
+No design closes that window: with *k* copies, *k* hosts can be lost before one more is made. It could be shortened, if launchers copied pieces between jobs. That was not built. They exchange only datagrams, so it needs a second authenticated channel for gigabytes of pickles, and would do nothing under torchrun. A third copy was tried, by one changed line in `placement.py`: a run then resumed without two of its hosts. It was not kept. It takes half as much memory again, so it refuses runs that now fit, and three hosts lose the snapshot as two do now.
 
 **Test.** `python/tests/test_snapshot_calls.py`, `test_launchers_that_come_back_find_their_hosts_copies`, `python/tests/test_snapshot_oracle.py`, and `test_kn14_` in `test_run_spares.py`. `test_known_issue_kn14_` there is expected to fail.
 

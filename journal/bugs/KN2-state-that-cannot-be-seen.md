@@ -12,7 +12,7 @@
 
 That part cannot be mended from inside a rank. Two scripts may run the same command in each step, and get the same answer until long after the last replay. If the command counts, the replayed steps have spoilt the count; if it logs, they have not. Nothing that the rank can see before then differs, and it can undo neither. To refuse both would refuse every script that writes a log.
 
-An audit hook could see that a replayed step appends to a file which a later step opens for reading. It was not built. A step that copies its log beside a checkpoint looks the same, and would lose its run after the first fault. It would also miss `torch.save` and any other native writer. A library's globals are no better: PyTorch's own counters and caches change in every step, and nothing marks the one that a script has begun to read.
+An audit hook could see that a replayed step appends to a file which a later step opens for reading. It was tried by itself on six kinds of step. It found a count that Python writes and reads. It missed one that is read by `getsize`, one that `torch.save` writes, and one in another process. And it flagged both sound steps: one copies its log, and one reads back a file that it has just written. Those would lose their runs at the first fault. A library's globals are no better. A comparison of all modules' plain globals flagged a sound step for the cache of `re`, and the expected failure's count lies deeper than it looks. Nothing marks the one value that a script has begun to read.
 
 **Test.** The `kn2_` tests in `test_train_internals.py`, and `test_bu1_a_count_that_a_step_keeps_in_a_librarys_module_is_sealed`. `test_known_issue_a_recovery_brings_back_a_file` and `test_known_issue_a_recovery_brings_back_a_count`, for another process and a library's global, are expected to fail.
 

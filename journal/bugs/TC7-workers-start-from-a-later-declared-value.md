@@ -14,6 +14,8 @@ To call `state_dict` and `load_state_dict` for this was not built. The first may
 
 Left: a value too large for the image. An object may hold a whole data set, which cannot be copied into each snapshot. It could be digested, and its change refused, but a collator that holds a model and never reads its weights would then be refused too.
 
+To lift the limits was tried. The expected failure then passed, but a snapshot of a script whose object holds a constant table of 67 MB grew from 0.2 MB to 227 MB. A real data set would not fit, and its run would be refused. To read a worker's last batch again, as streams do, would refuse the commonest such script, which is right today: its steps update the entries of the rows that they have just had.
+
 **Test.** `tc7_` and `tc10_` in `python/tests/test_train_loaders.py`. `test_known_issue_` there is expected to fail.
 
 **Cost.** Such a loader's snapshot has up to three more copies of what it can reach, each of at most 16 MiB beyond the declared containers.

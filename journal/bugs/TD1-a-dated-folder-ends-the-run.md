@@ -12,4 +12,4 @@
 
 **Test.** `test_td1_` in `python/tests/test_train_checkpoints.py`.
 
-**Cost.** A name that differs and is not drawn, such as one with the scheduler's job number, must still be in `ignore`.
+**Cost.** A name that differs, and is neither drawn nor [a numbered folder's](TG3-a-numbered-folder-ends-the-run.md), must still be in `ignore`.

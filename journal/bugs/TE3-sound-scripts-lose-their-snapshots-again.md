@@ -10,6 +10,6 @@
 
 **Fix.** Each now follows those too.
 
-**Test.** `by_a_tables_default` in `python/tests/test_snapshot_trials.py`, and `test_a_callbacks_call_is_found_` in `test_torch_operands.py`. TE3 has no test; the tester's script holds.
+**Test.** `test_te3_` in `python/tests/test_train_checkpoints.py`, `by_a_tables_default` in `test_snapshot_trials.py`, and `test_a_callbacks_call_is_found_` in `test_torch_operands.py`.
 
 **Cost.** None.

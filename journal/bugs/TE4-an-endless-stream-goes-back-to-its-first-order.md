@@ -8,8 +8,10 @@
 
 **Cause.** A new worker repeats only the draws with which the stream opens.
 
-**Fix.** If the worker's last batch drew nothing, its digest is saved, and the recovery is refused unless it comes out alike. A stream that also draws for each row cannot be checked so. To bring the order back would take the whole pass again.
+**Fix.** The digest of a worker's last batch is saved if its stream has drawn. A new worker reads that batch again, under the generators that it had then, and the recovery is refused unless it comes out alike (`reader.py`). At first only a batch that drew nothing could be checked, so a stream that also drew for each row went on silently. The worker now starts two batches back: one takes the draws with which the stream opens, and the next is checked. An epoch that began within that last batch is brought back.
 
-**Test.** `test_te4_` in `python/tests/test_train_loaders.py`.
+Left: a wrong order that gives the same last batch, as one in *n* does for *n* shards. Only reading the whole pass again would be exact. That takes as long as the pass has, which is what a stream's `state_dict` is there to avoid.
 
-**Cost.** Such a stream's workers digest each batch, and its run ends at the fault.
+**Test.** `test_te4_` in `python/tests/test_train_loaders.py`. `test_known_issue_a_worker_gives_the_same_batches` there is expected to fail.
+
+**Cost.** Such a stream's workers digest each batch, and its run ends at the fault. So does that of a stream that draws and puts a clock's reading in its rows.

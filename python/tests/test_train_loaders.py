@@ -269,7 +269,7 @@ def tg5_a_workers_stream_has_a_local_generator(_):
 
 def test_tg5_with_no_worker_its_recovery_is_refused(tmp_path):
     def script(_):
-        return epochs(Loader(Choosing(11), 4))
+        return epochs(Loader(Choosing(8), 4))
 
     assert "gave other bits when it was run again" in refusal_of_a_recovery(tmp_path, script)
 
@@ -290,6 +290,37 @@ def test_tg5_but_not_if_the_stream_brings_it_back(tmp_path):
         return fitting(layers(), lambda n: next(batches) if n else None, loader=loader)
 
     Trial(tmp_path, script, size=1).check([2, 8])
+
+
+class Permuting(data.Sampler):
+    def __init__(self, saves_generator):
+        self.saves_generator, self.now = saves_generator, ((), None)
+
+    def __iter__(self):
+        generator = torch.Generator().manual_seed(1)
+        if self.now[1] is not None:
+            generator.set_state(self.now[1])
+        while True:
+            order = self.now[0] or tuple(torch.randperm(7, generator=generator).tolist())
+            self.now = order[1:], generator.get_state() if self.saves_generator else None
+            yield order[0]
+
+    def state_dict(self):
+        return {"now": self.now}
+
+    def load_state_dict(self, saved):
+        self.now = saved["now"]
+
+
+def test_tg5_a_samplers_local_generator_is_checked_too(tmp_path):
+    def script(_):
+        return epochs(Loader(Rows(lambda: 1), 2, sampler=Permuting(False)))
+
+    assert "gave other bits when it was run again" in refusal_of_a_recovery(tmp_path, script)
+
+
+def tg5_a_sampler_saves_its_local_generator(_):
+    return epochs(Loader(Rows(lambda: 1), 2, sampler=Permuting(True), num_workers=1))
 
 
 def tg5_or_had_one_only_before_its_load(_):

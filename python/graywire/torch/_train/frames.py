@@ -1,4 +1,4 @@
-"""The random generators that a running stream keeps in its local variables."""
+"""The random generators that a running stream or sampler keeps in its local variables."""
 
 import gc
 import pickle
@@ -25,7 +25,7 @@ def impose(stream: Any, noted: dict[str, bytes]) -> None:
 
 
 class Use:
-    """Of a stream with no worker. No load can set its generators, but a replay must leave them alike.
+    """Of a sampler, or a stream with no worker. No load sets its generators, so a replay checks them.
 
     One counts from the snapshot after a batch has drawn from it, unless that batch made it.
     """

@@ -92,12 +92,20 @@ def _reset(iterator: Any, reset: Any, loader: Any, *arguments: Any, **options: A
     reset(iterator, loader, *arguments, **options)
 
 
+def _own_source(iterator: Any) -> Any:
+    """The iterator of a stream or of a script's sampler that saves itself, if this process runs it."""
+    if iterator._dataset_kind:
+        return getattr(getattr(iterator, "_dataset_fetcher", None), "dataset_iter", None)
+    own = (it for it in conditions.chain(iterator) if conditions.saves_itself(it))
+    is_own = any(not type(it).__module__.startswith("torchdata.") for it in own)
+    return iterator._sampler_iter if is_own else None
+
+
 def _next(iterator: Any, take: Any) -> Any:
     if not (passes := vars(iterator).get(PASSES)):
         rows = take(iterator)
-        if iterator._dataset_kind and hasattr(iterator, "_dataset_fetcher"):
-            use = vars(iterator).setdefault(frames.USE, frames.Use())
-            use.follow(iterator._dataset_fetcher.dataset_iter)
+        if (source := _own_source(iterator)) is not None:
+            vars(iterator).setdefault(frames.USE, frames.Use()).follow(source)
         return rows
     holders, it = conditions.holders(iterator), passes[-1]
     before, left = chance.note_each(holders), vars(iterator).get(_LEFT, {})

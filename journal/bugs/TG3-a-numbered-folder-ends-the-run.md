@@ -1,0 +1,15 @@
+# TG3: A numbered folder ends the run
+
+**State:** mended.
+
+**Found by.** The testing of `train` with a fresh batch of scripts, on `9bd2e6a9`.
+
+**How it showed.** A script numbered its folder by how many there were, and `build` made a checkpoint's path from it. The first kill ended the run as refused. `7c2265bb` had resumed.
+
+**Cause.** Since [TE2](TE2-another-word-is-taken-for-a-logs-name.md), such a text may differ only if it is drawn.
+
+**Fix.** It may also come from a folder that the script makes, and names by a listing or by the scheduler's job number. A listing alone would not do, since it may choose the data.
+
+**Test.** `test_tg3_` in `python/tests/test_train_checkpoints.py`.
+
+**Cost.** A folder that a library numbers must still be in `ignore`.

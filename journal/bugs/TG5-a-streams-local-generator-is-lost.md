@@ -1,0 +1,19 @@
+# TG5: A stream's local generator is lost
+
+**State:** partly mended.
+
+**Found by.** The testing of `train` with a fresh batch of scripts, on `9bd2e6a9`.
+
+**How it showed.** A stream saved its shard and row, and drew the next shard from a generator that was a local variable of `__iter__`. One kill gave other bits and status 0, with or without workers. So did an endless sampler. `7c2265bb` did the same.
+
+**Cause.** Nothing looked into the frames of an iterator whose owner has a `state_dict`.
+
+**Fix.** `frames.py` finds those generators. A worker saves them, and a new one puts them back once it has read a batch and so made them.
+
+In the rank's own process no batch can be read for nothing, since that may change declared values. There the generators' states are part of what a replayed step must give alike, so the recovery is refused. A generator counts only from the snapshot after a later batch has drawn from it. To count all would refuse a sound stream that makes one only when it has no saved order. To count one at once would refuse a sound stream whose snapshot came after its first batch. To put the saved state back after the first batch could rewind a sound stream.
+
+Left, for samplers and streams with no workers: a snapshot from before that first draw, a replayed step that reads no batch, and local variables of other kinds.
+
+**Test.** `tg5_` in `python/tests/test_train_loaders.py`. `test_known_issue_a_stream_goes_on_as_it_would_have` there is expected to fail.
+
+**Cost.** Each batch of such a loader looks through its iterator's frames. A sound stream is refused if it has drawn from a local generator, will not use that state again, and does not bring it back.
