@@ -12,23 +12,36 @@ use crate::{CallId, Disturbance, Harm, History, Outcome, Violation};
 /// The most that the transport waits between probes of a silent peer, unless its round trip is longer.
 const LONGEST_BACKOFF: Duration = Duration::from_millis(100);
 
+/// The margin that D15 of `audit/promises.md` allows. The library's own counts only where it is shorter,
+/// so that no change to the library can make this judge excuse more.
+fn margin(deadline: Duration) -> Duration {
+    let usual = (deadline / 4).min(Duration::from_millis(250));
+    let promised = usual.max((deadline / 25).min(Duration::from_secs(2)));
+    promised.min(settling_margin(deadline))
+}
+
 /// A call must end by its deadline, and agreeing on a failure takes time. So the library gives up a
-/// stated margin early, and a straggler that late is no longer inside the deadline. Whatever it
-/// states, it is not allowed more than a quarter.
+/// stated margin early, and a straggler that late is no longer inside the deadline.
 fn patience(deadline: Duration) -> Duration {
-    deadline - settling_margin(deadline).min(deadline / 4)
+    deadline - margin(deadline)
 }
 
 /// The same for a rank that has lately had to `wait` for a core, by limit 2 of `docs/guarantees.md`.
+/// A shortened deadline may have its own margin or keep the given one's, and the rank is held to
+/// whichever leaves it more time.
 fn starved_patience(deadline: Duration, wait: Duration) -> Duration {
     let twice = wait.saturating_mul(2);
+    let before = |rest: Duration, margin: Duration| {
+        rest.saturating_sub(margin + twice.saturating_sub(margin / 2)).max(rest / 2)
+    };
+    let rest = deadline - twice.min(deadline / 2).max(wait.min(patience(deadline)));
+    let with_own_margin = before(rest, margin(rest));
+
     let is_long = (deadline / 2..=deadline - deadline / 4).contains(&wait);
     let longest = if is_long { wait } else { Duration::ZERO };
-    let unused = (deadline - patience(deadline)) / 10;
+    let unused = margin(deadline) / 10;
     let rest = deadline - twice.saturating_sub(unused).min(deadline / 2).max(longest);
-    let pace = deadline.min(rest.saturating_mul(2));
-    let margin = pace - patience(pace);
-    rest.saturating_sub(margin + twice.saturating_sub(margin / 2)).max(rest / 2)
+    with_own_margin.max(before(rest, margin(deadline.min(rest.saturating_mul(2)))))
 }
 
 pub(crate) fn check(history: &History, ledger: &Ledger<'_>, slack: Duration) -> Vec<Violation> {

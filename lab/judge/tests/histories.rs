@@ -201,13 +201,29 @@ fn a_wait_for_a_core_explains_an_early_failure_only_as_far_as_it_shortens_the_de
         story
     };
     let hindered = |wait_ms, after_ms| starved(wait_ms, after_ms).with(Harm::Network, 105, 990);
-    for (wait_ms, patience_ms) in [(0, 750), (20, 735), (100, 500), (300, 250), (600, 200)] {
+    let rows = [(0, 750), (20, 735), (100, 500), (120, 425), (300, 250), (600, 200), (800, 250)];
+    for (wait_ms, patience_ms) in rows {
         hindered(wait_ms, patience_ms).holds();
         hindered(wait_ms, patience_ms - 1).breaks("explains");
         // Something must still have held the call up.
         starved(wait_ms, patience_ms).breaks("explains");
     }
     hindered(u64::MAX, 124).breaks("explains");
+}
+
+#[test]
+fn no_deadline_is_allowed_a_margin_of_over_two_seconds() {
+    let fails = |after_ms: u64| {
+        let mut story = Story::new().errs(&[0, 1, 2], 100 + after_ms, failed());
+        for entry in &mut story.0.entries {
+            if let Act::Called { deadline, .. } = &mut entry.act {
+                *deadline = Duration::from_secs(300);
+            }
+        }
+        story.with(Harm::Network, 105, 300_000)
+    };
+    fails(298_000).holds();
+    fails(297_999).breaks("explains");
 }
 
 /// Every rank calls `attempt` of step 1 at `called_ms`, and fails 10 ms later.

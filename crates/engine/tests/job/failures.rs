@@ -148,6 +148,22 @@ fn known_issue_a_straggler_in_the_margin_fails_the_step() {
     assert_eq!(job.wait(tickets[0]).result, Ok(Done::Finished), "it came before the deadline");
 }
 
+/// CK1. The margin was promised to be 2 s at most.
+#[test]
+#[should_panic(expected = "it came 3 s before the deadline")]
+fn known_issue_the_default_deadlines_margin_is_over_two_seconds() {
+    let (job, deadline) = (&mut Job::new(2, 1), Duration::from_secs(300));
+    let start = |job: &mut Job, rank| {
+        let request = Request::Collective(call(Collective::AllReduce, 1), buffers(&[1], 1));
+        let now = job.now;
+        (rank, job.engine(rank).submit(now, GroupId::WORLD, request, deadline))
+    };
+    let ticket = start(job, 0);
+    job.run_for(deadline - Duration::from_secs(3));
+    start(job, 1);
+    assert_eq!(job.wait(ticket).result, Ok(Done::Finished), "it came 3 s before the deadline");
+}
+
 #[test]
 fn a_rank_paused_past_the_deadline_is_named() {
     for victim in [0, 3, 5] {

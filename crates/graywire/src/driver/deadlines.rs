@@ -225,7 +225,7 @@ mod tests {
         add_to(GroupId::WORLD, deadlines, ticket, output)
     }
 
-    fn add_to(group: GroupId, deadlines: &mut Deadlines, ticket: u64, output: Vec<u8>) -> u128 {
+    fn broadcast(output: Vec<u8>) -> Request {
         let (collective, elements) = (Collective::Broadcast(0), output.len());
         let call = Call {
             collective,
@@ -235,12 +235,11 @@ mod tests {
             sum: SumMode::Exact,
             step: None,
         };
-        let open = deadlines.allow_for(
-            group,
-            &mut Request::Collective(call, Box::new(output)),
-            Time::ZERO,
-            GIVEN,
-        );
+        Request::Collective(call, Box::new(output))
+    }
+
+    fn add_to(group: GroupId, deadlines: &mut Deadlines, ticket: u64, output: Vec<u8>) -> u128 {
+        let open = deadlines.allow_for(group, &mut broadcast(output), Time::ZERO, GIVEN);
         let millis = open.deadline.as_millis();
         deadlines.add(Ticket(ticket), open);
         millis
@@ -299,6 +298,19 @@ mod tests {
         add(deadlines, 0, vec![1]);
         deadlines.bring_forward(Time::ZERO, recurring(GIVEN * 2 / 3));
         assert!(step < deadlines.of(Ticket(0)).unwrap(), "a healthy step fails");
+    }
+
+    /// CK1. With the margin of the 760 ms that are left, a straggler would have 425, as the judge expects.
+    #[test]
+    #[should_panic(expected = "the margin begins early")]
+    fn known_issue_a_shortened_deadline_keeps_a_longer_margin_than_its_own() {
+        let (deadlines, mut request) = (&mut Deadlines::default(), broadcast(vec![1]));
+        let given = Duration::from_secs(1);
+        let open = deadlines.allow_for(GroupId::WORLD, &mut request, Time::ZERO, given);
+        deadlines.add(Ticket(0), open);
+        deadlines.bring_forward(Time::ZERO, recurring(Duration::from_millis(120)));
+        let patience = deadlines.first_margin() - Time::ZERO;
+        assert!(patience >= Duration::from_millis(425), "the margin begins early: {patience:?}");
     }
 
     /// Four times a wait of an eighth of the deadline would leave a peer's pause under half of it.
