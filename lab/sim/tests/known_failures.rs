@@ -208,6 +208,13 @@ fn known_issue_a_rare_misjudgement() {
     );
 }
 
+#[test]
+fn a_member_that_a_shrink_left_behind_has_all_give_a_step() {
+    for seed in [700_331, 700_893, 701_187, 701_369, 701_823] {
+        assert_eq!(campaign::run_seed(Family::Rejoining, seed).violations, []);
+    }
+}
+
 /// Their shrinks must time out, since the half with the lowest rank was lost unseen.
 #[test]
 fn callers_that_lose_a_server_and_the_store_recover_where_they_cannot_shrink() {

@@ -20,6 +20,14 @@ fn era((_, incarnation, era): Life) -> Option<u32> {
     (incarnation == 0 || era > 0).then_some(era)
 }
 
+/// A member that a shrink has left behind in the count is fenced until a resync. If it goes on in
+/// the job meanwhile, as these all do, each of its communicators needs a step.
+fn may_follow_a_lost_place(made: Made, endings: &[Ending]) -> bool {
+    let place = |it: Made| (it.generation, it.nth.era);
+    let is_fenced = |it: &Ending| matches!(it.told, Told::Result(Err(Error::Fenced { .. })));
+    made.generation > 0 && endings.iter().any(|it| is_fenced(it) && place(it.call) == place(made))
+}
+
 impl Tally {
     /// A rank's later process must stay the same distance from the others, until they all resync.
     pub(super) fn admit_endings(
@@ -39,7 +47,8 @@ impl Tally {
             lives.insert(life(call));
             match told {
                 Told::Result(Err(Error::Fenced { .. })) => self.fenced += 1,
-                Told::Result(Err(Error::ResyncNeeded)) if has_replacement => {}
+                Told::Result(Err(Error::ResyncNeeded))
+                    if has_replacement || may_follow_a_lost_place(made, endings) => {}
                 Told::Result(other) if made.was_fenced => {
                     return Err(format!("{call:?} was not fenced, but ended as {other:?}"));
                 }
