@@ -10,6 +10,6 @@
 
 **Fix.** There the kernel is asked for the right to take the peer's files (`pidfd_getfd`), which goes by the true ids too. Yama or seccomp may withhold that, and the rank then says why it trusts nobody. `PIDFD_GET_USER_NAMESPACE` was tried first, and gave `EREMOTE`. A secret in a private directory would need the containers to share files.
 
-**Test.** `python/tests/test_store_places.py`, `test_nobody_knows_itself_in_another_container_of_its_pod`. What is left has no test, since it needs another kernel or a setting of the whole machine.
+**Test.** `python/tests/test_store_places.py`, `test_nobody_knows_itself_in_another_container_of_its_pod`. `test_known_issue_nobody_knows_itself_in_a_pod_that_forbids_taking_files`, in `test_pods.py`, forbids the call by seccomp, and is expected to fail. It passes if another call is forbidden. An older kernel was not tried.
 
 **Cost.** None.

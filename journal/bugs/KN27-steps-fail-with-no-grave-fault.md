@@ -16,4 +16,4 @@
 
 **Fix.** Those of Z3302 and Z4202. The trials' workloads were not changed.
 
-**Test.** Theirs, and `audit/check/run --only types-ordered,rooted-six`.
+**Test.** Theirs, and `audit/check/run --only types-ordered,rooted-six`. Expected to fail: `known_issue_one_long_wait_for_a_core_fails_a_healthy_step` and `known_issue_a_straggler_in_the_margin_fails_the_step`.

@@ -23,7 +23,7 @@ But with longer calls and all large frames lost, it found the link in 8 runs of 
 
 **What is left.** 0.5% of large frames takes more large probes than a link of under about 600 Mbit/s can spare in 200 ms. An idle link gets none.
 
-**Test.** `lab/sim/tests/hosts_alone.rs`: `a_busy_link_that_loses_its_large_frames_is_left`.
+**Test.** `lab/sim/tests/hosts_alone.rs`: `a_busy_link_that_loses_its_large_frames_is_left`. `known_issue_a_light_loss_of_a_slow_links_large_frames_is_late` is expected to fail.
 
 **Cost.** A link whose queue keeps overflowing gives up to 4% of its time to those probes.
 

@@ -10,6 +10,6 @@
 
 **Fix.** A communicator's peers divide the two windows, into at most 16 shares. So a silent one holds up no other. Many more peers at once, or many communicators, would do what 13 did.
 
-**Test.** `crates/engine/tests/job/messages.rs`, `messages_to_many_peers_starve_no_collective`. The real links were not run again, and no test shows the rest.
+**Test.** `crates/engine/tests/job/messages.rs`, `messages_to_many_peers_starve_no_collective`. The real links were not run again. `known_issue_messages_to_far_more_than_sixteen_peers_starve_a_collective` has 95 peers, and is expected to fail.
 
 **Cost.** Up to four times as many acknowledgements, and a silent peer keeps its share. Speed was not measured.

@@ -26,6 +26,7 @@ An alarm also comes early when the margin has grown, by waits for a core or by a
 To let the starved rank fence itself, and leave the others their deadline, was rejected on paper. It gives its buffers back, so the step fails all the same unless it had voted.
 
 **Test.** `waits_that_came_far_apart_are_not_expected_in_one_call`, in `starvation.rs`, and `a_shortened_deadline_is_blamed_before_a_pause_that_is_over` and `a_margin_that_has_grown_is_blamed_as_a_shortened_deadline_is`, in `crates/engine/tests/job/lateness.rs`.
+What is left is expected to fail in `deadlines.rs`: `known_issue_one_long_wait_for_a_core_fails_a_healthy_step`.
 `audit/check/known.py` takes a failure for this one only in `types-ordered`, if its error says so and it came between 0.30 and 0.72 of its deadline, after stalls of over a tenth of it.
 
 **Cost.** Steps fail that would have finished. No result is wrong.

@@ -16,6 +16,6 @@
 
 **Fix.** It is probably [X6703](X6703-a-loss-both-ways-passes-for-a-full-queue.md), whose patch has not been tried here.
 
-**Test.** `audit/check/run --only 'machine-*'` has six such onsets.
+**Test.** `audit/check/run --only 'machine-*'` has six such onsets. On the model of busy cores, `known_issue_so_at_times_is_a_loss_of_a_twentieth_each_way` in `crates/probe/tests/blame.rs` is expected to fail: its third seed takes 353 ms.
 
 **Cost.** Slow steps until the link is left. No step failed.

@@ -11,6 +11,6 @@ payload entered a link that was out in over twenty, against 6. No sum or outcome
 `a_busy_link_that_loses_its_large_frames_is_left` never left its link, and 8 of the 36 onsets on slower links were late, where 4 may be. Both may be chance, since the hosts' detector is
 marginal there ([X3](X3-large-frames-and-hosts-alone.md), [A9](A9-hosts-alone-are-late.md)), but that was not shown. So the fix was reverted, and the tests keep their seeds and limits.
 
-Both tests had passed by chance, and [the detector is now mended](../payload-as-evidence.md). The fix is back, and they pass with it. The campaign was not run again.
+Both tests had passed by chance, and [the detector is now mended](../payload-as-evidence.md). The fix is back, and they pass with it. The campaign was not run again on those seeds.
 
-**Test.** None in the suite; the campaign above shows it.
+**Test.** `an_answer_by_a_link_that_is_out_displaces_no_third_servers`, in `crates/multipath/src/router/search/turns/tests.rs`. It fails if a later answer always takes the board (BU34).

@@ -5,6 +5,7 @@ import dataclasses
 import enum
 import os
 import pathlib
+import socket
 import subprocess
 import threading
 import types
@@ -242,8 +243,23 @@ def in_a_librarys_global(n):
     return len(threading.main_thread().name)
 
 
+def in_a_lasting_thread(n):
+    """BU39. It shares only a file descriptor with the steps."""
+
+    def count(connection, so_far=0):
+        while connection.recv(1):
+            connection.send(bytes([so_far := so_far + 1]))
+
+    if all(it.name != "counter" for it in threading.enumerate()):
+        near, far = socket.socketpair()
+        os.dup2(near.detach(), 700)
+        threading.Thread(target=count, args=[far], name="counter", daemon=True).start()
+    os.write(700, b".")
+    return os.read(700, 1)[0]
+
+
 @pytest.mark.xfail(strict=True, reason="KN2: it cannot be told from a log, which may repeat")
-@pytest.mark.parametrize("count", [in_another_process, in_a_librarys_global])
+@pytest.mark.parametrize("count", [in_another_process, in_a_librarys_global, in_a_lasting_thread])
 def test_known_issue_a_recovery_brings_back_a_count(tmp_path, count):
     def script(_):
         return fitting(layers(), lambda n: torch.ones(8) * count(n) ** (n == 11))

@@ -193,6 +193,13 @@ fn a_busy_link_that_loses_its_large_frames_is_left() {
     assert!(times.iter().filter(|&&ms| ms > Some(200.0)).count() <= 2, "late: {times:?}");
 }
 
+/// X3. It takes more large probes than so slow a link can spare.
+#[test]
+#[should_panic(expected = "late")]
+fn known_issue_a_light_loss_of_a_slow_links_large_frames_is_late() {
+    assert_in_time(NONSTOP, &[&LARGE.replace("rate = 1.0", "rate = 0.005")]);
+}
+
 const IDLE: &str = r#"steps = 6, compute = "60ms", buckets = ["f32[1024]"]"#;
 
 fn assert_none_left(seed: u64, fabric: &str, event: &str) {

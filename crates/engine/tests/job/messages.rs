@@ -607,18 +607,31 @@ fn messages_that_have_been_read_hold_up_no_send() {
     [250 << 20, 4].into_iter().for_each(|bytes| send(&mut job, bytes));
 }
 
-#[test]
-fn messages_to_many_peers_starve_no_collective() {
-    let mut job = Job::with(14, 1, |network| network.rate = Some(graywire_wire::Rate(40_000_000)));
+/// One rank sends a long message to each of the others, and then all make a sum.
+fn sum_beside_messages_to(peers: u32) {
+    let rate = Some(graywire_wire::Rate(40_000_000));
+    let mut job = Job::with(peers + 1, 1, |network| network.rate = rate);
     let sum = |job: &mut Job| {
-        let tickets = Vec::from_iter((0..14).map(|rank| job.all_reduce(rank, 250_000)));
+        let tickets = Vec::from_iter((0..=peers).map(|rank| job.all_reduce(rank, 250_000)));
         tickets.into_iter().all(|it| job.wait(it).result.is_ok())
     };
     assert!(sum(&mut job), "it is too large for the links");
-    for to in 1..14 {
+    for to in 1..=peers {
         let (now, send) = (job.now, Request::Send { to, tag: 0, buffers: zeros(2 << 20) });
         job.engine(0).submit(now, WORLD, send, 10 * DEADLINE);
     }
     job.run_for(DEADLINE / 4);
     assert!(sum(&mut job), "it was starved");
+}
+
+#[test]
+fn messages_to_many_peers_starve_no_collective() {
+    sum_beside_messages_to(13);
+}
+
+/// X9605. The peers divide the messages' windows into 16 shares at most.
+#[test]
+#[should_panic(expected = "it was starved")]
+fn known_issue_messages_to_far_more_than_sixteen_peers_starve_a_collective() {
+    sum_beside_messages_to(95);
 }

@@ -294,6 +294,25 @@ fn an_engine_that_stops_restores_the_input_without_waiting_for_a_reader() {
     }
 }
 
+/// BU36. The input is put back before the error is given, but until then another thread sees sums.
+#[test]
+#[should_panic(expected = "it was overwritten")]
+fn known_issue_a_call_that_does_not_commit_overwrites_its_input_for_a_while() {
+    let (mut job, mood) = (crewed(3, 1), Arc::<Mood>::default());
+    job.worker(0, 0).set_compute(Box::new(Late::new(MS, 1, mood.clone())));
+    [&mood.is_stuck, &mood.grips].into_iter().for_each(|it| it.store(true, Relaxed));
+    let tickets = Vec::from_iter(job.ranks().into_iter().map(|rank| {
+        let request =
+            Request::Collective(call(Collective::AllReduce, N), in_place(&input(rank, N)));
+        job.submit(rank, GroupId::WORLD, request)
+    }));
+    job.run_for(50 * MS);
+    assert!(!tickets.into_iter().any(|it| job.has_ended(it)));
+    let (reading, original) =
+        (mood.gripped.lock().unwrap().take().unwrap(), in_place(&input(0, N)));
+    assert_eq!(reading.look(|it| it.input() == original.input()), Some(true), "it was overwritten");
+}
+
 #[test]
 fn jobs_that_never_finish_fail_the_call_and_touch_nothing_afterwards() {
     let mut job = crewed(3, 1);

@@ -7,6 +7,7 @@ mod seeds;
 mod traffic;
 mod wire;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -251,6 +252,38 @@ fn a_loss_that_the_port_counts_is_grounds_to_probe_and_no_verdict() {
     };
     let [quiet, suspicious] = [false, true].map(frames_sent);
     assert!(suspicious > quiet + 1000, "{quiet} frames with no loss, and {suspicious} with");
+}
+
+/// The links that are called faulty within a time, once a busy one loses these parts of RDMA's
+/// packets and of its other frames.
+fn named(roce_loss: f32, frame_loss: f32, within: Duration) -> BTreeSet<u32> {
+    let (mut traffic, mut links) = (Traffic::new(probing(Watch::Always)), BTreeSet::new());
+    let onset = Time::ZERO + SECOND / 2;
+    while traffic.network.now < onset + within {
+        traffic.network.gray = (traffic.network.now >= onset).then_some((0, roce_loss, frame_loss));
+        (0..8).for_each(|from| traffic.send([from, from ^ 2], PIECE_BYTES));
+        traffic.run_for(MILLISECOND);
+        for end in &mut traffic.network.ends {
+            while let Some(event) = end.carrier.poll_health(traffic.network.now) {
+                if let HealthEvent::Verdict(verdict) = event {
+                    links.extend(verdict.is_failure().then_some(verdict.link));
+                }
+            }
+        }
+    }
+    links
+}
+
+#[test]
+fn a_busy_link_that_loses_packets_of_both_kinds_is_named_in_time() {
+    assert_eq!(named(0.05, 0.05, 200 * MILLISECOND), [0].into());
+}
+
+/// BU31. The probes that decide are UDP.
+#[test]
+#[should_panic(expected = "it is not named")]
+fn known_issue_a_loss_of_rdmas_packets_alone_is_never_named() {
+    assert_eq!(named(0.05, 0.0, SECOND), [0].into(), "it is not named");
 }
 
 #[test]

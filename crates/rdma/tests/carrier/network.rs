@@ -32,6 +32,8 @@ pub struct Network {
     pub roce: Wire<RocePacket>,
     /// The part of RDMA's packets in which a stranger changes a bit, and mends the checksum.
     pub tampering: f32,
+    /// An end, and the parts of RDMA's packets and of the frames that are lost on the way to it.
+    pub gray: Option<(EndpointId, f32, f32)>,
     pub random: Rng,
     /// These two are for the processes that start from now on.
     pub monitoring: Monitoring,
@@ -50,6 +52,7 @@ impl Network {
             frames: Wire::new(random.fork()),
             roce: Wire::new(random.fork()),
             tampering: 0.0,
+            gray: None,
             random,
             map: Arc::new(NicMap::one_each(Arc::new(Layout::uniform(ends, 1, ends)))),
             monitoring: Monitoring::Off,
@@ -103,10 +106,17 @@ impl Network {
         next = next.min(self.frames.next_arrival()).min(self.roce.next_arrival());
         self.now = next.max(self.now + DELAY);
         while let Some(mut packet) = self.roce.receive(self.now) {
+            let to = packet.to.lid.into();
+            if self.gray.is_some_and(|it| it.0 == to && self.random.f32() < it.1) {
+                continue;
+            }
             packet.tamper(self.tampering, &mut self.random);
             self.ends[usize::from(packet.to.lid)].carrier.nic().handle_packet(packet);
         }
         while let Some((to, frame)) = self.frames.receive(self.now) {
+            if self.gray.is_some_and(|it| it.0 == to && self.random.f32() < it.2) {
+                continue;
+            }
             let end = &mut self.ends[to as usize];
             if end.paused_until <= self.now {
                 end.carrier.frames_mut().handle_frame(self.now, &frame);

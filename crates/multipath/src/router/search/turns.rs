@@ -117,3 +117,6 @@ impl<C: Carrier> Router<C> {
         theirs.chain(self.published.get(&(topic, server)).copied()).max()
     }
 }
+
+#[cfg(test)]
+mod tests;
