@@ -24,6 +24,23 @@ A job that does not answer objects. The questions are repeated after the order, 
 Jobs were first told and confirmed one after another. Those that share no detector then waited for each other until the command gave up, so all are told first.
 Two conflicting drains at first both withdrew. Now the earlier waits.
 
+## Jobs that obey no drain of ours
+
+A job on a macvlan of the NIC, another user's, and one in a container were all missed ([OE6](bugs/OE6-drain-misses-a-job-on-a-subinterface.md)). Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Make a subinterface the same device as its NIC | One VLAN's fault would condemn the others, and stored drains would change their names |
+| Refuse beside any other user's job | It may be on other NICs, or have left this one, so no two users could ever drain |
+| Ask rtnetlink for the cables at each question | That waits for a lock which every change to any interface takes, and the answer is due in 1.2 s |
+| Enter the other namespace and ask | It takes root |
+| **A nameplate for each interface of each rank** | |
+
+A nameplate is an abstract socket whose name has the job, the interface, its Ethernet address and its cable, as they were at the start. Anyone can read that, in any namespace that has a visible process, and while the rank is stopped.
+Another user who connects is told which links the job still uses. A container's macvlan is tied to its NIC by its address, which the kernel lists among the NIC's own.
+
+Such a job does not obey the order, and a stranger could forge its nameplate. So it never undoes a drain. It only keeps the command from confirming it, and `status` from calling the cable free.
+
 ## Limits
 
-Other users' jobs, and those in other network namespaces, are not seen. A job that starts later with only that link uses it, and `status` then says so.
+OE6 lists the jobs in other namespaces that are not seen. A job that starts later with only that link uses it, and `status` then says so.

@@ -12,4 +12,4 @@
 
 **Test.** `tools/cli/tests/network/cables.rs`, `a_drained_link_that_is_the_last_rail_is_said_to_be_in_use`.
 
-**Cost.** Among more servers such a link is called used though the plans of the moment may not join those two.
+**Cost.** Among more servers it [called links used](OF1-links-that-were-left-are-called-in-use.md) that a third server had relieved.

@@ -1,13 +1,19 @@
 # OE6: `drain` misses a job on a subinterface
 
-**State:** open.
+**State:** partly mended. Some jobs in other network namespaces are still not seen.
 
 **Found by.** The testing of the fixes for drains and `status`.
 
-**How it showed.** A neighbour had only a macvlan of the NIC. `drain` succeeded, with 8 MB/s on the cable.
+**How it showed.** A neighbour had only a macvlan of the NIC. `drain` succeeded, with 8 MB/s on the cable. Nor were jobs of other users or namespaces seen.
 
-**Cause.** Interfaces are compared by name.
+**Cause.** Interfaces were compared by name, and only the user's own jobs in one namespace were asked.
 
-**Fix.** None has been tried. `IFLA_LINK` gives the parent.
+**Fix.** Each rank has a [nameplate](../free-cables.md#jobs-that-obey-no-drain-of-ours) for each interface, which names its cable. That shows jobs on a subinterface, other users' jobs, and those on a macvlan in a container whose processes are visible.
+VLANs and ipvlans go by the same attribute as macvlans, but the kernel here has neither, so they were not run.
 
-**Test.** `audit/repros/operator/OE6-drain-misses-a-job-on-a-subinterface.py`.
+**What is left.** A container's job is not seen if its processes are hidden, or if it has a VLAN, an ipvlan or a virtual function. A drain in a container does not see the host's jobs.
+No namespace can name an interface of another without root's rights over both. A NIC that is under a bridge or a bond is not tied to that.
+
+**Test.** `tools/cli/tests/network/cables.rs`: `a_macvlan_is_its_nics_cable`, `another_users_job_holds_a_cable_until_that_user_drains_it`, `a_containers_macvlan_holds_its_cable_and_no_other` and `known_issue_a_drain_in_a_container_does_not_see_the_hosts_job`.
+
+**Cost.** A descriptor for each interface of each rank. Any user can keep a cable from being called free, though the drain still binds. A container's job holds its cable until it ends, even if it has drained it.

@@ -30,7 +30,7 @@ fn sick_link(site: &Site, name: &str) -> Value {
 }
 
 /// Whether this host's `nic1` sends a good part of what the host does. Probes are little.
-fn nic1_carries_payload(site: &Site, host: usize) -> bool {
+pub fn nic1_carries_payload(site: &Site, host: usize) -> bool {
     let sent = || [0, 1].map(|rail| site.bytes(host, rail)[1]);
     let (before, mut added) = (sent(), [0; 2]);
     eventually("the host sends", || {

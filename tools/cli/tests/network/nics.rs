@@ -354,6 +354,16 @@ fn ranks_that_have_other_nics_on_each_host_go_by_the_routing_table() {
 
 #[test]
 #[should_panic = "known issue"]
+fn known_issue_among_those_a_drained_cable_keeps_its_payload() {
+    assert!(can_run(&[]), "known issue, not run");
+    let site = Site::new(3, 2);
+    let _job = step_on_crossed_nics(&site);
+    site.drain(0, "s2.n0");
+    assert!(!crate::cables::nic1_carries_payload(&site, 2), "known issue");
+}
+
+#[test]
+#[should_panic = "known issue"]
 fn known_issue_among_those_a_link_that_loses_what_it_sends_is_not_named() {
     assert!(can_run(&["nft"]), "known issue, not run");
     let site = Site::new(3, 2);
