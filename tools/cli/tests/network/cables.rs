@@ -223,8 +223,12 @@ fn known_issue_a_drain_in_a_container_does_not_see_the_hosts_job() {
     let containers = containers(&site, &[0, 1]);
     let _guest = step_in(&site, &containers, "sub0,sub1");
     let _narrow = step_beside(&site, "GRAYWIRE_INTERFACES=nic1");
-    let is_confirmed = || containers[0].attempt("$GRAYWIRE drain s0.n1").0 == 0;
-    assert!(!(0..5).any(|_| is_confirmed()), "known issue: it was called free");
+    let mut said = (0, String::new());
+    eventually("it is confirmed, or refused for that job", || {
+        said = containers[0].attempt("$GRAYWIRE drain s0.n1");
+        said.0 == 0 || said.1.contains("runs beside")
+    });
+    assert_ne!(said.0, 0, "known issue: {}", said.1);
 }
 
 #[test]
