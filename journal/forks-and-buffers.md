@@ -23,6 +23,6 @@ The child must not write to memory that it shares with its parent, which may hav
 
 ## Limits
 
-Shared memory is not a copy, so a child sees it change. A process with no descriptor left can neither make the copy nor read `smaps`, and forks as it did before.
+Shared memory is not a copy, so a child sees it change. A process with no descriptor left can neither make the copy nor read `smaps`. It falls back on the third option, as does one with no room for the copy. A spare descriptor would have served only the first, and any thread could take it.
 
 A strided tensor is written by PyTorch, under a lock that a fork takes. A signal handler could deadlock on it, so at first the main thread took none. A lock of its own [was no cure](bugs/OE8-a-handler-that-waits-for-a-fork-hangs.md). It is now held only inside native code, where no handler runs.

@@ -144,17 +144,26 @@ def test_a_signal_handler_may_wait_for_a_thread_that_forks(job):
     job.run(main)
 
 
-@pytest.mark.parametrize("most_bytes", [resource.RLIM_INFINITY, 1 << 20])
-def test_a_lone_ranks_early_writes_are_undone_whatever_the_limit_on_files(job, most_bytes):
+@pytest.mark.parametrize(
+    ("limit", "most"),
+    [("FSIZE", resource.RLIM_INFINITY), ("FSIZE", 1 << 20), ("NOFILE", 0)],
+)
+def test_a_lone_ranks_early_writes_are_undone_whatever_the_limit_on_files(job, limit, most):
+    def seen_under_the_limit(tensor):
+        usual = resource.getrlimit(kind := getattr(resource, f"RLIMIT_{limit}"))
+        resource.setrlimit(kind, (most, usual[1]))
+        seen = seen_by_a_child(tensor)
+        resource.setrlimit(kind, usual)
+        return seen
+
     def main():
         os.environ |= {"GRAYWIRE_SERVER": os.environ["RANK"], "LOCAL_RANK": "0"}
         rank, seen = init(), set()
         dist.all_reduce(torch.ones(COUNT))
-        resource.setrlimit(resource.RLIMIT_FSIZE, (most_bytes,) * 2)
         for _ in range(12):
             tensor, (work,) = start("in place", rank)
             while not work.is_completed():
-                seen.add(seen_by_a_child(tensor))
+                seen.add(seen_under_the_limit(tensor))
                 # A result overwrites the input early only between forks.
                 time.sleep(0.003)
         return seen - {1, 2}

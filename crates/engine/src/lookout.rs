@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 /// What writes an output in pieces.
 pub(crate) trait Haltable: Send + Sync {
     fn halt(self: Arc<Self>);
-    fn repair(self: Arc<Self>, copy: &mut dyn Write) -> Option<Repair>;
+    fn repair(self: Arc<Self>, copy: &mut dyn Write) -> Option<io::Result<Repair>>;
     fn resume(self: Arc<Self>);
 }
 
@@ -40,8 +40,8 @@ impl Lookout {
 
 impl Halted {
     /// Waits for the writes that have begun, and makes a `copy` of what the output lacks, since the
-    /// pieces lie in shared memory. `None` if the output is whole, or the copy fails.
-    pub fn repair(&self, copy: &mut impl Write) -> Option<Repair> {
+    /// pieces lie in shared memory. `None` if the output is whole.
+    pub fn repair(&self, copy: &mut impl Write) -> Option<io::Result<Repair>> {
         self.0.clone().repair(copy)
     }
 }

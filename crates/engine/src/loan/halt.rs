@@ -1,6 +1,6 @@
 //! What a [lookout](crate::Lookout) can do to a loan.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::sync::{Arc, Mutex};
 
 use super::{Claim, Output, Phase, State};
@@ -11,7 +11,7 @@ impl Haltable for Mutex<State> {
         Claim(self).state().halts += 1;
     }
 
-    fn repair(self: Arc<Self>, copy: &mut dyn Write) -> Option<Repair> {
+    fn repair(self: Arc<Self>, copy: &mut dyn Write) -> Option<io::Result<Repair>> {
         let claim = Claim(self);
         let mut state = claim.state();
         while state.writers + state.overwriters > 0 {
@@ -34,9 +34,9 @@ impl Haltable for Mutex<State> {
         }
         // The commit empties the first, and fills the second.
         let pieces = state.originals.iter().chain(&state.unwritten);
-        pieces.clone().try_for_each(|it| copy.write_all(&it.1)).ok()?;
-        let places = Vec::from_iter(pieces.map(|(offset, piece)| *offset..offset + piece.len()));
-        Some(Repair { output: output.0, places })
+        let copied = pieces.clone().try_for_each(|it| copy.write_all(&it.1));
+        let places = pieces.map(|(offset, piece)| *offset..offset + piece.len());
+        Some(copied.map(|()| Repair { output: output.0, places: places.collect() }))
     }
 
     fn resume(self: Arc<Self>) {

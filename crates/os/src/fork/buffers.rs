@@ -1,12 +1,14 @@
 //! Gives a forked child each open call's output as it was or with the whole result, and never a mixture.
 //!
-//! The fork waits for no other rank. It halts the writing, and the child finishes or undoes it in its own copy.
+//! The fork halts the writing, and the child finishes or undoes it in its own copy. Only a process
+//! that cannot copy the missing pieces for its child waits for the call, and so for other ranks.
 
 use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Read, Seek, Write};
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard, Once, PoisonError};
+use std::time::Duration;
 
 use graywire_engine::{Halted, Lookout, Repair};
 use nix::sys::memfd::{MFdFlags, memfd_create};
@@ -22,8 +24,10 @@ struct Fork {
     /// No call begins while this is held.
     loans: MutexGuard<'static, Vec<Lookout>>,
     halted: Vec<Halted>,
-    repairs: Vec<(Repair, File, Vec<u8>)>,
+    repairs: Repairs,
 }
+
+type Repairs = Vec<(Repair, File, Vec<u8>)>;
 
 /// Holds a copy in a file in memory, which needs no address space, as far as `ulimit -f` allows.
 #[derive(Default)]
@@ -55,10 +59,23 @@ impl Write for Spill {
     }
 }
 
-fn repair(halted: &Halted) -> Option<(Repair, File, Vec<u8>)> {
-    let mut spill = Spill::default();
-    let (repair, (mut file, _)) = (halted.repair(&mut spill)?, spill.file?);
-    file.rewind().ok().map(|()| (repair, file, spill.rest))
+/// Copies what the child needs to make each half-written output whole.
+fn copy_repairs(halted: &[Halted]) -> io::Result<Repairs> {
+    let mut repairs = Repairs::new();
+    for it in halted {
+        let mut spill = Spill::default();
+        if let (Some(repair), Some((mut file, _))) =
+            (it.repair(&mut spill).transpose()?, spill.file)
+        {
+            file.rewind()?;
+            repairs.push((repair, file, spill.rest));
+        }
+    }
+    if !repairs.is_empty() {
+        let areas = copied_areas(&String::from_utf8_lossy(&std::fs::read("/proc/self/smaps")?));
+        repairs.retain(|it| is_within(it.0.addresses(), &areas));
+    }
+    Ok(repairs)
 }
 
 /// Covers this loan's output for as long as it lasts.
@@ -77,16 +94,25 @@ pub fn keep_whole(lookout: Lookout) {
     loans.push(lookout);
 }
 
-extern "C" fn prepare() {
-    let loans = LOANS.lock().unwrap_or_else(PoisonError::into_inner);
-    let halted = Vec::from_iter(loans.iter().filter_map(Lookout::halt));
-    let mut repairs = Vec::from_iter(halted.iter().filter_map(repair));
-    if !repairs.is_empty() {
-        let areas = std::fs::read("/proc/self/smaps").unwrap_or_default();
-        let areas = copied_areas(&String::from_utf8_lossy(&areas));
-        repairs.retain(|it| is_within(it.0.addresses(), &areas));
+impl Fork {
+    /// Lets the writing go on if there is no way to `repair` the outputs.
+    fn begin(repair: impl FnOnce(&[Halted]) -> Option<Repairs>) -> Option<Self> {
+        let loans = LOANS.lock().unwrap_or_else(PoisonError::into_inner);
+        let halted = Vec::from_iter(loans.iter().filter_map(Lookout::halt));
+        let repairs = repair(&halted)?;
+        Some(Self { loans, halted, repairs })
     }
-    FORK.set(Some(Fork { loans, halted, repairs }));
+}
+
+extern "C" fn prepare() {
+    let is_whole = |it: &Halted| it.repair(&mut &mut [0; 0][..]).is_none();
+    let mut fork = Fork::begin(|halted| copy_repairs(halted).ok());
+    // There is no room or descriptor for a copy. Each call is done or undone by its deadline.
+    while fork.is_none() {
+        std::thread::sleep(Duration::from_millis(1));
+        fork = Fork::begin(|halted| halted.iter().all(is_whole).then(Repairs::new));
+    }
+    FORK.set(fork);
 }
 
 extern "C" fn in_parent() {
