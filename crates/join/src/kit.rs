@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::net::TcpListener;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::time::Duration;
@@ -69,7 +69,7 @@ impl Word {
 
 impl Kit {
     pub fn send(&self, line: &UnixStream) -> io::Result<()> {
-        let files = [self.door.as_fd(), self.listener.as_fd(), self.log.as_fd()];
+        let files = self.files();
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(&files));
@@ -79,26 +79,29 @@ impl Kit {
 
     /// It fails with `ConnectionReset` if the other end has gone.
     pub fn receive(line: impl AsFd) -> io::Result<Self> {
-        Self::read(line, RecvFlags::empty())
-    }
-
-    pub fn read(line: impl AsFd, flags: RecvFlags) -> io::Result<Self> {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
         let (mut key, mut control) = (Key([0; 16]), RecvAncillaryBuffer::new(&mut space));
         let body = &mut [IoSliceMut::new(&mut key.0)];
-        if recvmsg(line, body, &mut control, flags | RecvFlags::CMSG_CLOEXEC)?.bytes
-            < size_of::<Key>()
-        {
+        if recvmsg(line, body, &mut control, RecvFlags::CMSG_CLOEXEC)?.bytes < size_of::<Key>() {
             return Err(ErrorKind::ConnectionReset.into());
         }
         let files = control.drain().flat_map(|message| match message {
             RecvAncillaryMessage::ScmRights(files) => Vec::from_iter(files),
             _ => Vec::new(),
         });
-        let [door, listener, log] = <[OwnedFd; 3]>::try_from(Vec::from_iter(files))
+        let files = <[OwnedFd; 3]>::try_from(Vec::from_iter(files))
             .map_err(|_| io::Error::other("this process may open no more files"))?;
+        Ok(Self::of(key, files))
+    }
+
+    pub fn files(&self) -> [BorrowedFd<'_>; 3] {
+        [self.door.as_fd(), self.listener.as_fd(), self.log.as_fd()]
+    }
+
+    /// Takes another kit's [`files`](Self::files).
+    pub fn of(key: Key, [door, listener, log]: [OwnedFd; 3]) -> Self {
         let (door, listener) = (Unshared::new(door.into()), Unshared::new(listener.into()));
-        Ok(Self { key, door, listener, log: Unshared::new(log.into()) })
+        Self { key, door, listener, log: Unshared::new(log.into()) }
     }
 
     /// Makes this process the store daemon while it keeps the file, unless there is one.

@@ -162,8 +162,9 @@ impl Terms {
 /// Starts another store daemon whenever there is none. Every rank of the machine has one, since any
 /// of them may be paused.
 struct Heir {
-    kit: Kit,
+    /// It is dropped before the kit that it names.
     _spare: Option<SpareKit>,
+    kit: Kit,
     door: String,
     daemon: DaemonArgs,
     /// How long it leaves that to the others.

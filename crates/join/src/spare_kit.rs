@@ -1,19 +1,21 @@
 //! A copy of the [`Kit`] that a new rank can take from one that is paused.
 //!
 //! Only a store daemon answers at the door, and only a running rank starts a daemon. So each rank
-//! leaves the kit unread in a socket, and says in an abstract name where that is. To take it needs
-//! the right to trace that rank, and a view of its process id.
+//! leaves the key and its files' numbers unread in a socket, and says in an abstract name where that
+//! is. To take them needs the right to trace that rank, and a view of its process id. The files are
+//! not sent there, since Linux limits how many a user may have in flight.
 
-use std::io;
+use std::io::{self, Write};
 use std::net::Shutdown;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 
 use graywire_os::fork::Unshared;
 use graywire_os::host::digest;
 use graywire_os::local::{is_same_user, sockets};
-use rustix::net::RecvFlags;
+use graywire_wire::Key;
+use rustix::net::{RecvFlags, recv};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::kit::Kit;
@@ -25,9 +27,10 @@ pub struct SpareKit {
 
 impl SpareKit {
     pub fn leave(kit: &Kit, door: &str) -> io::Result<Self> {
-        let (sender, parcel) = UnixStream::pair()?;
+        let (mut sender, parcel) = UnixStream::pair()?;
         let parcel = Unshared::new(parcel);
-        kit.send(&sender)?;
+        let note = (kit.key.0, kit.files().map(|it| it.as_raw_fd()));
+        sender.write_all(&postcard::to_stdvec(&note).map_err(io::Error::other)?)?;
         let name = format!("{}{}/{}", signs(door), std::process::id(), parcel.as_raw_fd());
         let sign = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?)?;
         // Nothing serves it, so it must take neither connections nor data.
@@ -42,10 +45,18 @@ impl SpareKit {
             let (pid, number) = name.strip_prefix(&prefix)?.split_once('/')?;
             let pid = Pid::from_raw(pid.parse().ok().filter(|&it: &i32| it > 0)?)?;
             let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;
-            let parcel = pidfd_getfd(process, number.parse().ok()?, PidfdGetfdFlags::empty());
-            let parcel = parcel.ok().filter(is_same_user)?;
-            let kit = Kit::read(parcel, RecvFlags::PEEK | RecvFlags::DONTWAIT).ok()?;
-            (kit.door.local_addr().ok()?.as_abstract_name()? == door.as_bytes()).then_some(kit)
+            let copy = |number| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok();
+            let (parcel, mut note) = (copy(number.parse().ok()?).filter(is_same_user)?, [0; 32]);
+            let (length, _) =
+                recv(parcel, &mut note, RecvFlags::PEEK | RecvFlags::DONTWAIT).ok()?;
+            let (key, numbers): ([u8; 16], [RawFd; 3]) =
+                postcard::from_bytes(&note[..length]).ok()?;
+            let [first, second, third] = numbers.map(copy);
+            let kit = Kit::of(Key(key), [first?, second?, third?]);
+            // A rank takes its sign down before it closes the files, whose numbers may then be reused.
+            let is_current = sockets(&prefix).ok()?.contains(&name);
+            let has_door = kit.door.local_addr().ok()?.as_abstract_name()? == door.as_bytes();
+            (is_current && has_door).then_some(kit)
         })
     }
 }
