@@ -44,9 +44,11 @@ impl Group {
     }
 
     /// Whether the end of this `epoch` concerns the caller even before it makes another call. Any
-    /// exit ends an epoch of the whole job, so that alone concerns nobody.
+    /// exit ends an epoch of the whole job, so that alone concerns nobody. Nor do the epochs that a
+    /// new subgroup reads from the log.
     pub fn was_relied_on(&self, epoch: u32) -> bool {
         self.membership.id != GroupId::WORLD
+            && self.latest_start().is_some()
             && (self.used_in == Some(epoch) || self.has_had_messages())
             && self.causes.close_of(epoch).is_some_and(|it| !it.is_orderly)
     }

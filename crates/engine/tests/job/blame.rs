@@ -6,7 +6,10 @@ use graywire_engine::{Cause, Error, GroupId, Request};
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
+use crate::counting::add;
 use crate::harness::{DEADLINE, Job, call, in_place};
+use crate::heard::replace;
+use crate::shrinks::{assert_sums, resync, shrink};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Cut {
@@ -127,4 +130,21 @@ fn known_issue_of_two_servers_the_healthy_one_may_be_named() {
             "a healthy server was named: {cause}"
         );
     }
+}
+
+#[test]
+fn a_predecessors_exit_is_no_excuse_for_one_that_waits_in_a_new_subgroup() {
+    let mut job = Job::new(5, 1);
+    replace(&mut job, 1);
+    resync(&mut job, GroupId::WORLD, &[0, 1, 2, 3, 4]);
+    job.kill_in_sight_of_all(4);
+    let four = shrink(&mut job, GroupId::WORLD, &[0, 1, 2, 3]).unwrap();
+    resync(&mut job, four, &[0, 1, 2, 3]);
+    assert_sums(&mut job, four, &[0, 1, 2, 3]);
+    let now = job.now;
+    let pair = job.engine(1).open_within(now, four, "pair", &[1, 2]).unwrap();
+    job.submit(1, pair, Request::Join);
+    let tickets = [0, 2, 3].map(|rank| add(&mut job, rank, four, 1));
+    let Err(Error::Failed { cause, .. }) = job.wait(tickets[0]).result else { panic!() };
+    assert!(matches!(cause, Cause::Late(who) if who.rank == 1), "{cause}");
 }
