@@ -8,8 +8,8 @@
 
 **Cause.** The exit's flush waited for sends that were waiting for room.
 
-**Fix.** After an uncaught exception the job's open calls are abandoned first. Sends that have returned are still flushed, since to drop them would lose messages. So a paused receiver, or a subgroup's open send (SE5), can still hold the exit until its deadline.
+**Fix.** After an uncaught exception each communicator that has a send open is abandoned first. At first that was only the job's (SE5), and was done [for any open call](RF3-an-exception-takes-back-a-send.md). Sends that have returned are still flushed, since to drop them would lose messages. So a paused receiver can still hold the exit until its deadline.
 
-**Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`. Expected to fail: `test_known_issue_so_is_one_that_has_more_to_end`.
+**Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`. Also `test_so_is_one_whose_sends_wait_in_a_subgroup`.
 
 **Cost.** None.

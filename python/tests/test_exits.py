@@ -199,20 +199,67 @@ def test_a_rank_that_dies_of_an_exception_is_named_at_once(run, sends):
     assert run(program, size=3, status=1) == ["True True", "", "True True"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE3, SE5: the rest of RD4 and RD3")
-@pytest.mark.parametrize(
-    "ending",
-    ["with comm: raise KeyError", "[pair.start.send(block, 0) for _ in range(20)]; raise KeyError"],
-    ids=["in a with block", "with a subgroup's sends"],
-)
-def test_known_issue_so_is_one_that_has_more_to_end(run, ending):
-    program = f"""
+def test_so_is_one_whose_sends_wait_in_a_subgroup(run):
+    program = """
+        import numpy
+        comm, block = graywire.init(deadline=40), numpy.ones(2_000_000)
+        pair = rank < 2 and comm.subgroup("pair", [0, 1])
+        comm.barrier()
+        if rank == 1:
+            [pair.start.send(block, 0) for _ in range(20)]
+        else:
+            try:
+                comm.start.within(30).receive(block).wait()
+            except graywire.GraywireError as error:
+                print(type(error).__name__)
+        raise KeyError
+    """
+    assert run(program, size=3, status=1) == ["StepFailed", "", "StepFailed"]
+
+
+def test_what_it_had_sent_is_still_received_though_it_had_a_receive_open(run):
+    program = """
+        import numpy
+        os.environ |= {"GRAYWIRE_SERVER": str(rank), "LOCAL_RANK": "0"}
+        comm, result = graywire.init(deadline=40), numpy.zeros(8 << 20)
+        if rank == 1:
+            comm.start.receive(numpy.zeros(1), 0, tag=7), comm.barrier(), comm.send(result + 1, 0)
+        else:
+            received = comm.start.receive(result, 1)
+            comm.barrier(), received.wait(), print(result[-1])
+        raise KeyError
+    """
+    assert run(program, status=1) == ["1.0", ""]
+
+
+def test_an_exception_that_a_test_runner_has_caught_is_no_crash(run):
+    program = """
+        import sys
+        def test():
+            try:
+                raise KeyError
+            except KeyError as error:
+                sys.last_value, sys.last_traceback = error, error.__traceback__
+
+        comm = graywire.init()
+        comm.barrier(), test()
+        while rank and 0 not in comm.status()["exited"]:
+            time.sleep(0.01)
+        if rank:
+            sent = comm.start.send(b"7", 3 - rank)
+            comm.receive(got := bytearray(1), 3 - rank), sent.wait(), print(got.decode())
+    """
+    assert run(program, size=3) == ["", "7", "7"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE3: the rest of RD4")
+def test_known_issue_a_rank_that_raises_in_a_with_block_is_named_too(run):
+    program = """
         import numpy
         comm, block = graywire.init(deadline=5), numpy.ones(2_000_000)
-        pair = rank < 2 and comm.subgroup("pair", [0, 1])
         comm.start.within(60).barrier().wait()
         if rank == 1:
-            {ending}
+            with comm: raise KeyError
         try:
             comm.start.within(2 + rank).receive(block).wait()
         except graywire.GraywireError as error:

@@ -37,12 +37,12 @@ impl Drop for DriverGuard {
 }
 
 impl Communicator {
-    /// For bindings: ends the calls of a program that has failed, so that no flush waits for them.
+    /// For bindings: ends the open sends of a program that has failed, so that no flush waits for
+    /// them. Its other communicators go on, since their members may be taking what it has sent.
     #[doc(hidden)]
-    pub fn abandon_if_busy(&self) {
-        if self.driver().command(|engine, _| engine.has_requests(self.group)) == Ok(true) {
-            self.abandon();
-        }
+    pub fn abandon_sends(&self) {
+        let groups = self.driver().command(|engine, _| engine.sending_groups()).unwrap_or_default();
+        groups.into_iter().for_each(|group| self.driver().abandon(group));
     }
 
     /// For bindings: an [`abort`](Self::abort) that the others take for a crash.
