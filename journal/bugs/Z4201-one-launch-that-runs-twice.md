@@ -12,4 +12,4 @@ A host then lost power, and its replacements timed out for the remaining 30 s. N
 
 **Fix.** The later run [sets the earlier one aside](../setting-a-backup-aside.md), and refills the store. A replacement that had entered the earlier one begins again.
 
-**Test.** `python/tests/test_store_places.py`, `test_a_backup_of_a_launchs_first_run_keeps_no_replacement_from_its_second`, which was an expected failure, and the tests after it. Expected to fail: `test_known_issue_a_backup_of_a_first_runs_later_job_keeps_no_replacement_out`. The case of wrong clocks was reasoned, and not run.
+**Test.** `python/tests/test_store_places.py`, `test_a_backup_of_a_launchs_first_run_keeps_no_replacement_from_its_second`, which was an expected failure, and the tests after it. Expected to fail: its case with a later job. The case of wrong clocks was reasoned, and not run.

@@ -14,7 +14,6 @@ import os
 import pickle
 import re
 import socket
-import time
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -46,6 +45,7 @@ class Agent:
         began = _stat(self._pid)[19:20]
         self.name = f"{_native.neighbourhood()} {self._pid} {began}"
         self.began, self.task_began = _birth(self._pid), _birth(task)
+        self.trial = _native.launchers_trial(self._pid)
 
     def is_there(self) -> bool:
         """An orphan may have been adopted by that very agent, but the head of its session is gone."""
@@ -201,11 +201,8 @@ def _parent(pid: int) -> int:
 
 
 def _birth(pid: int) -> float:
-    """By the calendar, or 0 if the process is not seen."""
-    if not (fields := _stat(pid)):
-        return 0.0
-    booted = time.time() - time.clock_gettime(time.CLOCK_BOOTTIME)
-    return booted + int(fields[19]) / os.sysconf("SC_CLK_TCK")
+    """In seconds since the boot, or 0 if the process is not seen."""
+    return int(fields[19]) / os.sysconf("SC_CLK_TCK") if (fields := _stat(pid)) else 0.0
 
 
 def _stat(pid: int) -> list[bytes]:

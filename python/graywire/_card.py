@@ -5,12 +5,17 @@ None of it says where to meet. The ranks compare it there, by the library's rule
 
 import itertools
 import json
+import time
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from graywire import _native
 
 _ONE_JOB = "if they are one job, give all ranks one GRAYWIRE_LAUNCH"
+
+
+#: Two dates by rank 0's calendar, between which all the cards were written.
+Span = tuple[float, float]
 
 
 class Card(NamedTuple):
@@ -25,9 +30,14 @@ class Card(NamedTuple):
     is_wrapped: bool = False
     #: Its torchrun's attempt, which need not be the others' at a store of the caller's own.
     attempt: str = ""
-    #: When its static torchrun's agent began, and when that started its task, by the calendar.
+    #: Stands for the variables and the directory of its static torchrun's agent.
+    agents_trial: int = 0
+    #: When that agent began, and when it started this task, in seconds since the boot.
     agent_began: float = 0.0
     task_began: float = 0.0
+    #: When the card was written, by that clock and by the calendar.
+    uptime: float = 0.0
+    date: float = 0.0
 
     @classmethod
     def read(cls, text: str) -> "Card":
@@ -40,15 +50,17 @@ class Card(NamedTuple):
         return cls(*fields)
 
     def text(self) -> str:
-        return json.dumps(self)
+        now = time.clock_gettime(time.CLOCK_BOOTTIME)
+        return json.dumps(self._replace(uptime=now, date=time.time()))
 
-    def problem_beside(self, rank: int, other: "Card", others_rank: int) -> str | None:
+    def problem_beside(self, rank: int, other: "Card", others_rank: int, span: Span) -> str | None:
         """Why these two processes cannot begin a job together, if they cannot."""
         both = f"rank {rank} runs {self.script}, and rank {others_rank} runs {other.script}"
         how = " with other arguments or in another directory" * (self.script == other.script)
         if self.origin and other.origin and not _native.are_one_program(self.origin, other.origin):
             return f"{both}{how}, and each program of a wrapper is a job of its own; {_ONE_JOB}"
-        if self.agent and self.agent != other.agent and self._is_another_run(other):
+        if self.agent and self.agent != other.agent and self._is_another_run(other, span):
+            how = how and " with other arguments or variables, or in another directory"
             return f"{both}{how}, under static torchruns that may be of two runs; {_ONE_JOB}"
         return _native.compare_turns(rank, self.turn, others_rank, other.turn)
 
@@ -62,22 +74,39 @@ class Card(NamedTuple):
             return f"its rank {rank} had another command, which ran {first.script}; {_ONE_JOB}"
         return _native.compare_turns(rank, self.turn, None, first.turn)
 
-    def _is_another_run(self, other: "Card") -> bool:
+    def may_be_another_trial(self, other: "Card") -> bool:
+        """Whether two static torchruns' agents were started in ways that a sweep's trials might be."""
+        if not (self.agent and other.agent) or self.agent == other.agent:
+            return False
+        has_origins = bool(self.origin and other.origin)
+        is_unlike = has_origins and not _native.are_alike(self.origin, other.origin)
+        return is_unlike or self.agents_trial != other.agents_trial
+
+    def _is_another_run(self, other: "Card", span: Span) -> bool:
         if self.role != other.role or self.script != other.script:
             return self.role == other.role
         # No agent starts a worker until all have come. So a later one has taken another's place,
         # as a sweep's next does if a trial has failed on its node.
-        first_task = min(self.task_began, other.task_began)
-        is_late = 0 < first_task < max(self.agent_began, other.agent_began)
-        has_origins = bool(self.origin and other.origin)
-        return is_late and has_origins and not _native.are_alike(self.origin, other.origin)
+        is_late = self._came_after(other, span) or other._came_after(self, span)
+        return is_late and self.may_be_another_trial(other)
+
+    def _came_after(self, other: "Card", span: Span) -> bool:
+        """Whether this agent is surely younger than the ``other`` task."""
+        agent = self._written(span)[0] - self.uptime + self.agent_began
+        task = other._written(span)[1] - other.uptime + other.task_began
+        return min(self.agent_began, other.task_began) > 0 and task < agent
+
+    def _written(self, span: Span) -> Span:
+        """A calendar that is outside the ``span`` differs from rank 0's, and says nothing."""
+        return (self.date, self.date) if span[0] <= self.date <= span[1] else span
 
 
-def problem_among(cards: Sequence[Card]) -> str | None:
+def problem_among(cards: Sequence[Card], span: Span) -> str | None:
     """Why the ranks that have these cards are not one job, if they are not."""
     ranks = range(len(cards))
     # Whoever fits the first, the one that is furthest on and a wrapped one fits all the rest.
     furthest = max(ranks, key=lambda it: _native.finished_jobs(cards[it].turn))
     wrapped = max(ranks, key=lambda it: cards[it].is_wrapped)
     pairs = itertools.product(sorted({0, furthest, wrapped}), ranks)
-    return next(filter(None, (cards[a].problem_beside(a, cards[b], b) for a, b in pairs)), None)
+    problems = (cards[a].problem_beside(a, cards[b], b, span) for a, b in pairs)
+    return next(filter(None, problems), None)

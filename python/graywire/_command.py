@@ -69,6 +69,8 @@ def caller() -> tuple[int, int, int, tuple[int, int]]:
     numbers = module.current_process()._identity if module else ()
     restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "")
     own, others = _works()
+    if threading.get_ident() == threading.main_thread().ident:
+        own = None
     threads = _mark(own), functools.reduce(operator.or_, map(_mark, others), 0)
     return (
         site,

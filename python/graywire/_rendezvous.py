@@ -48,7 +48,7 @@ import torch.distributed as dist
 
 from graywire import _native
 from graywire._agent import Agent, Round, find_round
-from graywire._card import Card, problem_among
+from graywire._card import Card, Span, problem_among
 from graywire._errors import TimedOut
 from graywire._launch import is_torchruns, readable, seated, shared_launch
 from graywire._records import Records
@@ -238,7 +238,10 @@ class Rendezvous:
             self._round = found = found._replace(name="", agent=agent)
         if found.is_open and not is_named:
             self._card = self._card._replace(
-                agent=agent.name, agent_began=agent.began, task_began=agent.task_began
+                agent=agent.name,
+                agents_trial=agent.trial,
+                agent_began=agent.began,
+                task_began=agent.task_began,
             )
         if found.store and is_lent and not has_callers_prefix(store, ask):
             self._server, store = (
@@ -263,6 +266,7 @@ class Rendezvous:
             records.write("offer", nonce, site.name)
         answered, missing, has_knocked = None, [0], False
         obstacle: str | None = None
+        asked_again_at = 0.0
         while (waited := time.monotonic() - began) <= timeout:
             self._round.check()
             offer, waiting, *welcomes = records.read(polled)
@@ -293,8 +297,12 @@ class Rendezvous:
                     missing, answers = self._gather(nonce, range(self._size))
                 if not missing:
                     missing = self._turn_away_latecomers(answers)
+                if not (missing or asked_again_at) and _needs_ages(answers):
+                    # All are polling now, so a second round is brief, and shows whose clock is off.
+                    nonce, missing, asked_again_at = secrets.token_hex(16), [0], time.time()
+                    records.write("offer", nonce, site.name)
                 if not missing:
-                    return self._start(nonce, answers)
+                    return self._start(nonce, answers, (asked_again_at, time.time()))
             crowd = 0 if has_knocked or rank == 0 else self._size * _TURN * _chance.uniform(0.5, 1)
             time.sleep(min(max(min(0.001 + waited / 10, _PERIOD), crowd), timeout - waited))
         who = f"ranks {missing[:8]}" if rank == 0 else "rank 0, or a rank that it waits for,"
@@ -353,13 +361,13 @@ class Rendezvous:
             self._welcome({f"job/{it}": answers[it][1] for it in late}, _TOO_LATE, why)
         return list(late)
 
-    def _start(self, name: str, answers: list[Any]) -> Job:
+    def _start(self, name: str, answers: list[Any], span: Span) -> Job:
         job, own_host = Job(name, _LOOPBACK, 0), answers[0][2]
         nonces = {f"job/{rank}": it[1] for rank, it in enumerate(answers)}
         afar = [it[3] for it in answers if it[2] != own_host]
         if afar and not self._has_key:
             self._refuse(nonces, job, _NO_KEY)
-        if why := problem_among([Card.read(it[5]) for it in answers]):
+        if why := problem_among([Card.read(it[5]) for it in answers], span):
             self._refuse(nonces, job, why)
         if afar and not self._has_store:
             # Here the master's name may lead to the loopback. The library then takes a NIC that is named.
@@ -396,6 +404,12 @@ class Rendezvous:
                 self._records.write_all({f"answer/{self._rank}": None})
             raise ValueError(refusal or _NO_KEY)
         return Job(name, host, port)
+
+
+def _needs_ages(answers: list[Any]) -> bool:
+    """Whether only the order in which their agents began can show if these ranks are of one run."""
+    first = Card.read(answers[0][5])
+    return bool(first.agent) and any(first.may_be_another_trial(Card.read(it[5])) for it in answers)
 
 
 def _server_of(store: dist.Store) -> dist.TCPStore | None:

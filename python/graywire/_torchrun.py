@@ -29,7 +29,8 @@ def meet_and_start(env: Mapping[str, str], without_servers: Sequence[int]) -> Co
     except dist.DistError as error:
         raise TimedOut(f"the ranks could not meet at torchrun's store: {error}") from None
     with rendezvous.waiting():
-        settings, lineage = {**env, **rendezvous.variables()}, env.get("GRAYWIRE_LAUNCH", "")
+        settings = {**env, **rendezvous.variables()}
+        lineage = [env.get(f"GRAYWIRE_{it}", "") for it in ("LAUNCH", "ATTEMPT")]
         world = start_world(
             settings,
             without_servers,

@@ -131,8 +131,7 @@ int clock_gettime(clockid_t id, struct timespec *it) {
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE2: they pass for two runs")
-def test_known_issue_static_nodes_with_other_arguments_and_clocks_are_one_job(site):
+def test_static_nodes_with_other_arguments_and_clocks_are_one_job(site):
     library = site.folder / "clock.so"
     compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
     subprocess.run(compiler, input=CLOCK_AHEAD, text=True, check=True)

@@ -8,6 +8,8 @@ import pytest
 from launchers import Site
 from test_identity_names import known
 
+from graywire._card import Card
+
 CONTAINER = "unshare --user --map-root-user --pid --fork --mount-proc"
 
 
@@ -158,22 +160,35 @@ def test_known_issue_a_rank_may_start_the_others_afresh_for_each_job(site):
     assert site.hear("first-0", "second-0") == ["2", "2"]
 
 
-def test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed(site):
+@pytest.mark.parametrize("difference", ["an argument", "a variable", None])
+def test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed(site, difference):
+    """But the same one does, when it is started again."""
     site.program(
         "script.py",
         """
-        value = 1000 ** int(sys.argv[1][-1])
+        is_again = RANK and was_said("began-1")
         say(f"began-{RANK}"), wait("began-0"), time.sleep(0.05)
-        job("sum", value) if value == 1000**RANK else sys.exit(1)
+        job("sum", 1000**RANK) if is_again or not RANK else sys.exit(1)
         """,
     )
 
     def agent(node, seed):
         place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
-        return site.spawn(*site.torchrun, *place, "script.py", f"seed={seed}")
+        argument = f"seed={seed * (difference == 'an argument')}"
+        variables = dict(SEED=seed * (difference == "a variable"), NODE_RANK=node)
+        return site.spawn(*site.torchrun, *place, "script.py", argument, **variables)
 
     agent(0, 0), agent(1, 0).wait(), agent(1, 1)
-    assert all("two runs" in it for it in site.hear("sum-0", "sum-1"))
+    assert all(("two runs" if difference else "1001") in it for it in site.hear("sum-0", "sum-1"))
+
+
+@pytest.mark.parametrize("error", [-3600, 0, 3600])
+@pytest.mark.parametrize(("age", "is_late"), [(8.0, True), (10.1, False)])
+def test_an_agent_is_found_late_whatever_its_clock(error, age, is_late):
+    first = Card(agent="a", agent_began=80.0, task_began=90.0, uptime=100.0, date=5000.5)
+    second = Card(agent="b", agents_trial=1, agent_began=700 - age, task_began=699.0, uptime=700.0)
+    second = second._replace(date=5000.5 + error)
+    assert first._is_another_run(second, (5000.0, 5001.0)) == is_late
 
 
 def test_accelerate_may_be_the_agent_of_an_elastic_rendezvous(site):
@@ -190,6 +205,22 @@ def test_accelerate_may_be_the_agent_of_an_elastic_rendezvous(site):
         launch = site.variables["PYTHON"], "-m", "accelerate.commands.launch", "--rdzv_backend=c10d"
         site.spawn(*launch, *options, "script.py", PET_LOCAL_ADDR="127.0.0.1")
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
+@pytest.mark.parametrize("launcher", ["srun", "static"])
+def test_a_trial_with_an_attempt_of_its_own_needs_no_step_after_one_that_failed(site, launcher):
+    site.program(
+        "script.py",
+        """
+        os.environ["GRAYWIRE_ATTEMPT"] = "first"
+        job("first", [1] * (1 + RANK))
+        os.environ["GRAYWIRE_ATTEMPT"] = "second"
+        job("second", 1)
+        """,
+    )
+    site.launch(launcher, "exec $PYTHON script.py")
+    assert all("StepFailed" in it for it in site.hear("first-0", "first-1"))
+    assert site.hear("second-0", "second-1") == ["2", "2"]
 
 
 def test_a_sweep_stays_in_step_after_a_rank_was_started_again(site):
@@ -381,6 +412,34 @@ def test_trials_in_two_functions_on_threads_are_two_jobs(site):
     assert "1001" not in site.hear("sum-0", "sum-1")
 
 
+def test_or_if_only_one_rank_has_begun_both(site):
+    site.program(
+        "script.py",
+        """
+        import threading
+        first = lambda: (say("both"), wait("sum-1")) if RANK else job("sum", 1)
+        second = lambda: (wait("both"), job("sum", 1000))
+        [threading.Thread(target=it).start() for it in [first, second][: RANK + 1]]
+        wait(f"sum-{RANK}")
+        """,
+    )
+    site.launch("srun", "exec $PYTHON script.py", GRAYWIRE_JOIN_TIMEOUT=4)
+    assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+def test_but_one_jobs_ranks_may_be_any_threads_of_a_process(site):
+    site.program(
+        "script.py",
+        """
+        import graywire, numpy, threading
+        threading.Thread(target=job, args=("other", 1), kwargs=dict(variables=dict(RANK="1"))).start()
+        job("own", 1), wait("other-0")
+        """,
+    )
+    site.spawn(site.variables["PYTHON"], "script.py", RANK=0, WORLD_SIZE=2, GRAYWIRE_LAUNCH="one")
+    assert site.hear("own-0", "other-0") == ["2", "2"]
+
+
 @known("SB6: these are the threads of one job whose ranks each have a function of their own")
 def test_known_issue_so_are_they_if_the_other_thread_has_yet_to_begin(site):
     site.program(
@@ -404,20 +463,6 @@ def test_known_issue_trials_may_pass_a_value_on_from_rank_to_rank(site):
     assert site.hear("2-0", "2-1") == ["2", "2"]
 
 
-@known("SD1: nothing compares the variables of two agents")
-def test_known_issue_static_torchruns_that_differ_in_a_variable_are_two_runs(site):
-    site.program(
-        "script.py", 'job("sum", 1000**RANK) if int(os.environ["SEED"]) == RANK else sys.exit(1)'
-    )
-
-    def agent(node, seed):
-        place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
-        return site.spawn(*site.torchrun, *place, "script.py", SEED=seed)
-
-    agent(0, 0), agent(1, 0).wait(), agent(1, 1)
-    assert "1001" not in site.hear("sum-0", "sum-1")
-
-
 @known("SC7: this is also a parent that has been started again, and is a trial behind")
 def test_known_issue_a_parents_second_job_may_follow_a_helper_too(site):
     site.program(
@@ -433,3 +478,25 @@ def test_known_issue_a_parents_second_job_may_follow_a_helper_too(site):
     )
     site.launch("srun", "[ $R = 1 ] && $PYTHON -c 1; $PYTHON script.py; true")
     assert site.hear("second-0", "second-1") == ["2", "2"]
+
+
+@known("RB17: a healthy trial may also be closed with a call open")
+def test_known_issue_a_job_that_was_closed_in_a_call_may_be_made_again(site):
+    site.program(
+        "script.py",
+        """
+        import graywire, numpy
+        for seconds in ["60", "4"][was_said("closed") :]:
+            try:
+                comm = graywire.init(variables={"GRAYWIRE_JOIN_TIMEOUT": seconds})
+            except graywire.GraywireError as error:
+                sys.exit(say(f"again-{RANK}", error))
+            if seconds == "4":
+                say(f"again-{RANK}", "joined"), signal.pause()
+            comm.barrier()
+            RANK and (wait("closed"), os._exit(1))
+            comm.start.all_reduce(numpy.ones(1)), comm.close(), say("closed")
+        """,
+    )
+    site.launch("srun", "$PYTHON script.py || $PYTHON script.py", GRAYWIRE_STORE=site.serve_store())
+    assert site.hear("again-0", "again-1") == ["joined"] * 2

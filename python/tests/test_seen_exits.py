@@ -6,10 +6,12 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 import test_second_jobs
 from conftest import PATIENCE_S, fork
+from test_errors import until
 from test_second_jobs import ask, ip, kill
 
 import graywire
@@ -48,6 +50,31 @@ def test_behind_a_firewall_that_forgets_idle_connections(hosts):
     assert_the_last_is_seen_to_exit(ranks)
 
 
+NO_REFUSALS = """table ip filter { chain output { type filter hook output priority 0;
+    tcp flags & rst == rst tcp sequence 0 drop
+}; }
+"""
+
+
+@needs_hosts
+@pytest.mark.skipif(not shutil.which("nft"), reason="needs nft")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VB10: a reset alone proves no exit")
+def test_known_issue_of_a_paused_rank_whose_host_answers_no_dial(hosts):
+    ranks, host = start(hosts), ["ip", "netns", "exec", hosts.names[3]]
+    if subprocess.run([*host, "nft", "-f", "-"], input=NO_REFUSALS.encode()).returncode:
+        pytest.skip("needs nftables")
+    ask(ranks, "total(comm := graywire.init(), 1)")
+    await_connections(hosts, have_shaken_hands)
+    paused = Path(f"/proc/{ranks[2].pid}/task/{ranks[2].pid}/children").read_text()
+    os.kill(int(paused), signal.SIGSTOP)
+    until(lambda: ") T " in Path(f"/proc/{int(paused)}/stat").read_text())
+    ask(ranks[:2], "(shrunk := comm.shrink([2])).size")
+    # With their votes unread, its kernel will reset the connections.
+    await_connections(hosts, lambda found: not re.search(r"(?m)^0 ", found), among=[3])
+    kill(ranks[2]), time.sleep(2)
+    assert ask(ranks[:1], "comm.status()['exited']") == ["[2]"]
+
+
 def move(hosts, ranks, moved):
     for host in moved:
         ip(f"-n {hosts.names[host]} address del 10.91.0.{host}/24 dev eth0")
@@ -65,27 +92,27 @@ def test_after_new_addresses(hosts, moved):
     assert_the_last_is_seen_to_exit(ranks)
 
 
-def await_connections(hosts, condition):
+def await_connections(hosts, condition, among=(1, 2, 3)):
     """Waits until each host's listing of those with the third's first address meets it."""
     listing = "ss -Htni state established ( src 10.91.0.3 or dst 10.91.0.3 ) not dst 10.91.0.100"
-    until = time.monotonic() + PATIENCE_S / 4
-    for host in (1, 2, 3):
+    latest = time.monotonic() + PATIENCE_S / 4
+    for host in among:
         command = f"ip netns exec {hosts.names[host]} {listing}".split()
         while not condition(found := subprocess.check_output(command, text=True)):
-            assert time.monotonic() < until, found
+            assert time.monotonic() < latest, found
             time.sleep(0.1)
+
+
+def have_shaken_hands(found):
+    """Each end has then had more than the dialler's hello."""
+    whole = [it for it in re.findall(r"bytes_received:(\d+)", found) if int(it) > 32]
+    return len(whole) == found.count(" cwnd:") >= 2
 
 
 @needs_hosts
 def test_once_the_connections_of_an_old_address_have_gone(hosts):
     ranks = start(hosts)
     assert ask(ranks, "total(comm := graywire.init(), 1)") == ["3"] * 3
-
-    def have_shaken_hands(found):
-        # Each end has then had more than the dialler's hello.
-        whole = [it for it in re.findall(r"bytes_received:(\d+)", found) if int(it) > 32]
-        return len(whole) == found.count(" cwnd:") >= 2
-
     await_connections(hosts, have_shaken_hands)
     move(hosts, ranks, [3])
     await_connections(hosts, lambda found: not found)
@@ -103,8 +130,8 @@ def test_of_a_row_of_servers_that_exit_together(job, size, survivors):
         if comm.rank:
             time.sleep(PATIENCE_S)
         assert killed.wait(PATIENCE_S)
-        until = time.monotonic() + PATIENCE_S / 8
-        while comm.status()["exited"] != lost and time.monotonic() < until:
+        latest = time.monotonic() + PATIENCE_S / 8
+        while comm.status()["exited"] != lost and time.monotonic() < latest:
             time.sleep(0.1)
         return comm.status()["exited"]
 

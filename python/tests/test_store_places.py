@@ -114,11 +114,20 @@ def test_nobody_knows_itself_in_another_container_of_its_pod(site):
     assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
 
-def test_a_backup_of_a_launchs_first_run_keeps_no_replacement_from_its_second(site):
+LATER_JOB = known("Z4201: a newcomer goes to the latest part that is listed, whichever run's it is")
+
+
+@pytest.mark.parametrize(
+    "earlier",
+    ["", pytest.param("ab", marks=LATER_JOB)],
+    ids=["plain", "known issue in a later job"],
+)
+def test_a_backup_of_a_launchs_first_run_keeps_no_replacement_from_its_second(site, earlier):
     site.program(
         "script.py",
-        """
+        f"""
         import graywire
+        sys.argv[1] in "{earlier}" and job("earlier", 1)
         try:
             comm = graywire.init()
         except graywire.GraywireError as error:
@@ -169,6 +178,24 @@ def test_a_backup_of_a_dropped_history_evicts_nobody_and_keeps_nobody_out(site, 
         ranks[1] = store.rank(1, f"d{turn}")
         site.hear(f"d{turn}")
         assert ranks[0].poll() is None
+
+
+@known("SE8: runs are compared by when they began, and not by their latest processes")
+def test_known_issue_a_later_runs_backup_keeps_no_replacement_from_a_restored_one(site):
+    site.program("script.py", STEPPING)
+    store, disks = Store(site), []
+    for run in "ab":
+        processes = store.serve(), store.rank(0, f"{run}0"), store.rank(1, f"{run}1")
+        site.hear(f"{run}0", f"{run}1")
+        kill(*processes), disks.append(store.log.read_bytes()), store.log.unlink()
+    store.log.write_bytes(disks[0])
+    server, _, lost = store.serve(), store.rank(0, "c0"), store.rank(1, "c1")
+    site.hear("c0", "c1")
+    kill(server, lost), store.log.write_bytes(disks[1])
+    store.serve()
+    replacement = store.rank(1, "d1", GRAYWIRE_JOIN_TIMEOUT=4)
+    until(lambda: replacement.poll() is not None or (site.folder / "said/d1").exists())
+    assert replacement.poll() is None
 
 
 def test_a_replacement_that_has_entered_a_backups_run_follows_the_job_from_there(site):
@@ -235,6 +262,26 @@ def test_a_paused_ranks_replacement_starts_their_store_again(site, container):
     assert site.hear("second") == ["True"]
 
 
+def test_a_rank_keeps_no_descriptor_in_flight(site):
+    """Linux limits a user's, over all jobs."""
+    site.program(
+        "script.py",
+        """
+        import graywire
+        (comm := graywire.init()).barrier()
+        waiting = set()
+        for file in pathlib.Path("/proc/self/fdinfo").iterdir():
+            try:
+                waiting |= {it for it in file.read_text().splitlines() if it.startswith("scm_fds")}
+            except OSError:
+                pass
+        say("waiting", sum(int(it.split()[1]) for it in waiting))
+        """,
+    )
+    site.spawn(sys.executable, "script.py", RANK=0, WORLD_SIZE=1, GRAYWIRE_LAUNCH="one")
+    assert site.hear("waiting") == ["0"]
+
+
 def holders_of_log(rank):
     """The processes that have the log of this process's store open."""
     holders = {}
@@ -245,28 +292,3 @@ def holders_of_log(rank):
                     if "graywire-store.log" in os.readlink(file):
                         holders.setdefault(file.stat().st_ino, set()).add(int(process.name))
     return next(it for it in holders.values() if rank in it)
-
-
-@known("Z4201: a newcomer goes to the latest part that is listed, whichever run's it is")
-def test_known_issue_a_backup_of_a_first_runs_later_job_keeps_no_replacement_out(site):
-    site.program(
-        "script.py",
-        """
-        import graywire
-        sys.argv[1] in "ab" and job("earlier", 1)
-        try:
-            comm = graywire.init()
-        except graywire.GraywireError as error:
-            sys.exit(say(sys.argv[1], repr(error)))
-        say(sys.argv[1], "joined"), wait("restored"), comm.resync(0), signal.pause()
-        """,
-    )
-    store, backup = Store(site), site.folder / "backup"
-    first = [store.serve(), store.rank(0, "a"), store.rank(1, "b")]
-    site.hear("a", "b")
-    kill(*first), store.log.rename(backup)
-    server, _, lost = store.serve(), store.rank(0, "c"), store.rank(1, "d")
-    site.hear("c", "d")
-    kill(server, lost), backup.rename(store.log)
-    store.serve(), site.say("restored"), store.rank(1, "e", GRAYWIRE_JOIN_TIMEOUT=4)
-    assert site.hear("e") == ["joined"]

@@ -289,7 +289,7 @@ impl Communicator {
     pub fn fence(&self, call: &Handle) {
         let committed = match call.wait() {
             Ok(_) => Some(true),
-            Err(Error::Failed { .. }) => Some(false),
+            Err(Error::Failed { .. } | Error::ResyncNeeded) => Some(false),
             Err(_) => return,
         };
         if let Some((place, step)) = call.slot.place() {

@@ -153,6 +153,34 @@ fn and_a_job_in_which_the_process_has_changed_its_rank() {
 }
 
 #[test]
+fn a_new_attempt_starts_afresh_and_leaves_the_error_for_a_return_to_the_last() {
+    Job::of(&[1, 1]).run(|world| {
+        failing(&world).finish().1.unwrap_err();
+        let settings = Settings::from_env().unwrap();
+        assert!(!is_remembered(
+            world,
+            Settings { attempt: Some("second".into()), ..settings.clone() }
+        ));
+        assert_eq!(Communicator::init(settings).unwrap().must_resync(), Ok(true));
+    });
+}
+
+#[test]
+fn a_call_that_was_refused_for_want_of_a_step_may_fence_its_caller_too() {
+    Job::of(&[1, 1]).run(|world| {
+        time_out(&world);
+        world.close().unwrap();
+        let world = Communicator::init(Settings::from_env().unwrap()).unwrap();
+        let call = world.start_all_reduce(vec![0_u8], Op::Sum);
+        assert_eq!(call.wait(), Err(Error::ResyncNeeded));
+        world.fence(&call);
+        assert!(matches!(world.barrier(), Err(Error::Fenced { .. })));
+        world.resync_at(5).unwrap();
+        world.barrier().unwrap();
+    });
+}
+
+#[test]
 fn a_job_of_fewer_ranks_does_not_use_up_an_error() {
     Job::of(&[1, 1]).run(|world| {
         failing(&world).finish().1.unwrap_err();

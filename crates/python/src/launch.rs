@@ -86,6 +86,12 @@ pub fn are_alike(own: &str, other: &str) -> PyResult<bool> {
     Ok(read::<Origin>(own)?.is_like(&read(other)?))
 }
 
+/// Stands for the variables and the directory that a wrapper may have chosen for this launcher.
+#[pyfunction]
+pub fn launchers_trial(pid: u32) -> u64 {
+    graywire::launchers_trial(pid)
+}
+
 /// Whether they may hold one rank in turn.
 #[pyfunction]
 pub fn may_replace(own: &str, other: &str) -> PyResult<bool> {

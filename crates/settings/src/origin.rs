@@ -54,19 +54,17 @@ pub struct Caller {
 /// The functions that a process's threads run, as Bloom filters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Threads {
-    /// The caller's.
+    /// The caller's, or 0 on the main thread.
     pub own: u64,
     /// All the rest.
     pub others: u64,
 }
 
 impl Threads {
-    /// Whether each caller's counterpart is another thread of the other's process.
+    /// Whether either caller's counterpart is another thread of the other's process.
     pub fn are_crossed_with(self, other: Self) -> bool {
-        self.own != other.own
-            && self.own & !other.others == 0
-            && other.own & !self.others == 0
-            && self.own.min(other.own) > 0
+        let runs_beside = |one: Self, other: Self| one.own != 0 && one.own & !other.others == 0;
+        self.own != other.own && (runs_beside(self, other) || runs_beside(other, self))
     }
 }
 
@@ -286,7 +284,7 @@ fn spell(words: &[String]) -> String {
     text
 }
 
-fn is_placing(name: &str) -> bool {
+pub(crate) fn is_placing(name: &str) -> bool {
     PLACING.iter().any(|it| name.to_ascii_uppercase().contains(it))
 }
 

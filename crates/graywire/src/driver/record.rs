@@ -176,7 +176,9 @@ impl Seat {
 
     fn of(settings: &Settings) -> Self {
         let &Settings { ref launch, key, ref store, master_port: port, rank, .. } = settings;
-        let (launch, key, store) = (launch.clone(), key.map(|it| it.0), store.clone());
+        // A new attempt, like a new launch, says that the job starts afresh.
+        let launch = launch.as_ref().and_then(|_| settings.identity().ok());
+        let (key, store) = (key.map(|it| it.0), store.clone());
         Self { launch, key, store, port, rank, is_shared: false.into(), is_left: false.into() }
     }
 }

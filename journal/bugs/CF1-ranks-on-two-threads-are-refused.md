@@ -1,0 +1,15 @@
+# CF1: Two ranks on different threads of one process are refused
+
+**State:** mended. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
+
+**Found by.** A reading of that fix.
+
+**How it showed.** One rank was the main thread, and the other a thread with `variables={"RANK": "1"}`. Both were told that they were in different threads of their programs. `7c2265bb` started them.
+
+**Cause.** Each caller's function was running beside the other, as it is with two trials.
+
+**Fix.** A caller that gives a `RANK` other than its process's has no threads compared.
+
+**Test.** `python/tests/test_identity_sweeps.py`, `test_but_one_jobs_ranks_may_be_any_threads_of_a_process`.
+
+**Cost.** Trials on threads that all give such a rank are kept apart only by their names.
