@@ -1,5 +1,6 @@
 """A child that is forked during a call inherits the input or the result."""
 
+import contextlib
 import os
 import resource
 import signal
@@ -144,26 +145,41 @@ def test_a_signal_handler_may_wait_for_a_thread_that_forks(job):
     job.run(main)
 
 
-@pytest.mark.parametrize(
-    ("limit", "most"),
-    [("FSIZE", resource.RLIM_INFINITY), ("FSIZE", 1 << 20), ("NOFILE", 0)],
-)
-def test_a_lone_ranks_early_writes_are_undone_whatever_the_limit_on_files(job, limit, most):
-    def seen_under_the_limit(tensor):
-        usual = resource.getrlimit(kind := getattr(resource, f"RLIMIT_{limit}"))
-        resource.setrlimit(kind, (most, usual[1]))
-        seen = seen_by_a_child(tensor)
-        resource.setrlimit(kind, usual)
-        return seen
+@contextlib.contextmanager
+def no_descriptor_left():
+    """A limit of 0 would not do, since libuv's handler of forks closes a pipe and opens it again."""
+    with contextlib.ExitStack() as stack:
+        usual = resource.getrlimit(resource.RLIMIT_NOFILE)
+        highest = max(map(int, os.listdir("/proc/self/fd")))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (highest + 1, usual[1]))
+        stack.callback(resource.setrlimit, resource.RLIMIT_NOFILE, usual)
+        with contextlib.suppress(OSError):
+            while True:
+                stack.callback(os.close, os.dup(2))
+        yield
 
+
+@pytest.mark.parametrize(
+    ("most_bytes", "descriptors"),
+    [
+        (resource.RLIM_INFINITY, contextlib.nullcontext),
+        (1 << 20, contextlib.nullcontext),
+        (resource.RLIM_INFINITY, no_descriptor_left),
+    ],
+)
+def test_a_lone_ranks_early_writes_are_undone_whatever_the_limit_on_files(
+    job, most_bytes, descriptors
+):
     def main():
         os.environ |= {"GRAYWIRE_SERVER": os.environ["RANK"], "LOCAL_RANK": "0"}
         rank, seen = init(), set()
         dist.all_reduce(torch.ones(COUNT))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (most_bytes,) * 2)
         for _ in range(12):
             tensor, (work,) = start("in place", rank)
             while not work.is_completed():
-                seen.add(seen_under_the_limit(tensor))
+                with descriptors():
+                    seen.add(seen_by_a_child(tensor))
                 # A result overwrites the input early only between forks.
                 time.sleep(0.003)
         return seen - {1, 2}
