@@ -11,12 +11,9 @@ use std::sync::{Mutex, PoisonError};
 use graywire_os::host::{Ancestor, ancestors, digest};
 use serde::{Deserialize, Serialize};
 
-use crate::likeness::{Likeness, OwnNumbers};
+use crate::likeness::{Likeness, OwnNumbers, is_placing};
 use crate::progress::{PARENT, Progress, command_line, field, working_directory};
 use crate::trial::Trial;
-
-/// An option with one of these in its name says where a rank runs, and not what.
-const PLACING: [&str; 6] = ["RANK", "LOCAL", "NODE", "DEVICE", "GPU", "CUDA"];
 
 static COMMAND: Mutex<Option<Command>> = Mutex::new(None);
 
@@ -282,10 +279,6 @@ fn spell(words: &[String]) -> String {
         previous = word;
     }
     text
-}
-
-pub(crate) fn is_placing(name: &str) -> bool {
-    PLACING.iter().any(|it| name.to_ascii_uppercase().contains(it))
 }
 
 #[cfg(test)]

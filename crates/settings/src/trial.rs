@@ -13,7 +13,7 @@ use graywire_os::host::{Ancestor, ancestors, digest, machine};
 use graywire_os::private_dir::private_root;
 use serde::{Deserialize, Serialize};
 
-use crate::origin::is_placing;
+use crate::likeness::is_placing;
 use crate::progress::{
     CHILDRENS_FAULTS, START_TICKS, children, command_line, field, working_directory,
 };
