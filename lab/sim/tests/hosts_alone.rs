@@ -323,6 +323,14 @@ fn flows_leave_a_spine_that_loses_much_or_everything() {
     }
 }
 
+/// Of the first eight seeds, the others cost 1.2 to 1.5 times.
+#[test]
+#[should_panic(expected = "steps cost")]
+fn known_issue_a_spine_that_loses_much_may_still_double_a_steps_time() {
+    let cost = cost_of_a_spine(7, 0.1);
+    assert!(cost < 1.5, "steps cost {cost} times");
+}
+
 #[test]
 #[should_panic(expected = "over 15%")]
 fn known_issue_small_steps_are_slow_to_leave_a_spine_that_loses_little() {

@@ -12,6 +12,7 @@ mod machine;
 mod nccl;
 mod nics;
 mod reports;
+mod routed;
 mod site;
 mod store;
 mod stored;
