@@ -1,6 +1,6 @@
 # OF11: A replacement on another NIC has a healthy link condemned
 
-**State:** mended.
+**State:** open. Its fix caused worse, and was undone.
 
 **Found by.** The testing of the operator's tools, on the fixes of [LK15](LK15-with-a-nic-for-each-rank-a-gray-link-is-never-left.md), which caused it, and [LE1](LE1-ranks-on-other-rails-never-start.md).
 
@@ -8,8 +8,9 @@
 
 **Cause.** Whether a rank's only NIC is pinned was decided once, from the first processes' addresses. The survivors stayed pinned to NICs that had no way to the new address.
 
-**Fix.** When a NIC of the same rail turns up at an address that this one does not lead to, the pin is lifted (`SocketSet::review_pin`).
+**Failed attempt.** When a NIC of the same rail turned up at an address that this one did not lead to, the pin was lifted. The finder's job then had no link condemned.
+But sound pins were lifted too, and a confirmed drain then left the payload on its cable ([OG1 and OG3](OG1-a-sound-pin-is-lifted.md)). A right fix must ask whether the device itself has a route to that address.
 
-**Test.** `a_ranks_only_nic_is_no_longer_pinned_once_its_rail_has_left_the_subnet`, in `crates/net/src/sockets.rs`. The finder's real job had a link condemned before, and none after.
+**Test.** `audit/repros/operator/OF11-a-replacement-on-another-nic-is-called-dead.py`, and `known_issue_a_ranks_only_nic_stays_pinned_though_it_no_longer_leads_to_its_rail`, in `crates/net/src/sockets.rs`.
 
-**Cost.** That rail then has what is left of LE1 until its ranks are started again, even if a later replacement has the first NIC.
+**Cost.** The job goes on without that link.

@@ -25,3 +25,4 @@ After the whole network had lost 30% for 0.5 s, a link that lost 1% was named af
 **Test.** `crates/probe/tests/watch.rs`: `a_backoff_ends_though_the_better_link_still_loses`, and `known_issue_just_after_a_backoff_a_gray_link_is_left_late`.
 
 **Cost.** A real jam may come back for a moment every few seconds. In 14 s, four models of shared hosts made 9, 7, 9 and 9 steps both before and after, with no false verdict.
+A lasting loss on all links is no longer hidden by the backoff, and so some of them are left ([OG4](OG4-links-that-lose-alike-are-left.md)).

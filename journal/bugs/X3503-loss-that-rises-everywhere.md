@@ -1,6 +1,6 @@
 # X3503: Hosts alone leave some links when all begin to lose alike
 
-**State:** partly mended. It is now rare.
+**State:** partly mended. It is now rare in the simulator, but [not with real ranks on busy cores](OG4-links-that-lose-alike-are-left.md).
 
 **How it showed.** In 60 simulated jobs every link began at once to lose the same share, from 0.2 to 30%. In 35 of them links were left, often one of each server. Before the fixes of A9 it was 31.
 Those links do lose, so P4 does not cover them. But limit 9 of the guarantees said that none is left, and leaving them gains nothing.
