@@ -28,6 +28,21 @@ tests:
           - exp_labels: { severity: page, rank: "2", state: exited }
             exp_annotations: { summary: "Rank 2 exited, and nothing has taken its place" }
 
+  - name: a replacement has the rest of that time to join
+    interval: 1m
+    input_series:
+      - { series: 'graywire_rank_trouble{rank="1", state="exited"}', values: 1 1 stale }
+      - { series: 'graywire_rank_trouble{rank="1", state="starting"}', values: _ _ 1x4 }
+      - { series: graywire_waiting_seconds, values: 0+60x6 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: GraywireRankHoldsJobUp }
+      - { eval_time: 4m, alertname: GraywireRankNotReplaced }
+      - eval_time: 5m
+        alertname: GraywireRankNotReplaced
+        exp_alerts:
+          - exp_labels: { severity: page, rank: "1", state: exited }
+            exp_annotations: { summary: "Rank 1 exited, and nothing has taken its place" }
+
   - name: a lost machine and a stopped job page, and a lost store is a ticket
     interval: 1m
     input_series:

@@ -5,16 +5,17 @@ groups:
     rules:
       - alert: GraywireRankHoldsJobUp
         # The wait is the library's own measure, so ranks that are briefly late at every step, or
-        # that end before the others, never match. One that has exited has time to be replaced.
-        expr: graywire_rank_trouble{state!~"exited|unreachable"} and on (instance, job_name) graywire_waiting_seconds > 30
+        # that end before the others, never match. One that has exited has time to be replaced,
+        # and its replacement has the rest of that time to join.
+        expr: graywire_rank_trouble{state!~"exited|starting|unreachable"} and on (instance, job_name) graywire_waiting_seconds > 30
         labels: { severity: page }
         annotations:
           summary: "Rank {{ $labels.rank }} on server {{ $labels.server }}{{ with $labels.host }} ({{ . }}){{ end }} is {{ $labels.state }}"
 
       - alert: GraywireRankNotReplaced
-        expr: graywire_rank_trouble{state="exited"}
+        expr: max without (state) (graywire_rank_trouble{state=~"exited|starting"})
         for: 5m
-        labels: { severity: page }
+        labels: { severity: page, state: exited }
         annotations:
           summary: "Rank {{ $labels.rank }} exited, and nothing has taken its place"
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import time
@@ -41,12 +42,15 @@ if world.rank > 0:
 pair.all_reduce(numpy.ones(1))
 """
 
-#: Rank 0 hangs after a step. The others wait for a message, or else in a resync.
-HANG = """
+JOINED = """
 import graywire, numpy, os, sys, time
 os.environ.update(GRAYWIRE_LAUNCH="one", MASTER_PORT="9100", WORLD_SIZE="3", RANK=sys.argv[1])
 world = graywire.init()
 world.barrier()
+"""
+
+#: Rank 0 hangs after a step. The others wait for a message, or else in a join.
+HANG = f"""{JOINED}
 if world.rank == 0:
     time.sleep(600)
 """
@@ -114,7 +118,9 @@ def test_a_wait_is_followed_through_receives(start):
     eventually(lambda: [rank for _, rank in late_ranks(ask)] == [3])
 
 
-@pytest.mark.parametrize("wait", ["receive(numpy.ones(1), world.rank - 1)", "resync(1)"])
+@pytest.mark.parametrize(
+    "wait", ["receive(numpy.ones(1), world.rank - 1)", "resync(1)", "subgroup('all', [0, 1, 2])"]
+)
 def test_a_rank_is_named_though_no_collective_is_open(start, wait):
     ask = start(f"{HANG}world.{wait}", 3)
     eventually(lambda: [rank for _, rank in late_ranks(ask)] == [0])
@@ -135,3 +141,82 @@ except graywire.GraywireError:
     waits = []
     eventually(lambda: waits.append(json.loads(ask("status", "--json"))["waiting_ms"]) or waits[-1])
     assert waits[-1] > 1000 * (time.time() - failed.stat().st_mtime + 1)
+
+
+def status_once(ask, holds):
+    """The first status in which all is as `holds` says."""
+    seen = []
+
+    def look():
+        said = ask("status", "--json")
+        seen[:] = [json.loads(said)] if said.startswith("{") else []
+        return seen and holds(seen[0])
+
+    eventually(look)
+    return seen[0]
+
+
+def test_a_receive_is_a_wait_only_from_when_its_caller_waits(start, tmp_path):
+    posted, go = tmp_path / "posted", tmp_path / "go"
+    early = f"""
+if world.rank == 1:
+    handle = world.start.receive(numpy.ones(1), 0)
+    open("{posted}", "w").close()
+    while not os.path.exists("{go}"):
+        time.sleep(0.01)
+    while not handle.is_done():
+        time.sleep(0.01)
+time.sleep(600)
+"""
+    ask = start(HANG + early, 3)
+    eventually(posted.exists)
+    time.sleep(5.5)
+    status = status_once(ask, lambda it: it["answering"] == 3)
+    assert (status["late"], status["waiting_ms"]) == ([], None)
+    began = time.monotonic()
+    go.touch()
+    status = status_once(ask, lambda it: [who["rank"] for who in it["late"]] == [0])
+    assert status["waiting_ms"] <= 1000 * (time.monotonic() - began)
+
+
+def test_a_close_is_no_failure_until_a_call_needs_that_rank(start, tmp_path):
+    go = tmp_path / "go"
+    ending = f"""
+{JOINED}
+if world.rank > 0:
+    world.close()
+    sys.exit()
+while not os.path.exists("{go}"):
+    time.sleep(0.01)
+try:
+    world.barrier()
+except graywire.GraywireError:
+    time.sleep(600)
+"""
+    ask = start(ending, 3)
+    status = status_once(ask, lambda it: len(it["exited"] + it.get("closed", [])) == 2)
+    assert status["exited"] == []
+    status_once(ask, lambda it: (it["health"], it["failures"]) == ("healthy", 0))
+    go.touch()
+    status = status_once(ask, lambda it: len(it["exited"]) == 2)
+    assert (status["health"], status["failures"], status["closed"]) == ("blocked", 1, [])
+
+
+def test_a_replacement_that_has_yet_to_join_is_starting(start, tmp_path):
+    died = tmp_path / "died"
+    replaced = f"""
+{JOINED.replace("world.barrier()", "")}
+if world.rank > 0:
+    try:
+        world.barrier()
+    except graywire.GraywireError:
+        open("{died}", "w").close()
+        world.resync(1)
+elif not os.path.exists("{died}"):
+    os._exit(1)
+time.sleep(600)
+"""
+    ask = start(replaced, 3)
+    eventually(died.exists)
+    start(replaced, 1)
+    eventually(lambda: re.search(r'rank_trouble{rank="0".*state="starting"', ask("metrics")))

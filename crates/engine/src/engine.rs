@@ -481,11 +481,22 @@ impl Engine {
 
     /// The present state, for an operator.
     pub fn snapshot(&self) -> Snapshot {
+        self.snapshot_with(|_, called_at| Some(called_at))
+    }
+
+    /// The same, by a driver that knows since when the caller has awaited a send or a receive, which
+    /// may have been posted long before.
+    pub fn snapshot_with(&self, awaited_since: impl Fn(Ticket, Time) -> Option<Time>) -> Snapshot {
         let multipath = &self.links.multipath;
-        let mut groups = Vec::from_iter(self.groups.iter().map(Group::snapshot));
+        let mut groups = Vec::from_iter(self.groups.iter().map(|it| it.snapshot(&awaited_since)));
         groups.sort_by_key(|it| it.group);
         let (health, totals) = (multipath.health(), multipath.counters());
+        let unjoined = groups.iter().filter(|it| !it.joined && it.group != GroupId::WORLD);
+        let unjoined = unjoined
+            .filter_map(|it| Some((it.group, self.groups.get(it.group)?.ranks().collect())));
         self.count_workers(Snapshot {
+            unjoined: unjoined.collect(),
+            is_ending: self.groups.get(GroupId::WORLD).is_some_and(Group::is_ending),
             groups,
             faulty: health.verdicts().filter(|(verdict, _)| verdict.fault.is_some()).collect(),
             excluded: health.excluded().iter().copied().collect(),

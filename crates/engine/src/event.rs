@@ -73,6 +73,41 @@ pub struct Snapshot {
     pub frames_missed: u64,
     /// Whole messages that were duplicates, or of an epoch that has ended.
     pub messages_stale: u64,
+    /// The members of each subgroup that has not been joined. Those that have yet to open it cannot
+    /// tell an operator that they belong to it.
+    #[serde(default)]
+    pub unjoined: Vec<(GroupId, RankRuns)>,
+    /// Whether ranks have closed in good order, and nothing else has befallen the job.
+    #[serde(default)]
+    pub is_ending: bool,
+}
+
+/// Ranks as evenly spaced runs, so that a mesh's group takes a few bytes however large it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankRuns(Vec<(Rank, Rank, u32)>);
+
+impl RankRuns {
+    /// Whether `rank` is one of them.
+    pub fn contains(&self, rank: Rank) -> bool {
+        self.0.iter().any(|&(first, last, stride)| {
+            (first..=last).contains(&rank) && (rank - first).is_multiple_of(stride)
+        })
+    }
+}
+
+impl FromIterator<Rank> for RankRuns {
+    fn from_iter<I: IntoIterator<Item = Rank>>(ranks: I) -> Self {
+        let mut runs = Vec::new();
+        for rank in std::collections::BTreeSet::from_iter(ranks) {
+            match runs.last_mut() {
+                Some((first, last, stride)) if first == last || rank - *last == *stride => {
+                    (*stride, *last) = (rank - *last, rank)
+                }
+                _ => runs.push((rank, rank, 1)),
+            }
+        }
+        Self(runs)
+    }
 }
 
 /// What has passed between one rank and one of its NICs.
@@ -131,7 +166,17 @@ pub struct GroupSnapshot {
     pub step: Option<u64>,
     /// When the oldest unfinished call was made.
     pub waiting_since: Option<Time>,
-    /// The peer of the oldest send or receive that the caller waits for, and when that was made.
+    /// The peer of the oldest send or receive that the caller waits for, and since when.
     #[serde(default)]
     pub awaited_peer: Option<(Rank, Time)>,
+}
+
+#[test]
+fn runs_hold_their_ranks_and_no_others() {
+    for mask in 0..1_u32 << 10 {
+        let is_in = |rank: &Rank| mask >> rank & 1 == 1;
+        let runs = RankRuns::from_iter((0..10).rev().filter(is_in));
+        assert!((0..12).all(|rank| runs.contains(rank) == is_in(&rank)), "{runs:?}");
+    }
+    assert_eq!(RankRuns::from_iter((3..4096).step_by(8)).0.len(), 1);
 }

@@ -87,6 +87,7 @@ impl Handle {
     fn polled(&self, is_done: bool) -> bool {
         if !is_done {
             self.made.note_poll();
+            self.slot.note_wait(Time::ZERO);
         }
         is_done
     }

@@ -57,8 +57,8 @@ pub use {graywire_join::bootstrap::Reservation, graywire_os::host::neighbourhood
 
 pub use graywire_engine::{
     Buffers, Call, CarrierKind, Cause, Detection, Detour, Done, Event, FailedRank, FencedCall,
-    GroupId, GroupSnapshot, Network, NicCounters, NicLoad, Policy, Request, SharedBuffer, Snapshot,
-    StreamEnd, Striping, Uplinks,
+    GroupId, GroupSnapshot, Network, NicCounters, NicLoad, Policy, RankRuns, Request, SharedBuffer,
+    Snapshot, StreamEnd, Striping, Uplinks,
 };
 pub use graywire_plan::{Collective, Layout, Member, Schedule};
 pub use graywire_store::Credentials;

@@ -4,6 +4,7 @@
 //! [`Status`]. The text, the JSON, the [`live`] view and the [`metrics`] are all drawn from that. A
 //! job that failed leaves flight records, which [`trace`] merges, and a judged run becomes a [`page`].
 
+mod arrivals;
 pub mod drain;
 mod exercise;
 mod jobs;

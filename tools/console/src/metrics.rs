@@ -107,6 +107,7 @@ impl Families {
         for (state, who) in
             lists.iter().flat_map(|(state, ranks)| ranks.iter().map(move |who| (state, who)))
         {
+            let state = if who.is_starting { "starting" } else { state };
             let server = who.server.map(|server| server.to_string()).unwrap_or_default();
             let host = label("host", who.host.as_deref().unwrap_or_default());
             let labels = format!(r#"rank="{}",server="{server}",{host},state="{state}""#, who.rank);

@@ -2,8 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use graywire_engine::{GroupId, Ticket};
+use graywire_control::EventCounts;
+use graywire_engine::{Cause, GroupId, Ticket};
 use graywire_wire::Time;
+
+/// How many there have been, and the last.
+type Failures = (u64, Option<(Time, Cause)>);
 
 #[derive(Default)]
 pub struct Progress {
@@ -14,6 +18,8 @@ pub struct Progress {
     joins: Vec<(Ticket, GroupId)>,
     /// When each join was first tried, since one that times out is usually tried again.
     first_tries: BTreeMap<GroupId, Time>,
+    /// Those before the latest join, until a request fails or another join is tried.
+    failures_at_join: Option<Failures>,
 }
 
 impl Progress {
@@ -22,6 +28,7 @@ impl Progress {
     }
 
     pub fn handle_join(&mut self, called_at: Time, ticket: Ticket, group: GroupId) {
+        self.failures_at_join = None;
         self.joins.push((ticket, group));
         self.first_tries.entry(group).or_insert(called_at);
         self.forget_ended();
@@ -33,9 +40,19 @@ impl Progress {
             (self.at, self.trying_since) = (now, None);
             self.forget_ended();
         } else {
+            self.failures_at_join = None;
             // It was open already at the last success.
             self.trying_since.get_or_insert(self.at);
         }
+    }
+
+    pub fn handle_joined(&mut self, tally: &EventCounts) {
+        self.failures_at_join = Some((tally.failures, tally.last_failure.clone()));
+    }
+
+    /// The failures up to the latest join, if the caller has met none since and waits in no join.
+    pub fn failures_if_untroubled(&self) -> Option<&Failures> {
+        self.failures_at_join.as_ref().filter(|_| self.joins.is_empty())
     }
 
     /// The communicators that it is waiting to join, and since when.

@@ -6,7 +6,12 @@
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{
+    AtomicU64,
+    Ordering::{Acquire, Relaxed, Release},
+};
 use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
 
 use graywire_engine::compute::DeviceMemory;
 use graywire_engine::{Buffers, Delivery, Done, Lookout, Request, SharedBuffer, Ticket};
@@ -14,6 +19,9 @@ use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
 
 use crate::{Error, now};
+
+/// A caller that waits in turns, or polls, is still waiting if it asks again within this time.
+const BETWEEN_POLLS: Duration = Duration::from_secs(2);
 
 pub type Callback = Box<dyn FnOnce(Result<Done, Error>) + Send>;
 type DeferredCall = Box<dyn FnOnce() + Send>;
@@ -25,6 +33,9 @@ pub struct CompletionSlot {
     /// A collective's place in the count of calls, and its step, once the engine has it.
     place: OnceLock<(u64, u64)>,
     ticket: OnceLock<Ticket>,
+    /// The span of the caller's latest wait for it. Only an operator reads that.
+    awaited_from: AtomicU64,
+    awaited_until: AtomicU64,
     held: Mutex<SlotState>,
     ended: Condvar,
 }
@@ -85,6 +96,23 @@ impl CompletionSlot {
         self.outcome.get().and_then(|_| self.held.lock().buffers.take())
     }
 
+    /// Notes that the caller waits for the request from now `until` then.
+    pub fn note_wait(&self, until: Time) {
+        if !self.is_done() {
+            let now = now();
+            if self.awaited_since(now).is_none() {
+                self.awaited_from.store(now.0, Relaxed);
+            }
+            self.awaited_until.fetch_max(until.max(now).0, Release);
+        }
+    }
+
+    fn awaited_since(&self, now: Time) -> Option<Time> {
+        let until = Time(self.awaited_until.load(Acquire));
+        (until > Time::ZERO && now - until < BETWEEN_POLLS)
+            .then(|| Time(self.awaited_from.load(Relaxed)))
+    }
+
     /// Blocks, without driving, until the request ends or `until`.
     pub fn wait(&self, until: Time) -> Option<Result<Done, Error>> {
         if !self.is_done() {
@@ -109,6 +137,11 @@ impl Promise {
         if let Some(slot) = &self.slot {
             let _ = slot.ticket.set(ticket);
         }
+    }
+
+    /// Since when the caller has been waiting for the request, if it is.
+    pub fn awaited_since(&self, now: Time) -> Option<Time> {
+        self.slot.as_ref()?.awaited_since(now)
     }
 
     pub fn is_for(&self, slot: &CompletionSlot) -> bool {

@@ -35,6 +35,8 @@ pub struct Status {
     pub(crate) answering: usize,
     pub(crate) fabric: &'static str,
     pub(crate) exited: Vec<ranks::Who>,
+    /// Those that have ended in good order, and that no call has needed since.
+    pub(crate) closed: Vec<ranks::Who>,
     pub(crate) silent: Vec<ranks::Who>,
     /// Those that do not answer, but take part in the steps.
     pub(crate) unreachable: Vec<ranks::Who>,
@@ -111,6 +113,7 @@ impl Status {
                 None => "direct",
             },
             exited: roll.exited,
+            closed: roll.closed,
             silent: roll.silent,
             unreachable: roll.unreachable,
             missing: roll.missing,

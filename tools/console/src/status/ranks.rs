@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use graywire_wire::Rank;
+use graywire_wire::{Rank, Time};
 use serde::Serialize;
 
 use super::waits::{groups, longest_wait};
@@ -17,6 +17,9 @@ pub struct Who {
     pub host: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub late_ms: Option<u64>,
+    /// Whether its process answers, and has yet to join anything, as a replacement's may.
+    #[serde(skip)]
+    pub is_starting: bool,
 }
 
 #[derive(Default)]
@@ -25,6 +28,7 @@ pub struct Roll {
     pub longest_wait: Option<Duration>,
     pub is_joined: bool,
     pub exited: Vec<Who>,
+    pub closed: Vec<Who>,
     pub silent: Vec<Who>,
     pub unreachable: Vec<Who>,
     pub missing: Vec<Who>,
@@ -38,10 +42,13 @@ impl Roll {
         let left_out = BTreeSet::from_iter(&survey.overview.left_out);
         let replies = || survey.members();
         let busiest = |reply| groups(reply).max_by_key(|group| (group.joined, group.called));
+        let is_ending = replies().next().is_some()
+            && replies().all(|it| it.answer.snapshot.as_ref().is_some_and(|it| it.is_ending));
         let mut roll = Self {
             step: replies().filter_map(|reply| busiest(reply)?.step).max(),
-            is_joined: replies().all(|reply| groups(reply).any(|group| group.joined))
-                && !survey.ranks.is_empty(),
+            is_joined: is_ending
+                || replies().all(|reply| groups(reply).any(|group| group.joined))
+                    && !survey.ranks.is_empty(),
             ..Self::default()
         };
         roll.longest_wait = longest_wait(survey);
@@ -54,6 +61,7 @@ impl Roll {
                 _ if left_out.contains(&rank) => &mut roll.left_out,
                 Some(_) if late_ms.is_some() => &mut roll.late,
                 Some(_) => continue,
+                None if exited.contains(&rank) && is_ending => &mut roll.closed,
                 None if exited.contains(&rank) => &mut roll.exited,
                 None if survey.located.contains(&rank) && survey.is_stepping => {
                     &mut roll.unreachable
@@ -62,7 +70,8 @@ impl Roll {
                 None => &mut roll.missing,
             };
             let host = server.and_then(|server| survey.hosts.get(&server)).cloned();
-            list.push(Who { rank, server, host, late_ms });
+            let is_starting = reply.is_some_and(|it| it.answer.tally.progress_at == Time::ZERO);
+            list.push(Who { rank, server, host, late_ms, is_starting });
         }
         roll
     }

@@ -76,6 +76,7 @@ impl Status {
             self.fabric,
             count(self.faulty_links.iter().filter(|link| !link.in_use).count(), "link"),
         )];
+        footer.extend(of_ranks(&self.closed, "closed".into()).map(|it| it.headline));
         footer.extend(self.last_failure.iter().map(|last| {
             let (failures, ago) =
                 (count(self.failures as usize, "failure"), span(last.ago_ms as f64));

@@ -5,15 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use graywire::control::{Reply, Vitals};
-use graywire::{GroupId, GroupSnapshot};
+use graywire::{GroupId, GroupSnapshot, RankRuns};
 use graywire_wire::Rank;
 
 use crate::Survey;
 
 /// Ranks never call at quite the same time, and less than this is not worth a word.
 const LATE_AFTER: Duration = Duration::from_millis(250);
-/// A pipeline's stages wait for messages at every step, and a receive may be posted long before
-/// it is due. So such a wait counts by itself only once no rank has finished anything for this long.
+/// A pipeline's stages wait for messages at every step. So such a wait counts by itself only once
+/// no rank has finished anything for this long.
 const STANDSTILL: Duration = Duration::from_secs(5);
 
 /// A job's place among the surveys, and a rank of that job.
@@ -105,6 +105,19 @@ pub fn late_ranks(surveys: &[Survey]) -> BTreeMap<Member, Duration> {
             }
         }
     }
+    for (job, group, members) in unjoined(&replies) {
+        let join = Wait::Join(job, group);
+        let lacks_it = |(member, reply): &(&Member, &&Reply<Vitals>)| {
+            member.0 == job
+                && members.contains(member.1)
+                && groups(reply).all(|it| it.group != group)
+        };
+        if waits.since.contains_key(&join) {
+            for (&member, _) in replies.iter().filter(lacks_it) {
+                waits.blame(join, member, &replies);
+            }
+        }
+    }
     let standstills = Vec::from_iter(surveys.iter().map(standstill));
     for wait in Vec::from_iter(waits.since.keys().copied()) {
         if let Wait::Message(peer @ (job, _)) = wait
@@ -114,6 +127,17 @@ pub fn late_ranks(surveys: &[Survey]) -> BTreeMap<Member, Duration> {
         }
     }
     waits.excuse()
+}
+
+/// Each job's subgroups that some rank has opened and not joined, with their members.
+fn unjoined<'a>(
+    replies: &BTreeMap<Member, &'a Reply<Vitals>>,
+) -> impl Iterator<Item = (usize, GroupId, &'a RankRuns)> + use<'a> {
+    let each = replies.iter().flat_map(|(&(job, _), &reply)| {
+        let unjoined = reply.answer.snapshot.iter().flat_map(|it| &it.unjoined);
+        unjoined.map(move |(group, members)| ((job, *group), members))
+    });
+    BTreeMap::from_iter(each).into_iter().map(|((job, group), members)| (job, group, members))
 }
 
 impl Waits {

@@ -124,14 +124,25 @@ impl Group {
         members.map(|(member, deadline)| (self.membership.rank_of(member), deadline))
     }
 
-    /// The peer of the oldest transfer that has a deadline, and when that transfer was made.
-    pub fn awaited_peer(&self) -> Option<(Rank, Time)> {
+    /// The peer of the transfer with a deadline that the caller has awaited longest, and since when.
+    pub fn awaited_peer(
+        &self,
+        awaited_since: impl Fn(Ticket, Time) -> Option<Time>,
+    ) -> Option<(Rank, Time)> {
         let PointToPoint { outbox, mailbox, .. } = &self.point_to_point;
-        let sends = outbox.senders().map(|it| (it.called_at, it.peer, it.expires_at()));
-        let receives =
-            mailbox.waiting().filter_map(|it| Some((it.called_at, it.peer?, it.expires_at())));
-        let (called_at, peer, _) = sends.chain(receives).filter(|it| it.2 < Time::NEVER).min()?;
-        Some((self.membership.rank_of(peer), called_at))
+        let sends = outbox.senders().map(|it| (it.ticket, it.called_at, it.peer, it.expires_at()));
+        let receives = mailbox
+            .waiting()
+            .filter_map(|it| Some((it.ticket, it.called_at, it.peer?, it.expires_at())));
+        let due = sends.chain(receives).filter(|it| it.3 < Time::NEVER);
+        let awaited =
+            due.filter_map(|(ticket, at, peer, _)| Some((awaited_since(ticket, at)?, peer)));
+        awaited.min().map(|(since, peer)| (self.membership.rank_of(peer), since))
+    }
+
+    /// Whether members have closed in good order, and nothing else has befallen the communicator.
+    pub fn is_ending(&self) -> bool {
+        self.point_to_point.goes_on()
     }
 
     /// The sends and receives that the caller is waiting for.
