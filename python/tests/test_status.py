@@ -42,12 +42,12 @@ if world.rank > 0:
 pair.all_reduce(numpy.ones(1))
 """
 
-JOINED = """
+STARTED = """
 import graywire, numpy, os, sys, time
 os.environ.update(GRAYWIRE_LAUNCH="one", MASTER_PORT="9100", WORLD_SIZE="3", RANK=sys.argv[1])
 world = graywire.init()
-world.barrier()
 """
+JOINED = f"{STARTED}world.barrier()"
 
 #: Rank 0 hangs after a step. The others wait for a message, or else in a join.
 HANG = f"""{JOINED}
@@ -145,15 +145,12 @@ except graywire.GraywireError:
 
 def status_once(ask, holds):
     """The first status in which all is as `holds` says."""
-    seen = []
 
     def look():
         said = ask("status", "--json")
-        seen[:] = [json.loads(said)] if said.startswith("{") else []
-        return seen and holds(seen[0])
+        return said.startswith("{") and holds(status := json.loads(said)) and status
 
-    eventually(look)
-    return seen[0]
+    return eventually(look)
 
 
 def test_a_receive_is_a_wait_only_from_when_its_caller_waits(start, tmp_path):
@@ -164,7 +161,7 @@ if world.rank == 1:
     open("{posted}", "w").close()
     while not os.path.exists("{go}"):
         time.sleep(0.01)
-    while not handle.is_done():
+    while not handle.done():
         time.sleep(0.01)
 time.sleep(600)
 """
@@ -205,14 +202,17 @@ except graywire.GraywireError:
 def test_a_replacement_that_has_yet_to_join_is_starting(start, tmp_path):
     died = tmp_path / "died"
     replaced = f"""
-{JOINED.replace("world.barrier()", "")}
+{STARTED}
 if world.rank > 0:
+    open(f"{tmp_path}/{{world.rank}}", "w").close()
     try:
         world.barrier()
     except graywire.GraywireError:
         open("{died}", "w").close()
         world.resync(1)
 elif not os.path.exists("{died}"):
+    while not all(os.path.exists(f"{tmp_path}/{{rank}}") for rank in (1, 2)):
+        time.sleep(0.01)
     os._exit(1)
 time.sleep(600)
 """

@@ -38,7 +38,10 @@ use crate::processes::{ProcessStage, Processes};
 use crate::recent::Recent;
 use crate::unconfirmed::Unconfirmed;
 use crate::worker::Demand;
-use crate::{Completion, Config, Detour, Event, FailedRank, GroupId, Neighbours, Snapshot, Votes};
+use crate::{
+    Completion, Config, Detour, Event, FailedRank, GroupId, GroupSnapshot, Neighbours, Snapshot,
+    Ticket, Votes,
+};
 
 /// One rank's whole protocol, as a state machine that opens no socket and reads no clock.
 ///
@@ -488,7 +491,10 @@ impl Engine {
     /// may have been posted long before.
     pub fn snapshot_with(&self, awaited_since: impl Fn(Ticket, Time) -> Option<Time>) -> Snapshot {
         let multipath = &self.links.multipath;
-        let mut groups = Vec::from_iter(self.groups.iter().map(|it| it.snapshot(&awaited_since)));
+        let mut groups = Vec::from_iter(self.groups.iter().map(|it| GroupSnapshot {
+            awaited_peer: it.awaited_peer(&awaited_since),
+            ..it.snapshot()
+        }));
         groups.sort_by_key(|it| it.group);
         let (health, totals) = (multipath.health(), multipath.counters());
         let unjoined = groups.iter().filter(|it| !it.joined && it.group != GroupId::WORLD);

@@ -33,3 +33,42 @@ impl Survey {
         Ok(replies.filter(|it| is_silent(&it.answer.rank)).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::net::IpAddr;
+
+    use graywire::control::{ControlSocket, Host};
+    use graywire_wire::Time;
+
+    use super::*;
+
+    fn vitals(rank: Rank) -> Option<Vec<u8>> {
+        let (host, pid, interfaces, far_ends, monitor, tally) = Default::default();
+        let (size, now, snapshot) = (2, Time::ZERO, Some(Default::default()));
+        let vitals =
+            Vitals { rank, size, host, pid, interfaces, far_ends, monitor, now, snapshot, tally };
+        postcard::to_allocvec(&vitals).ok()
+    }
+
+    #[test]
+    fn a_replacement_that_missed_the_roll_call_is_not_silent() {
+        let key = graywire::fresh_key().unwrap();
+        let [survivor, dead, new] =
+            [(); 3].map(|()| ControlSocket::bind([127, 0, 0, 1].into(), "").unwrap());
+        let mut job = Job::new(String::new(), key);
+        job.ranks = BTreeMap::from([(0, survivor.address()), (1, dead.address())]);
+        let listing = (1_u32, new.address(), Vec::<IpAddr>::new(), Host::default());
+        let directory = postcard::to_allocvec(&BTreeMap::from([(1_u32, listing)])).ok();
+        let answer = move |question| match question {
+            Question::Vitals => vitals(0),
+            Question::Directory { .. } => directory.clone(),
+            _ => None,
+        };
+        let _survivor = survivor.open(None, Some(0), key, String::new(), answer).unwrap();
+        let _new = new.open(None, Some(1), key, String::new(), |_| vitals(1)).unwrap();
+        // On a busy machine any answer may be too late for one survey.
+        assert!((0..30).any(|_| Survey::take(&job).unwrap().ranks.contains_key(&1)));
+    }
+}

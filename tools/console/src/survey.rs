@@ -85,6 +85,8 @@ impl Survey {
             survey.relayed.insert(reply.answer.rank);
             survey.ranks.insert(reply.answer.rank, reply);
         }
+        let arrivals = survey.ask_arrivals(job)?;
+        survey.ranks.extend(arrivals.into_iter().map(|it| (it.answer.rank, it)));
         Ok(survey)
     }
 

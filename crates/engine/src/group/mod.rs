@@ -380,7 +380,8 @@ impl Group {
         (0..self.membership.size()).map(|member| self.membership.rank_of(member))
     }
 
-    pub fn snapshot(&self, awaited_since: impl Fn(Ticket, Time) -> Option<Time>) -> GroupSnapshot {
+    /// All but the [awaited peer](Self::awaited_peer), which takes the driver's word.
+    pub fn snapshot(&self) -> GroupSnapshot {
         let executor = &self.epoch.executor;
         let oldest = executor.pending().next();
         GroupSnapshot {
@@ -392,7 +393,7 @@ impl Group {
             committed: self.epoch.seq(oldest.map_or(executor.next_number(), |(number, _)| number)),
             step: self.last_step,
             waiting_since: oldest.map(|(_, call)| call.called_at),
-            awaited_peer: self.awaited_peer(awaited_since),
+            awaited_peer: None,
         }
     }
 
