@@ -28,7 +28,7 @@ tests:
           - exp_labels: { severity: page, rank: "2", state: exited }
             exp_annotations: { summary: "Rank 2 exited, and nothing has taken its place" }
 
-  - name: a replacement has the rest of that time to join
+  - name: a replacement has the rest of that time to resync
     interval: 1m
     input_series:
       - { series: 'graywire_rank_trouble{rank="1", state="exited"}', values: 1 1 stale }

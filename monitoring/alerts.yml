@@ -6,7 +6,7 @@ groups:
       - alert: GraywireRankHoldsJobUp
         # The wait is the library's own measure, so ranks that are briefly late at every step, or
         # that end before the others, never match. One that has exited has time to be replaced,
-        # and its replacement has the rest of that time to join.
+        # and its replacement has the rest of that time to resync.
         expr: graywire_rank_trouble{state!~"exited|starting|unreachable"} and on (instance, job_name) graywire_waiting_seconds > 30
         labels: { severity: page }
         annotations:

@@ -191,15 +191,14 @@ except graywire.GraywireError:
     time.sleep(600)
 """
     ask = start(ending, 3)
-    status = status_once(ask, lambda it: len(it["exited"] + it.get("closed", [])) == 2)
-    assert status["exited"] == []
-    status_once(ask, lambda it: (it["health"], it["failures"]) == ("healthy", 0))
+    status = status_once(ask, lambda it: len(it["closed"]) == 2)
+    assert (status["health"], status["failures"], status["exited"]) == ("healthy", 0, [])
     go.touch()
-    status = status_once(ask, lambda it: len(it["exited"]) == 2)
-    assert (status["health"], status["failures"], status["closed"]) == ("blocked", 1, [])
+    status = status_once(ask, lambda it: len(it["exited"]) == 2 and it["failures"] > 0)
+    assert (status["health"], status["closed"]) == ("blocked", [])
 
 
-def test_a_replacement_that_has_yet_to_join_is_starting(start, tmp_path):
+def test_a_replacement_that_has_yet_to_resync_is_starting(start, tmp_path):
     died = tmp_path / "died"
     replaced = f"""
 {STARTED}

@@ -250,6 +250,8 @@ pub struct EventCounts {
     pub trying_since: Option<Time>,
     /// The communicators that its caller is waiting to join or resync, and since when.
     pub joins: Vec<(GroupId, Time)>,
+    /// Whether it is a replacement that has yet to make its first resync or call.
+    pub is_starting: bool,
     /// When the last failure was, and why.
     pub last_failure: Option<(Time, Cause)>,
 }

@@ -15,6 +15,8 @@ pub struct Progress {
     pub at: Time,
     /// When the first request after that was made.
     pub trying_since: Option<Time>,
+    /// Whether any request but a join or a shrink has been made.
+    pub has_begun: bool,
     joins: Vec<(Ticket, GroupId)>,
     /// When each join was first tried, since one that times out is usually tried again.
     first_tries: BTreeMap<GroupId, Time>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use graywire_wire::{Rank, Time};
+use graywire_wire::Rank;
 use serde::Serialize;
 
 use super::waits::{groups, longest_wait};
@@ -17,7 +17,7 @@ pub struct Who {
     pub host: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub late_ms: Option<u64>,
-    /// Whether its process answers, and has yet to join anything, as a replacement's may.
+    /// Whether it is a replacement that has yet to resync.
     #[serde(skip)]
     pub is_starting: bool,
 }
@@ -70,7 +70,7 @@ impl Roll {
                 None => &mut roll.missing,
             };
             let host = server.and_then(|server| survey.hosts.get(&server)).cloned();
-            let is_starting = reply.is_some_and(|it| it.answer.tally.progress_at == Time::ZERO);
+            let is_starting = reply.is_some_and(|it| it.answer.tally.is_starting);
             list.push(Who { rank, server, host, late_ms, is_starting });
         }
         roll
