@@ -219,3 +219,26 @@ time.sleep(600)
     eventually(died.exists)
     start(replaced, 1)
     eventually(lambda: re.search(r'rank_trouble{rank="0".*state="starting"', ask("metrics")))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="OF7: only a whole job is seen to end"
+)
+def test_known_issue_the_end_of_a_shrunk_job_is_no_failure(start):
+    ending = f"""
+import os, sys
+os.environ["GRAYWIRE_SERVER"] = str(int(sys.argv[1]) // 2)
+{JOINED}
+if world.rank == 2:
+    time.sleep(600)
+rest = world.shrink([1])
+rest.barrier()
+if world.rank == 0:
+    time.sleep(600)
+world.close()
+"""
+    ask = start(ending, 3)
+    status_once(ask, lambda it: it["left_out"] and it["exited"] + it["closed"])
+    # The log has a close within a fraction of a second.
+    time.sleep(1)
+    assert status_once(ask, lambda it: it["left_out"] and it["exited"] + it["closed"])["closed"]
