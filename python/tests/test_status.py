@@ -230,8 +230,15 @@ import os, sys
 os.environ["GRAYWIRE_SERVER"] = str(int(sys.argv[1]) // 2)
 {JOINED}
 if world.rank == 2:
-    time.sleep(600)
-rest = world.shrink([1])
+    world.receive(numpy.ones(1), 0)
+    world.receive(numpy.ones(1), 1)
+    os._exit(1)
+try:
+    world.send(numpy.ones(1), 2)
+    world.barrier()
+except graywire.GraywireError:
+    rest = world.shrink([1])
+rest.resync(1)
 rest.barrier()
 if world.rank == 0:
     time.sleep(600)
