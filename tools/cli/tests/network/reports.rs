@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire::{Communicator, Key, Settings};
+use graywire::{Communicator, Settings};
 use nix::sys::signal::Signal;
 use serde_json::Value;
 
@@ -111,9 +111,9 @@ fn known_issue_a_rank_that_waits_in_an_unseen_job_is_called_late() {
     let site = Site::new(3, 1);
     let _outer_first = site.launch(1, [0], "WORLD_SIZE=2", STEP_FOR_EVER);
     let _outer = site.start_here(1, site.settings(1, 2), Communicator::init);
+    let key = Some(graywire::fresh_key().unwrap());
     let inner = |rank: u32| {
-        let (master, key) = ("10.0.0.2".into(), Some(Key([7; 16])));
-        let settings = Settings { master, key, ..site.settings(rank, 2) };
+        let settings = Settings { master: "10.0.0.2".into(), key, ..site.settings(rank, 2) };
         site.start_here(rank as usize + 1, settings, Communicator::init)
     };
     let (waits, last) = together(|| inner(0), || inner(1));
