@@ -1,6 +1,6 @@
-# TG3: A numbered folder ends the run
+# TG3, TH2: A numbered folder ends the run
 
-**State:** mended.
+**State:** partly mended.
 
 **Found by.** The testing of `train` with a fresh batch of scripts, on `9bd2e6a9`.
 
@@ -10,6 +10,8 @@
 
 **Fix.** It may also come from a folder that the script makes, and names by a listing or by the scheduler's job number. A listing alone would not do, since it may choose the data.
 
-**Test.** `test_tg3_` in `python/tests/test_train_checkpoints.py`.
+Left (TH2): a folder that takes the first free number, one that a helper makes and returns, and one of which only a subfolder is made by name. To excuse any directory that this process has made would cover those, but also a cache that is named after a setting.
 
-**Cost.** A folder that a library numbers must still be in `ignore`.
+**Test.** `test_tg3_` in `python/tests/test_train_checkpoints.py`. `test_known_issue_or_by_the_first_number_that_is_free` there is expected to fail.
+
+**Cost.** Such a folder, or one that a library numbers, must still be in `ignore`.

@@ -12,7 +12,7 @@
 
 In the rank's own process no batch can be read for nothing, since that may change declared values. There the generators' states are part of what a replayed step must give alike, so the recovery is refused. A generator counts only from the snapshot after a later batch has drawn from it. To count all would refuse a sound stream that makes one only when it has no saved order. To count one at once would refuse a sound stream whose snapshot came after its first batch. To put the saved state back after the first batch could rewind a sound stream.
 
-Left, for samplers and streams with no workers: a snapshot from before that first draw, a replayed step that reads no batch, and local variables of other kinds.
+Left, for samplers and streams with no workers: a snapshot from before that first draw, a replayed step that reads no batch, and local variables of other kinds. With workers too, a generator is missed if it is in a list, or if two running sources of one class each have one.
 
 **Test.** `tg5_` in `python/tests/test_train_loaders.py`. `test_known_issue_a_stream_goes_on_as_it_would_have` there is expected to fail.
 

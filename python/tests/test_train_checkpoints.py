@@ -95,7 +95,17 @@ graywire.torch.train(build, 9, every=2, memory="memory")
 
 
 def test_tg3_or_one_that_is_numbered_by_a_count_or_by_the_scheduler(tmp_path):
-    (tmp_path / "program.py").write_text(NUMBERED)
+    assert_resumes(tmp_path, NUMBERED)
+
+
+@pytest.mark.xfail(strict=True, reason="TH2: only a listing shows that a folder is numbered")
+def test_known_issue_or_by_the_first_number_that_is_free(tmp_path):
+    count = "len(list(pathlib.Path().glob('runs/*')))"
+    assert_resumes(tmp_path, NUMBERED.replace(count, "int(os.path.exists('runs/000'))"))
+
+
+def assert_resumes(tmp_path, program):
+    (tmp_path / "program.py").write_text(program)
     for job, first in ("4711", b"0"), ("4712", b"6"):
         variables = os.environ | {"GRAYWIRE_RUN": "a", "SLURM_JOB_ID": job}
         options = dict(cwd=tmp_path, env=variables, timeout=PATIENCE_S)

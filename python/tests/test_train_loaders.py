@@ -323,6 +323,49 @@ def tg5_a_sampler_saves_its_local_generator(_):
     return epochs(Loader(Rows(lambda: 1), 2, sampler=Permuting(True), num_workers=1))
 
 
+def th1_no_replayed_batch_reads_a_source_that_saves_its_local_generator(_):
+    class Mixture(data.IterableDataset):
+        def __init__(self):
+            self.now = 0, random.Random(1).getstate()
+
+        def rare(self):
+            (generator := random.Random()).setstate(self.now[1])
+            while True:
+                row, self.now = generator.random(), (self.now[0], generator.getstate())
+                yield row
+
+        def __iter__(self):
+            rare = self.rare()
+            while True:
+                self.now = self.now[0] + 1, self.now[1]
+                yield torch.ones(8) * (next(rare) if self.now[0] % 14 == 1 else 1)
+
+        def state_dict(self):
+            return {"now": self.now}
+
+        def load_state_dict(self, saved):
+            self.now = saved["now"]
+
+    batches = iter(loader := Loader(Mixture(), 4))
+    return fitting(layers(), lambda _: next(batches), loader=loader)
+
+
+def th1_a_sampler_seeds_its_local_generator_for_each_order(_):
+    class Seeding(Permuting):
+        def __iter__(self):
+            generator = torch.Generator()
+            while True:
+                order, epoch = self.now[0], self.now[1] or 0
+                if not order:
+                    generator.manual_seed(epoch := epoch + 1)
+                    order = tuple(torch.randperm(7, generator=generator).tolist())
+                self.now = order[1:], epoch
+                yield order[0]
+
+    batches = iter(loader := Loader(Rows(lambda: 1), 2, sampler=Seeding(None)))
+    return fitting(layers(), lambda _: next(batches), loader=loader)
+
+
 def tg5_or_had_one_only_before_its_load(_):
     class Once(Choosing):
         def levels(self):
@@ -400,7 +443,7 @@ def tb7_an_inner_data_sets_transform_has_a_generator(_):
     return fitting(layers(), lambda n: next(batches) if n % 2 else None, loader=loader)
 
 
-@pytest.mark.parametrize("name", [it for it in dir() if re.match(r"t[a-g]\d", it)])
+@pytest.mark.parametrize("name", [it for it in dir() if re.match(r"t[a-h]\d", it)])
 def test_every_step_has_a_plain_loops_bits(tmp_path, name):
     Trial(tmp_path, globals()[name]).check([8])
 
@@ -463,6 +506,21 @@ def no_replayed_step_reads_a_stream_with_a_local_generator(_):
     return epochs(Loader(Choosing(10), 4))
 
 
+def a_stream_seeds_a_local_generator_of_pythons_anew(_):
+    class Seeding(Choosing):
+        def levels(self):
+            generator = random.Random(0)
+            while True:
+                if self.at % self.length == 0:
+                    generator.seed(self.at)
+                    self.level = generator.random()
+                self.at += 1
+                yield self.level
+
+    batches = iter(loader := Loader(Seeding(10), 4))
+    return fitting(layers(), lambda _: next(batches), loader=loader)
+
+
 def a_stream_reads_ahead_after_a_load(_):
     class Packed(Opening):
         def __iter__(self):
@@ -477,10 +535,14 @@ def a_stream_reads_ahead_after_a_load(_):
     return fitting(layers(), lambda _: next(batches), loader=loader)
 
 
-@pytest.mark.xfail(strict=True, reason="TG4 and TG5: a load does not bring a stream's frame back")
+@pytest.mark.xfail(strict=True, reason="TG4, TG5, TH1: a load does not bring a stream's frame back")
 @pytest.mark.parametrize(
     "script",
-    [a_stream_reads_ahead_after_a_load, no_replayed_step_reads_a_stream_with_a_local_generator],
+    [
+        a_stream_seeds_a_local_generator_of_pythons_anew,
+        a_stream_reads_ahead_after_a_load,
+        no_replayed_step_reads_a_stream_with_a_local_generator,
+    ],
 )
 def test_known_issue_a_stream_goes_on_as_it_would_have(tmp_path, script):
     Trial(tmp_path, script, size=1).check([8])
