@@ -264,3 +264,10 @@ fn known_issue_a_store_that_forgets_leaves_a_failure_one_cause() {
         assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
     }
 }
+
+/// CK4.
+#[test]
+#[should_panic(expected = "was taken out")]
+fn known_issue_a_link_is_left_long_after_its_loss_if_its_server_was_paused() {
+    assert_eq!(campaign::run_seed(Family::Long, 710_152).violations, []);
+}
