@@ -1,6 +1,6 @@
-# CF1: Two ranks on different threads of one process are refused
+# CF1 and SG2: Two ranks on different threads of one process are refused
 
-**State:** mended. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
+**State:** mended for a job of one process. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
 
 **Found by.** A reading of that fix.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Each caller's function was running beside the other, as it is with two trials.
 
-**Fix.** A caller that gives a `RANK` other than its process's has no threads compared.
+**Fix.** Threads of one process are not compared. At first any caller that gave a `RANK` of its own was excused, and the testing of that fix summed two such trials (SG2).
 
 **Test.** `python/tests/test_identity_sweeps.py`, `test_but_one_jobs_ranks_may_be_any_threads_of_a_process`.
 
-**Cost.** Trials on threads that all give such a rank are kept apart only by their names.
+**Cost.** None. By reading, several processes that each hold ranks in different functions are still refused.

@@ -1,4 +1,4 @@
-# SD1, SE2 and SE4: A static torchrun's next trial is summed with the last
+# SD1, SE2, SE4, SG1 and SG3: A static torchrun's next trial is summed with the last
 
 **State:** partly mended.
 
@@ -8,17 +8,19 @@
 
 **Cause.** A static rendezvous takes any agent, and only the scripts' names were compared.
 
-**Fix.** No agent starts a worker until all have come. So an agent that is younger than another's worker has taken someone's place. Its arguments are then compared too, and its directory, and the variables that it has been given within its machine or container.
+**Fix.** No agent starts a worker until all have come. So an agent that is younger than another's worker has taken someone's place. Its arguments are then compared too. That refusal is kept at the store, since the testing of this fix found that `--max-restarts` made the workers young again, and they were summed (SG1).
 The testing of the fixes of starts found that `seed=1` passed for node 1's own number (SE4), so a number must now be named as that.
 
 The ages were at first compared by two calendars, which refused a healthy job whose clocks were 60 s apart (SE2). Rank 0 now asks all ranks again if their agents differ. All are polling by then, so that round is brief, and it bounds when each age was taken.
 A calendar counts only if it lies within the round. The agents' store could not give the order, since a late agent writes over its predecessor's record.
 
-**What is left.** A late agent that differs only in a file, or in a variable whose name says where it runs, is also one that has been started again, which Gloo allows.
+**A failed attempt.** A late agent's variables were compared too, less those that place it. That refused a node which was started again from a new `ssh` session (SG3), and was undone. A list of sessions' variables would never be complete.
+
+**What is left.** A late agent that differs only in a file or a variable is also one that has been started again, which Gloo allows.
 Two nodes that start different trials at the same time are also one job whose nodes each have their own paths. A loop that goes on after the refusal comes to that, a trial apart. To refuse either would refuse its healthy twin, as in [BU3](BU3-two-jobs-with-one-identity.md).
 A late agent with a wrong clock is missed if it is late by less than the round.
 
-**Test.** `python/tests/test_identity_sweeps.py`, `test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed`, whose last case is the healthy twin, and `test_an_agent_is_found_late_whatever_its_clock`.
-`python/tests/test_identity_agents.py`, `test_static_nodes_with_other_arguments_and_clocks_are_one_job`. BU3's expected failures stand for what is left.
+**Test.** `python/tests/test_identity_sweeps.py`, `test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed`, whose case with a variable is expected to fail, and whose last is the healthy twin. Also `test_nor_when_the_refused_workers_have_been_started_again` and `test_an_agent_is_found_late_whatever_its_clock`.
+`python/tests/test_identity_agents.py`, `test_static_nodes_with_other_arguments_and_clocks_are_one_job`.
 
-**Cost.** One more round of polls, of at most 0.25 s each, when the agents differ. An agent that is started again before the job has begun needs a `GRAYWIRE_LAUNCH` if its variables are not the others', as they are not after `ssh`.
+**Cost.** One more round of polls, of at most 0.25 s each, when the agents differ. An agent that is started again needs a `GRAYWIRE_LAUNCH` if its arguments are not the others'.

@@ -45,7 +45,6 @@ class Agent:
         began = _stat(self._pid)[19:20]
         self.name = f"{_native.neighbourhood()} {self._pid} {began}"
         self.began, self.task_began = _birth(self._pid), _birth(task)
-        self.trial = _native.launchers_trial(self._pid)
 
     def is_there(self) -> bool:
         """An orphan may have been adopted by that very agent, but the head of its session is gone."""

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from graywire import _native
 
+TWO_RUNS = "under static torchruns that may be of two runs"
 _ONE_JOB = "if they are one job, give all ranks one GRAYWIRE_LAUNCH"
 
 
@@ -30,9 +31,7 @@ class Card(NamedTuple):
     is_wrapped: bool = False
     #: Its torchrun's attempt, which need not be the others' at a store of the caller's own.
     attempt: str = ""
-    #: Stands for the variables and the directory of its static torchrun's agent.
-    agents_trial: int = 0
-    #: When that agent began, and when it started this task, in seconds since the boot.
+    #: When its static torchrun's agent began, and when it started this task, in seconds since the boot.
     agent_began: float = 0.0
     task_began: float = 0.0
     #: When the card was written, by that clock and by the calendar.
@@ -60,8 +59,7 @@ class Card(NamedTuple):
         if self.origin and other.origin and not _native.are_one_program(self.origin, other.origin):
             return f"{both}{how}, and each program of a wrapper is a job of its own; {_ONE_JOB}"
         if self.agent and self.agent != other.agent and self._is_another_run(other, span):
-            how = how and " with other arguments or variables, or in another directory"
-            return f"{both}{how}, under static torchruns that may be of two runs; {_ONE_JOB}"
+            return f"{both}{how}, {TWO_RUNS}; {_ONE_JOB}"
         return _native.compare_turns(rank, self.turn, others_rank, other.turn)
 
     def problem_after(self, rank: int, first: "Card") -> str | None:
@@ -79,8 +77,7 @@ class Card(NamedTuple):
         if not (self.agent and other.agent) or self.agent == other.agent:
             return False
         has_origins = bool(self.origin and other.origin)
-        is_unlike = has_origins and not _native.are_alike(self.origin, other.origin)
-        return is_unlike or self.agents_trial != other.agents_trial
+        return has_origins and not _native.are_alike(self.origin, other.origin)
 
     def _is_another_run(self, other: "Card", span: Span) -> bool:
         if self.role != other.role or self.script != other.script:

@@ -19,6 +19,8 @@ from graywire._launch import readable
 
 #: ``-m`` or ``-c``, which may follow other options in one word, and have its value there too.
 _MODULE_OR_CODE = re.compile(r"-[bBdEiIOPqRsSuvx]*[mc](.*)", re.DOTALL)
+#: Tells apart processes that have one id on two machines.
+_CHANCE = int.from_bytes(os.urandom(7), "little")
 #: What several threads have been seen to run. The last of them is no safer for being alone.
 _shared_work: list[CodeType] = []
 
@@ -55,7 +57,7 @@ def describe_command() -> None:
     _native.origin(readable(os.environ), 0)
 
 
-def caller() -> tuple[int, int, int, tuple[int, int]]:
+def caller() -> tuple[int, int, int, tuple[int, int, int]]:
     """This thread's place in the program, the process's number as a child, its restarts and its threads."""
     lines = []
     for frame, line in traceback.walk_stack(inspect.currentframe()):
@@ -69,9 +71,11 @@ def caller() -> tuple[int, int, int, tuple[int, int]]:
     numbers = module.current_process()._identity if module else ()
     restarts = os.environ.get("TORCHELASTIC_RESTART_COUNT", "")
     own, others = _works()
-    if threading.get_ident() == threading.main_thread().ident:
-        own = None
-    threads = _mark(own), functools.reduce(operator.or_, map(_mark, others), 0)
+    threads = (
+        _mark(own),
+        functools.reduce(operator.or_, map(_mark, others), 0),
+        _CHANCE + os.getpid(),
+    )
     return (
         site,
         numbers[-1] if numbers else 0,

@@ -27,6 +27,7 @@ FORMS: dict[str, tuple[type, ...]] = {
     "answer": (str, str, str, str, str, str),
     "job": (str, str, str, int, str),
     "first": (str, str),
+    "refused": (str, str),
     "waiting": (str, str, str),
     "knock": (str, str, int, str, str),
     "welcome": (str, str, str, int, str),

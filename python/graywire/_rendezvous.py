@@ -10,6 +10,7 @@ process believes only what it knows to be fresh, by challenge and response:
 | ``answer/RANK`` | Each rank, at each offer | The offer, and its nonce, host, address, site and ``Card`` |
 | ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job or a refusal |
 | ``first/RANK`` | Rank 0, just before | The job's name, and that rank's card |
+| ``refused`` | Rank 0 | Static torchruns' agents that are of two runs, and why |
 | ``waiting`` | Any member that is waiting for the others | A changing value, the job's name and its site |
 | ``knock/SLOT`` | A new process that sees ``waiting`` change | Two of those, its rank, nonce and site |
 | ``welcome/RANK`` | A waiting member that sees a knock | As for ``job/RANK`` |
@@ -48,7 +49,7 @@ import torch.distributed as dist
 
 from graywire import _native
 from graywire._agent import Agent, Round, find_round
-from graywire._card import Card, Span, problem_among
+from graywire._card import TWO_RUNS, Card, problem_among
 from graywire._errors import TimedOut
 from graywire._launch import is_torchruns, readable, seated, shared_launch
 from graywire._records import Records
@@ -114,6 +115,8 @@ class Rendezvous:
         self._reservation: _native.Reservation | None = None
         self._slots = [f"knock/{slot}" for slot in range(min(size, _KNOCK_SLOTS))]
         self._knocks: list[Any] = []
+        #: By the calendar, if rank 0 has made a second offer.
+        self._asked_again_at = 0.0
         key = env.get("GRAYWIRE_KEY")
         self._env, self._has_key, self._rank, self._size = env, bool(key), rank, size
         self._server, began = _server_of(store), time.monotonic()
@@ -239,7 +242,6 @@ class Rendezvous:
         if found.is_open and not is_named:
             self._card = self._card._replace(
                 agent=agent.name,
-                agents_trial=agent.trial,
                 agent_began=agent.began,
                 task_began=agent.task_began,
             )
@@ -266,7 +268,6 @@ class Rendezvous:
             records.write("offer", nonce, site.name)
         answered, missing, has_knocked = None, [0], False
         obstacle: str | None = None
-        asked_again_at = 0.0
         while (waited := time.monotonic() - began) <= timeout:
             self._round.check()
             offer, waiting, *welcomes = records.read(polled)
@@ -297,12 +298,12 @@ class Rendezvous:
                     missing, answers = self._gather(nonce, range(self._size))
                 if not missing:
                     missing = self._turn_away_latecomers(answers)
-                if not (missing or asked_again_at) and _needs_ages(answers):
+                if not (missing or self._asked_again_at) and _needs_ages(answers):
                     # All are polling now, so a second round is brief, and shows whose clock is off.
-                    nonce, missing, asked_again_at = secrets.token_hex(16), [0], time.time()
+                    nonce, missing, self._asked_again_at = secrets.token_hex(16), [0], time.time()
                     records.write("offer", nonce, site.name)
                 if not missing:
-                    return self._start(nonce, answers, (asked_again_at, time.time()))
+                    return self._start(nonce, answers)
             crowd = 0 if has_knocked or rank == 0 else self._size * _TURN * _chance.uniform(0.5, 1)
             time.sleep(min(max(min(0.001 + waited / 10, _PERIOD), crowd), timeout - waited))
         who = f"ranks {missing[:8]}" if rank == 0 else "rank 0, or a rank that it waits for,"
@@ -361,13 +362,13 @@ class Rendezvous:
             self._welcome({f"job/{it}": answers[it][1] for it in late}, _TOO_LATE, why)
         return list(late)
 
-    def _start(self, name: str, answers: list[Any], span: Span) -> Job:
+    def _start(self, name: str, answers: list[Any]) -> Job:
         job, own_host = Job(name, _LOOPBACK, 0), answers[0][2]
         nonces = {f"job/{rank}": it[1] for rank, it in enumerate(answers)}
         afar = [it[3] for it in answers if it[2] != own_host]
         if afar and not self._has_key:
             self._refuse(nonces, job, _NO_KEY)
-        if why := problem_among([Card.read(it[5]) for it in answers], span):
+        if why := self._problem([Card.read(it[5]) for it in answers]):
             self._refuse(nonces, job, why)
         if afar and not self._has_store:
             # Here the master's name may lead to the loopback. The library then takes a NIC that is named.
@@ -381,6 +382,17 @@ class Rendezvous:
         self._records.write_all({f"first/{rank}": (name, it[5]) for rank, it in enumerate(answers)})
         self._welcome(nonces, job)
         return job
+
+    def _problem(self, cards: Sequence[Card]) -> str | None:
+        why = problem_among(cards, (self._asked_again_at, time.time()))
+        if not self._asked_again_at:
+            return why
+        # The agents may restart their workers, which are then younger than the one that was late.
+        agents = self._records.derive("agents", *(it.agent for it in cards))
+        if why and TWO_RUNS in why:
+            self._records.write("refused", agents, why)
+        (refused,) = self._records.read(["refused"])
+        return why or (refused[1] if refused and refused[0] == agents else None)
 
     def _welcome(self, nonces: Mapping[str, str], job: Job, refusal: str = "") -> None:
         """Writes the ``job`` in each of these records, for the process that has its nonce."""

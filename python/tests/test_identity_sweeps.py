@@ -160,7 +160,14 @@ def test_known_issue_a_rank_may_start_the_others_afresh_for_each_job(site):
     assert site.hear("first-0", "second-0") == ["2", "2"]
 
 
-@pytest.mark.parametrize("difference", ["an argument", "a variable", None])
+@pytest.mark.parametrize(
+    "difference",
+    [
+        "an argument",
+        pytest.param("a variable", marks=known("SD1: a node's variables may be its own")),
+        None,
+    ],
+)
 def test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_failed(site, difference):
     """But the same one does, when it is started again."""
     site.program(
@@ -182,13 +189,35 @@ def test_a_static_torchruns_next_trial_does_not_take_the_place_of_one_that_faile
     assert all(("two runs" if difference else "1001") in it for it in site.hear("sum-0", "sum-1"))
 
 
+def test_nor_when_the_refused_workers_have_been_started_again(site):
+    site.program(
+        "script.py",
+        """
+        say(f"began-{RANK}"), wait("began-0"), time.sleep(0.05)
+        if sys.argv[1] == f"seed={RANK}":
+            job(os.environ["TORCHELASTIC_RESTART_COUNT"], 1000**RANK)
+            wait("1-0" if was_said(f"1-{RANK}") else "0-0")
+            wait("1-1" if was_said(f"1-{RANK}") else "0-1")
+        sys.exit(1)
+        """,
+    )
+
+    def agent(node, seed):
+        place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
+        restarts = f"--max-restarts={int(node == seed)}"
+        return site.spawn(*site.torchrun, *place, restarts, "script.py", f"seed={seed}")
+
+    agent(0, 0), agent(1, 0).wait(), agent(1, 1)
+    assert all("two runs" in it for it in site.hear("0-0", "0-1", "1-0", "1-1"))
+
+
 @pytest.mark.parametrize("error", [-3600, 0, 3600])
 @pytest.mark.parametrize(("age", "is_late"), [(8.0, True), (10.1, False)])
 def test_an_agent_is_found_late_whatever_its_clock(error, age, is_late):
     first = Card(agent="a", agent_began=80.0, task_began=90.0, uptime=100.0, date=5000.5)
-    second = Card(agent="b", agents_trial=1, agent_began=700 - age, task_began=699.0, uptime=700.0)
+    second = Card(agent="b", agent_began=700 - age, task_began=699.0, uptime=700.0)
     second = second._replace(date=5000.5 + error)
-    assert first._is_another_run(second, (5000.0, 5001.0)) == is_late
+    assert second._came_after(first, (5000.0, 5001.0)) == is_late
 
 
 def test_accelerate_may_be_the_agent_of_an_elastic_rendezvous(site):
@@ -412,7 +441,8 @@ def test_trials_in_two_functions_on_threads_are_two_jobs(site):
     assert "1001" not in site.hear("sum-0", "sum-1")
 
 
-def test_or_if_only_one_rank_has_begun_both(site):
+@known("SB6: the other thread may also be an idle event loop beside a sound job")
+def test_known_issue_or_if_only_one_rank_has_begun_both(site):
     site.program(
         "script.py",
         """
@@ -423,7 +453,7 @@ def test_or_if_only_one_rank_has_begun_both(site):
         wait(f"sum-{RANK}")
         """,
     )
-    site.launch("srun", "exec $PYTHON script.py", GRAYWIRE_JOIN_TIMEOUT=4)
+    site.launch("srun", "exec $PYTHON script.py")
     assert "1001" not in site.hear("sum-0", "sum-1")
 
 

@@ -46,7 +46,7 @@ pub use graywire_settings::{
 pub use {
     driver::turns::Venue,
     graywire_join::Turn,
-    graywire_settings::{Caller, Command, Origin, Threads, launchers_trial, set_command},
+    graywire_settings::{Caller, Command, Origin, Threads, set_command},
 };
 #[doc(hidden)]
 pub use {

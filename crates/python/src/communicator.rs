@@ -49,12 +49,7 @@ impl Communicator {
         share: Option<(Duration, Duration)>,
     ) -> PyResult<Self> {
         let settings = Settings::from_variables(&variables).map_err(raise)?;
-        let mut caller = crate::launch::caller(py)?;
-        // A thread that says which rank it is may have the job's other ranks beside it.
-        if variables.get("RANK") != std::env::var("RANK").ok().as_ref() {
-            caller.threads = graywire::Threads::default();
-        }
-        let settings = Settings { caller: Some(caller), ..settings };
+        let settings = Settings { caller: Some(crate::launch::caller(py)?), ..settings };
         let (whole, (timeout, spent)) = (settings.join_timeout, share.unwrap_or_default());
         let rest = whole.max(timeout).saturating_sub(spent).min(whole);
         interruptibly(py, move || graywire::Communicator::connect_within(settings, rest))?

@@ -44,9 +44,9 @@ pub fn set_command(
 
 /// Where in its program this thread is.
 pub fn caller(py: Python<'_>) -> PyResult<Caller> {
-    let (site, child, restarts, (own, others)) =
+    let (site, child, restarts, (own, others, process)) =
         py.import("graywire._command")?.call_method0("caller")?.extract()?;
-    Ok(Caller { site, child, restarts, threads: graywire::Threads { own, others } })
+    Ok(Caller { site, child, restarts, threads: graywire::Threads { own, others, process } })
 }
 
 /// This process's origin as text, its script, whether it is wrapped, and its task.
@@ -84,12 +84,6 @@ pub fn are_one_program(own: &str, other: &str) -> PyResult<bool> {
 #[pyfunction]
 pub fn are_alike(own: &str, other: &str) -> PyResult<bool> {
     Ok(read::<Origin>(own)?.is_like(&read(other)?))
-}
-
-/// Stands for the variables and the directory that a wrapper may have chosen for this launcher.
-#[pyfunction]
-pub fn launchers_trial(pid: u32) -> u64 {
-    graywire::launchers_trial(pid)
 }
 
 /// Whether they may hold one rank in turn.

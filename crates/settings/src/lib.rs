@@ -36,7 +36,7 @@ pub use origin::{Caller, Command, Origin, Threads, set_command};
 #[doc(hidden)]
 pub use progress::Progress;
 pub use rdma::RdmaSettings;
-pub use trial::{is_first_child_with_a_job, launchers_trial};
+pub use trial::is_first_child_with_a_job;
 use variables::Variables;
 
 const STORE_PORT: &str = "GRAYWIRE_STORE_PORT";

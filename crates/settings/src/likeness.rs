@@ -6,9 +6,6 @@
 use graywire_os::host::digest;
 use serde::{Deserialize, Serialize};
 
-/// An option or a variable with one of these in its name says where a rank runs, and not what.
-const PLACING: [&str; 6] = ["RANK", "LOCAL", "NODE", "DEVICE", "GPU", "CUDA"];
-
 /// The launcher's rank, local rank and number of the node.
 pub type OwnNumbers = [Option<u32>; 3];
 
@@ -60,10 +57,6 @@ impl Shape {
         let marks = text.replace(char::is_alphanumeric, "");
         Self { rest: digest(format!("{words:?} {marks} {}", numbers.len()).as_bytes()), numbers }
     }
-}
-
-pub fn is_placing(name: &str) -> bool {
-    PLACING.iter().any(|it| name.to_ascii_uppercase().contains(it))
 }
 
 #[test]

@@ -11,9 +11,12 @@ use std::sync::{Mutex, PoisonError};
 use graywire_os::host::{Ancestor, ancestors, digest};
 use serde::{Deserialize, Serialize};
 
-use crate::likeness::{Likeness, OwnNumbers, is_placing};
+use crate::likeness::{Likeness, OwnNumbers};
 use crate::progress::{PARENT, Progress, command_line, field, working_directory};
 use crate::trial::Trial;
+
+/// An option with one of these in its name says where a rank runs, and not what.
+const PLACING: [&str; 6] = ["RANK", "LOCAL", "NODE", "DEVICE", "GPU", "CUDA"];
 
 static COMMAND: Mutex<Option<Command>> = Mutex::new(None);
 
@@ -51,17 +54,22 @@ pub struct Caller {
 /// The functions that a process's threads run, as Bloom filters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Threads {
-    /// The caller's, or 0 on the main thread.
+    /// The caller's.
     pub own: u64,
     /// All the rest.
     pub others: u64,
+    /// Stands for the process, whose threads may be the ranks of one job.
+    pub process: u64,
 }
 
 impl Threads {
-    /// Whether either caller's counterpart is another thread of the other's process.
+    /// Whether each caller's counterpart is another thread of the other's process.
     pub fn are_crossed_with(self, other: Self) -> bool {
-        let runs_beside = |one: Self, other: Self| one.own != 0 && one.own & !other.others == 0;
-        self.own != other.own && (runs_beside(self, other) || runs_beside(other, self))
+        self.process != other.process
+            && self.own != other.own
+            && self.own & !other.others == 0
+            && other.own & !self.others == 0
+            && self.own.min(other.own) > 0
     }
 }
 
@@ -279,6 +287,10 @@ fn spell(words: &[String]) -> String {
         previous = word;
     }
     text
+}
+
+fn is_placing(name: &str) -> bool {
+    PLACING.iter().any(|it| name.to_ascii_uppercase().contains(it))
 }
 
 #[cfg(test)]

@@ -9,11 +9,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use graywire_os::host::{Ancestor, ancestors, digest, machine};
+use graywire_os::host::{Ancestor, digest, machine};
 use graywire_os::private_dir::private_root;
 use serde::{Deserialize, Serialize};
 
-use crate::likeness::is_placing;
 use crate::progress::{
     CHILDRENS_FAULTS, START_TICKS, children, command_line, field, working_directory,
 };
@@ -71,16 +70,6 @@ pub fn is_first_child_with_a_job(number: u32) -> bool {
     const CHILDREN: u32 = 0;
     let earlier = exchange_notes(std::os::unix::process::parent_id(), CHILDREN, &[number].into());
     earlier.is_ok_and(|all| all.iter().all(|&it| it >= number))
-}
-
-/// Stands for this launcher's directory, and for the variables that it has been given within its
-/// machine or container, but for those that say where it runs.
-pub fn launchers_trial(pid: u32) -> u64 {
-    let Some(mut launcher) = Ancestor::of(pid) else { return 0 };
-    launcher.environment.retain(|name, _| !is_placing(name));
-    let directory = working_directory(pid.into());
-    let values = values(&launcher, ancestors().last().as_ref(), directory.as_deref());
-    digest(format!("{values:?}").as_bytes())
 }
 
 /// The `directory`, and the variables with which a `process` began and its `task` did not.
