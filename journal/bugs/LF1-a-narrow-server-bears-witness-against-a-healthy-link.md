@@ -24,7 +24,7 @@ The shrink, and the ban on verdicts in a backoff, were suspected and had no part
 Probes are now cut only if no path has lately carried a full frame.
 
 **Test.** In `crates/probe/tests/blame.rs`, `a_narrow_server_is_no_second_witness_against_a_gray_links_neighbour` and `on_busy_cores_a_small_mtu_does_not_pass_for_a_full_queue` failed before.
-`but_a_loss_of_full_frames_alone_is_still_found_beside_it` failed with the first attempt. The third row has no test but the cell. That passed 18 runs of 18, six at a time on five cores.
+`but_a_loss_of_full_frames_alone_is_still_found_beside_it` failed with the first attempt. The third row has no test but the cell. That passed 34 runs of 34, four to six at a time on five cores, and the other three cells 32 each.
 
 **Cost.** Where only two servers of a rail carry full frames, a loss of those alone takes 0.4 to 1.4 s to find in the model. Either end may then be left, as [between any two](X3502-a-lone-reflectors-loss.md).
 For 30 s after a server's MTU has shrunk, it may still count as a witness.
