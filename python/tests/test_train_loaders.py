@@ -423,6 +423,17 @@ def test_te4_a_stream_that_has_drawn_its_order_again_is_refused(tmp_path, augmen
     assert "lacks an order that the stream has drawn" in refusal_of_a_recovery(tmp_path, script)
 
 
+def test_te4_but_one_that_drew_it_in_its_last_batches_is_brought_back(tmp_path):
+    def script(_):
+        return epochs(Loader(Endless(12, lambda level, _: level), 4, num_workers=1))
+
+    trial = Trial(tmp_path, script, every=6)
+    trial.check_calm()
+    assert not any(trial.run("harmed", stop=7)) and not any(trial.run("harmed"))
+    for harmed, plain in zip(trial.log("harmed"), trial.log("plain"), strict=True):
+        assert harmed == plain[:8] + plain[6:]
+
+
 def td8_or_seeds_a_generator(_):
     return epochs(Loader(Opening(lambda: random.seed(5)), 4, num_workers=1))
 
@@ -498,6 +509,15 @@ def a_value_is_too_large_to_note(_):
     return following(level.note, Rows(lambda: level.weights[0]), level=level)
 
 
+def two_sources_of_one_class_have_local_generators(_):
+    class Paired(Choosing):
+        def __iter__(self):
+            for level, _ in zip(self.levels(), Choosing(10).levels(), strict=True):
+                yield torch.ones(8) * level
+
+    return epochs(Loader(Paired(10), 4, num_workers=1))
+
+
 def an_order_that_was_drawn_again_gives_the_last_batch_alike(_):
     return epochs(Loader(Endless(16, lambda level, at: level * (at > 12)), 4, num_workers=1))
 
@@ -548,10 +568,16 @@ def test_known_issue_a_stream_goes_on_as_it_would_have(tmp_path, script):
     Trial(tmp_path, script, size=1).check([8])
 
 
-@pytest.mark.xfail(strict=True, reason="TC7 and TE4: a new worker cannot start as the old one did")
+@pytest.mark.xfail(
+    strict=True, reason="TC7, TE4, TH3: a new worker cannot start as the old one did"
+)
 @pytest.mark.parametrize(
     "script",
-    [a_value_is_too_large_to_note, an_order_that_was_drawn_again_gives_the_last_batch_alike],
+    [
+        two_sources_of_one_class_have_local_generators,
+        a_value_is_too_large_to_note,
+        an_order_that_was_drawn_again_gives_the_last_batch_alike,
+    ],
 )
 def test_known_issue_a_worker_gives_the_same_batches(tmp_path, script):
     Trial(tmp_path, script, size=1).check([8])
