@@ -661,3 +661,50 @@ The long tests on that code or a little later:
 | 20 tests of frameworks and Slurm | 18 passed. torchtitan could not be imported, for want of `httpx` |
 | The Python suite on PyTorch 2.8 and Python 3.10 | 1,151 passed. One failed, since another test had deleted an option of Inductor's |
 | The same on the newest PyTorch and Python 3.13.0 | Every recovery of `train` failed (PK2), and the run was stopped. Once that was mended, 361 tests of exits, examples, the launcher and `train` passed, and one failed as it then did on 3.11 |
+
+### Those findings, read again
+
+The records had been kept. The check keeps the words of only twelve findings for each rule and trial, so the rest were counted and not read. None is a new bug but the stall.
+
+| Finding | What the record shows |
+|---|---|
+| 18 failures in `rooted-six`, 16 in `groups-grid` | A thread had waited 0.7 to 1.0 deadlines for a core. Load ([KN27](bugs/KN27-steps-fail-with-no-grave-fault.md)) |
+| 15 failures in `fabric-unruly` | One failure. Calls committed every 120 ms throughout the dead link. One caller had started this one 0.73 s before the others, who were thus stragglers in the margin ([K8](bugs/K8-a-straggler-in-the-margin.md)) |
+| Late calls and joins | By 10 to 91 ms. Probably waits for a core ([KN25](bugs/KN25-calls-end-a-little-late.md)); not traced one by one |
+| Late links | Most are of hosts alone, or of 0.5%, as in [A9](bugs/A9-hosts-alone-are-late.md) and [X1001](bugs/X1001-a-link-that-loses-nearly-everything.md). Switches took 234 and 241 ms once each, and agents 353. Not traced |
+| 3 fences | Most of the other ranks were struck ([X1406](bugs/X1406-the-loss-of-two-deciders-fences.md)) |
+| 3 with two causes | 72 starved ranks, which also failed steps with no fault ([BU32](bugs/BU32-starved-ranks-name-a-healthy-one.md)). One had no fault beside it. Not traced further |
+| 2 with no name | A NIC of 10 Mbit/s ([KN31](bugs/KN31-a-very-slow-nic-is-not-named.md)) |
+| The stall | [CE3](bugs/CE3-a-damaged-entry-stops-a-client-for-good.md), since mended |
+| A step was asked for | It fits [CK3](bugs/CK3-a-lost-place-stops-other-communicators.md), which is intended |
+| The late spare, and the idle workers | Not traced |
+| The trials that did not start | The ranks took 3 to 17 s to reach `init`, whose timeout is 8 |
+
+At `9bd2e6a9`, on four crowded cores, `rust-tempest` and `fabric-congestion` held with seed 5. `groups-etcd` held in five runs of six with seed 630002, and the sixth found a true new bug, [CK2](bugs/CK2-a-refused-call-leaves-its-caller-unfenced.md).
+
+## The planted bugs and the campaigns, after the round's fixes
+
+All ran on dev builds, which are optimised and keep their assertions, on four cores.
+
+**All 21 planted bugs were caught** at `9bd2e6a9`, in 38 minutes. `scripts/planted-bugs` was changed only to use that profile, and batches of 200 seeds. The campaign caught 15, each by seed 410, and the RDMA carrier's seeded tests 6.
+The rarest showed in one seed of a batch: `promise-hides-an-acceptance`, `vote-taken-back`, `silence-is-agreement`, `lease-outlives-its-call` and `weights-change-the-order`.
+
+| Commit | Seeds from | Short | `--unruly` | `--rejoining` | `--forgetful` | `--direct` | Each of `--long`, `--leisurely`, `--patient` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `9bd2e6a9` | 700000 | 8,000 | 8,000 | 8,000 | 8,000 | 900 | 900 |
+| `cacdfc89`, with the judge of CK1 and CK3 | 710000 | 3,000 | 3,000 | 3,000 | 3,000 | 1,000 | 300 |
+| `91d0f28e` | 720000 | 3,000 | 3,000 | 6,000 | 3,000 | 1,000 | 300 |
+
+That is 66,400 runs, with 265,775 faults and 8,142,189 calls. **None gave a wrong sum or a split outcome.** A run that breaks one rule may not be judged by the later ones, which holds for these 21:
+
+| What broke | Seeds | Bug |
+|---|---|---|
+| `ResyncNeeded` with no replacement | 11 rejoining seeds at `9bd2e6a9`, which pass with the mended judge; and 721084, which does not | [CK3](bugs/CK3-a-lost-place-stops-other-communicators.md) |
+| Two causes, beside a cut | Short 701823, and the same seed as forgetful; rejoining 702554 and 724961 | Put down to [X1405](bugs/X1405-two-causes-for-one-failure.md), and not traced |
+| Two causes, or a wrong name, with a store that forgets | 700635, 721045, 721753 and 722179 | Put down to [X4906](bugs/X4906-two-rare-seeds-with-a-store-that-forgets.md), and not traced |
+| A link was left 1.4 s after its loss had ended | Long 710152 | [CK4](bugs/CK4-a-loss-is-judged-after-a-pause.md), **new**, and in `7c2265bb` too |
+
+Those of `91d0f28e` about causes and names fail at `9bd2e6a9` too. Direct mode left a healthy link 14 times in 2,900 seeds ([BU25](bugs/BU25-direct-seeds-that-leave-a-healthy-link.md)).
+643 runs missed the 200 ms, which is 1%. Of the short seeds 700000 to 703999, 25 missed it at `9bd2e6a9` and 24 at `7c2265bb`.
+
+**Not run:** a release build; the planted bugs on later commits, though their patches apply to `91d0f28e`; any campaign after `91d0f28e`; the 100,000 seeds of CONTRIBUTING.md; and the long model checks.

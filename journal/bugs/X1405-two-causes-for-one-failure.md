@@ -19,7 +19,7 @@ Rejoining seeds 7002491 and 7031285 were the judge's mistake. A process that had
 and must say Failed too. They share no party, so they give one cause only if it depends on nothing that they saw, and then no error could name a lost host. The other way out is to fence one side, whenever the other is really dead; that breaks the brief's promise in order to keep a document's.
 The same holds for a rank that comes back to a store that has forgotten the close, while those who had it are out of its reach.
 
-At `9bd2e6a9`, short seed 701823 and rejoining seed 702554 gave two causes. In each, two ranks were cut off. Neither was traced.
+At `9bd2e6a9`, short seed 701823 and rejoining seeds 702554 and 724961 gave two causes. In each, two ranks were cut off. None was traced.
 
 **Test.** `crates/engine/tests/job/forks.rs`: `all_give_one_cause_though_the_store_is_slow_for_some`, `or_forgets_the_close`, `both_sides_of_a_cut_give_one_cause_if_the_deciders_are_only_unheard`, and for the rest `known_issue_both_sides_of_a_cut_give_one_cause`.
 `lab/sim/tests/known_failures.rs`, `those_that_gave_two_causes_pass`. The campaign compares the causes of all ranks that were not fenced, now also where the store forgets.
