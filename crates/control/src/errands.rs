@@ -35,7 +35,13 @@ fn other_jobs(
     others: Vec<ControlListener>,
 ) -> Option<Vec<OtherJob>> {
     let [own, foreign] = Nameplate::here().ok()?;
-    let plates = own.iter().chain(&foreign);
+    // Anyone can make a nameplate, so only the kernel can bear out that two interfaces are one cable.
+    let known = std::cell::LazyCell::new(graywire_os::cables::all);
+    let is_true = |it: &&Nameplate| {
+        it.interface == it.cable.name
+            || (*known).get(&it.interface).is_some_and(|cable| cable.name == it.cable.name)
+    };
+    let plates = own.iter().chain(foreign.iter().filter(is_true));
     let cables = BTreeSet::from_iter(plates.map(|it| (&it.interface[..], &it.cable.name[..])));
     // The same use, under the name of each other interface of its cable.
     let aliases = |link: &LinkUse| {

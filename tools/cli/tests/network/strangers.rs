@@ -348,3 +348,36 @@ fn another_user_reads_nothing_and_takes_no_name_that_a_job_needs() {
         assert_eq!(said, public, "{name}");
     }
 }
+
+/// Another user says that a job has `interface`, on nic0's cable.
+fn put_up_a_false_nameplate(site: &Site, interface: &str) -> [Socket; 2] {
+    let name = format!("gw-nic/65534/made-up/1/00/nic0/020000000000/{interface}");
+    squat(&site.hosts[0], &name, false).unwrap()
+}
+
+#[test]
+fn another_user_cannot_make_two_nics_one_cable() {
+    if !can_run(&[]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    let _job = site.step(1, "");
+    let _plate = put_up_a_false_nameplate(&site, "nic1");
+    site.drain(0, "s0.n0");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn known_issue_another_users_made_up_job_holds_a_drained_cable() {
+    assert!(can_run(&[]), "known issue, not run");
+    let site = Site::new(2, 2);
+    let _job = site.step(1, "");
+    site.drain(0, "s0.n0");
+    let _plate = put_up_a_false_nameplate(&site, "nic0");
+    // On a busy machine a rank may be too slow to answer.
+    let until = Instant::now() + Duration::from_secs(30);
+    while Instant::now() < until {
+        let links = site.json(0, "")["sick_links"].to_string();
+        assert!(!links.contains("made-up"), "known issue: {links}");
+    }
+}
