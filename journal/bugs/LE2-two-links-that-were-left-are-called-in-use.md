@@ -13,4 +13,4 @@ Before LK15's fix, a job with a NIC for each rank assumed the opposite, which wa
 
 **What is left.** Two servers have no third. Ranks would have to report the crossing paths that have answered, which was not tried. The error is on the safe side: it says to keep a cable that could be pulled.
 
-**Test.** `tools/cli/tests/network/routed.rs`: `known_issue_of_two_servers_links_that_were_left_are_called_in_use`.
+**Test.** `tools/cli/tests/network/routed.rs`: `of_three_servers_links_that_were_left_are_called_free`, and `known_issue_of_two_servers_links_that_were_left_are_called_in_use`.
