@@ -10,6 +10,6 @@
 
 **Fix.** Threads of one process are not compared. At first any caller that gave a `RANK` of its own was excused, and the testing of that fix summed two such trials (SG2).
 
-**Test.** `python/tests/test_identity_sweeps.py`, `test_but_one_jobs_ranks_may_be_any_threads_of_a_process`.
+**Test.** `python/tests/test_identity_sweeps.py`, `test_but_one_jobs_ranks_may_be_any_threads_of_a_process`. For SG2, `test_so_are_they_if_each_gives_a_rank_that_the_environment_lacks`, which sums 1001 without the fix. Expected to fail: `test_known_issue_or_of_several_processes`, which `7c2265bb` passes.
 
-**Cost.** None. By reading, several processes that each hold ranks in different functions are still refused.
+**Cost.** None. Several processes that each hold ranks in different functions are still refused.

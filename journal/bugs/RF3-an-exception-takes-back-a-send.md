@@ -10,6 +10,6 @@
 
 **Fix.** Only open sends hold up the flush, so only a communicator that has one is abandoned. A message that is on its way beside such a send can still fail its receive, as after a kill. To end that one send alone has not been tried.
 
-**Test.** `python/tests/test_exits.py`, `test_what_it_had_sent_is_still_received_though_it_had_a_receive_open`.
+**Test.** `python/tests/test_exits.py`, `test_what_it_had_sent_is_still_received_though_it_had_a_receive_open`. Expected to fail: `test_known_issue_what_it_had_sent_is_still_received_though_it_had_a_send_open`, which passes without the open sends. It pauses each end in turn, since the message would otherwise race the failure. A message that had arrived whole was still received.
 
 **Cost.** None.

@@ -1,11 +1,16 @@
 """However a program ends, its job is left in good order, and only after the program's own work."""
 
+import contextlib
+import os
+import signal
 import subprocess
 import sys
 import textwrap
 
 import pytest
 from conftest import PATIENCE_S
+from launchers import Site
+from test_identity_names import known
 
 HEAD = """
 import atexit, multiprocessing, os, threading, time, torch, torch.distributed as dist
@@ -267,3 +272,71 @@ def test_known_issue_a_rank_that_raises_in_a_with_block_is_named_too(run):
         raise KeyError
     """
     assert run(program, size=3, status=1)[0] == "StepFailed"
+
+
+@pytest.fixture
+def site(tmp_path):
+    with Site(tmp_path, "init") as site:
+        yield site
+
+
+def launch_on_servers(site, size):
+    task = "GRAYWIRE_SERVER=$R exec $PYTHON script.py"
+    return site.launch("hand", task, size=size, GRAYWIRE_DEADLINE=600)
+
+
+def pause(process):
+    """Returns only once all of its threads have stopped."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+
+@known("RD3: its exit flushes the sends that have returned")
+def test_known_issue_a_rank_that_has_raised_does_not_stay_for_a_paused_receiver(site):
+    site.program(
+        "script.py",
+        """
+        import graywire
+        comm = graywire.init()
+        comm.barrier(), say(f"joined-{RANK}"), wait("never" if RANK else "paused")
+        comm.send(b"7", 1), say("sent")
+        raise KeyError
+        """,
+    )
+    sender, receiver = launch_on_servers(site, 2)
+    site.hear("joined-0", "joined-1")
+    pause(receiver), site.say("paused"), site.hear("sent")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        sender.wait(3)
+    assert sender.returncode == 1
+
+
+@known("RF3: to end its open sends, its exit ends the epoch")
+def test_known_issue_what_it_had_sent_is_still_received_though_it_had_a_send_open(site):
+    """The two ends never run together until any failure has come, so the message cannot win."""
+    site.program(
+        "script.py",
+        """
+        import graywire, numpy
+        comm, block = graywire.init(), numpy.zeros(8 << 20)
+        received = RANK == 2 and comm.start.receive(block, 1)
+        comm.barrier(), say(f"joined-{RANK}")
+        if RANK == 1:
+            wait("paused"), comm.send(block + 1, 2)
+            [comm.start.send(block, 2, tag=1) for _ in range(6)], say("sent")
+            raise KeyError
+        if RANK == 0:
+            wait("sent"), comm.start.barrier().done(60), say("watched"), wait("never")
+        wait("resumed"), received.done(60), say("waited")
+        try:
+            received.wait(), say("received", block[-1])
+        except graywire.GraywireError as error:
+            say("received", repr(error))
+        """,
+    )
+    _, sender, receiver = launch_on_servers(site, 3)
+    site.hear("joined-0", "joined-1", "joined-2")
+    pause(receiver), site.say("paused"), site.hear("watched")
+    pause(sender), receiver.send_signal(signal.SIGCONT), site.say("resumed"), site.hear("waited")
+    sender.send_signal(signal.SIGCONT)
+    assert site.hear("received") == ["1.0"]

@@ -5,6 +5,7 @@ import json
 import subprocess
 
 import pytest
+from conftest import PATIENCE_S
 from launchers import Site
 from test_identity_names import known
 
@@ -209,6 +210,25 @@ def test_nor_when_the_refused_workers_have_been_started_again(site):
 
     agent(0, 0), agent(1, 0).wait(), agent(1, 1)
     assert all("two runs" in it for it in site.hear("0-0", "0-1", "1-0", "1-1"))
+
+
+def test_a_static_node_may_be_started_again_from_another_login(site):
+    site.program(
+        "script.py",
+        """
+        is_lost = RANK and not was_said("began-1")
+        say(f"began-{RANK}"), wait("began-0"), time.sleep(0.05)
+        sys.exit(1) if is_lost else job("sum", 1)
+        """,
+    )
+
+    def agent(node, login):
+        place = ["--nnodes=2", f"--node-rank={node}", f"--master-port={site.port}"]
+        session = f"192.0.2.9 {50000 + login} 192.0.2.{1 + node} 22"
+        return site.spawn(*site.torchrun, *place, "script.py", SSH_CONNECTION=session)
+
+    agent(0, 0), agent(1, 1).wait(PATIENCE_S), agent(1, 2)
+    assert site.hear("sum-0", "sum-1") == ["2", "2"]
 
 
 @pytest.mark.parametrize("error", [-3600, 0, 3600])
@@ -441,6 +461,38 @@ def test_trials_in_two_functions_on_threads_are_two_jobs(site):
     assert "1001" not in site.hear("sum-0", "sum-1")
 
 
+def test_so_are_they_if_each_gives_a_rank_that_the_environment_lacks(site):
+    site.program(
+        "script.py",
+        """
+        import threading
+        own, both = dict(RANK=os.environ.pop("RANK")), threading.Barrier(2)
+        def first():
+            both.wait(), wait("sum-1") if RANK else job("sum", 1, variables=own)
+        def second():
+            both.wait(), job("sum", 1000, variables=own) if RANK else wait("sum-0")
+        [threading.Thread(target=it).start() for it in (first, second)]
+        wait(f"sum-{RANK}")
+        """,
+    )
+    site.launch("hand", "exec $PYTHON script.py", GRAYWIRE_JOIN_TIMEOUT=4)
+    assert "1001" not in site.hear("sum-0", "sum-1")
+
+
+def test_but_an_idle_event_loop_is_no_trial(site):
+    """Rank 1 joins from its loop's thread, and rank 0 from its main thread."""
+    loop = """
+        import asyncio, threading
+        loop = asyncio.new_event_loop()
+        threading.Thread(target=loop.run_forever, daemon=True).start()
+        asyncio.run_coroutine_threadsafe(asyncio.sleep(0), loop).result()
+        """
+    site.program("0.py", loop + 'job("sum", 1)')
+    site.program("1.py", loop + 'loop.call_soon_threadsafe(job, "sum", 1), wait("sum-1")')
+    site.launch("hand", "exec $PYTHON $R.py")
+    assert site.hear("sum-0", "sum-1") == ["2", "2"]
+
+
 @known("SB6: the other thread may also be an idle event loop beside a sound job")
 def test_known_issue_or_if_only_one_rank_has_begun_both(site):
     site.program(
@@ -468,6 +520,27 @@ def test_but_one_jobs_ranks_may_be_any_threads_of_a_process(site):
     )
     site.spawn(site.variables["PYTHON"], "script.py", RANK=0, WORLD_SIZE=2, GRAYWIRE_LAUNCH="one")
     assert site.hear("own-0", "other-0") == ["2", "2"]
+
+
+@known("CF1: these are also two processes that each run two trials")
+def test_known_issue_or_of_several_processes(site):
+    site.program(
+        "script.py",
+        """
+        import graywire, numpy, threading
+        both = threading.Barrier(2)
+        def join(local):
+            place = dict(RANK=str(2 * RANK + local), WORLD_SIZE="4")
+            both.wait(), job(local, 1, variables=place), both.wait()
+        def first():
+            join(0)
+        def second():
+            join(1)
+        [threading.Thread(target=it).start() for it in (first, second)], wait("never")
+        """,
+    )
+    site.launch("hand", "exec $PYTHON script.py", GRAYWIRE_JOIN_TIMEOUT=4)
+    assert site.hear("0-0", "0-1", "1-0", "1-1") == ["4"] * 4
 
 
 @known("SB6: these are the threads of one job whose ranks each have a function of their own")
