@@ -6,30 +6,36 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 
 ## Open
 
-- [BU13: Three jobs on a loaded machine did not go on](BU13-jobs-on-a-loaded-machine-did-not-go-on.md). Open. It has not been seen again.
+- [BU13: Three jobs on a loaded machine did not go on](BU13-jobs-on-a-loaded-machine-did-not-go-on.md). Open. A later stall of `groups-etcd` was put down to [CE3](CE3-a-damaged-entry-stops-a-client-for-good.md), which is mended, and may have been this one too.
 - [BU24: A GPU's message has no way but a queue pair](BU24-a-gpus-message-needs-a-queue-pair.md). Open. No fix has been tried, since it needs a GPU to test.
 - [BU25: About 5 direct seeds in 1,000 leave a healthy link](BU25-direct-seeds-that-leave-a-healthy-link.md). Open. It is traced, and no fix was tried.
-- [BU26: `link-bound.toml` twice had 8 false reroutes with no fault](BU26-false-reroutes-with-no-fault.md). Open. It has not been reproduced, and no test shows it.
+- [BU26: `link-bound.toml` twice had 8 false reroutes with no fault](BU26-false-reroutes-with-no-fault.md). Open. Its likeness has been reproduced, by starving one emulated leaf of a processor.
 - [BU28: A loss that comes with a delay is never found by hosts](BU28-a-loss-that-comes-with-a-delay.md).
+- [BU29: With burstier traffic, a loss of large frames was never found, and a lossy spine cost 2.1 times](BU29-bursty-traffic-and-the-detector.md). Open for the spine. The miss of large frames has not been reproduced.
 - [BU32: Badly starved ranks put a lost server down to a healthy rank](BU32-starved-ranks-name-a-healthy-one.md).
 - [BU27, BU30, BU31, BU33, BU35 to BU39, KN33, KN34, KN36: Promises that were narrowed, and misses that were understated](BU35-promises-that-were-narrowed.md). Open. Each miss is in the README's known issues or in the guarantees' limits.
 - [BU53: The outside check has blind spots](BU53-the-checks-blind-spots.md). Open. They are limits of the check, and no fault of the product is known to hide in them.
+- [CK1: The margin is longer than was promised, and the judge followed it](CK1-the-margin-has-grown.md). Open. The judge is strict again. The margin is a cost of the fixes of [I4](I4-short-deadline-fences-a-healthy-rank.md) and [Z4202](Z4202-two-needless-fences.md).
+- [CK4: A link is left for a loss that ended while its server was paused](CK4-a-loss-is-judged-after-a-pause.md). Open. No sum or outcome is wrong, and the link returns after its hold-down.
 - [DL1: An exit after a failure in a subgroup is given two causes](DL1-an-exit-after-a-failure-elsewhere-has-two-causes.md).
 - [DL2: When most servers have been silent, each survivor puts an exit down to itself](DL2-survivors-of-most-servers-name-themselves.md).
 - [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
-- [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md).
-- [OE5: Two jobs of one key and launch drain the wrong link](OE5-two-jobs-of-one-launch-drain-the-wrong-link.md).
-- [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md).
-- [PK4: A program failed to start while another thread was in `init`](PK4-a-program-fails-to-start-beside-init.md). Open. It has been seen once.
+- [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md).
+- [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
+- [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
+- [OG4: With real ranks, many links are left when all lose alike](OG4-links-that-lose-alike-are-left.md).
 - [RD1: A look at a spare `irecv` stops the job](RD1-a-look-at-a-spare-irecv-stops-the-job.md).
 - [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md). Open. No fix is possible without a wrong sum.
 - [SD3 and SE7: A parent that is rank 0 can have only one job](SD3-a-parent-that-is-rank-0-has-only-one-job.md). Open. Its fix caused SE7, a wrong sum, and was undone.
 - [SD5: `SEED=$((i + RANK))` stops a wrapper's second trial](SD5-a-seed-for-each-rank-stops-the-second-trial.md).
 - [SE8: A later run's backup keeps replacements from a run that was restored after it](SE8-a-later-runs-backup-keeps-replacements-out.md).
 - [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md).
+- [TG4: A stream that packs documents is refused at the fault](TG4-a-packing-stream-is-refused-at-the-fault.md).
+- [TG7: A checkpoint's best score bars a named run](TG7-a-checkpoints-best-score-bars-a-named-run.md).
+- [TH3: A mixture's local generators are lost](TH3-a-mixtures-local-generators-are-lost.md).
 - [VB10: An exit that only a reset shows waits for the deadline if its host answers no dial](VB10-a-reset-exit-is-unseen-if-the-port-is-silent.md). Open. It is what the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md) cost. That bug was worse, since the rules against two jobs trust exits.
 - [VE1: A job that has lost everything repeats a view's number](VE1-a-views-number-is-repeated.md). Open. It has shown only in simulation.
 - [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
@@ -66,8 +72,13 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [KN31: A step that fails beside a very slow NIC names nobody](KN31-a-very-slow-nic-is-not-named.md). Partly mended. Nobody is named if only one server sends to the slow one, if the call has a root, or if only its sending is slow.
 - [LD22: A paused rank 0 keeps its store down](LD22-a-paused-rank-keeps-the-store-down.md).
 - [LE1: Ranks that have other NICs on each host never start](LE1-ranks-on-other-rails-never-start.md). Partly mended. Such a job runs, but its gray links may get no verdict, as in the last release.
+- [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md). Partly mended. It remains in a job of two servers.
 - [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md). Partly mended. A burst still condemns if a sample cuts it evenly and the traffic then pauses.
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
+- [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. Some jobs in other network namespaces are still not seen.
+- [OF3: A backoff never ends, and hides a link that loses half](OF3-a-backoff-never-ends.md). Partly mended. The backoff ends, but a gray link is left some 4 to 6 s late after one.
+- [OF7: An orderly end is a failure](OF7-an-orderly-end-is-a-failure.md).
+- [OG5: Another user can forge a nameplate](OG5-another-user-forges-a-nameplate.md). Partly mended. A made-up job still keeps a cable from being called free.
 - [R2: A link with short, repeated outages is never left](R2-short-outages.md). Partly mended. It is left at the third outage; 200 ms from the first is impossible when three do not fit in that time.
 - [R3 = A11: A link that loses in long runs is found late, and taken back while it is still gray](R3-loss-in-runs.md). Partly mended. It stays out (R3). It is still late from its onset (A11).
 - [R6: Hosts alone never leave a gray uplink or spine](R6-a-gray-spine-is-never-left.md). Partly mended. Each flow now leaves by itself, but not within 200 ms at a light loss, and not with `GRAYWIRE_PORTS`, libfabric or NCCL's plugin.
@@ -83,17 +94,20 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [RB17: A failed job is counted as finished](RB17-a-failed-job-is-counted-as-finished.md).
 - [RD3 and SE5: A Python rank that has raised flushes until the deadline](RD3-a-crashed-rank-flushes-until-the-deadline.md).
 - [RD4, SE1 and SE3: An uncaught exception passes for a close in good order](RD4-an-exception-passes-for-a-close.md).
-- [SB6, SC9 and SC21: Two threads' trials are summed](SB6-two-threads-trials-are-summed.md).
+- [RF3: An exception takes back a send that had returned](RF3-an-exception-takes-back-a-send.md). Partly mended. The fix of [RD3](RD3-a-crashed-rank-flushes-until-the-deadline.md) caused it.
+- [SB6, SC9, SC21 and SG4: Two threads' trials are summed](SB6-two-threads-trials-are-summed.md).
 - [SC5 and SC7: A child's number refuses healthy jobs](SC5-a-childs-number-refuses-healthy-jobs.md).
-- [SD1 and SE4: A static torchrun's next trial is summed with the last](SD1-a-static-torchruns-next-trial-is-summed.md).
+- [SD1, SE2, SE4, SG1 and SG3: A static torchrun's next trial is summed with the last](SD1-a-static-torchruns-next-trial-is-summed.md).
 - [SD2: A wrapper's second job is refused if it is given `--rank`](SD2-a-rank-option-is-refused-by-page-faults.md).
 - [ST7, SB16 and SC16: A restarted sweep meets the next trial](ST7-a-restarted-sweep-meets-the-next-trial.md).
 - [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
 - [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
 - [TC7, TC10: Workers or a stream start from a later declared value](TC7-workers-start-from-a-later-declared-value.md).
-- [TD7, TD8: A worker draws again as it opens its data](TD7-a-worker-draws-again-as-it-opens.md).
 - [TE4: An endless stream goes back to its first order](TE4-an-endless-stream-goes-back-to-its-first-order.md).
+- [TG3, TH2: A numbered folder ends the run](TG3-a-numbered-folder-ends-the-run.md).
+- [TG5: A stream's local generator is lost](TG5-a-streams-local-generator-is-lost.md).
+- [TH1: A sound mixture of streams is refused at the fault](TH1-a-sound-mixture-is-refused.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -104,7 +118,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [X2801: Hosts alone leave a healthy link whose queue is very long or very short](X2801-queues-that-pass-for-faults.md). Partly mended. The job's own burst no longer does it. A tenant that shuts the job out altogether cannot be told from a fault, and [X4401](X4401-queues-of-under-three-packets.md) has the shallowest queues.
 - [X2903: A healthy rank is fenced just after a recovery, on a crowded machine](X2903-fenced-just-after-a-recovery.md). Partly mended, and the rest is impossible: a rank is fenced if the waits for a core that its answer needs are longer than its margin can be made.
 - [X3502: A link with one reflector is left for that one's fault](X3502-a-lone-reflectors-loss.md). Partly mended, and the rest impossible: it remains where no third link of the rail answers and no route joins the rails.
-- [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md). Partly mended. It is now rare.
+- [X3503: Hosts alone leave some links when all begin to lose alike](X3503-loss-that-rises-everywhere.md). Partly mended. It is now rare in the simulator, but [not with real ranks on busy cores](OG4-links-that-lose-alike-are-left.md).
 - [X3801: Ranks that restart one by one with a short timeout never start, and `init` outlasts it](X3801-ranks-that-restart-singly-never-start.md). Partly mended. Ranks may still never meet if their restarts differ by more than their timeout, which cannot be avoided, or if those are longer than it and the store goes with rank 0.
 - [X4401: Hosts alone leave a healthy link whose queue holds under three packets](X4401-queues-of-under-three-packets.md).
 - [X4602: Where a kernel cannot sign, the loss of a whole server is told only at the deadline](X4602-no-exit-is-seen-where-kernels-cannot-sign.md). Partly mended. It is still so if every process of that server is killed at once, as when a container or a control group ends, or if `tail` cannot be run.
@@ -147,6 +161,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 ## By design
 
 - [BU21 and SC17: A keyless job cannot be joined again beside a restarted script](BU21-a-keyless-job-is-not-joined-again.md). By design. It is now refused at once, with the reason.
+- [CK3: A rank that is fenced until a resync stops its other communicators, even with `retry_in_place`](CK3-a-lost-place-stops-other-communicators.md). By design. The manual did not say so, and the simulator's judge did not know.
 - [KN19, KN20, KN22: What a stranger can still do](KN19-what-a-stranger-can-still-do.md).
 - [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). By design. Its fix let one step commit twice, and [was taken out](../one-step-once.md) with its tests. Such a host's replacements need the launcher's word.
 - [X9712: Two kinds of replacement now need `GRAYWIRE_LAUNCH`](X9712-two-starts-need-a-launch.md). By design. It is the cost of [X9707](X9707-a-requeue-whose-tasks-are-not-ranks.md) and [X9708](X9708-two-jobs-share-the-next-attempt.md), which were wrong sums.
@@ -168,6 +183,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
 - [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
 - [BU10, BU40, BU41: The README overstated, and fuzz targets lay in a patch](BU40-the-readme-overstated.md).
+- [BU42, BU43, BU50, BU61: Tests that passed by a change of timing, or were given easier faults](BU42-tests-that-passed-by-a-change-of-timing.md). Mended, but for one seed of [X17](X17-two-rare-misjudgements.md). The bugs that they hid have records of their own.
 - [BU45 = KN41: The outside check was looser than the audit that it replaced](BU45-the-check-was-loosened.md).
 - [BU46: The suite met no RDMA fault with the default detector](BU46-rdma-met-no-fault-with-the-detector.md).
 - [BU47, BU48: Seeded tests left out the default settings, and three cases were lost](BU47-seeded-tests-left-out-the-defaults.md).
@@ -198,6 +214,8 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [CE1: Ranks that must resync join again, and sum two steps](CE1-a-second-init-escapes-a-resync.md).
 - [CE2: A destroyed subgroup's receive outlasts a recovery](CE2-a-destroyed-groups-receive-outlasts-a-recovery.md).
 - [CE3: One damaged entry keeps a rank from the log for good](CE3-a-damaged-entry-stops-a-client-for-good.md).
+- [CF1 and SG2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Mended for a job of one process. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
+- [CK2: A collective that raised `TimedOut` leaves its rank unfenced](CK2-a-refused-call-leaves-its-caller-unfenced.md).
 - [CN1: A polled buffer gets its flag before its data](CN1-a-polled-flag-before-its-data.md).
 - [CN2: The plugin's RDMA stays at a NIC's old address](CN2-rdma-stays-at-a-nics-old-address.md).
 - [CN3: Two verdicts of light loss stop a GPU's messages](CN3-verdicts-stop-a-gpus-messages.md).
@@ -298,7 +316,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [K35: One death pages as several failures](K35-one-death-pages.md). Mended. Its other half, the clock that is behind, is with S16.
 - [K37: `doctor` calls a sound path slow when its machine is busy](K37-doctor-blames-a-sound-nic.md).
 - [KN3: A GPU that fails after the commit raises on its rank alone](KN3-a-gpu-fails-after-the-commit.md).
-- [KN9, CB5: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md). Mended, unless the process has no descriptor left as it forks, or [no room of either kind](OE9-a-mixture-under-ulimit-f.md).
+- [KN9, CB5: A child that is forked during a call inherits a mixture](KN9-a-forked-child-inherits-a-mixture.md).
 - [KN18: Whoever reaches PyTorch's store can join a keyless job](KN18-anyone-joins-a-keyless-job.md).
 - [KN18, BU8: With no key, anyone who reaches the launchers can join them](KN18-anyone-joins-keyless-launchers.md).
 - [KN26: A rank that is paused alone costs the deadline and the join timeout](KN26-a-paused-rank-costs-the-join-timeout.md).
@@ -329,6 +347,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [LD24: A snapshot commits on a lapsed lease](LD24-a-snapshot-commits-on-a-lapsed-lease.md).
 - [LD25: A woken spare leads by an old plan](LD25-a-woken-spare-leads-by-an-old-plan.md).
 - [LE3: One host's small MTU hides the others' loss of large frames](LE3-one-narrow-host-hides-others-loss-of-large-frames.md).
+- [LF1: Beside a server with a small MTU, a healthy link is left, or a gray one is not](LF1-a-narrow-server-bears-witness-against-a-healthy-link.md).
 - [LK1: gNMI does not name a link whose job has long steps](LK1-gnmi-never-names-a-link-of-a-job-with-long-steps.md).
 - [LK2: A link returns though a second watcher holds it out](LK2-a-link-returns-though-a-watcher-holds-it-out.md).
 - [LK3: A shrunk job never leaves a gray link](LK3-a-shrunk-job-never-leaves-a-gray-link.md).
@@ -399,12 +418,22 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [OE2: A rank that has exited bars every drain](OE2-a-rank-that-has-exited-bars-every-drain.md).
 - [OE3: A job that is starting bars a drain](OE3-a-job-that-is-starting-bars-a-drain.md).
 - [OE4: A job of one server bars a drain](OE4-a-job-of-one-server-bars-a-drain.md).
+- [OE5: Two jobs of one key and launch drain the wrong link](OE5-two-jobs-of-one-launch-drain-the-wrong-link.md).
 - [OE7: `status` calls a link free whose owner has left](OE7-status-calls-a-link-free-whose-owner-has-left.md).
 - [OE8: A signal handler that waits for a thread which forks hangs](OE8-a-handler-that-waits-for-a-fork-hangs.md). Mended. CB5's fix caused it.
-- [OE9: Under `ulimit -f` a forked child inherits a mixture](OE9-a-mixture-under-ulimit-f.md). Mended, unless address space is short too. CB8's last fix caused it.
+- [OE9: Under `ulimit -f` a forked child inherits a mixture](OE9-a-mixture-under-ulimit-f.md). Mended. CB8's last fix caused it.
+- [OF1: Links that were left are called in use](OF1-links-that-were-left-are-called-in-use.md).
+- [OF2: A pulled cable makes a sound job BLOCKED](OF2-a-pulled-cable-makes-a-sound-job-blocked.md).
+- [OF4: A lapsed submission takes the `--clear`](OF4-a-lapsed-submission-takes-the-clear.md).
+- [OF6: A rank that holds up a new group is not named](OF6-a-rank-that-holds-up-a-new-group-is-not-named.md).
+- [OF8: A receive that is posted early pages for a sound job](OF8-an-early-receive-pages-for-a-sound-job.md).
+- [OF9: A host that returns in another place obeys and keeps no drain](OF9-a-host-that-returns-in-another-place-keeps-no-drain.md).
+- [OF10: A replacement that loads its model pages](OF10-a-replacement-that-loads-its-model-pages.md).
+- [OG1, OG3: A sound pin is lifted, and a drained NIC keeps the payload](OG1-a-sound-pin-is-lifted.md). Mended, by undoing their cause.
 - [PK1: The wheel outgrew its limit](PK1-the-wheel-outgrew-its-limit.md).
 - [PK2: `train` fails on Python 3.13.0](PK2-train-fails-on-python-3-13-0.md).
 - [PK3: A test deletes one of Inductor's options](PK3-a-test-deletes-inductors-option.md).
+- [PK4: A program failed to start while another thread was in `init`](PK4-a-program-fails-to-start-beside-init.md). Mended. The fault was the test's.
 - [PR1: Two jobs under one torchrun are summed together](PR1-two-jobs-under-one-torchrun.md).
 - [PR2, KN15: One host's memory is briefly full, and every host erases its snapshots](PR2-a-full-host-erases-every-snapshot.md).
 - [PR4: Spawned ranks never meet in a shell of `srun`](PR4-no-start-in-a-shell-of-srun.md).
@@ -485,6 +514,9 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [RB18: `shrink_group` discards a confirmed message](RB18-a-shrink-discards-a-message.md).
 - [RB20, VB8: A failed `init` is not counted](RB20-a-failed-init-is-not-counted.md).
 - [RD2: A spare receive fails later receives from anyone](RD2-a-spare-receive-fails-a-receive-from-anyone.md).
+- [RF1: Spare kits use up a user's descriptors in flight](RF1-spare-kits-use-up-descriptors-in-flight.md). Mended. The fix of [LD22](LD22-a-paused-rank-keeps-the-store-down.md) caused it.
+- [RF2: One failed trial of a sweep fails every later one](RF2-a-failed-trial-fails-every-later-one.md).
+- [RF4: A living replacement is said to have exited](RF4-a-living-replacement-is-said-to-have-exited.md).
 - [S1 = T5, S2 = K14, T6 = S11: Under PyTorch the key protects nothing, and groups share it](S1-the-key-under-pytorch.md).
 - [S3: VLAN-tagged traffic with DSCP 5 or 7 condemns a healthy link](S3-tagged-traffic-condemns.md).
 - [S4: The agent erases DSCP 5 and 7 from other people's traffic](S4-dscp-erased.md). Mended, but for the first frames of a clash, which is impossible.
@@ -606,11 +638,16 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [TD3: A stream's last batches end the run](TD3-a-streams-last-batch-ends-the-run.md).
 - [TD5: A logged rate costs the snapshot](TD5-a-logged-rate-costs-the-snapshot.md).
 - [TD6: Two releases erase each other's snapshots](TD6-two-releases-erase-each-others-snapshots.md).
+- [TD7, TD8: A worker draws again as it opens its data](TD7-a-worker-draws-again-as-it-opens.md). Mended, by a refusal where the stream cannot be brought back.
 - [TD9: A worker that is killed during a snapshot ends the run](TD9-a-killed-worker-ends-the-run.md).
 - [TD10: A `build` that imports torchdata is refused](TD10-build-imports-torchdata.md).
 - [TE2: Another word is taken for a log's name](TE2-another-word-is-taken-for-a-logs-name.md).
 - [TE3, TE5, TE6: Stricter readings refuse sound scripts](TE3-sound-scripts-lose-their-snapshots-again.md).
 - [TE7: A stream shuffles its shards twice](TE7-a-stream-shuffles-its-shards-twice.md).
+- [TF1: A slow agent keeps a finished run's snapshots](TF1-a-slow-agent-keeps-a-finished-runs-snapshots.md).
+- [TG1: A recovery waits 5 s for each of a loader's workers](TG1-a-recovery-waits-for-each-worker.md).
+- [TG2: A killed rank's workers never end](TG2-a-killed-ranks-workers-never-end.md).
+- [TG6: With a twin, a pause before a snapshot costs the join timeout](TG6-a-twin-makes-a-pause-cost-the-join-timeout.md).
 - [U1: `resync` does nothing on a communicator that has not failed](U1-resync-is-no-rendezvous.md).
 - [U2: A join that has timed out still votes](U2-a-timed-out-join-votes.md).
 - [U3 = U4: Both sides of a cut shrink each other away, and a second shrink reopens the first](U3-both-sides-shrink.md).
