@@ -32,7 +32,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'graywire_rank_trouble{rank="1", state="exited"}', values: 1 1 stale }
-      - { series: 'graywire_rank_trouble{rank="1", state="starting"}', values: _ _ 1x4 }
+      - { series: 'graywire_rank_trouble{rank="1", host="node2", state="starting"}', values: _ _ 1x4 }
       - { series: graywire_waiting_seconds, values: 0+60x6 }
     alert_rule_test:
       - { eval_time: 4m, alertname: GraywireRankHoldsJobUp }

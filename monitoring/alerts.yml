@@ -13,7 +13,7 @@ groups:
           summary: "Rank {{ $labels.rank }} on server {{ $labels.server }}{{ with $labels.host }} ({{ . }}){{ end }} is {{ $labels.state }}"
 
       - alert: GraywireRankNotReplaced
-        expr: max without (state) (graywire_rank_trouble{state=~"exited|starting"})
+        expr: max without (state, host, server) (graywire_rank_trouble{state=~"exited|starting"})
         for: 5m
         labels: { severity: page, state: exited }
         annotations:

@@ -23,6 +23,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
+- [LF2: The plugin's NIC changes its family after the other has died](LF2-a-new-family-needs-another-nic.md).
 - [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md).
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
@@ -35,9 +36,11 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md).
 - [TG4: A stream that packs documents is refused at the fault](TG4-a-packing-stream-is-refused-at-the-fault.md).
 - [TG7: A checkpoint's best score bars a named run](TG7-a-checkpoints-best-score-bars-a-named-run.md).
+- [TH1: A sound mixture of streams is refused at the fault](TH1-a-sound-mixture-is-refused.md). Open. Its fix caused wrong bits, and was undone.
 - [TH3: A mixture's local generators are lost](TH3-a-mixtures-local-generators-are-lost.md).
 - [VB10: An exit that only a reset shows waits for the deadline if its host answers no dial](VB10-a-reset-exit-is-unseen-if-the-port-is-silent.md). Open. It is what the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md) cost. That bug was worse, since the rules against two jobs trust exits.
 - [VE1: A job that has lost everything repeats a view's number](VE1-a-views-number-is-repeated.md). Open. It has shown only in simulation.
+- [VF4: A crash inside `with` passes for an orderly end](VF4-a-crash-inside-with-passes-for-a-close.md).
 - [X17: Two rare seeds leave a healthy link, or name the wrong ranks](X17-two-rare-misjudgements.md). Open. No sum or outcome is wrong in either.
 - [X3504: Hosts alone are late for a light loss of large frames, and on a link that is not watched](X3504-late-rows-of-the-table.md). Open on a managed fabric, and impossible on a link that is not watched.
 - [X8901: A shrunk job ends with its last founder, while a rank that it left out is silent](X8901-a-shrunk-job-ends-with-its-last-founder.md). Open. It is the cost of [X2401](X2401-replacements-go-on-beside-a-rank-that-saw-only-exits.md)'s fix, and two jobs were worse. One attempt has failed.
@@ -58,6 +61,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [BU58: Frames for an earlier predecessor count as forged](BU58-frames-of-earlier-predecessors.md). Partly mended. A frame that is five restarts old still counts as forged.
 - [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 - [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
+- [CF1, SG2 and VF2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Partly mended, for a job of one process. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
@@ -107,7 +111,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [TE4: An endless stream goes back to its first order](TE4-an-endless-stream-goes-back-to-its-first-order.md).
 - [TG3, TH2: A numbered folder ends the run](TG3-a-numbered-folder-ends-the-run.md).
 - [TG5: A stream's local generator is lost](TG5-a-streams-local-generator-is-lost.md).
-- [TH1: A sound mixture of streams is refused at the fault](TH1-a-sound-mixture-is-refused.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -214,7 +217,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [CE1: Ranks that must resync join again, and sum two steps](CE1-a-second-init-escapes-a-resync.md).
 - [CE2: A destroyed subgroup's receive outlasts a recovery](CE2-a-destroyed-groups-receive-outlasts-a-recovery.md).
 - [CE3: One damaged entry keeps a rank from the log for good](CE3-a-damaged-entry-stops-a-client-for-good.md).
-- [CF1 and SG2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Mended for a job of one process. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
 - [CK2: A collective that raised `TimedOut` leaves its rank unfenced](CK2-a-refused-call-leaves-its-caller-unfenced.md).
 - [CN1: A polled buffer gets its flag before its data](CN1-a-polled-flag-before-its-data.md).
 - [CN2: The plugin's RDMA stays at a NIC's old address](CN2-rdma-stays-at-a-nics-old-address.md).
@@ -677,6 +679,8 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [VA10: A listener that polls undoes each recovery](VA10-a-polling-listener-undoes-a-recovery.md). Mended. It came with [V9](V9-an-old-handles-error-shifts-messages.md)'s fix.
 - [VB3: After a reset, a lost handshake or a firewall's refusal passes for an exit](VB3-a-live-rank-passes-for-exited.md). Mended. It was a hole in the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md).
 - [VB11: An idle side group refuses a recovery with no step](VB11-an-idle-side-group-needs-a-step.md).
+- [VF1: A stream's lost generator is no longer refused](VF1-a-lost-generator-is-no-longer-refused.md). Mended, by undoing its cause.
+- [VF3: A replacement's arrival restarts the wait for a page](VF3-an-arrival-restarts-the-wait-for-a-page.md).
 - [W1, W2, W3: A transfer that times out shifts those behind it, or steals the next](W1-W2-W3-timeouts-shift-messages.md).
 - [W4: Ctrl-C is swallowed](W4-ctrl-c-is-swallowed.md).
 - [W6, K31: A full window deadlocks tags that are received out of order, and ranks that all send first](W6-K31-full-window-deadlocks.md).

@@ -176,6 +176,22 @@ time.sleep(600)
     assert status["waiting_ms"] <= 1000 * (time.monotonic() - began)
 
 
+@pytest.mark.xfail(strict=True, reason="VF4: a receive from anyone needs no rank in particular")
+def test_known_issue_a_crash_inside_with_is_no_orderly_end(start):
+    crash = f"""
+{JOINED}
+with world:
+    assert world.rank != 2 or time.sleep(1)
+    world.rank or world.receive(numpy.ones(1), None)
+    time.sleep(600)
+"""
+    ask, end = start(crash, 3), time.monotonic() + 30
+    status = status_once(
+        ask, lambda it: it["answering"] == 2 and (it["closed"] or time.monotonic() > end)
+    )
+    assert status["health"] != "healthy"
+
+
 def test_a_close_is_no_failure_until_a_call_needs_that_rank(start, tmp_path):
     go = tmp_path / "go"
     ending = f"""

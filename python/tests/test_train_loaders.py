@@ -274,6 +274,28 @@ def test_tg5_with_no_worker_its_recovery_is_refused(tmp_path):
     assert "gave other bits when it was run again" in refusal_of_a_recovery(tmp_path, script)
 
 
+def test_vf1_so_is_one_whose_replayed_batch_does_not_read_that_source(tmp_path):
+    class Mixture(Choosing):
+        def __iter__(self):
+            rare = self.levels()
+            while True:
+                self.rows += 1
+                yield torch.ones(8) * (next(rare) if self.rows % 8 == 0 else 1)
+
+        def state_dict(self):
+            return dict(vars(self))
+
+        def load_state_dict(self, saved):
+            vars(self).update(saved)
+
+    def script(_):
+        (stream := Mixture(1)).rows = 0
+        batches = iter(loader := Loader(stream, 4))
+        return fitting(layers(), lambda _: next(batches), loader=loader)
+
+    assert "gave other bits when it was run again" in refusal_of_a_recovery(tmp_path, script)
+
+
 def test_tg5_but_not_if_the_stream_brings_it_back(tmp_path):
     class Skipping(Choosing):
         def levels(self):
@@ -323,7 +345,7 @@ def tg5_a_sampler_saves_its_local_generator(_):
     return epochs(Loader(Rows(lambda: 1), 2, sampler=Permuting(True), num_workers=1))
 
 
-def th1_no_replayed_batch_reads_a_source_that_saves_its_local_generator(_):
+def no_replayed_batch_reads_a_source_that_saves_its_local_generator(_):
     class Mixture(data.IterableDataset):
         def __init__(self):
             self.now = 0, random.Random(1).getstate()
@@ -350,7 +372,7 @@ def th1_no_replayed_batch_reads_a_source_that_saves_its_local_generator(_):
     return fitting(layers(), lambda _: next(batches), loader=loader)
 
 
-def th1_a_sampler_seeds_its_local_generator_for_each_order(_):
+def a_sampler_seeds_its_local_generator_for_each_order(_):
     class Seeding(Permuting):
         def __iter__(self):
             generator = torch.Generator()
@@ -454,7 +476,7 @@ def tb7_an_inner_data_sets_transform_has_a_generator(_):
     return fitting(layers(), lambda n: next(batches) if n % 2 else None, loader=loader)
 
 
-@pytest.mark.parametrize("name", [it for it in dir() if re.match(r"t[a-h]\d", it)])
+@pytest.mark.parametrize("name", [it for it in dir() if re.match(r"t[a-g]\d", it)])
 def test_every_step_has_a_plain_loops_bits(tmp_path, name):
     Trial(tmp_path, globals()[name]).check([8])
 
@@ -559,6 +581,8 @@ def a_stream_reads_ahead_after_a_load(_):
 @pytest.mark.parametrize(
     "script",
     [
+        no_replayed_batch_reads_a_source_that_saves_its_local_generator,
+        a_sampler_seeds_its_local_generator_for_each_order,
         a_stream_seeds_a_local_generator_of_pythons_anew,
         a_stream_reads_ahead_after_a_load,
         no_replayed_step_reads_a_stream_with_a_local_generator,

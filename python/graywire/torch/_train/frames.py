@@ -6,8 +6,6 @@ import types
 from collections.abc import Iterable
 from typing import Any
 
-import torch
-
 from graywire.torch._train import chance
 
 #: An attribute of an iterator's.
@@ -29,15 +27,12 @@ def impose(stream: Any, noted: dict[str, bytes]) -> None:
 class Use:
     """Of a sampler, or a stream with no worker. No load sets its generators, so a replay checks them.
 
-    One counts from the snapshot after a batch has drawn from it, unless that batch made or seeded it.
+    One counts from the snapshot after a batch has drawn from it, unless that batch made it.
     """
 
-    def __init__(
-        self, counted: dict[str, bytes] | None = None, states: Iterable[bytes] = ()
-    ) -> None:
-        #: By path, the latest states. After a load, a source that has yet to be read keeps its own.
-        self._counted, self._drawn = dict(counted or {}), dict(counted or {})
-        self._last: dict[str, tuple[Any, Any, bytes]] = {}
+    def __init__(self, counted: Iterable[str] = (), states: Iterable[bytes] = ()) -> None:
+        self._counted, self._drawn = [*counted], {*counted}
+        self._last: dict[str, tuple[Any, bytes]] = {}
         #: Of those that count, after the last batch.
         self.states = [*states]
 
@@ -47,25 +42,15 @@ class Use:
 
     def follow(self, stream: Any) -> None:
         """Comes after each batch."""
-        found = _generators(stream).items()
-        now = {path: (it, _seed_of(it), pickle.dumps(chance.plain(it))) for path, it in found}
-        for path, (it, seed, state) in self._last.items():
-            if path not in now or now[path][0] is not it or now[path][1] != seed:
-                self._drawn.pop(path, None)
-            elif now[path][2] != state:
-                self._drawn[path] = state
-        for table in self._counted, self._drawn:
-            table.update({path: now[path][2] for path in table.keys() & now})
-        self._last, self.states = now, [*self._counted.values()]
+        now = {k: (it, pickle.dumps(chance.plain(it))) for k, it in _generators(stream).items()}
+        for path, (it, state) in self._last.items():
+            if path in now and now[path][0] is it and now[path][1] != state:
+                self._drawn.add(path)
+        self._last, self.states = now, [now[it][1] for it in self._counted if it in now]
 
-    def save(self) -> tuple[dict[str, bytes], list[bytes]]:
-        self._counted = dict(sorted(self._drawn.items()))
-        return dict(self._counted), self.states
-
-
-def _seed_of(generator: Any) -> int | None:
-    """Only PyTorch's generators tell it."""
-    return generator.initial_seed() if isinstance(generator, torch.Generator) else None
+    def save(self) -> tuple[list[str], list[bytes]]:
+        self._counted = sorted(self._drawn)
+        return self._counted, self.states
 
 
 def _generators(stream: Any) -> dict[str, Any]:

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use graywire::Striping;
+use graywire::connections::{Receiver, Sender};
 use nix::sys::signal::Signal;
 
 use crate::kill_link;
@@ -49,8 +50,20 @@ fn a_connection_takes_the_late_nic(is_dual_stack: bool) {
     let nodes = nodes(&site, |it| graywire::Settings { ports: Some(20000..=20001), ..it });
     let mut ends = connect(&nodes);
     site.hosts[1].shell("ip address add 10.1.0.2/24 dev nic0");
+    if is_dual_stack {
+        await_datagrams_for(&site, "ip daddr 10.1.0.2", &mut ends);
+    }
     site.filter(&kill_link("h1-nic1"));
     pass(&mut ends);
+}
+
+/// A NIC that changes its family needs another to tell the peer so (LF2).
+fn await_datagrams_for(site: &Site, address: &str, ends: &mut (Sender, Receiver)) {
+    site.filter(&format!("{address} meta l4proto udp counter"));
+    eventually("the peer sends to the new address", || {
+        pass(ends);
+        !site.switch.shell("nft list ruleset").contains("packets 0 ")
+    });
 }
 
 #[test]
@@ -86,6 +99,21 @@ fn a_connection_uses_a_dual_stack_nic_once_it_has_ipv4() {
     if can_run(&["nft"]) {
         a_connection_takes_the_late_nic(true);
     }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn known_issue_but_not_if_its_other_nic_has_died_first() {
+    assert!(can_run(&["nft"]), "known issue, not run");
+    let site = site_with_a_late_nic(true);
+    let nodes = nodes(&site, |it| it);
+    let (mut sender, mut receiver) = connect(&nodes);
+    std::thread::sleep(Duration::from_millis(1500));
+    site.filter(&kill_link("h1-nic1"));
+    site.hosts[1].shell("ip address add 10.1.0.2/24 dev nic0");
+    sender.write(b"word", &mut 0).unwrap().unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(receiver.read(&mut [0; 4], &mut 0).unwrap(), "known issue");
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# LF2: The plugin's NIC changes its family after the other has died
+
+**State:** open.
+
+**Found by.** `a_connection_uses_a_dual_stack_nic_once_it_has_ipv4`, which failed 5 times in about 500 on overloaded cores.
+
+**How it showed.** A NIC had only IPv6, and got IPv4 just after the host's other NIC had died. No message passed in a minute. With the death first, that happened 27 times in 27, with 0 to 1.5 s between the two. A NIC with no address at all passed 27 times in 27 ([CN16](CN16-a-move-needs-another-nic.md)). The test gave the address first, but on busy cores the other NIC could die before the announcement had left.
+
+**Cause.** A capture shows that the peer never learns the new address. Only frames of 55 bytes reach it from that NIC, and it answers them by the dead rail. Why no copy of the announcement goes with them was not traced. The transport probably waits for an answer before it sends data again.
+
+**Fix.** None was tried. The announcement needs a way that waits for no answer, which is a change of the protocol.
+
+**Test.** `known_issue_but_not_if_its_other_nic_has_died_first` in `tools/cli/tests/network/late_nics.rs` is expected to fail. The older test now waits until the peer sends to the new address, and then kills the other NIC. So each order has a test, and neither is left to a race.
+
+**Cost.** None.
