@@ -54,3 +54,24 @@ The method and the machine were the same.
 | ... and one NIC is dead | 77, 74, 73 | 73, 79, 75 | all stall | all stall | all stall | all stall |
 
 The medians are again higher at 256 MiB (179 ms against 163) and at 4 KiB (0.60 against 0.48), by as much as at `865f73bc`. The ranges overlap, but two sets of runs now agree, so a cost of about 10% and 25% is likely. It has not been traced.
+
+## At `4745b510`
+
+The method was the same, again on an otherwise idle virtual AMD EPYC of 32 cores. Its processors waited at most 0.14 s for their host in any run.
+
+| All-reduce, ms; runs 1, 2, 3 | Graywire, start | Graywire, candidate | Gloo, start | Gloo, candidate | Open MPI, start | Open MPI, candidate |
+|---|--:|--:|--:|--:|--:|--:|
+| 25 MiB | 18, 19, 19 | 17, 18, 18 | 39, 45, 44 | 42, 52, 43 | 25, 21, 24 | 27, 25, 22 |
+| 256 MiB | 169, 151, 163 | 164, 175, 168 | 310, 364, 349 | 335, 369, 316 | 252, 238, 234 | 254, 252, 228 |
+| 4 KiB | 0.53, 0.42, 0.39 | 0.50, 0.57, 0.47 | 8.17, 8.06, 7.87 | 8.14, 8.64, 7.69 | 0.03, 0.03, 0.04 | 0.04, 0.04, 0.04 |
+| 25 MiB, 2 hosts of 4 ranks | 37, 31, 22 | 29, 30, 30 | 54, 61, 56 | 57, 57, 60 | 31, 37, 36 | 34, 35, 31 |
+| 8 MiB on links of 1 Gbit/s | 54, 55, 54 | 55, 55, 54 | 102, 101, 103 | 101, 105, 101 | 69, 72, 70 | 73, 74, 70 |
+| ... and one NIC loses 0.5% | 69, 69, 69 | 69, 69, 69 | 101, 101, 101 | 101, 101, 101 | 82, 81, 82 | 83, 75, 81 |
+| ... and one NIC is dead | 72, 73, 75 | 74, 70, 73 | all stall | all stall | all stall | all stall |
+
+Graywire's medians are higher for the third time at 256 MiB (168 ms against 163, up 3%) and at 4 KiB (0.50 against 0.42, up 19%). Both are within the start's range, so these runs alone establish no cost,
+and Open MPI, which did not change, was 6% slower at 256 MiB in the candidate's runs. No cost shows in the other five rows. The whole command's wall time is up 0.4% (within the start's range) and its CPU time 0.7% (just above it).
+
+Over the last three sets, which are of three different candidates, the medians of the nine runs are 173 ms against 163 (up 6%) and 0.57 against 0.48 (up 19%), and the candidate was slower in six of the nine pairs in each row.
+So a cost of about 20% at 4 KiB remains likely, and that at 256 MiB may be less than the 10% estimated above. Neither has been traced, and the start always ran first.
+The runs say nothing of `train`'s start and snapshots, the launcher or the plugin.

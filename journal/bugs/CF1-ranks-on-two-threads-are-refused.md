@@ -12,4 +12,4 @@
 
 **Test.** `python/tests/test_identity_sweeps.py`, `test_but_one_jobs_ranks_may_be_any_threads_of_a_process`. For SG2, `test_so_are_they_if_each_gives_a_rank_that_the_environment_lacks`, which sums 1001 without the fix. Expected to fail: `test_known_issue_or_of_several_processes`, which `7c2265bb` passes.
 
-**Cost.** None. Several processes that each hold ranks in different functions are still refused (VF2). So is one script in which one rank joins from an event loop's thread while another has such a thread idle. `GRAYWIRE_ATTEMPT` is the remedy.
+**Cost.** None. Several processes that each hold ranks in different functions are still refused (VF2). So is one script in which one rank joins from an event loop's thread while another has such a thread idle. The error advises `GRAYWIRE_ATTEMPT`, which does not help here. Ranks start if all join from threads of one function, or if one has no other thread yet.
