@@ -1808,3 +1808,34 @@ A model that wrote none of these changes ruled on each, at `e7e6adcd`. It read t
 | 49 other scripts of `audit/repros` | Removed | Each bug has an ordinary test, which its file in `bugs/` names; CB5's is under KN9. What is left of LD22, LK9, TC1 and TC7 is expected to fail. Most were matched by name, not read. Many use a model, where the script ran real processes |
 
 LK10's script was then restored.
+
+## Since 9bd2e6a9
+
+A model that wrote none of these changes ruled on each, at `4745b510`. It read the differences, and ran no test. Rows marked † are about tests that are themselves newer than `9bd2e6a9`.
+
+| Test | Change | Ruling |
+|---|---|---|
+| `lab/sim`, `pairing.rs` | `ResyncNeeded` is also allowed in a shrunk communicator in which a member was fenced in the same era | **Looser,** on purpose (CK3). It is wider than its cause: any fence will do, even a later one. No rule on sums or outcomes changed |
+| `strangers.rs`, `another_user_reads_nothing_...` | A `gw-nic/` socket must give the empty list, where every socket had to give nothing | **Looser,** on purpose. Its job has one server, so what a larger job tells a stranger is not checked |
+| `test_exits.py`, SE5's expected failure | It must pass, on both peers, but the error may take 30 s for 2 | Stricter in that it must pass, and **looser** in its time. SE3's half is as strict |
+| `lab/judge` | The margin is at most the promised 2 s, and a starved rank is held to the later of two formulas | Stricter, by up to 10 s. By computation it is **looser** by up to 0.5 s where a deadline is over 50 s, and a wait for a core was a sixth to a quarter of it |
+| `test_train_loaders.py`, the stream whose place depends on its draws | It must be refused, where it was expected to fail to give the same bits | Follows an intended change (TD7). The wrong bits are gone, and the run is lost instead |
+| `test_identity_sweeps.py`, SD1's expected failure | It is a case of the test that it repeated, in which rank 1 waits for rank 0 to begin. It passed for a while, until its fix was undone | As strict: both ranks must now be refused, though the order in which rank 1 fails first is no longer tried |
+| `test_identity_sweeps.py`, SB6's test of a rank that has begun both threads † | It is expected to fail | **Looser,** on purpose. Its fix refused sound jobs and was undone |
+| `test_train_loaders.py`, `test_te4_...` | An epoch has 11 rows for 12, and a second case draws for each row | Follows an intended change (TE4). With 12 the stream must now come back, with a plain loop's bits |
+| LE2's script in `audit/repros` | Removed | As strict, nearly: `routed.rs` has its network and faults, but a rank for each server, where the script had one for each NIC |
+| `test_identity_agents.py`, SE2's expected failure | It must pass | Stricter |
+| `cables.rs`, `histories.rs`, `test_forks.py`, `test_status.py`, `test_train_kinds.py` and `test_train_loaders.py` | More cases or assertions, beside the old ones | Stricter |
+| `nics.rs`, two tests that move ranks | They have a deadline of 60 s, and a local rank | As strict: they only join, and the join timeout is the same |
+| `test_identity_names.py`, `test_run.py` and `test_snapshot_calls.py` | NumPy is imported before a thread starts, and ports are held | As strict: races in the rigs are gone, and no assertion changed |
+| `cables.rs`, `drains.rs`, `nics.rs`, `strangers.rs`, `users.rs`, `messages.rs`, `test_seen_exits.py`, `test_store_places.py`, the rigs of `agent` and `rdma`, and unit tests of `control` and `deadlines.rs` | They follow the code, or share a helper | As strict: no assertion changed |
+| `reports.rs`, `routed.rs`, `test_train_checkpoints.py` and the test of a late agent's clock † | A fresh key, shared helpers, and a renamed method | As strict |
+| The scripts of KN32, OE5 and OE6 in `audit/repros` | Removed | As strict. Each has a test of the same shape on real interfaces, and KN32's is expected to fail |
+
+Two other changes were looser, and were tightened as the reader asked: nothing tried TE4's stream of 12 rows, and no passing test had LE2's routed network.
+
+**"Strangers" in `docs/guarantees.md` is now weaker than D248,** which says that another user cannot mislead `status`. Anyone can make a `gw-nic/` name, and nothing checks the user or the job in it. `status` then shows a job that does not exist, and no drain of that cable is confirmed.
+That errs on the safe side, and is the price of seeing other users' jobs. It is open as [OG5](bugs/OG5-another-user-forges-a-nameplate.md), with an expected failure. D59 still holds, since the links in use are no key, input or record.
+The code at first went beyond the new words too: a stranger's name could make two interfaces one cable, and so turn `drain` against the operator's own job. That was then mended, with a test.
+
+Limit 9 there is wider too: on busy cores most links that lose alike may be left. That is the open bug [OG4](bugs/OG4-links-that-lose-alike-are-left.md), and no fix.
