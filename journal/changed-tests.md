@@ -1811,12 +1811,15 @@ LK10's script was then restored.
 
 ## Since 9bd2e6a9
 
-A model that wrote none of these changes ruled on each, at `4745b510`. It read the differences, and ran no test. Rows marked † are about tests that are themselves newer than `9bd2e6a9`.
+A model that wrote none of these changes ruled on each, at `34a496db`. It read the differences, and ran no test. Rows marked † are about tests that are themselves newer than `9bd2e6a9`.
 
 | Test | Change | Ruling |
 |---|---|---|
 | `lab/sim`, `pairing.rs` | `ResyncNeeded` is also allowed in a shrunk communicator in which a member was fenced in the same era | **Looser,** on purpose (CK3). It is wider than its cause: any fence will do, even a later one. No rule on sums or outcomes changed |
 | `strangers.rs`, `another_user_reads_nothing_...` | A `gw-nic/` socket must give the empty list, where every socket had to give nothing | **Looser,** on purpose. Its job has one server, so what a larger job tells a stranger is not checked |
+| `late_nics.rs`, a connection's dual-stack NIC | The other NIC dies only once the peer sends to the new address | **Looser.** It is a new wait before the fault, in a test that failed 5 times in about 500 for a real bug. That bug is open (LF2), with an expected failure in which the other NIC dies first |
+| `late_nics.rs`, `a_nic_keeps_to_the_ipv6_of_its_rail_...` | Its late case has the same wait, and fixed ports | **Looser.** It failed once in 55, which was put down to LF2. The expected failure has only a change to IPv4, and only a connection; this wait also spares the test's job |
+| `test_train_loaders.py`, TH1's two scripts † | They are expected to fail | **Looser,** on purpose. Their fix let wrong bits through (VF1) and was undone |
 | `test_exits.py`, SE5's expected failure | It must pass, on both peers, but the error may take 30 s for 2 | Stricter in that it must pass, and **looser** in its time. SE3's half is as strict |
 | `lab/judge` | The margin is at most the promised 2 s, and a starved rank is held to the later of two formulas | Stricter, by up to 10 s. By computation it is **looser** by up to 0.5 s where a deadline is over 50 s, and a wait for a core was a sixth to a quarter of it |
 | `test_train_loaders.py`, the stream whose place depends on its draws | It must be refused, where it was expected to fail to give the same bits | Follows an intended change (TD7). The wrong bits are gone, and the run is lost instead |
@@ -1826,6 +1829,7 @@ A model that wrote none of these changes ruled on each, at `4745b510`. It read t
 | LE2's script in `audit/repros` | Removed | As strict, nearly: `routed.rs` has its network and faults, but a rank for each server, where the script had one for each NIC |
 | `test_identity_agents.py`, SE2's expected failure | It must pass | Stricter |
 | `cables.rs`, `histories.rs`, `test_forks.py`, `test_status.py`, `test_train_kinds.py` and `test_train_loaders.py` | More cases or assertions, beside the old ones | Stricter |
+| `alerts.test.yml` † | A starting rank has a host, which the exited one lacked | Stricter: it must still page on time |
 | `nics.rs`, two tests that move ranks | They have a deadline of 60 s, and a local rank | As strict: they only join, and the join timeout is the same |
 | `test_identity_names.py`, `test_run.py` and `test_snapshot_calls.py` | NumPy is imported before a thread starts, and ports are held | As strict: races in the rigs are gone, and no assertion changed |
 | `cables.rs`, `drains.rs`, `nics.rs`, `strangers.rs`, `users.rs`, `messages.rs`, `test_seen_exits.py`, `test_store_places.py`, the rigs of `agent` and `rdma`, and unit tests of `control` and `deadlines.rs` | They follow the code, or share a helper | As strict: no assertion changed |

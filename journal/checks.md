@@ -625,7 +625,61 @@ The older trials of shrinks then ran on `961441d0`, with seed 420015. No shrink 
 
 ## Three seeds on `ab0b4a47`
 
-[The audit](../docs/audit.md) has their sum. They ran side by side, and the project's tests ran on the same cores for their last ten minutes.
+**No result was wrong, no call was OK on one rank and Failed on another, no message or snapshot was lost, and no call hung.
+But the check did not pass.** Known issues explain 131 of its findings, and 283 are new. Those are needless failures and fences, lateness, and errors that name nobody. It does not try most of the callers and launchers behind the [known wrong answers](../README.md#known-issues).
+
+A checker that wrote none of the code recorded what every rank sent and got back while nodes failed under load, and judged the record against [each promise](../audit/promises.md).
+[`audit/check/run`](../audit/check/README.md) ran 151 trials on each of the seeds 440211, 440322 and 440433, on a release build, with 10,839 faults and every node its own process.
+Each run had eight cores of a busy virtual machine for 32 minutes, and other work ran on them at times. That makes the timing weak evidence, and does not affect the rest.
+
+### Each promise
+
+Most judgements are of one call on one rank. A miss is *unsure* if a stall of the machine could explain it.
+
+| Promise | Judged | New | Known | Unsure |
+|---|--:|--:|--:|--:|
+| B1: a result is exact | 931,828 | 0 | 0 | 0 |
+| B1: a buffer is intact after an error, and untouched once its call has ended | 336,035 | 0 | 0 | 0 |
+| B2: never OK here and Failed there | 276,804 | 0 | 0 | 0 |
+| B2: a call ends by its deadline | 1,475,054 | **5** | 0 | 4 |
+| B2: only a rank that was struck is fenced | 4,943 | **3** | 16 | 3 |
+| B3: a link is left in 200 ms, by switches | 111 | **2** | 5 | 0 |
+| B3: by agents | 45 | 0 | 8 | 0 |
+| B3: by hosts alone | 771 | **8** | 47 | 3 |
+| B3: steps then stay within 15% | 21 | **1** | 0 | 20 |
+| B4: no healthy link is left, in a trial | 99 | 0 | 0 | 0 |
+| B5: a switch stays within 32 KB | 9,279 | 0 | 0 | 0 |
+| B9: no step fails without a cause | 84,982 | **255** | 45 | 242 |
+| B9: the job goes on once its faults are over | 3,132 | 0 | 0 | 0 |
+| D10: all are told the same cause | 28,127 | 0 | 10 | 0 |
+| D21: the error names a rank that was struck | 1,175 | **9** | 0 | 0 |
+| D22: a message comes once and in order | 96,206 | 0 | 0 | 0 |
+| D24: only one shrink wins, and no stale one | 935 | 0 | 0 | 0 |
+| D66, D77: `train` and a restarted script have the right weights | 53,677 | 0 | 0 | 0 |
+
+### The new findings
+
+[KN27](bugs/KN27-steps-fail-with-no-grave-fault.md) traces the kinds that are not about links. None was added to the check's list of known issues.
+
+| What the record shows | Trials | Times |
+|---|---|--:|
+| Calls failed in trials whose cores stalled for 3 to 9 s in all | `fabric-chaos`, `-unruly`, `direct-unruly`, on one seed | 163 |
+| Calls failed beside a lossy or dead link, and a healthy rank was blamed. In each trial's first case, a thread had waited half a deadline or more for one of the trial's two cores | `types-ordered` on every seed, `post-chaos` | 92 |
+| Calls ended 54 to 345 ms late | `fabric-chaos`, `waits-skippers` | 5 |
+| A healthy rank was fenced when the first server could not send; another, when its only peer had an error elsewhere. The machine was quiet ([Z4202](bugs/Z4202-two-needless-fences.md)) | `names-fabric`, `steps-skipped` | 3 |
+| A link was left late; twice, not in 600 ms | `direct-paused`, `-noisy` and four others | 10 |
+| Short steps took 1.39 times as long beside a lossy link, while the machine stalled | `fabric-short` | 1 |
+| A step that failed beside a NIC of 10 Mbit/s named nobody, as [limit 6](../docs/guarantees.md) allows | `lent-lone`, `-ordered` | 9 |
+
+The judge caught 358 of 360 lies that were planted in these records. One miss, of a needless fence, was not traced. The other lie changed nothing, since it gave a repeated step its own weights.
+
+Some trials were first judged by [looser limits](one-check.md#what-differs). Their records were judged again by the strict ones, with the same findings. `heirs-default` ran apart on the three seeds, and held.
+
+**Later changes.** `f99f6dfc` changes when workers start, and `train`'s search for patches. Twelve trials of those parts ran on it, with seed 440544, and found only three more errors that named nobody. Nothing later was checked.
+
+### By seed
+
+They ran side by side, and the project's tests ran on the same cores for their last ten minutes.
 
 | Seed | New | Known | Lies that were missed |
 |---|--:|--:|---|
@@ -708,3 +762,32 @@ Those of `91d0f28e` about causes and names fail at `9bd2e6a9` too. Direct mode l
 643 runs missed the 200 ms, which is 1%. Of the short seeds 700000 to 703999, 25 missed it at `9bd2e6a9` and 24 at `7c2265bb`.
 
 **Not run:** a release build; the planted bugs on later commits, though their patches apply to `91d0f28e`; any campaign after `91d0f28e`; the 100,000 seeds of CONTRIBUTING.md; and the long model checks.
+
+## Three seeds on `4745b510`
+
+[The audit](../docs/audit.md) has their sum. Each was the whole of `audit/check/run --seed N --cases 3 --keep DIR`, run once, with no fault, limit or rule changed. The programs, the wheel and the Rust binding were dev builds of that commit, on Python 3.11 and PyTorch 2.16.
+They had cores 0 to 7, 8 to 15 and 16 to 23. Other work had the other eight, and the load was 55 to 60 when it was looked at. The reading of early records used cores 22 and 23 for some seconds.
+The runs cannot clash: each trial has its own network, mount and process namespaces, and its own `TMPDIR`.
+
+| Seed | Seconds | Faults | Judgements | New | Known | Lies that were missed |
+|---|--:|--:|--:|--:|---|---|
+| 810417 | 1,937 | 3,658 | 2,111,022 | 118 | Z3302 40, A9 13, X1405 8, X3 4, X2201 3, R3 2 | `a_drained_launcher_fails`, of 124 |
+| 810528 | 1,831 | 3,631 | 2,052,153 | 69 | A9 8, X1408 5, X1406 3, X2201 3, X3 3, R3 2, X1405 2, Z3303 1 | None of 123 |
+| 810639 | 1,871 | 3,640 | 2,142,575 | 69 | Z3302 40, X1406 15, A9 9, X1405 3, X3 3, R3 2, X2201 2 | `a_drained_launcher_fails`, of 123 |
+
+All 153 trials ran on each seed, and each run exited with 1. The counts cannot be compared closely with those of `ab0b4a47`: that was a release build, and the check has changed since.
+
+The check keeps the words of twelve findings for each rule and trial. The records were judged again with no such cap, so the ranges below cover every finding.
+
+| Finding | What the record shows |
+|---|---|
+| 134 needless failures | `types-ordered` had 58, 12 and 16, each beside a fault. `types-odd` had 30 and 6, and `rooted-six` 12, with none. In every one a thread had waited 0.52 to 0.94 deadlines for a core, and 100 of the errors say so. The 168 unsure ones are all in `starved` |
+| 67 late calls | 54 waits that timed out, by 10 to 61 ms; 5 shrinks, by 10 to 16; 6 failures, by 11 to 41; and 2 good calls, by 10 |
+| A late `recover` | 202 ms, in `steps-documented` with 810528, beside a killed rank, a killed store and a dead link. Not traced |
+| 30 steps that were asked for | Each came 12 to 49 ms after a good shrink. 24 have a fenced call within 25 ms, as in [CK3](bugs/CK3-a-lost-place-stops-other-communicators.md). Six have none: `groups-shrink` with 810417 at 16.86 s, and `views-groups` with 810639 at 11.17 s. They resemble the campaign's seed 721084, and were not traced |
+| 9 fences | Two ranks of four were paused, five were killed at once, and two of three were struck. X1406's entry does not name those trials |
+| 3 fences in `steps-chaos`, with 810417 | Rank 2 was killed at 30.64 s, beside a dead link and a cut host. Its replacement's first `init` timed out at 34.54 s, though those faults had ended at 31.80, and the next joined at 35.69. Meanwhile rank 3's `recover` raised `ResyncNeeded` once a second, and three times its next sum, on the row, was Fenced at once. The job then went on. [CK2](bugs/CK2-a-refused-call-leaves-its-caller-unfenced.md)'s fix is near this, but that is a guess. **A lead** |
+| 4 late links | 237 ms for a loss of 2%, and 230 for a dead link, as another job was paused. 273 and 390 ms for a loss of 0.5% on an unwatched link |
+| 2 drains in `run-launchers` | Each was the trial's last fault. One step ran again, as promised, and the launcher logged that its host was drained. The record ended 3.2 and 3.4 s after the signal, with no exit. With 810528 the drain came earlier, and the launcher exited with 0 after 4.4 s. So the trial probably ends too soon. The lie that was missed changes that exit's status, and so changed nothing |
+
+**Not run:** a release build, `across.py` on several machines, `largest.py`, and anything after `4745b510`. Since then `train`'s check of local generators (VF1) and one alert's rule have changed.
