@@ -791,3 +791,15 @@ The check keeps the words of twelve findings for each rule and trial. The record
 | 2 drains in `run-launchers` | Each was the trial's last fault. One step ran again, as promised, and the launcher logged that its host was drained. The record ended 3.2 and 3.4 s after the signal, with no exit. With 810528 the drain came earlier, and the launcher exited with 0 after 4.4 s. So the trial probably ends too soon. The lie that was missed changes that exit's status, and so changed nothing |
 
 **Not run:** a release build, `across.py` on several machines, `largest.py`, and anything after `4745b510`. Since then `train`'s check of local generators (VF1) and one alert's rule have changed.
+
+## The wheel and the suites, on the last fixes
+
+| What | Commit | Result |
+|---|---|---|
+| `scripts/package` | `4745b510` | Passed, with a wheel of 9,838,711 bytes |
+| `scripts/test-frameworks` | `b2bd54bd` | 20 of 20, torchtitan's too |
+| The Python suite, three times beside other work | `9bd2e6a9` | One failure in all ([LF1](bugs/LF1-a-narrow-server-bears-witness-against-a-healthy-link.md)) |
+| The same, four tests at once on eight cores that other tests shared | `4745b510` | 1,303 passed, and 52 failed as expected |
+| The Rust tests on those cores, stopped in the simulator's | `4745b510` | One failure ([LF2](bugs/LF2-a-new-family-needs-another-nic.md)) |
+
+The fuzzers' earlier results, on `973f5d79` and `961441d0`: `insider` forged no segment that was accepted, a holder of the key could panic a rank and make `status` use 1.7 GB, and the target for trains stopped early.
