@@ -29,6 +29,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
 - [OG4: With real ranks, many links are left when all lose alike](OG4-links-that-lose-alike-are-left.md).
+- [PK5: A test pauses a rank that holds its barrier's lock](PK5-a-test-pauses-a-rank-that-holds-its-barrier.md). Open. It is probably a fault of the test alone.
 - [RD1: A look at a spare `irecv` stops the job](RD1-a-look-at-a-spare-irecv-stops-the-job.md).
 - [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md). Open. No fix is possible without a wrong sum.
 - [SD3 and SE7: A parent that is rank 0 can have only one job](SD3-a-parent-that-is-rank-0-has-only-one-job.md). Open. Its fix caused SE7, a wrong sum, and was undone.
