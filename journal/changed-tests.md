@@ -1843,3 +1843,5 @@ That errs on the safe side, and is the price of seeing other users' jobs. It is 
 The code at first went beyond the new words too: a stranger's name could make two interfaces one cable, and so turn `drain` against the operator's own job. That was then mended, with a test.
 
 Limit 9 there is wider too: on busy cores most links that lose alike may be left. That is the open bug [OG4](bugs/OG4-links-that-lose-alike-are-left.md), and no fix.
+
+The two waits in `late_nics.rs` were then taken out, and those tests are as at `4745b510`. Limit 9 and the promise that another user cannot mislead `status` have their old words again; OG4 and OG5 are open bugs against them.

@@ -10,6 +10,6 @@
 
 **Fix.** None was tried. The announcement needs a way that waits for no answer, which is a change of the protocol.
 
-**Test.** `known_issue_but_not_if_its_other_nic_has_died_first` in `tools/cli/tests/network/late_nics.rs` is expected to fail. `a_nic_keeps_to_the_ipv6_of_its_rail_` had the same race, and failed once in 55. Both older tests now wait until the peer sends to the new address, and then kill the other NIC. That is looser than they were, but each order has a test, and neither is left to a race.
+**Test.** `known_issue_but_not_if_its_other_nic_has_died_first` in `tools/cli/tests/network/late_nics.rs` is expected to fail. `a_nic_keeps_to_the_ipv6_of_its_rail_` had the same race, and failed once in 55. A wait for the peer to use the new address made both sure, in about 900 runs. It was looser, and was taken out again. So both can still fail by this bug on busy cores.
 
 **Cost.** None.

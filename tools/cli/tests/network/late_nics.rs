@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use graywire::Striping;
-use graywire::connections::{Receiver, Sender};
 use nix::sys::signal::Signal;
 
 use crate::kill_link;
@@ -50,20 +49,8 @@ fn a_connection_takes_the_late_nic(is_dual_stack: bool) {
     let nodes = nodes(&site, |it| graywire::Settings { ports: Some(20000..=20001), ..it });
     let mut ends = connect(&nodes);
     site.hosts[1].shell("ip address add 10.1.0.2/24 dev nic0");
-    if is_dual_stack {
-        await_datagrams_for(&site, "ip daddr 10.1.0.2", &mut ends);
-    }
     site.filter(&kill_link("h1-nic1"));
     pass(&mut ends);
-}
-
-/// A NIC that changes its family needs another to tell the peer so (LF2).
-fn await_datagrams_for(site: &Site, address: &str, ends: &mut (Sender, Receiver)) {
-    site.filter(&format!("{address} udp dport 20000-20001 counter"));
-    eventually("the peer sends to the new address", || {
-        pass(ends);
-        !site.switch.shell("nft list ruleset").contains("packets 0 ")
-    });
 }
 
 #[test]
@@ -195,13 +182,10 @@ fn a_nic_keeps_to_the_ipv6_of_its_rail_though_it_gets_ipv4_too() {
         let site = site_with_a_rail_of_each_family(is_late);
         let _job = site.launch(1, 0..2, "", STEP_FOR_EVER);
         eventually("the job steps", watch_for_payload(&site, 1));
-        let nodes = nodes(&site, |it| graywire::Settings { ports: Some(20000..=20001), ..it });
+        let nodes = nodes(&site, |it| it);
         let mut ends = connect(&nodes);
         site.hosts[1].shell("ip address add 10.1.0.2/24 dev nic0");
         site.hosts[1].shell("ip address replace fd00::2/64 dev nic0 nodad");
-        if is_late {
-            await_datagrams_for(&site, "ip6 daddr fd00::2", &mut ends);
-        }
         site.filter(&kill_link("h1-nic1"));
         eventually("it carries payload", watch_for_payload(&site, 0));
         pass(&mut ends);
