@@ -1,10 +1,6 @@
-//! As many seeds of the campaign as the machine has time for.
+//! The first seeds of each family of the campaign, and seeds that once failed.
 
 use graywire_sim::campaign::{self, Family};
-
-fn cores() -> u64 {
-    std::thread::available_parallelism().map_or(2, usize::from) as u64
-}
 
 #[track_caller]
 fn replay(family: Family, seeds: impl IntoIterator<Item = u64>) {
@@ -16,7 +12,7 @@ fn replay(family: Family, seeds: impl IntoIterator<Item = u64>) {
 
 #[test]
 fn random_faults_break_no_promise() {
-    let tally = campaign::run(Family::Short, 0..(250 * cores()).clamp(2000, 4000), &|_| {});
+    let tally = campaign::run(Family::Short, 0..4000, &|_| {});
     assert!(tally.violations.is_empty(), "{tally}");
     // A campaign in which nothing went wrong would show nothing.
     assert!(tally.failed > tally.seeds && tally.fenced > tally.seeds / 20, "{tally}");
@@ -24,7 +20,7 @@ fn random_faults_break_no_promise() {
 
 #[test]
 fn nor_do_faults_that_outlast_a_hold_down() {
-    let tally = campaign::run(Family::Long, 0..(50 * cores()).clamp(200, 800), &|_| {});
+    let tally = campaign::run(Family::Long, 0..800, &|_| {});
     assert!(tally.violations.is_empty(), "{tally}");
     assert!(tally.failed > tally.seeds && tally.returns > tally.seeds, "{tally}");
 }
@@ -32,7 +28,7 @@ fn nor_do_faults_that_outlast_a_hold_down() {
 #[test]
 fn links_return_to_service_under_a_job_that_goes_on() {
     for family in [Family::Leisurely, Family::Patient] {
-        let tally = campaign::run(family, 0..(15 * cores()).clamp(60, 240), &|_| {});
+        let tally = campaign::run(family, 0..240, &|_| {});
         assert!(tally.violations.is_empty(), "{family:?}: {tally}");
         assert!(tally.returns > tally.seeds, "{family:?}: {tally}");
     }
@@ -40,13 +36,13 @@ fn links_return_to_service_under_a_job_that_goes_on() {
 
 #[test]
 fn a_store_that_forgets_or_is_lost_with_its_host_splits_no_outcome() {
-    let tally = campaign::run(Family::Forgetful, 0..(50 * cores()).clamp(200, 800), &|_| {});
+    let tally = campaign::run(Family::Forgetful, 0..800, &|_| {});
     assert!(tally.violations.is_empty() && tally.failed > 0, "{tally}");
 }
 
 #[test]
 fn what_callers_do_after_an_error_mixes_no_calls() {
-    let tally = campaign::run(Family::Unruly, 0..(50 * cores()).clamp(200, 800), &|_| {});
+    let tally = campaign::run(Family::Unruly, 0..800, &|_| {});
     assert!(tally.violations.is_empty(), "{tally}");
     let ok = tally.calls - tally.failed - tally.fenced;
     assert!(ok.min(tally.failed).min(tally.fenced) > tally.seeds, "{tally}");
