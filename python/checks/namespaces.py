@@ -1,86 +1,169 @@
-"""Hosts with several NICs each, made of network namespaces, with loss injected by nftables.
+"""The rig on which tests and benchmarks make hosts, cables and switches out of network namespaces.
 
-NIC `n` of every host is on rail `n`, a bridge with the subnet 10.(n+1).0.0/24. One more bridge, which
-is never harmed, is the management network that the launcher and the stores use.
+`Namespace` is one host or switch, from which any topology can be cabled. `Network` is the usual
+one: hosts with several NICs each, on rails. Loss is injected by nftables.
 """
 
 import contextlib
 import json
 import os
 import shutil
+import signal
 import subprocess
-import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
 
 NEEDS = "needs the privilege to make network namespaces (root), and the ip and nft commands"
 
 
 def available() -> bool:
-    tools = all(shutil.which(tool) for tool in ("unshare", "nsenter", "ip", "nft"))
-    return (
-        tools
-        and subprocess.run(
-            ["unshare", "--net", "nft", "list", "tables"], capture_output=True
-        ).returncode
-        == 0
-    )
+    if not all(map(shutil.which, ("unshare", "nsenter", "ip", "nft"))):
+        return False
+    trial = subprocess.run(["unshare", "--net", "nft", "list", "tables"], capture_output=True)
+    return trial.returncode == 0
 
 
-class Namespace:
-    """Has no name, and so cannot be left behind: it ends with the process that made it."""
+def chance(share: float) -> str:
+    """What an nftables rule says to match this share of the frames, at random."""
+    return f"numgen random mod 1000000 < {round(share * 1e6)}" if share < 1 else ""
 
-    def __init__(self, stack: contextlib.ExitStack) -> None:
-        self.pid = stack.enter_context(
-            subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
-        ).pid
-        while os.readlink(f"/proc/{self.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
-            time.sleep(0.001)
-        self.ip("link set lo up")
 
-    def command(self, *command) -> list:
-        return ["nsenter", f"--target={self.pid}", "--net", *command]
+class Place:
+    """The network namespace of the process `pid`. Any program that knows the id can reach it."""
 
-    def run(self, *command: str, input: str = "") -> str:
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+
+    def command(self, *command: object) -> list[str]:
+        """The words that run `command` here."""
+        return ["nsenter", f"--target={self.pid}", "--net", *map(str, command)]
+
+    def run(self, *command: object, input: str = "") -> str:
         return subprocess.check_output(self.command(*command), input=input, text=True)
+
+    def shell(self, script: str) -> str:
+        return self.run("sh", "-ec", script)
 
     def ip(self, *lines: str) -> None:
         self.run("ip", "-batch", "-", input="\n".join(lines))
 
+    def nft(self, *lines: str) -> None:
+        self.run("nft", "-f", "-", input="\n".join(lines))
+
+    def connect(self, own: str, other: "Place", theirs: str, mtu: int = 1500) -> None:
+        """Joins a new interface, `own`, to `other`'s new interface `theirs`. Both are left down."""
+        peer = f"peer name {theirs} mtu {mtu} netns {other.pid}"
+        self.ip(f"link add name {own} mtu {mtu} type veth {peer}")
+
+    def limit(self, interface: str, mbits: float, queue: str = "burst 128k latency 10ms") -> None:
+        """Holds what the interface sends to this rate. `queue` is in the words of `tc tbf`."""
+        self.shell(f"tc qdisc replace dev {interface} root tbf rate {mbits}mbit {queue}")
+
+    def sent(self) -> dict[str, int]:
+        """How many bytes each interface has sent."""
+        lines = Path(f"/proc/{self.pid}/net/dev").read_text().splitlines()[2:]
+        return {row[0]: int(row[9]) for row in (it.replace(":", " ").split() for it in lines)}
+
+    def drop(self, ports: Iterable[str], share: float) -> None:
+        """Has a bridge here silently drop this share of the frames to and from each of its `ports`.
+
+        The loss adds to any earlier one. A port's name may end in `*`.
+        """
+        ends = (f'{way} "{port}"' for port in ports for way in ("iifname", "oifname"))
+        self.nft(
+            "table bridge faults { chain wire { type filter hook forward priority 0; }; }",
+            *(f"add rule bridge faults wire {it} {chance(share)} counter drop" for it in ends),
+        )
+
+    def mend(self) -> None:
+        """Ends all loss here, and forgets its count."""
+        self.nft("flush ruleset")
+
+    def dropped(self) -> int:
+        """How many frames the rules here have counted."""
+        items = json.loads(self.run("nft", "--json", "list", "ruleset"))["nftables"]
+        terms = (term for item in items for term in item.get("rule", {}).get("expr", []))
+        return sum(term["counter"]["packets"] for term in terms if "counter" in term)
+
+
+class Namespace(Place):
+    """A new namespace, which ends with `stack`, and so does all that runs in it.
+
+    It has no name, and so can neither clash with another nor be left behind.
+    """
+
+    def __init__(self, stack: contextlib.ExitStack) -> None:
+        script = "ip link set lo up && echo && exec cat"
+        holder = subprocess.Popen(
+            ["unshare", "--net", "sh", "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        stack.enter_context(holder)
+        # A forked child may hold the pipe open.
+        stack.callback(holder.kill)
+        if not (holder.stdout and holder.stdout.readline()):
+            raise PermissionError(f"this {NEEDS}")
+        super().__init__(holder.pid)
+        self._identity = os.stat(f"/proc/{self.pid}/ns/net")
+        self._holder = holder
+        self._started: list[subprocess.Popen[Any]] = []
+        stack.callback(self.kill)
+
+    def start(self, *command: object, **options: Any) -> "subprocess.Popen[Any]":
+        """Starts `command` here, with `Popen`'s options. It dies if the calling thread does."""
+        words = self.command("setpriv", "--pdeathsig", "KILL", *command)
+        self._started.append(subprocess.Popen(words, **options))
+        return self._started[-1]
+
+    def kill(self) -> None:
+        """Ends all that runs here, including the stores and ranks that have left their parents."""
+        for process in self._started:
+            process.kill()
+        # Once its holder has died, the kernel may give the namespace's number to another.
+        if self._holder.poll() is None:
+            for pid in self._residents():
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+        while self._started:
+            self._started.pop().wait()
+
+    def _residents(self) -> list[int]:
+        found = []
+        for pid in {int(it) for it in os.listdir("/proc") if it.isdecimal()}:
+            with contextlib.suppress(OSError):
+                if os.path.samestat(os.stat(f"/proc/{pid}/ns/net"), self._identity):
+                    found.append(pid)
+        return [it for it in found if it not in (self.pid, os.getpid())]
+
 
 class Network(contextlib.ExitStack):
-    def __init__(self, hosts: int, nics: int) -> None:
+    """Hosts around one switch, which has a bridge for each rail.
+
+    Host `h`'s NIC `nic{n}` has the address 10.(n+1).0.(h+1), and is plugged into the port
+    `h{h}-nic{n}` of the bridge `nic{n}-rail`. Its interface `manage`, at 10.0.0.(h+1), is on one
+    more bridge, which is never harmed, for the launcher and the stores.
+    """
+
+    def __init__(self, hosts: int, nics: int, mtu: int = 1500, offload: bool = False) -> None:
+        """With `offload`, a burst of frames crosses a link as one, and is lost only as a whole."""
         super().__init__()
         self.interfaces = [f"nic{nic}" for nic in range(nics)]
         self.master = "10.0.0.1"
-        self._switch = Namespace(self)
+        self.switch = Namespace(self)
         self.hosts = [Namespace(self) for _ in range(hosts)]
         for subnet, name in enumerate(["manage", *self.interfaces]):
-            self._switch.ip(f"link add name {name}-rail up type bridge")
+            self.switch.ip(f"link add name {name}-rail up type bridge")
             for index, host in enumerate(self.hosts):
-                self._switch.ip(
-                    f"link add name h{index}-{name} type veth peer name {name} netns {host.pid}",
-                    f"link set dev h{index}-{name} master {name}-rail up",
-                )
-                # Unless the sender cuts its bursts into frames, they would be dropped only whole.
+                self.switch.connect(f"h{index}-{name}", host, name, mtu if subnet else 1500)
+                self.switch.ip(f"link set dev h{index}-{name} master {name}-rail up")
                 host.ip(
                     f"address add 10.{subnet}.0.{index + 1}/24 dev {name}",
-                    f"link set dev {name} gso_max_segs 1 up",
+                    f"link set dev {name} gso_max_segs {65535 if offload and subnet else 1} up",
                 )
-
-    @property
-    def switch(self) -> Namespace:
-        """Where the bridges are. Host `h`'s NIC `n` is plugged into the port `h{h}-nic{n}`."""
-        return self._switch
 
     def lose(self, host: int, nic: int, rate: float) -> None:
         """Has the switch silently drop this fraction of the frames to and from one NIC."""
-        chance = f"numgen random mod 100000 < {round(rate * 100_000)}" if rate < 1 else ""
-        rules = "".join(
-            f'{way} "h{host}-nic{nic}" {chance} counter drop;' for way in ("iifname", "oifname")
-        )
-        table = f"table bridge faults {{ chain wire {{ type filter hook forward priority 0; {rules} }}; }}"
-        self._switch.run("nft", "-f", "-", input=table)
+        self.switch.drop([f"h{host}-nic{nic}"], rate)
 
     def dropped(self) -> int:
-        items = json.loads(self._switch.run("nft", "--json", "list", "ruleset"))["nftables"]
-        terms = (term for item in items for term in item.get("rule", {}).get("expr", []))
-        return sum(term["counter"]["packets"] for term in terms if "counter" in term)
+        return self.switch.dropped()
