@@ -1,5 +1,6 @@
 """Starts each library's job on the hosts, and reads what it measured."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -8,14 +9,18 @@ import shlex
 import statistics
 import subprocess
 import tempfile
+import threading
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from case import Case
+from case import OPERATIONS, Case
 from hosts import Hosts
 
 _HERE = Path(__file__).parent
 _ports = itertools.count(20_000, 10)
+#: Open MPI's ways to make an all-reduce, by their numbers. `at once` opens all of a step's buckets.
+MPI_ALGORITHMS = {"default": 0, "ring": 5, "rabenseifner": 6, "at once": 0}
 
 
 class Stalled(Exception):
@@ -24,23 +29,32 @@ class Stalled(Exception):
 
 @dataclass(frozen=True)
 class Result:
-    ms: float
-    #: A rank's processor time in a call, and what a host sent in one, where the entrant counts them.
-    cpu_ms: float | None
-    wire_bytes: float | None
+    samples_ms: list[float]
+    #: A rank's processor time in a call, what a host sent in one, and the memory that all the ranks
+    #: held after the last beyond their buffers. Not every entrant counts them.
+    cpu_ms: float | None = None
+    wire_bytes: float | None = None
+    held_bytes: float | None = None
+
+    @property
+    def ms(self) -> float:
+        return statistics.median(self.samples_ms)
 
 
 @dataclass(frozen=True)
 class Job:
     hosts: Hosts
-    ranks_a_host: int
+    #: How many ranks each host has.
+    shape: list[int]
     sum: str
-    data: str
+    tensors: str
+    #: The percent that one NIC begins to lose in the middle call.
+    strike: float | None
     patience_s: float
 
     @property
     def size(self) -> int:
-        return len(self.hosts.hosts) * self.ranks_a_host
+        return sum(self.shape)
 
     def library(self, python: str, cases: list[Case]) -> dict[Case, Result]:
         """Graywire's Rust library, by `graywire perf`."""
@@ -54,13 +68,19 @@ class Job:
                 (results[case],) = self._ranks([python, "-m", "graywire", "perf", test, *words])
         return results
 
-    def pytorch(self, python: str, backend: str, cases: list[Case]) -> dict[Case, Result]:
-        command = [python, str(_HERE / "torch_rank.py"), backend, self.data]
-        return dict(zip(cases, self._ranks(command + [it.name for it in cases]), strict=True))
+    def python(self, python: str, library: str, cases: list[Case]) -> dict[Case, Result]:
+        """`library` is a backend of PyTorch's, or `numpy` for Graywire's own interface."""
+        command = [python, str(_HERE / "rank.py"), library, str(self.hosts.folder)]
+        command += [*(it.name for it in cases), "--tensors", self.tensors]
+        with self._striking() as words:
+            return dict(zip(cases, self._ranks(command + words), strict=True))
 
-    def mpi(self, algorithm: int, cases: list[Case]) -> dict[Case, Result]:
-        """Open MPI's all-reduce. Algorithm 0 is its own choice, 5 its ring, and 6 Rabenseifner's."""
-        if not (cases := [it for it in cases if it.operation == "all_reduce"]):
+    def mpi(self, algorithm: str, cases: list[Case]) -> dict[Case, Result]:
+        operations = {
+            "default": set(OPERATIONS) - {"skewed", "send_recv"},
+            "at once": {"buckets"},
+        }.get(algorithm, {"all_reduce", "buckets"})
+        if not (cases := [it for it in cases if it.operation in operations]):
             return {}
         program, agent = self.hosts.folder / "mpi_rank", self.hosts.folder / "enter"
         addresses = [f"10.0.0.{host + 1}" for host in range(len(self.hosts.hosts))]
@@ -83,16 +103,38 @@ class Job:
             "btl": "self,vader,tcp",
             "btl_tcp_if_include": ",".join(self.hosts.interfaces),
             "coll_tuned_use_dynamic_rules": 1,
-            "coll_tuned_allreduce_algorithm": algorithm,
+            "coll_tuned_allreduce_algorithm": MPI_ALGORITHMS[algorithm],
         }
         command = ["mpirun", "--allow-run-as-root", "--bind-to", "none", "-np", str(self.size)]
-        command += ["--host", ",".join(f"{it}:{self.ranks_a_host}" for it in addresses)]
+        command += ["--host", ",".join(map("{}:{}".format, addresses, self.shape))]
         # Its scratch buffers would otherwise be mapped and cleared afresh in every large call.
         command += ["-x", "MALLOC_MMAP_MAX_=0", "-x", f"MALLOC_TRIM_THRESHOLD_={1 << 32}"]
         command += [word for name, it in settings.items() for word in ("--mca", name, str(it))]
-        words = [f"{it.dtype}:{it.size_bytes}:{it.calls[0]}:{it.calls[1]}" for it in cases]
-        results = self._run([([*self.hosts.on(0), *command, str(program), *words], {})])
-        return dict(zip(cases, results, strict=True))
+        command += [str(program), str(self.hosts.folder)]
+        for it in cases:
+            counts = it.share(self.size), it.batch, *it.turns, int(algorithm == "at once")
+            buckets = ",".join(map(str, it.buckets(self.size)))
+            command.append(":".join([it.operation, it.dtype, *map(str, counts), buckets]))
+        return dict(zip(cases, self._run([(self.hosts.on(0) + command, {})]), strict=True))
+
+    @contextlib.contextmanager
+    def _striking(self) -> Iterator[list[str]]:
+        """The arguments that make a rank give the cue for the fault, which ends with the job."""
+        if (percent := self.strike) is None:
+            yield []
+            return
+        cue = self.hosts.folder / f"cue{secrets.token_hex(4)}"
+        os.mkfifo(cue)
+
+        def strike() -> None:
+            cue.read_text()
+            self.hosts.harm(percent)
+
+        threading.Thread(target=strike, daemon=True).start()
+        try:
+            yield ["--cue", str(cue)]
+        finally:
+            self.hosts.mend()
 
     def _ranks(self, command: list[str]) -> list[Result]:
         interfaces = ",".join(self.hosts.interfaces)
@@ -100,7 +142,8 @@ class Job:
             "MASTER_ADDR": self.hosts.master,
             "MASTER_PORT": str(next(_ports)),
             "WORLD_SIZE": str(self.size),
-            "LOCAL_WORLD_SIZE": str(self.ranks_a_host),
+            # A machine keeps its verdicts there, and no job should inherit another's.
+            "TMPDIR": tempfile.mkdtemp(dir=self.hosts.folder),
             "GRAYWIRE_KEY": secrets.token_hex(16),
             "GRAYWIRE_LAUNCH": secrets.token_hex(8),
             "GRAYWIRE_SUM": self.sum,
@@ -110,11 +153,12 @@ class Job:
             "TORCH_CPP_LOG_LEVEL": "ERROR",
             "PYTHONWARNINGS": "ignore",
         }
-        ranks = []
-        for rank in range(self.size):
-            host, local = divmod(rank, self.ranks_a_host)
-            own = {"RANK": str(rank), "LOCAL_RANK": str(local)}
-            ranks.append((self.hosts.on(host) + command, shared | own))
+        ranks: list[tuple[list[str], dict[str, str]]] = []
+        for host, count in enumerate(self.shape):
+            for local in range(count):
+                own = {"RANK": len(ranks), "LOCAL_RANK": local, "LOCAL_WORLD_SIZE": count}
+                variables = shared | {name: str(it) for name, it in own.items()}
+                ranks.append((self.hosts.on(host) + command, variables))
         return self._run(ranks)
 
     def _run(self, commands: list[tuple[list[str], dict[str, str]]]) -> list[Result]:
@@ -139,9 +183,7 @@ class Job:
             raise SystemExit(f"wrong results from {shlex.join(commands[0][0])}")
         if any(codes):
             raise Stalled
+        counts = "cpu_ms", "wire_bytes", "held_bytes"
         return [
-            Result(
-                statistics.median(row["samples_us"]) / 1e3, row.get("cpu_ms"), row.get("wire_bytes")
-            )
-            for row in rows
+            Result([it / 1e3 for it in row["samples_us"]], *map(row.get, counts)) for row in rows
         ]

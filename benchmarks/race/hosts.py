@@ -43,15 +43,17 @@ class Hosts(Network):
             host.run("sysctl", "-qw", f"net.ipv4.tcp_congestion_control={self.congestion_control}")
             (self.folder / f"boot{index}").write_text(f"{uuid.uuid4()}\n")
 
-    def harm(self, percent: float) -> None:
-        """One NIC loses this share of its frames both ways, one frame at a time.
-
-        That needs segmentation offload off on its rail, so compare with 0, and not with no harm.
-        """
-        host, nic = _VICTIM
+    def split_frames(self) -> None:
+        """Turns segmentation offload off on the victim's rail, so that frames are lost singly."""
         for each in self.hosts:
-            each.ip(f"link set dev nic{nic} gso_max_segs 1")
-        self.lose(host, nic, percent / 100)
+            each.ip(f"link set dev nic{_VICTIM[1]} gso_max_segs 1")
+
+    def harm(self, percent: float) -> None:
+        """One NIC loses this share of its packets both ways."""
+        self.lose(*_VICTIM, percent / 100)
+
+    def mend(self) -> None:
+        self.switch.run("nft", "flush", "ruleset")
 
     def on(self, host: int) -> list[str]:
         """What to put before a command. Each host has a name and a boot id, as a machine has."""

@@ -14,6 +14,7 @@ ROOT = Path(__file__).resolve().parents[2]
 sys.path.insert(0, str(ROOT / "benchmarks" / "race"))
 
 import race  # noqa: E402
+from report import median_ms  # noqa: E402
 
 GRAYWIRE = str(Path(sys.executable).with_name("graywire"))
 LIMITED = "bf16:8M --mbits 1000 1000 --patience 20 --loss"
@@ -41,7 +42,7 @@ def between_hosts(rounds: int) -> list[str]:
         entrants = ["--only", "graywire torch", "gloo", "mpi", "--rounds", str(rounds)]
         runs = race.race(race.options().parse_args(words.split() + entrants))
         for title, table in zip(titles, runs.values(), strict=True):
-            mpi = min((it for name, it in table.items() if "mpi" in name), key=race.median_ms)
+            mpi = min((it for name, it in table.items() if "mpi" in name), key=median_ms)
             columns = table["graywire torch"], table["gloo"], mpi
             cells = (cell([it.ms for it in column]) for column in columns)
             lines.append(f"| {title} | {' | '.join(cells)} |")
