@@ -1,7 +1,8 @@
 """A named run's snapshots from an earlier release open whole.
 
 `python test_snapshot_format.py VERSION`, with that release installed, makes a file of `stored/`.
-Version 1's is from 7c2265bb. The steps' arithmetic is exact, so every processor gives the same bits.
+Version 1's is from 7c2265bb, and version 2's from 7b8df9d9. The steps' arithmetic is exact, so every
+processor gives the same bits.
 """
 
 import contextlib
@@ -94,7 +95,7 @@ def unpack(archive, folder):
 
 
 @pytest.mark.parametrize("lost", [None, "host0"])
-@pytest.mark.parametrize("version", [1])
+@pytest.mark.parametrize("version", [1, 2])
 def test_stored_snapshots_open_whole(tmp_path, version, lost):
     unpack(STORED / f"snapshots-{version}.tar.xz", tmp_path)
     lost and shutil.rmtree(tmp_path / lost)
