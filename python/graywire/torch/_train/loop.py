@@ -232,10 +232,15 @@ class _Training:
         earlier, run = callbacks.kernels(), self.build()
         if not isinstance(run, Run):
             raise TypeError(f"`build` must return a graywire.torch.Run, and not {run!r}")
-        if not self.outer:
-            self.outer = Seal({"build": self.build}, run.ignore, held=earlier, step=run.step)
-            self.given = given(self.outer)
-        session = Session(run, self.outer, survey)
+        try:
+            if not self.outer:
+                self.outer = Seal({"build": self.build}, run.ignore, held=earlier, step=run.step)
+                self.given = given(self.outer)
+            session = Session(run, self.outer, survey)
+        except Unsaved as error:
+            # The other ranks hear this at the end of `fingerprint`, which they come to next.
+            _agree(str(error), None)
+            raise
         session.has_kernels = any(
             not is_trusted(by) for by, _ in callbacks.kernels()[len(earlier) :]
         )

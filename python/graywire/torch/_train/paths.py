@@ -7,25 +7,51 @@ from collections.abc import Container, Iterable
 from typing import Any
 
 from graywire.torch._train.parts import OPAQUE, Inspector, is_machinery, is_value
+from graywire.torch._train.state import Unsaved
 
 REMEDY = "or name it in `ignore` if no weight depends on it"
 #: Each object that has been reached: its path, itself and its parts.
 Views = list[tuple[str, Any, dict[Any, Any]]]
 
+_FIXED = tuple, frozenset
+#: A walk lists at most so many objects and parts.
+_MOST_PARTS = 2**23
+#: Tuples of tuples can have exponentially many paths. After so many repeats, each gets only one.
+_MOST_REPEATS = 2**16
+#: The paths along a linked list would take memory by the square of its length.
+_LONGEST_PATH = 400
+
 
 def walk(
     roots: dict[str, Any], seen: dict[int, Any], inspector: Inspector, ignored: Container[str]
 ) -> Views:
+    """Breadth first. Raises `Unsaved` if there is more to list than `_MOST_PARTS`."""
     views, queue = [], collections.deque(roots.items())
+    tuples: dict[int, bool] = {}
+    room, repeats = _MOST_PARTS, _MOST_REPEATS
     while queue:
         path, it = queue.popleft()
         if is_value(it) or id(it) in seen or is_machinery(it) or path in ignored:
             continue
-        # A tuple is as good as its copy, so it does not matter who else holds it.
-        if not isinstance(it, tuple | frozenset):
+        if len(path) > _LONGEST_PATH:
+            path = f"{path[:40]}...{digest(path)}...{path[-40:]}"
+        if tuples.get(id(it)) and (repeats := repeats - 1) < 0:
+            continue
+        parts = inspector.parts(it)
+        # A long tuple of values has one part, its digest, which still takes time to make.
+        if (room := room - 1 - len(parts) - (len(it) // 64 if type(it) is tuple else 0)) < 0:
+            raise Unsaved(
+                f"the script can reach over {_MOST_PARTS:,} values, which is too many to watch. "
+                f"`{path}` is among them. Keep such data in arrays, {REMEDY}"
+            )
+        more = [(path_of(path, key), x) for key, x in parts.items() if not is_value(x)]
+        # A tuple is as good as its copy, so it is listed wherever it is held. One that has
+        # attributes can change, and can hold itself.
+        if isinstance(it, _FIXED) and not getattr(it, "__dict__", None):
+            tuples[id(it)] = any(isinstance(x, _FIXED) for _, x in more)
+        else:
             seen[id(it)] = it
-        views.append((path, it, parts := inspector.parts(it)))
-        more = [(path_of(path, key), it) for key, it in parts.items() if not is_value(it)]
+        views.append((path, it, parts))
         # A table that was filled from a set has another order in each process, but a path may not.
         if not inspector.is_inside and is_table(it):
             more.sort(key=lambda it: it[0])
