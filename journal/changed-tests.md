@@ -1845,3 +1845,9 @@ The code at first went beyond the new words too: a stranger's name could make tw
 Limit 9 there is wider too: on busy cores most links that lose alike may be left. That is the open bug [OG4](bugs/OG4-links-that-lose-alike-are-left.md), and no fix.
 
 The two waits in `late_nics.rs` were then taken out, and those tests are as at `4745b510`. Limit 9 and the promise that another user cannot mislead `status` have their old words again; OG4 and OG5 are open bugs against them.
+
+## Since 7b8df9d9: exits, replacements and the launcher
+
+| Test | Change | Why |
+|---|---|---|
+| `test_exits.py`, RF3's expected failure | It must pass. Its two waits for a failure last 2 s and 1 s, for 60. It also asserts that no failure came, and that the receives of the open sends name the rank | Those waits ended at once while the bug was there, and would now run out. It still fails without the fix |

@@ -8,7 +8,7 @@
 
 **Cause.** The exit's flush waited for sends that were waiting for room.
 
-**Fix.** After an uncaught exception each communicator that has a send open is abandoned first. At first that was only the job's (SE5), and was done [for any open call](RF3-an-exception-takes-back-a-send.md). Sends that have returned are still flushed, since to drop them would lose messages. So a paused receiver can still hold the exit until its deadline.
+**Fix.** After an uncaught exception every open send is ended first. At first that was done only in the job's communicator (SE5), and [by ending its epoch](RF3-an-exception-takes-back-a-send.md). Sends that have returned are still flushed, since to drop them would lose messages. So a paused receiver can still hold the exit until its deadline.
 
 **Test.** `python/tests/test_exits.py`, `test_a_rank_that_dies_of_an_exception_is_named_at_once`. Also `test_so_is_one_whose_sends_wait_in_a_subgroup`. Expected to fail: `test_known_issue_a_rank_that_has_raised_does_not_stay_for_a_paused_receiver`, which passes without the pause.
 

@@ -100,7 +100,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [RB17: A failed job is counted as finished](RB17-a-failed-job-is-counted-as-finished.md).
 - [RD3 and SE5: A Python rank that has raised flushes until the deadline](RD3-a-crashed-rank-flushes-until-the-deadline.md).
 - [RD4, SE1 and SE3: An uncaught exception passes for a close in good order](RD4-an-exception-passes-for-a-close.md).
-- [RF3: An exception takes back a send that had returned](RF3-an-exception-takes-back-a-send.md). Partly mended. The fix of [RD3](RD3-a-crashed-rank-flushes-until-the-deadline.md) caused it.
 - [SB6, SC9, SC21 and SG4: Two threads' trials are summed](SB6-two-threads-trials-are-summed.md).
 - [SC5 and SC7: A child's number refuses healthy jobs](SC5-a-childs-number-refuses-healthy-jobs.md).
 - [SD1, SE2, SE4, SG1 and SG3: A static torchrun's next trial is summed with the last](SD1-a-static-torchruns-next-trial-is-summed.md).
@@ -520,6 +519,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [RD2: A spare receive fails later receives from anyone](RD2-a-spare-receive-fails-a-receive-from-anyone.md).
 - [RF1: Spare kits use up a user's descriptors in flight](RF1-spare-kits-use-up-descriptors-in-flight.md). Mended. The fix of [LD22](LD22-a-paused-rank-keeps-the-store-down.md) caused it.
 - [RF2: One failed trial of a sweep fails every later one](RF2-a-failed-trial-fails-every-later-one.md).
+- [RF3: An exception takes back a send that had returned](RF3-an-exception-takes-back-a-send.md). Mended. The fix of [RD3](RD3-a-crashed-rank-flushes-until-the-deadline.md) caused it.
 - [RF4: A living replacement is said to have exited](RF4-a-living-replacement-is-said-to-have-exited.md).
 - [S1 = T5, S2 = K14, T6 = S11: Under PyTorch the key protects nothing, and groups share it](S1-the-key-under-pytorch.md).
 - [S3: VLAN-tagged traffic with DSCP 5 or 7 condemns a healthy link](S3-tagged-traffic-condemns.md).

@@ -311,8 +311,7 @@ def test_known_issue_a_rank_that_has_raised_does_not_stay_for_a_paused_receiver(
     assert sender.returncode == 1
 
 
-@known("RF3: to end its open sends, its exit ends the epoch")
-def test_known_issue_what_it_had_sent_is_still_received_though_it_had_a_send_open(site):
+def test_what_it_had_sent_is_still_received_though_it_had_a_send_open(site):
     """The two ends never run together until any failure has come, so the message cannot win."""
     site.program(
         "script.py",
@@ -326,12 +325,15 @@ def test_known_issue_what_it_had_sent_is_still_received_though_it_had_a_send_ope
             [comm.start.send(block, 2, tag=1) for _ in range(6)], say("sent")
             raise KeyError
         if RANK == 0:
-            wait("sent"), comm.start.barrier().done(60), say("watched"), wait("never")
-        wait("resumed"), received.done(60), say("waited")
-        try:
-            received.wait(), say("received", block[-1])
-        except graywire.GraywireError as error:
-            say("received", repr(error))
+            wait("sent"), say("watched", comm.start.barrier().done(2)), wait("never")
+        wait("resumed"), received.done(1), say("waited")
+        def outcome(wait):
+            try:
+                return wait() or block[-1]
+            except graywire.GraywireError as error:
+                return repr(error)
+        say("received", outcome(received.wait))
+        say("rest", outcome(lambda: [comm.receive(block, 1, tag=1) for _ in range(7)]))
         """,
     )
     _, sender, receiver = launch_on_servers(site, 3)
@@ -339,4 +341,6 @@ def test_known_issue_what_it_had_sent_is_still_received_though_it_had_a_send_ope
     pause(receiver), site.say("paused"), site.hear("watched")
     pause(sender), receiver.send_signal(signal.SIGCONT), site.say("resumed"), site.hear("waited")
     sender.send_signal(signal.SIGCONT)
-    assert site.hear("received") == ["1.0"]
+    assert site.hear("watched", "received") == ["False", "1.0"]
+    (error,) = site.hear("rest")
+    assert "StepFailed" in error and "rank 1" in error

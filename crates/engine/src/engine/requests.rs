@@ -279,6 +279,13 @@ impl Engine {
         self.groups.get_mut(group).into_iter().for_each(|it| it.limit(ticket, until));
     }
 
+    /// Ends the open sends of a process that is about to leave. Unlike [`abandon`](Self::abandon) it
+    /// ends no epoch, so the messages that were sent OK are still received.
+    pub fn abandon_sends(&mut self, now: Time) {
+        self.effects.now = now;
+        self.groups.active.values_mut().for_each(|it| it.abandon_sends(&mut self.effects));
+    }
+
     /// Breaks a stream as a timeout would, since its caller cannot tell which of its messages comes next.
     pub fn break_stream(&mut self, now: Time, group: GroupId, stream: StreamEnd) {
         self.effects.now = now;

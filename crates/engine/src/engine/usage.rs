@@ -294,12 +294,6 @@ impl Engine {
         self.usage.open.values().any(|it| it.0 == group) || self.usage.unheard.has_any_in(group)
     }
 
-    /// The communicators in which sends are open.
-    pub fn sending_groups(&self) -> BTreeSet<GroupId> {
-        let sends = self.usage.open.values().filter(|it| matches!(it.1, Some(StreamEnd::To(..))));
-        sends.map(|it| it.0).collect()
-    }
-
     /// Follows a join of which the caller has been told.
     pub(super) fn note_join(&mut self, id: GroupId, is_resync: bool) {
         let origin = self.shrinks.origin_of(id);

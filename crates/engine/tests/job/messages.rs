@@ -635,3 +635,23 @@ fn messages_to_many_peers_starve_no_collective() {
 fn known_issue_messages_to_far_more_than_sixteen_peers_starve_a_collective() {
     sum_beside_messages_to(95);
 }
+
+#[test]
+fn to_abandon_open_sends_takes_back_none_that_had_returned() {
+    let mut job = Job::new(3, 1);
+    job.join(WORLD, &job.ranks());
+    let (receive, later) = (job.post(2, Some(1), 0), job.post(2, Some(1), 2));
+    job.set_paused(2, true);
+    job.send(1, 2, 0, 7).unwrap();
+    job.fill_window(1, 2, 1);
+    let open = job.submit(1, WORLD, Request::Send { to: 2, tag: 2, buffers: buffers(&[8], 0) });
+    let now = job.now;
+    job.engine(1).abandon_sends(now);
+    assert_eq!(job.wait(open).result, Err(Error::StreamBroken { tag: 2 }));
+    assert_eq!(job.send(1, 2, 2, 9), Err(Error::StreamBroken { tag: 2 }));
+    job.run_for(MOMENT);
+    job.set_paused(2, false);
+    assert_eq!(job.value(receive), Ok(7));
+    job.kill_in_sight_of_all(1);
+    assert!(matches!(job.value(later), Err(Error::Failed { cause: Cause::Exited(_), .. })));
+}

@@ -38,11 +38,11 @@ impl Drop for DriverGuard {
 
 impl Communicator {
     /// For bindings: ends the open sends of a program that has failed, so that no flush waits for
-    /// them. Its other communicators go on, since their members may be taking what it has sent.
+    /// them. No communicator fails, since its members may be taking what the program has sent.
     #[doc(hidden)]
     pub fn abandon_sends(&self) {
-        let groups = self.driver().command(|engine, _| engine.sending_groups()).unwrap_or_default();
-        groups.into_iter().for_each(|group| self.driver().abandon(group));
+        // A stopped engine has no open sends.
+        let _ = self.driver().command(|engine, now| engine.abandon_sends(now));
     }
 
     /// For bindings: an [`abort`](Self::abort) that the others take for a crash.

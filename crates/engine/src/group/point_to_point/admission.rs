@@ -179,6 +179,11 @@ impl Group {
         }
     }
 
+    /// See [`Engine::abandon_sends`](crate::Engine::abandon_sends).
+    pub fn abandon_sends(&mut self, effects: &mut Effects) {
+        self.point_to_point.outbox.abandon(effects);
+    }
+
     /// Takes a probe that has come in any communicator.
     pub fn handle_probe(&mut self, probe: Probe, effects: &mut Effects) {
         let context =

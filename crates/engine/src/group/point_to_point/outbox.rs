@@ -319,6 +319,23 @@ impl Outbox {
         departures: &Departures,
         effects: &mut Effects,
     ) {
+        self.fail_sends(&broken, effects);
+        for (peer, tag) in broken {
+            if !departures.contains_key(&peer) && self.broken.insert((peer, tag)) {
+                streams.send(peer, tag, Content::Gap, VecDeque::new());
+            }
+        }
+    }
+
+    /// Breaks every stream that has an open send. It sends no gap, since the receivers are about to
+    /// see this process's exit, and that error names it.
+    pub fn abandon(&mut self, effects: &mut Effects) {
+        let open = self.senders().map(Sender::stream).collect();
+        self.fail_sends(&open, effects);
+        self.broken.extend(open);
+    }
+
+    fn fail_sends(&mut self, broken: &BTreeSet<StreamId>, effects: &mut Effects) {
         for (sender, _) in extract(&mut self.confirming, |it| broken.contains(&it.0.stream())) {
             sender.fail_as_broken(effects);
         }
@@ -326,12 +343,7 @@ impl Outbox {
             effects.garbage.add(it.bodies);
             it.sender.fail_as_broken(effects);
         }
-        for (peer, tag) in broken {
-            self.rendezvous.remove(&(peer, tag));
-            if !departures.contains_key(&peer) && self.broken.insert((peer, tag)) {
-                streams.send(peer, tag, Content::Gap, VecDeque::new());
-            }
-        }
+        self.rendezvous.retain(|stream, _| !broken.contains(stream));
     }
 
     /// Sends a request and a probe for each stream that has begun to wait for its window.
