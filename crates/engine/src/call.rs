@@ -1,113 +1,13 @@
 //! What the application asks for, and what it gets back.
 
-use std::any::Any;
 use std::fmt;
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use graywire_datapath::{Buffers, GroupId, Ticket};
 use graywire_plan::{Collective, Member};
 use graywire_sum::{Dtype, Op, SumMode};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
-
-use crate::shared_buffer::SharedBuffer;
-
-/// Names a communicator. Its members derive it alike from its name and its list of ranks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct GroupId(pub u64);
-
-impl GroupId {
-    /// The communicator of all the job's ranks, which is always open.
-    pub const WORLD: Self = Self(0);
-}
-
-/// Pairs a request with its [`Completion`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
-
-/// The caller's memory, which the engine holds from a request until its completion.
-///
-/// Input and output may overlap: the output is written only after the call has committed. The input
-/// must stay at one address, since other ranks of the server may read it there.
-pub trait Buffers: Any + Send {
-    /// What this rank contributes.
-    fn input(&self) -> &[u8];
-    /// Where its result goes.
-    fn output(&mut self) -> &mut [u8];
-
-    /// The lengths of those two.
-    fn lengths(&mut self) -> [usize; 2] {
-        match self.as_shared() {
-            // To ask for its output might make it copy itself.
-            Some(buffer) => [buffer.bytes().len(); 2],
-            None => [self.input().len(), self.output().len()],
-        }
-    }
-
-    /// These bytes of the input. A simulation that keeps none makes them in `room`, which is as long.
-    fn input_at<'a>(&'a self, bytes: Range<usize>, _room: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.input().get(bytes)
-    }
-
-    /// What the elements stand for, where the [`Call`] cannot say: a type that travels as another, or the blocks
-    /// that they make up. Members that differ in it have made different calls.
-    fn meaning(&self) -> &str {
-        ""
-    }
-
-    /// Where they are, if the processor cannot address them. Both slices are then empty.
-    fn device(&self) -> Option<Arc<dyn DeviceMemory>> {
-        None
-    }
-
-    /// Whether the input ends with this process. Only such memory is overwritten before the commit,
-    /// since a process that is killed restores nothing. The library's driver asks the kernel.
-    fn is_private(&self) -> bool {
-        true
-    }
-
-    /// The engine calls this as it takes buffers that it will write in pieces, by the processor.
-    fn note_loan(&self, _lookout: crate::Lookout) {}
-
-    /// A driver calls this once the engine has let go, and before the request is seen to end.
-    fn release(&mut self) {}
-
-    /// The buffer that is both the input and the output, if they are all of a shared one.
-    fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
-        None
-    }
-}
-
-/// A call's buffers on a device, which only that device's `Compute` can work on.
-pub trait DeviceMemory: Any + Send + Sync {
-    /// Returns the same block of the heap, by which a neighbour's device can now find the input.
-    /// The input stays intact for as long as anyone holds the block.
-    fn attach_input(&self, offer: Bytes) -> Bytes;
-}
-
-impl Buffers for SharedBuffer {
-    fn input(&self) -> &[u8] {
-        self.bytes()
-    }
-    fn output(&mut self) -> &mut [u8] {
-        self.bytes_mut()
-    }
-    fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
-        Some(self)
-    }
-}
-
-/// Works in place.
-impl Buffers for Vec<u8> {
-    fn input(&self) -> &[u8] {
-        self
-    }
-    fn output(&mut self) -> &mut [u8] {
-        self
-    }
-}
 
 /// One collective call. Every member must make the same one.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,19 +4,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use graywire_datapath::{Loan, Message, Orders, Output};
 use graywire_wire::{Rank, Time};
 
 use crate::answer::Answer;
-use crate::compute::Compute;
 use crate::entry::LogEntry;
 use crate::first_cause::FirstCause;
-use crate::garbage::Garbage;
-use crate::loan::Loan;
-use crate::message::{Message, MessageKind};
+use crate::message::MessageKind;
 use crate::outcome::Instance;
 use crate::probes::Probes;
 use crate::returns::{Return, Returns};
-use crate::worker::Orders;
 use crate::{Buffers, Completion, Done, Error, Event, GroupId, Ticket};
 
 /// What the engine's parts have produced, and the engine has yet to pass on.
@@ -48,20 +45,19 @@ pub(crate) struct Effects {
     pub delivering: BTreeSet<GroupId>,
     /// The ranks that have no link in service, and depend on others of their servers.
     pub unlinked: BTreeSet<Rank>,
-    pub messages: VecDeque<Message>,
+    /// That of this thread's data path, which the engine's own messages join.
+    pub output: Output,
     pub entries: VecDeque<LogEntry>,
     /// The joins that have just committed, whose callers have yet to be told.
     pub answers: Vec<Answer>,
     pub completions: VecDeque<Completion>,
     pub returns: Returns,
     pub orders: Orders,
-    /// What takes the sums and copies.
-    pub compute: Box<dyn Compute>,
+    /// Messages that came by way of workers.
+    pub handed_in: VecDeque<Message>,
     pub events: VecDeque<(Time, Event)>,
     pub first_cause: FirstCause,
     pub probes: Probes,
-    pub garbage: Garbage,
-    pub stale_messages: u64,
     /// The deadline of a call that is overdue, here or at a neighbour.
     pub overdue: Option<Duration>,
     /// Who had long owed an acknowledgement, when a call was last overdue.
@@ -79,17 +75,8 @@ impl Effects {
     }
 
     /// Sends a message that is about the links or the ranks, and belongs to no communicator.
-    pub fn send_control(&mut self, from: Rank, to: Rank, kind: MessageKind, body: Bytes) {
-        self.messages.push_back(Message {
-            from,
-            incarnation: None,
-            to,
-            group: GroupId::WORLD,
-            epoch: 0,
-            kind,
-            body,
-            chosen_class: graywire_multipath::Class::Bulk,
-        });
+    pub fn send_control(&mut self, to: Rank, kind: MessageKind, body: Bytes) {
+        self.output.messages.push_back(kind.message(to, (GroupId::WORLD, 0), body));
     }
 
     /// Ends a request whose buffers have been lent, as soon as nothing touches them.

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_datapath::{Demand, Links, Members, Output, Resources};
 use graywire_multipath::Packet;
 use graywire_nic::{FrameCarrier, RailCarrier};
 use graywire_topology::NicId;
@@ -23,21 +24,17 @@ use self::shrinks::Shrinks;
 pub use self::shrinks::shrunk_name;
 pub use self::usage::Heard;
 use self::views::Views;
-pub use self::workers::MOST_WORKERS;
 use crate::agent_verdicts::AgentVerdicts;
 use crate::canvass::Canvasses;
-use crate::compute::Processor;
 use crate::early_closes::EarlyCloses;
 use crate::effects::Effects;
 use crate::entry::{LogEntry, Predecessors, encode};
 use crate::group::{Group, Membership, MessageProbe, SelfTest, tick};
 use crate::groups::Groups;
-use crate::links::Links;
 use crate::message::{Message, MessageKind};
 use crate::processes::{ProcessStage, Processes};
 use crate::recent::Recent;
 use crate::unconfirmed::Unconfirmed;
-use crate::worker::Demand;
 use crate::{
     Completion, Config, Detour, Event, FailedRank, GroupId, GroupSnapshot, Neighbours, Snapshot,
     Ticket, Votes,
@@ -50,8 +47,7 @@ use crate::{
 pub struct Engine {
     config: Config,
     started: Time,
-    heap: Arc<dyn Heap>,
-    neighbours: Arc<dyn Neighbours>,
+    resources: Resources,
     links: Links,
     agent: AgentVerdicts,
     self_test: SelfTest,
@@ -78,7 +74,6 @@ pub struct Engine {
     has_work: bool,
     /// Whether a communicator has been opened since they were all told of the degraded servers.
     has_opened: bool,
-    has_silenced_workers: bool,
 }
 
 impl Engine {
@@ -102,17 +97,12 @@ impl Engine {
         carry: impl FnMut(usize, FrameCarrier) -> Box<dyn RailCarrier>,
     ) -> Self {
         let Config { rank, incarnation, ended_from, .. } = config;
-        let job = Membership::world(&config);
-        let world = Group::new(
-            job.renamed(GroupId::WORLD),
-            &config,
-            Arc::clone(&heap),
-            Arc::clone(&neighbours),
-        );
+        let job = Membership::new(GroupId::WORLD, Members::world(&config), &config);
+        let resources = Resources::new(&config, Arc::clone(&heap), Arc::clone(&neighbours));
+        let world = Group::new(job.clone(), incarnation, resources.clone());
         let mut links = Links::new(&config, Arc::clone(&heap), Arc::clone(&neighbours), now, carry);
-        let processor = Processor::new(Arc::clone(&heap), Some(Arc::clone(&neighbours)));
-        let compute = Box::new(processor.preparing(links.share_digests()));
-        let mut effects = Effects { now, compute, ..Effects::default() };
+        let output = links.output(heap, Some(neighbours));
+        let mut effects = Effects { now, output, ..Effects::default() };
         let mut groups = Groups::default();
         groups.add(GroupId::WORLD, world, &mut effects);
         let predecessors = match config.predecessors_stopped {
@@ -122,7 +112,7 @@ impl Engine {
         let announcement = LogEntry::Replaced { rank, incarnation, started: now, predecessors };
         effects.entries.extend((incarnation > 0).then_some(announcement));
         if incarnation > 0 {
-            links.handle_start(config.map.endpoints_of(rank), now, &mut effects);
+            effects.tell_start(&mut links, config.map.endpoints_of(rank), now);
         }
         Self {
             started: now,
@@ -138,8 +128,7 @@ impl Engine {
             views: Views::new(config.layout()),
             job,
             config,
-            heap,
-            neighbours,
+            resources,
             groups,
             memberships: BTreeMap::new(),
             unopened: Vec::new(),
@@ -154,7 +143,6 @@ impl Engine {
             usage: usage::Usage::default(),
             has_work: false,
             has_opened: false,
-            has_silenced_workers: false,
         }
     }
 
@@ -172,7 +160,7 @@ impl Engine {
         });
         let verdict = Verdict { link, judge: VerdictSource::Operator, version, fault };
         self.links.multipath.handle_verdict(now, verdict);
-        self.links.send(&mut self.effects);
+        self.effects.flush(&mut self.links);
     }
 
     /// Takes a verdict that this machine holds, and tells the job if the job believes otherwise.
@@ -181,7 +169,7 @@ impl Engine {
         if known.and_then(|it| it.fault) != verdict.fault {
             self.effects.now = now;
             self.links.multipath.handle_verdict(now, verdict);
-            self.links.send(&mut self.effects);
+            self.effects.flush(&mut self.links);
         }
     }
 
@@ -203,7 +191,7 @@ impl Engine {
         self.effects.now = now;
         self.agent.note(link, fault, version);
         self.agent.pass_on(now, &self.config, &mut self.links.multipath);
-        self.links.send(&mut self.effects);
+        self.effects.flush(&mut self.links);
     }
 
     /// Whom the oldest undelivered message is for, and since when.
@@ -247,7 +235,7 @@ impl Engine {
         self.effects.now = now;
         let is_peer = rank != self.config.rank && rank < self.config.layout().size();
         if is_peer && self.processes.note_exit(now, process, clean, votes) {
-            self.links.handle_exit(rank, None, &mut self.effects);
+            self.effects.tell_exit(&mut self.links, rank, None);
             self.self_test.forget(now, rank);
         }
         self.review_processes();
@@ -281,13 +269,15 @@ impl Engine {
     pub fn advance(&mut self, now: Time) {
         self.effects.now = now;
         self.collect_work();
-        self.silence_workers();
+        if self.effects.orders.workers() > 0 && self.is_superseded() {
+            self.effects.orders.silence();
+        }
         let Self { links, self_test, groups, effects, .. } = self;
         let health = links.multipath.health();
         self_test.advance(|it| health.has_link(it), |it| health.relies_on_lossy_link(it), effects);
         links.multipath.service(now);
         let (mut told, mut steps) = (Vec::new(), Vec::new());
-        while let Some(message) = links.receive(effects) {
+        while let Some(message) = effects.receive(links) {
             match message.kind {
                 MessageKind::Entry(purpose, hurry) => {
                     told.push((message.from, purpose, hurry, message.body))
@@ -344,7 +334,7 @@ impl Engine {
             ended.extend((group.epoch() != epoch).then_some((id, group.epoch())));
             self.has_work |= budget.work_bytes == 0;
         }
-        ended.into_iter().for_each(|(id, epoch)| links.cancel(id, epoch, effects));
+        ended.into_iter().for_each(|(id, epoch)| effects.cancel(links, id, epoch));
         effects.round_trip = links.multipath.round_trip(now);
         let health = links.multipath.health();
         let running = |rank| !health.exited().contains(&rank);
@@ -365,11 +355,11 @@ impl Engine {
         self.advance_views();
         self.groups.pass_on_first_cause(self.self_test.deadline(), &mut self.effects);
         let Self { links, groups, effects, .. } = self;
-        self.has_work |= effects.garbage.collect();
+        self.has_work |= effects.output.garbage.collect();
         groups.compact();
         self.processes.report(effects);
-        links.send(effects);
-        self.measure_demand();
+        effects.flush(links);
+        effects.orders.measure_demand(now, &self.config, links);
     }
 
     /// The next packet for a rank of this server. Its body may lie outside this rank's heap.
@@ -391,7 +381,7 @@ impl Engine {
         self.carrier(index).poll_frame(now, out).or_else(|| {
             // The monitors' timers run as they are polled, and their verdicts must not wait.
             self.links.multipath.poll_monitors(now);
-            self.links.send(&mut self.effects);
+            self.effects.flush(&mut self.links);
             None
         })
     }
@@ -438,7 +428,8 @@ impl Engine {
     /// When to run the loop again if no input comes; in the past if there is work now.
     pub fn next_wake(&self) -> Time {
         let has_news = self.has_opened || self.links.multipath.has_output();
-        let Effects { messages, orders, compute, returns, now, .. } = &self.effects;
+        let Effects { output, orders, returns, now, .. } = &self.effects;
+        let Output { messages, compute, .. } = output;
         if self.has_work || has_news || !messages.is_empty() || !orders.is_empty() {
             return Time::ZERO;
         }
@@ -470,7 +461,7 @@ impl Engine {
 
     /// Whether this rank may stop without delaying anyone or leaving half a result in a buffer.
     pub fn is_drained(&self) -> bool {
-        let has_sent_all = self.effects.messages.is_empty()
+        let has_sent_all = self.effects.output.messages.is_empty()
             && self.links.multipath.is_drained()
             && self.groups.active.values().all(|it| it.has_sent_all());
         (has_sent_all || self.is_superseded()) && !self.is_copying()
@@ -510,7 +501,7 @@ impl Engine {
             nics: multipath.loads(self.effects.now),
             bytes_relayed: totals.bytes_relayed,
             bytes_duplicated: totals.bytes_duplicated,
-            messages_stale: self.effects.stale_messages + totals.messages_duplicate,
+            messages_stale: self.effects.output.stale_messages + totals.messages_duplicate,
             ..Snapshot::default()
         })
     }

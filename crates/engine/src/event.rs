@@ -1,12 +1,13 @@
 //! What an engine tells observers: a stream of events, and a snapshot on request.
 
+use graywire_datapath::NicCounters;
 use graywire_multipath::NicLoad;
 use graywire_plan::DegradedServer;
 use graywire_transport::Counters;
 use graywire_wire::{Rank, Time, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cause, GroupId, RailCarrier};
+use crate::{Cause, GroupId};
 
 /// Something that happened in one engine. Logs, metrics, traces and reports are all made from these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,27 +108,6 @@ impl FromIterator<Rank> for RankRuns {
             }
         }
         Self(runs)
-    }
-}
-
-/// What has passed between one rank and one of its NICs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields are as in a `Snapshot`")]
-pub struct NicCounters {
-    pub transport: Counters,
-    pub frames_invalid: u64,
-    pub frames_missed: u64,
-}
-
-impl NicCounters {
-    /// Those of each of a thread's NICs.
-    pub fn of_each<'a>(carriers: impl Iterator<Item = &'a dyn RailCarrier>) -> Vec<Self> {
-        let each = carriers.map(|it| Self {
-            transport: it.counters(),
-            frames_invalid: it.frames().frames_invalid,
-            frames_missed: it.frames().frames_missed,
-        });
-        each.collect()
     }
 }
 

@@ -1,54 +1,28 @@
-//! What ranks say to each other, and how it is packed into the multipath layer's header.
+//! What engines say to each other, and how it is packed into a message's header.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_multipath::{Class, HEADER_BYTES, Incarnation, PeerMessage};
+use graywire_datapath::{DataKind, Header, Outgoing, Words};
+use graywire_multipath::Class;
 use graywire_wire::{Rank, Time};
-use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::GroupId;
 use crate::entry::encode;
 use crate::outcome::{CallDigest, CommitMessage, Instance};
 
-/// One rank's message to another, by whatever route.
-#[derive(Clone, Debug)]
-pub(crate) struct Message {
-    pub from: Rank,
-    /// Which of that rank's processes, in a message that has been received.
-    pub incarnation: Option<Incarnation>,
-    pub to: Rank,
-    pub group: GroupId,
-    pub epoch: u32,
-    pub kind: MessageKind,
-    pub body: Bytes,
-    /// How it is to be treated if it is a piece or a step of an election. This is not sent.
-    pub chosen_class: fn(u64) -> Class,
-}
+/// Another rank's message, by whatever route it has come.
+pub(crate) type Message = graywire_datapath::Message<MessageKind>;
 
 /// What a message says. They may arrive out of order, except within a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MessageKind {
-    /// The body is a task's piece.
-    Piece(Label),
-    /// The sender can read the receiver's memory, and so takes offers.
-    Reader,
-    /// The body says where this call's staged pieces lie in the sender's memory.
-    Offer {
-        number: u64,
-        signature: u64,
-    },
-    /// The body names an offered slice that the sender could not read, and wants as a piece.
-    Unreadable {
-        number: u64,
-    },
+    /// It is for the data path.
+    Data(DataKind),
     /// This call, an all-to-all, is overdue. The body says how much the sender gives the receiver in it, and takes.
     Splits {
         number: u64,
     },
-    /// The receiver may stage this many more bytes.
-    Credit(u64),
     CommitMessage(CommitMessage),
     /// The body is an entry for the job's log, which cannot wait for the store. It names its own epoch.
     /// With it comes the time that the sender has to settle a call.
@@ -113,18 +87,6 @@ pub(crate) struct Hurry {
     pub left: Duration,
 }
 
-/// Names a piece.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Label {
-    pub number: u64,
-    pub signature: u64,
-    pub tag: u32,
-    /// The piece is a partial sum, not plain elements.
-    pub partial: bool,
-    /// The sender wants credit back for it.
-    pub staged: bool,
-}
-
 /// The three messages of a re-plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReplanPhase {
@@ -177,7 +139,7 @@ impl Content {
 }
 
 impl StreamMessage {
-    fn pack(self) -> (u8, u32, u64, u64) {
+    fn pack(self) -> Words {
         match self {
             Self::Fragment(Fragment { message, index, tag, content }) => {
                 let code = match content {
@@ -210,17 +172,6 @@ impl StreamMessage {
     }
 }
 
-#[derive(FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-struct Head {
-    kind: u8,
-    group: U64,
-    epoch: U32,
-    small: U32,
-    first: U64,
-    second: U64,
-}
-
 /// A send that is no larger never has the backlog to make it try other rails.
 const SMALL_SEND_BYTES: u64 = 256 << 10;
 
@@ -230,15 +181,12 @@ const MESSAGES_STREAM: u64 = 4;
 
 const ASK_WAIT: u8 = 0x23;
 const ANSWER_WAIT: u8 = 0x24;
-const PIECE: u8 = 0x10;
-const PARTIAL: u8 = 1;
-const STAGED: u8 = 2;
 
 impl MessageKind {
-    fn pack(self) -> (u8, u32, u64, u64) {
+    fn pack(self) -> Words {
         let ms = |time: Duration| u32::try_from(time.as_millis()).unwrap_or(u32::MAX);
         match self {
-            Self::Credit(bytes) => (0, 0, bytes, 0),
+            Self::Data(kind) => kind.pack(),
             Self::CommitMessage(CommitMessage::Vote(number, digest, _)) => {
                 (1, digest.balance, number, digest.signature)
             }
@@ -269,25 +217,22 @@ impl MessageKind {
             Self::Pong(unreachable) => (0x21, ms(unreachable), 0, 0),
             Self::AskWait(waited) => (ASK_WAIT, ms(waited), 0, 0),
             Self::AnswerWait => (ANSWER_WAIT, 0, 0, 0),
-            Self::Unreadable { number } => (0x49, 0, number, 0),
             Self::Splits { number } => (0x4a, 0, number, 0),
             Self::Election => (0x32, 0, 0, 0),
             Self::Canvass => (0x33, 0, 0, 0),
             Self::Excuse { rank, version } => (0x22, rank, version, 0),
             Self::AskExcuse(rank) => (0x25, rank, 0, 0),
-            Self::Reader => (13, 0, 0, 0),
-            Self::Offer { number, signature } => (14, 0, number, signature),
-            Self::Piece(label) => {
-                let flags = (u8::from(label.partial) * PARTIAL) | (u8::from(label.staged) * STAGED);
-                (PIECE | flags, label.tag, label.number, label.signature)
-            }
         }
     }
 
-    fn unpack(code: u8, small: u32, first: u64, second: u64, body: &[u8]) -> Option<Self> {
+    /// `None` if the header makes no sense.
+    pub fn unpack(words: Words, body: &[u8]) -> Option<Self> {
+        DataKind::unpack(words).map(Self::Data).or_else(|| Self::unpack_own(words, body))
+    }
+
+    fn unpack_own((code, small, first, second): Words, body: &[u8]) -> Option<Self> {
         let time = || Duration::from_millis(small.into());
         Some(match code {
-            0 => Self::Credit(first),
             1 => Self::CommitMessage(CommitMessage::Vote(
                 first,
                 CallDigest { signature: second, balance: small },
@@ -322,88 +267,50 @@ impl MessageKind {
             0x21 => Self::Pong(time()),
             ASK_WAIT => Self::AskWait(time()),
             ANSWER_WAIT => Self::AnswerWait,
-            0x49 => Self::Unreadable { number: first },
             0x4a => Self::Splits { number: first },
             0x32 => Self::Election,
             0x33 => Self::Canvass,
             0x22 => Self::Excuse { rank: small, version: first },
             0x25 => Self::AskExcuse(small),
-            13 => Self::Reader,
-            14 => Self::Offer { number: first, signature: second },
-            _ if code & !(PARTIAL | STAGED) == PIECE => Self::Piece(Label {
-                number: first,
-                signature: second,
-                tag: small,
-                partial: code & PARTIAL != 0,
-                staged: code & STAGED != 0,
-            }),
             _ => Self::Stream(StreamMessage::unpack(code, small, first, second)?),
         })
     }
-}
 
-impl Message {
-    pub fn class(&self) -> Class {
-        match self.kind {
-            MessageKind::Piece(_) | MessageKind::Election => (self.chosen_class)(self.group.0),
-            MessageKind::Stream(StreamMessage::Fragment(it)) => {
+    /// How a message of this kind is treated, unless its sender knows better.
+    pub fn class(self, group: GroupId) -> Class {
+        match self {
+            Self::Stream(StreamMessage::Fragment(it)) => {
                 let class =
                     if it.content.bytes() <= SMALL_SEND_BYTES { Class::Small } else { Class::Bulk };
                 class(MESSAGES_STREAM)
             }
-            MessageKind::Ping(_) | MessageKind::Pong(_) => Class::Probe,
-            _ => Class::Urgent(self.group.0),
+            Self::Ping(_) | Self::Pong(_) => Class::Probe,
+            _ => Class::Urgent(group.0),
         }
     }
 
-    pub fn encode(self) -> PeerMessage {
-        let (kind, small, first, second) = self.kind.pack();
-        let head = Head {
-            kind,
-            group: self.group.0.into(),
-            epoch: self.epoch.into(),
-            small: small.into(),
-            first: first.into(),
-            second: second.into(),
-        };
+    /// A message of this kind, of a communicator's epoch.
+    pub fn message(self, to: Rank, (group, epoch): (GroupId, u32), body: Bytes) -> Outgoing {
         // These do not fit in the header.
-        let body = match self.kind {
-            MessageKind::CommitMessage(CommitMessage::Join(ballot, _)) => encode(&ballot).into(),
-            MessageKind::CommitMessage(CommitMessage::Start(start)) => encode(&start).into(),
-            MessageKind::CommitMessage(CommitMessage::Vote(.., Some(arbiter))) => {
-                encode(&arbiter).into()
-            }
-            _ => self.body,
+        let body = match self {
+            Self::CommitMessage(CommitMessage::Join(ballot, _)) => encode(&ballot).into(),
+            Self::CommitMessage(CommitMessage::Start(start)) => encode(&start).into(),
+            Self::CommitMessage(CommitMessage::Vote(.., Some(arbiter))) => encode(&arbiter).into(),
+            _ => body,
         };
-        PeerMessage { peer: self.to, header: zerocopy::transmute!(head), body }
+        Outgoing::new(to, self.class(group), Header { group, epoch, words: self.pack() }, body)
     }
 
-    /// `None` if the header makes no sense.
-    pub fn decode((message, incarnation): (PeerMessage, Incarnation), to: Rank) -> Option<Self> {
-        let head: Head = zerocopy::transmute!(message.header);
-        Some(Self {
-            from: message.peer,
-            incarnation: Some(incarnation),
-            to,
-            group: GroupId(head.group.get()),
-            epoch: head.epoch.get(),
-            kind: MessageKind::unpack(
-                head.kind,
-                head.small.get(),
-                head.first.get(),
-                head.second.get(),
-                &message.body,
-            )?,
-            body: message.body,
-            chosen_class: Class::Bulk,
-        })
+    /// Whether a message with these words is still of use once its epoch has ended.
+    pub fn outlasts_epoch((code, ..): Words) -> bool {
+        matches!(code, ASK_WAIT | ANSWER_WAIT) || StreamMessage::unpack(code, 0, 0, 0).is_some()
     }
+}
 
-    /// Whether it is of no use once `epoch` has begun.
-    pub fn ends_before(header: &[u8; HEADER_BYTES], epoch: u32) -> bool {
-        let head: Head = zerocopy::transmute!(*header);
-        head.epoch.get() < epoch
-            && !matches!(head.kind, ASK_WAIT | ANSWER_WAIT)
-            && StreamMessage::unpack(head.kind, 0, 0, 0).is_none()
+#[test]
+fn no_kind_of_the_engine_has_a_code_of_the_data_path() {
+    for words in (0..=u8::MAX).map(|code| (code, 0, 0, 0)) {
+        let is_both = DataKind::unpack(words).and(MessageKind::unpack_own(words, &[0; 64]));
+        assert_eq!(is_both, None);
     }
 }

@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
+use graywire_datapath::Loan;
 use graywire_wire::Time;
 
-use crate::loan::Loan;
 use crate::{Completion, Done, Error, GroupId, Ticket};
 
 /// About how long a job touches a caller's memory. Nothing tells the engine when the last has ended.

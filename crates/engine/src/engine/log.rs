@@ -115,7 +115,7 @@ impl Engine {
                         continue;
                     };
                     if group.handle_told(from, purpose, hurry, &entry, &mut self.effects) {
-                        self.links.cancel(id, group.epoch(), &mut self.effects);
+                        self.effects.cancel(&mut self.links, id, group.epoch());
                     }
                 }
                 Some(LogEntry::Replaced { .. } | LogEntry::View(_)) | None => {}
@@ -193,7 +193,7 @@ impl Engine {
                 is_news
             }
         {
-            self.links.handle_start(self.config.map.endpoints_of(rank), started, &mut self.effects);
+            self.effects.tell_start(&mut self.links, self.config.map.endpoints_of(rank), started);
         }
         if !is_news {
             return;
@@ -214,7 +214,7 @@ impl Engine {
             let epoch = group.epoch();
             group.handle_entry(&entry, &mut self.effects);
             if group.epoch() != epoch {
-                self.links.cancel(id, group.epoch(), &mut self.effects);
+                self.effects.cancel(&mut self.links, id, group.epoch());
             }
         }
         self.groups.record(entry);
@@ -244,8 +244,8 @@ impl Engine {
             (true, false) => {
                 self.links.multipath.handle_replacement(self.effects.now, rank, incarnation)
             }
-            (false, true) => self.links.handle_exit(rank, None, &mut self.effects),
-            (false, false) => self.links.handle_exit(rank, Some(incarnation), &mut self.effects),
+            (false, true) => self.effects.tell_exit(&mut self.links, rank, None),
+            (false, false) => self.effects.tell_exit(&mut self.links, rank, Some(incarnation)),
         }
         true
     }

@@ -1,8 +1,8 @@
 //! What callers ask of the engine: to open communicators, and to start, follow and end requests on them.
 
-use std::sync::Arc;
 use std::time::Duration;
 
+use graywire_datapath::Members;
 use graywire_wire::{Rank, Time};
 
 use super::Engine;
@@ -19,15 +19,11 @@ impl Engine {
         let id = self.id_of(name, ranks);
         if self.groups.fetch(id, &mut self.effects).is_none() {
             if !self.memberships.contains_key(ranks) {
-                let membership = Membership::subset(id, ranks, &self.config);
-                self.memberships.insert(ranks.to_vec(), membership.map_err(Error::Invalid)?);
+                let members = Members::subset(ranks, &self.config).map_err(Error::Invalid)?;
+                self.memberships.insert(ranks.to_vec(), Membership::new(id, members, &self.config));
             }
-            let group = Group::new(
-                self.memberships[ranks].renamed(id),
-                &self.config,
-                Arc::clone(&self.heap),
-                Arc::clone(&self.neighbours),
-            );
+            let membership = self.memberships[ranks].renamed(id);
+            let group = Group::new(membership, self.config.incarnation, self.resources.clone());
             // A replacement may be anywhere in its program, also by the time that it joins the job.
             let is_replacement = self.config.incarnation > 0;
             if is_replacement {

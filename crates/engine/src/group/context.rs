@@ -1,13 +1,13 @@
 //! How the parts of a communicator send messages to its members.
 
 use bytes::Bytes;
-use graywire_multipath::Class;
+use graywire_datapath::{Context, Outgoing};
 use graywire_plan::Member;
 
 use super::membership::Membership;
 use crate::effects::Effects;
 use crate::entry::LogRecord;
-use crate::message::{Message, MessageKind};
+use crate::message::MessageKind;
 
 /// Writes one epoch's messages.
 pub(crate) struct SendContext<'a> {
@@ -31,28 +31,19 @@ impl SendContext<'_> {
     }
 
     pub fn send(&mut self, to: Member, kind: MessageKind, body: Bytes) {
-        self.send_as(to, kind, body, Class::Bulk);
+        let message = self.message(to, kind, body);
+        self.effects.output.messages.push_back(message);
     }
 
-    /// As [`send`](Self::send), with [`Message::chosen_class`] given.
-    pub fn send_as(
-        &mut self,
-        to: Member,
-        kind: MessageKind,
-        body: Bytes,
-        chosen_class: fn(u64) -> Class,
-    ) {
+    /// A message that is ready to be sent, by this thread or by a worker.
+    pub fn message(&self, to: Member, kind: MessageKind, body: Bytes) -> Outgoing {
+        kind.message(self.membership.rank_of(to), (self.membership.id, self.epoch), body)
+    }
+
+    /// The same epoch, as the data path sees it.
+    pub fn for_data(&mut self) -> Context<'_> {
         let Self { membership, epoch, .. } = *self;
-        let (from, to) = (membership.rank_of(membership.me), membership.rank_of(to));
-        self.effects.messages.push_back(Message {
-            from,
-            incarnation: None,
-            to,
-            group: membership.id,
-            epoch,
-            kind,
-            body,
-            chosen_class,
-        });
+        let Effects { now, output, .. } = self.effects;
+        Context { now: *now, group: membership.id, epoch, members: membership, output }
     }
 }

@@ -2,12 +2,11 @@
 
 use std::collections::VecDeque;
 
+use graywire_datapath::{Command, LEAST_SHARED_BYTES, Loan, Pieces};
 use graywire_wire::Time;
 
 use super::executor::PendingCall;
 use crate::effects::Effects;
-use crate::loan::{Loan, Pieces};
-use crate::worker::{Command, LEAST_SHARED_BYTES};
 use crate::{Done, Event, GroupId, Ticket};
 
 struct Committed {
@@ -29,10 +28,9 @@ impl CopyOut {
     pub fn push(&mut self, seq: u64, pending: PendingCall, effects: &mut Effects) {
         let PendingCall { ticket, buffers, call, result, whole, workers, .. } = pending;
         if let Some(whole) = whole {
-            let replaced = buffers.alone(|it| it.as_shared().map(|it| it.replace(whole)));
-            assert!(replaced.is_some(), "a call commits only once its jobs have ended");
+            buffers.replace_shared(whole);
         }
-        effects.garbage.add(buffers.commit(if call.is_rendezvous() {
+        effects.output.garbage.add(buffers.commit(if call.is_rendezvous() {
             Pieces::new()
         } else {
             result
@@ -73,7 +71,7 @@ impl CopyOut {
         while let Some(call) = self.queue.front() {
             if let Some(pieces) = call.buffers.claim().write(bytes) {
                 bytes = bytes.saturating_sub(pieces.pieces().iter().map(|it| it.1.len()).sum());
-                effects.compute.write(effects.now, pieces);
+                effects.output.compute.write(effects.now, pieces);
             }
             let Some(call) = self.queue.pop_front_if(|it| !it.buffers.has_unwritten()) else {
                 return;

@@ -53,7 +53,7 @@ impl Dormant {
             participant: participant.clone(),
             next_number: epoch.executor.next_number(),
             last_step,
-            readers: epoch.executor.readers.iter().copied().collect(),
+            readers: epoch.executor.dealer.readers.iter().copied().collect(),
             deadline: epoch.termination.deadline.map_or(Time::NEVER, |it| Time::ZERO + it),
             free_since: epoch.diagnosis.probe.free_since.unwrap_or(Time::NEVER),
             last_called_at: epoch.diagnosis.probe.last_called_at,
@@ -92,7 +92,7 @@ impl Dormant {
             results.participant,
         ));
         group.epoch.executor.skip_to(results.next_number);
-        group.epoch.executor.readers.extend(results.readers);
+        group.epoch.executor.dealer.readers.extend(results.readers);
         group.epoch.termination.deadline =
             (results.deadline < Time::NEVER).then(|| results.deadline - Time::ZERO);
         group.epoch.diagnosis.probe.free_since =

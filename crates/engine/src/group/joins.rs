@@ -354,7 +354,7 @@ impl Group {
             self.epoch.diagnosis.probe.free_since = Some(effects.now);
             let context =
                 &mut SendContext { membership: &self.membership, epoch: start.epoch, effects };
-            self.epoch.executor.announce_reading(context);
+            self.epoch.executor.dealer.announce_reading(&mut context.for_data());
         }
         self.follow_state(effects);
         self.resync_streams(self.participant.generation(), effects);

@@ -4,7 +4,7 @@
 //!
 //! | Part | Concern |
 //! |---|---|
-//! | [`executor`], [`dataflow`], [`run`], [`directory`], [`runnable`], [`offer`], [`deferred`] | Moving and reducing a collective's pieces |
+//! | [`executor`] | The open collectives, which the data path plans and runs |
 //! | [`shares`] | Giving shares of it to workers, and taking what they have done |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
@@ -13,36 +13,27 @@
 //! | [`requests`], [`fence`] | Counting calls, and those whose end the caller has not been told |
 //! | [`joins`] | Recovering and resyncing |
 //! | [`predecessors`] | Keeping out the processes that have been replaced |
-//! | [`results`], [`copy_out`] | Holding results, and handing them over |
+//! | [`copy_out`] | Handing results over |
 //! | [`point_to_point`] | Send and receive |
 //! | [`dormant`] | What is left of it once it is dropped |
 
-mod bandwidths;
 mod bypass;
 mod causes;
 mod context;
 mod copy_out;
-mod dataflow;
-mod deferred;
 mod diagnosis;
-mod directory;
 mod dormant;
 mod entries;
 mod executor;
 mod fence;
 mod joins;
 mod membership;
-mod offer;
 mod passing_on;
 mod point_to_point;
 mod predecessors;
 mod replan;
 mod requests;
-mod resources;
-mod results;
 mod routes;
-mod run;
-mod runnable;
 mod shares;
 mod spec;
 mod termination;
@@ -51,16 +42,14 @@ mod timing;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use graywire_plan::{DegradedServer, Member, Options};
-use graywire_transport::Heap;
+use graywire_datapath::{Budget, Resources};
+use graywire_plan::{DegradedServer, Member};
 use graywire_wire::{Rank, Time};
 
-pub(crate) use self::bandwidths::Bandwidths;
 use self::bypass::Bypass;
 use self::causes::Causes;
-pub(crate) use self::context::SendContext;
+use self::context::SendContext;
 use self::copy_out::CopyOut;
-pub(crate) use self::dataflow::{Budget, Dataflow, ShareProgress};
 use self::diagnosis::Diagnosis;
 pub(crate) use self::diagnosis::{Intervals, MessageProbe, SelfTest, tick};
 pub(crate) use self::dormant::Dormant;
@@ -68,10 +57,8 @@ use self::executor::{CallProgress, Executor};
 use self::fence::Fence;
 use self::joins::{Doubts, Joiner};
 pub(crate) use self::membership::Membership;
-pub use self::offer::Offered;
 use self::point_to_point::PointToPoint;
 use self::replan::Replan;
-pub(crate) use self::run::{Run, Terms};
 use self::termination::Termination;
 pub(crate) use self::timing::store_patience;
 pub use self::timing::{alarm_after, settling_margin};
@@ -79,8 +66,7 @@ use crate::effects::Effects;
 use crate::entry::{FaultReport, LogEntry};
 use crate::message::{Message, MessageKind};
 use crate::outcome::{CallDigest, MemberState, Output, Participant, Record, Start};
-use crate::{Cause, Config, Event, GroupSnapshot, Neighbours};
-use resources::Resources;
+use crate::{Cause, Event, GroupSnapshot};
 
 /// Everything that is thrown away when an epoch ends.
 struct Epoch {
@@ -145,26 +131,9 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub fn new(
-        membership: Membership,
-        config: &Config,
-        heap: Arc<dyn Heap>,
-        neighbours: Arc<dyn Neighbours>,
-    ) -> Self {
-        let options = Options {
-            schedule: config.policy.schedule,
-            piece_bytes: config.network.scale.grow(config.network.piece_bytes()),
-            standard_piece_bytes: config.network.standard_piece_bytes(),
-            window_bytes: config.network.scale.grow(config.network.window_bytes()),
-            non_blocking: config.network.uplinks == crate::Uplinks::NonBlocking,
-            spines: config.network.fabric.map_or(0, |it| it.spines),
-            processor_bound: config.network.sizes().processor_bound,
-        };
-        let resources =
-            Resources { heap, neighbours, key: config.key, options, network: config.network };
-        let tree = Arc::clone(&membership.tree);
-        let participant =
-            Participant::new(membership.me, config.incarnation, membership.size(), tree);
+    pub fn new(membership: Membership, incarnation: u32, resources: Resources) -> Self {
+        let tree = Arc::clone(membership.tree());
+        let participant = Participant::new(membership.me, incarnation, membership.size(), tree);
         Self::idle(resources, membership, participant)
     }
 
@@ -221,7 +190,7 @@ impl Group {
             return self.premature.push(message);
         }
         if self.is_from_predecessor(&message) {
-            effects.stale_messages += 1;
+            effects.output.stale_messages += 1;
             return;
         }
         if let MessageKind::Stream(_) = message.kind {
@@ -229,21 +198,17 @@ impl Group {
         }
         let is_current = message.epoch == self.epoch.number && self.participant.is_in_epoch();
         let Some(from) = self.membership.member_of(message.from).filter(|_| is_current) else {
-            effects.stale_messages += 1;
+            effects.output.stale_messages += 1;
             return;
         };
         let Epoch { executor, replan, diagnosis, .. } = &mut self.epoch;
         let context =
             &mut SendContext { membership: &self.membership, epoch: message.epoch, effects };
         match message.kind {
-            MessageKind::Piece(_) | MessageKind::Offer { .. } | MessageKind::Credit(_) => {
-                executor.dataflow.handle(from, message.kind, message.body, context)
+            MessageKind::Data(kind) => {
+                executor.handle_data((from, kind, message.body), &mut context.for_data())
             }
             MessageKind::Splits { number } => executor.handle_splits(from, number, &message.body),
-            MessageKind::Reader => executor.handle_reader(from),
-            MessageKind::Unreadable { number } => {
-                executor.handle_unreadable(from, number, &message.body, context)
-            }
             MessageKind::CommitMessage(commit_message) => {
                 self.participant.handle_commit_message(from, message.epoch, commit_message)
             }
@@ -291,7 +256,7 @@ impl Group {
                 epoch: self.epoch.number,
                 effects,
             };
-            self.epoch.executor.dataflow.work(budget, context);
+            self.epoch.executor.dealer.work(budget, &mut context.for_data());
             if !self.plan(budget, effects) {
                 break;
             }
@@ -405,11 +370,15 @@ impl Group {
         if self.membership.me == 0 && self.participant.member_state() == MemberState::Joined {
             replan.propose(&self.degraded, executor, self.participant.tree(), context);
         }
-        let mut has_planned = executor.is_planning() && budget.work_bytes > 0;
+        let mut has_planned = executor.dealer.is_planning() && budget.work_bytes > 0;
         let mut shares = Vec::new();
         if has_planned {
             // The call counts as started, so no re-plan applies to it.
-            shares = executor.plan(replan.planner(&context.effects.orders), budget, context);
+            shares = executor.plan(
+                replan.planner(&context.effects.orders),
+                budget,
+                &mut context.for_data(),
+            );
         }
         while executor.wants_plan()
             && !self.participant.has_quit()
@@ -427,7 +396,11 @@ impl Group {
                     degraded,
                 });
             }
-            shares.extend(executor.plan(replan.planner(&context.effects.orders), budget, context));
+            shares.extend(executor.plan(
+                replan.planner(&context.effects.orders),
+                budget,
+                &mut context.for_data(),
+            ));
             has_planned = true;
         }
         self.deal(shares, effects);
@@ -458,7 +431,9 @@ impl Group {
                         .say(to, MessageKind::CommitMessage(commit_message));
                 }
                 Output::Committed(count) => {
-                    while let Some((number, call)) = self.epoch.executor.pop_below(count, effects) {
+                    while let Some((number, call)) =
+                        self.epoch.executor.pop_below(count, &mut effects.output.garbage)
+                    {
                         self.epoch.diagnosis.probe.free_since = Some(effects.now);
                         self.epoch.diagnosis.probe.last_called_at = call.called_at;
                         self.copy_out.push(self.epoch.seq(number), call, effects);
@@ -477,7 +452,7 @@ impl Group {
         let mut next = Epoch::new(&self.resources, &self.membership, &self.participant);
         next.termination.deadline = self.epoch.termination.deadline;
         let Epoch { executor, .. } = std::mem::replace(&mut self.epoch, next);
-        executor.discard(&mut effects.garbage);
+        executor.discard(&mut effects.output.garbage);
         self.fence.settle(record);
         if record.limit > 0 {
             self.doubts.joined_in = Some(record.epoch);

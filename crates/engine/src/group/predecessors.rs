@@ -13,8 +13,8 @@ use crate::outcome::Ledger;
 impl Group {
     /// Whether its sender had been replaced before the present epoch began.
     pub(super) fn is_from_predecessor(&self, message: &Message) -> bool {
-        let sender = self.membership.member_of(message.from).zip(message.incarnation);
-        sender.is_some_and(|(member, it)| it.precedes(self.participant.ledger().began_with(member)))
+        let (member, ledger) = (self.membership.member_of(message.from), self.participant.ledger());
+        member.is_some_and(|it| message.incarnation.precedes(ledger.began_with(it)))
     }
 
     /// Whether it is of the present epoch or a later one, and its writer was of the job as it was before every member

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use graywire_datapath::Loan;
 use graywire_wire::Time;
 
 use super::Group;
 use super::executor::PendingCall;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
-use crate::loan::Loan;
 use crate::outcome::{Admission, MemberState};
 use crate::{Buffers, Call, Cause, Error, Event, FencedCall, Request, Ticket};
 
@@ -96,9 +96,9 @@ impl Group {
         while let Some((
             number,
             PendingCall { ticket, call, place, result, workers, buffers, .. },
-        )) = self.epoch.executor.pop_below(u64::MAX, effects)
+        )) = self.epoch.executor.pop_below(u64::MAX, &mut effects.output.garbage)
         {
-            effects.garbage.add(result);
+            effects.output.garbage.add(result);
             self.recall_shares(number, workers, effects);
             let error = self.refusal(place, call.step);
             if let Error::Fenced { step } = error {

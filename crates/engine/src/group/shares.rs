@@ -1,12 +1,13 @@
 //! Gives workers their shares of a communicator's calls, and takes the ends of shares and of jobs.
 
+use std::sync::Arc;
+
+use graywire_datapath::{Command, Epoch, Pieces, Share};
 use graywire_plan::Member;
 
 use super::{Group, SendContext};
 use crate::compute::{Finished, Purpose};
 use crate::effects::Effects;
-use crate::loan::Pieces;
-use crate::worker::{Command, Epoch, Share};
 
 impl Group {
     pub(super) fn deal(&self, shares: Vec<(usize, Share)>, effects: &mut Effects) {
@@ -15,7 +16,8 @@ impl Group {
         }
         let (ledger, members) = (self.participant.ledger(), 0..self.membership.size());
         let epoch = Epoch {
-            membership: self.membership.clone(),
+            group: self.membership.id,
+            members: Arc::clone(&self.membership),
             number: self.epoch.number,
             successors: members
                 .map(|it| (it, ledger.began_with(it)))
@@ -34,7 +36,7 @@ impl Group {
         outcome: Result<Pieces, Member>,
         effects: &mut Effects,
     ) {
-        self.epoch.executor.handle_share(number, outcome, &mut effects.garbage);
+        self.epoch.executor.handle_share(number, outcome, &mut effects.output.garbage);
     }
 
     /// Takes the end of a job that did not finish at once.
@@ -43,7 +45,7 @@ impl Group {
             &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
         match finished.id.purpose {
             Purpose::Collective { .. } => {
-                self.epoch.executor.dataflow.handle_finished(finished, context)
+                self.epoch.executor.dealer.handle_finished(finished, &mut context.for_data())
             }
             Purpose::Send(_) => self.point_to_point.handle_finished(finished),
         }

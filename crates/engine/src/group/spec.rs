@@ -1,10 +1,10 @@
 //! Checks a call, and derives from it what the planner and the voter need.
 
+use graywire_datapath::Members;
 use graywire_plan::{Collective, Member, Shape};
 use graywire_sum::{Dtype, Op, Reduction, SumMode};
 use graywire_wire::Key;
 
-use super::membership::Membership;
 use crate::entry::encode;
 use crate::outcome::CallDigest;
 use crate::{Buffers, Call};
@@ -53,13 +53,13 @@ impl Call {
         step: None,
     };
 
-    pub(super) fn reduction(&self, membership: &Membership) -> Reduction {
-        Reduction { dtype: self.dtype, op: self.op, mode: self.sum, ranks: membership.size() }
+    pub(super) fn reduction(&self, members: &Members) -> Reduction {
+        Reduction { dtype: self.dtype, op: self.op, mode: self.sum, ranks: members.size() }
     }
 
-    pub(super) fn shape(&self, membership: &Membership, turn: u64) -> Shape {
-        let reduction = self.reduction(membership);
-        let per_server = membership.size().div_ceil(membership.layout.servers());
+    pub(super) fn shape(&self, members: &Members, turn: u64) -> Shape {
+        let reduction = self.reduction(members);
+        let per_server = members.size().div_ceil(members.layout.servers());
         Shape {
             collective: self.collective.clone(),
             elements: self.elements,

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_multipath::Class;
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
@@ -124,7 +123,7 @@ impl Engine {
 
     /// Stops sending to ranks that may never answer.
     pub(super) fn cancel(&mut self, (group, epoch): Stream) {
-        self.links.cancel(group, epoch + 1, &mut self.effects);
+        self.effects.cancel(&mut self.links, group, epoch + 1);
     }
 
     pub(super) fn advance_canvasses(&mut self) {
@@ -195,11 +194,13 @@ impl Engine {
     }
 
     fn post(&mut self, (group, epoch): Stream, to: Rank, kind: MessageKind, body: Bytes) {
-        let (from, incarnation) = (self.config.rank, None);
-        let chosen_class =
-            self.groups.get(group).map_or(Class::Urgent as fn(_) -> _, |it| it.class_for_all());
-        let message = Message { from, incarnation, to, group, epoch, kind, body, chosen_class };
-        let is_wanted = to != from && !self.has_exited(to);
-        self.effects.messages.extend(is_wanted.then_some(message));
+        if to == self.config.rank || self.has_exited(to) {
+            return;
+        }
+        let mut message = kind.message(to, (group, epoch), body);
+        if let (MessageKind::Election, Some(it)) = (kind, self.groups.get(group)) {
+            message.class = it.class_for_all()(group.0);
+        }
+        self.effects.output.messages.push_back(message);
     }
 }

@@ -145,7 +145,7 @@ impl MessageProbe {
                 }
                 for to in asked {
                     let question = MessageKind::AskWait(now - since);
-                    effects.send_control(self.rank, to, question, Bytes::new());
+                    effects.send_control(to, question, Bytes::new());
                 }
             }
             self.next_wake = self.next_wake.min(peer.asked_at + question_interval(deadline));
@@ -160,7 +160,7 @@ impl MessageProbe {
             let holdup =
                 holdup.or_else(|| in_transit(to).then(|| Holdup::new(Cause::Deadline, window)));
             let body = holdup.map(|it| encode(&it.tell(effects.now))).unwrap_or_default();
-            effects.send_control(self.rank, to, MessageKind::AnswerWait, body.into());
+            effects.send_control(to, MessageKind::AnswerWait, body.into());
         }
     }
 

@@ -125,12 +125,7 @@ impl SelfTest {
             let mut nics =
                 nics.iter().cycle().skip(self.layout.place_of(self.rank)).take(reachable);
             if let Some(&nic) = nics.find(|&&nic| has_link(nic)) {
-                self.targets.entry(server).or_default().ping(
-                    self.rank,
-                    nic,
-                    self.deadline,
-                    effects,
-                );
+                self.targets.entry(server).or_default().ping(nic, self.deadline, effects);
             }
         }
     }
@@ -157,7 +152,7 @@ impl SelfTest {
         self.keep_pinging(effects.now, deadline);
         let ranks = self.layout.members_of(self.layout.server_of(self.rank));
         for &rank in ranks.iter().filter(|&&it| it != self.rank && running(it)) {
-            self.local_peers.entry(rank).or_default().ping(self.rank, rank, deadline, effects);
+            self.local_peers.entry(rank).or_default().ping(rank, deadline, effects);
         }
     }
 
@@ -166,7 +161,7 @@ impl SelfTest {
             self.keep_pinging(effects.now, deadline);
         }
         let unreachable = self.unreachable(&(effects.now - deadline..effects.now));
-        effects.send_control(self.rank, from, MessageKind::Pong(unreachable), Bytes::new());
+        effects.send_control(from, MessageKind::Pong(unreachable), Bytes::new());
     }
 
     /// Stops waiting for a process that has ended.
@@ -252,12 +247,12 @@ impl Pinged {
     }
 
     /// Pings `to`, unless the last ping may yet be answered.
-    fn ping(&mut self, from: Rank, to: Rank, deadline: Duration, effects: &mut Effects) {
+    fn ping(&mut self, to: Rank, deadline: Duration, effects: &mut Effects) {
         let now = effects.now;
         if !self.owes(now, deadline) || self.last.is_some_and(|(rank, _)| rank != to) {
             self.silence.begin(now + tick(deadline));
             self.last = Some((to, now));
-            effects.send_control(from, to, MessageKind::Ping(deadline), Bytes::new());
+            effects.send_control(to, MessageKind::Ping(deadline), Bytes::new());
         }
     }
 }

@@ -22,7 +22,7 @@ pub(super) fn neighbours(membership: &Membership) -> Vec<Member> {
         true => {
             Tree::with_fan_out(&membership.layout, membership.me, FAN_OUT).neighbours().collect()
         }
-        false => membership.tree.neighbours().collect(),
+        false => membership.tree().neighbours().collect(),
     }
 }
 

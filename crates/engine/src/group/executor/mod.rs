@@ -1,24 +1,22 @@
 //! One epoch's calls, from when they are made until they have outcomes: their order and deadlines,
-//! their plans, and whether every share of each is whole.
+//! and whether every share of each is whole. The data path plans and runs them.
 
-mod planning;
 mod splits;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use graywire_plan::Member;
+use bytes::Bytes;
+use graywire_datapath::{
+    Budget, Context, DataKind, Dealer, Garbage, Loan, Members, OpenCall, Pieces, Resources, Share,
+    ShareProgress,
+};
+use graywire_plan::{Member, Planner};
 use graywire_transport::Block;
 use graywire_wire::Time;
 use smallvec::SmallVec;
 
-use self::planning::Draft;
 use self::splits::Splits;
-use super::Resources;
-use super::dataflow::{Budget, Dataflow, ShareProgress};
-use crate::effects::Effects;
-use crate::garbage::Garbage;
-use crate::loan::{Loan, Pieces};
 use crate::outcome::CallDigest;
 use crate::{Call, Ticket};
 
@@ -51,6 +49,21 @@ pub(super) struct PendingCall {
     pub whole: Option<Box<dyn Block>>,
 }
 
+impl PendingCall {
+    /// What the data path needs of it, as the call of this `number` among these `members`.
+    fn open(&self, number: u64, members: &Members) -> OpenCall<'_> {
+        let has_input = !self.call.is_rendezvous();
+        let call = if has_input { &self.call } else { &Call::RENDEZVOUS };
+        OpenCall {
+            shape: call.shape(members, number),
+            reduction: call.reduction(members),
+            signature: self.digest.signature,
+            buffers: &self.buffers,
+            has_input,
+        }
+    }
+}
+
 /// What the outcome protocol must hear of.
 pub(super) enum CallProgress {
     Held(u64, CallDigest),
@@ -59,18 +72,13 @@ pub(super) enum CallProgress {
 }
 
 pub(super) struct Executor {
-    resources: Resources,
-    rooted_bytes: usize,
-    /// The engine's own shares. These two come before `pending`, so that leases end before buffers go.
-    pub dataflow: Dataflow,
-    draft: Option<Box<Draft>>,
+    /// It comes before `pending`, so that leases end before buffers go.
+    pub dealer: Dealer,
     /// The number of the first of `pending`.
     first: u64,
     pending: VecDeque<PendingCall>,
     /// The numbers of the calls that expire no later than any after them: a monotonic queue, as for a sliding minimum.
     pressing: VecDeque<u64>,
-    /// The local peers that take offers.
-    pub readers: BTreeSet<Member>,
     splits: Splits,
     progress: VecDeque<CallProgress>,
 }
@@ -78,39 +86,35 @@ pub(super) struct Executor {
 impl Executor {
     pub fn new(resources: Resources) -> Self {
         Self {
-            rooted_bytes: resources.network.sizes().rooted_bytes,
-            dataflow: Dataflow::new(&resources.network),
-            draft: None,
-            resources,
+            dealer: Dealer::new(resources),
             first: 1,
             pending: VecDeque::new(),
             pressing: VecDeque::new(),
-            readers: BTreeSet::new(),
             splits: Splits::default(),
             progress: VecDeque::new(),
         }
     }
 
     pub fn shed(&mut self) {
-        self.dataflow.shed();
+        self.dealer.shed();
         self.pending.shrink_to_fit();
         self.pressing.shrink_to_fit();
     }
 
     /// Whether it has no call and no piece.
     pub fn is_empty(&self) -> bool {
-        self.pending.is_empty() && self.splits.is_empty() && self.dataflow.is_empty()
+        self.pending.is_empty() && self.splits.is_empty() && self.dealer.is_empty()
     }
 
     /// Has a new executor number its calls from `first`.
     pub fn skip_to(&mut self, first: u64) {
         self.first = first;
-        self.dataflow.skip_to(first);
+        self.dealer.skip_to(first);
     }
 
     /// Frees what is left at the end of an epoch.
     pub fn discard(self, garbage: &mut Garbage) {
-        self.dataflow.discard(garbage);
+        self.dealer.discard(garbage);
     }
 
     /// The number that the next call will have.
@@ -128,7 +132,7 @@ impl Executor {
 
     /// How many pieces of the oldest call's result are still to come from other members.
     pub fn awaited_pieces(&self) -> usize {
-        self.dataflow.get(self.first).map_or(0, |run| run.awaited_pieces())
+        self.dealer.awaited_pieces(self.first)
     }
 
     /// The call whose deadline comes first.
@@ -166,22 +170,60 @@ impl Executor {
     }
 
     /// Removes the oldest call, if its number is below `limit`, with as much of its result as there is.
-    pub fn pop_below(&mut self, limit: u64, effects: &mut Effects) -> Option<(u64, PendingCall)> {
+    pub fn pop_below(&mut self, limit: u64, garbage: &mut Garbage) -> Option<(u64, PendingCall)> {
         let (number, mut pending) =
             (self.first, self.pending.pop_front_if(|_| self.first < limit)?);
-        let draft = self.draft.take_if(|_| number == self.dataflow.planned()).map(|it| it.run);
-        if let Some(mut run) = self.dataflow.remove(number).or(draft) {
-            pending.whole = run.results.whole.take();
-            let own = run.end(&mut effects.garbage);
-            let others = std::mem::replace(&mut pending.result, own);
-            pending.result.extend(others);
-        }
+        let (own, whole) = self.dealer.end(number, garbage);
+        let others = std::mem::replace(&mut pending.result, own);
+        pending.result.extend(others);
+        pending.whole = whole;
         self.first += 1;
         if self.first == limit {
             self.let_oldest_overwrite();
         }
         self.pressing.pop_front_if(|number| *number < self.first);
         Some((number, pending))
+    }
+
+    /// The first number whose planning has not begun.
+    pub fn next_unplanned(&self) -> u64 {
+        self.dealer.planned() + u64::from(self.dealer.is_planning())
+    }
+
+    /// Whether a call's planning can begin, and either this member or a local peer will soon need it.
+    pub fn wants_plan(&self) -> bool {
+        self.get(self.dealer.planned()).is_some() && self.dealer.wants_plan()
+    }
+
+    /// Has the next part of the oldest plan written, and returns any shares that are for workers.
+    pub fn plan(
+        &mut self,
+        planner: (&mut Planner, usize),
+        budget: &mut Budget,
+        context: &mut Context<'_>,
+    ) -> Vec<(usize, Share)> {
+        let number = self.dealer.planned();
+        let index = number.checked_sub(self.first);
+        let Some(pending) = index.and_then(|it| self.pending.get_mut(it as usize)) else {
+            return Vec::new();
+        };
+        let call = pending.open(number, context.members);
+        let Some(shares) = self.dealer.plan(call, planner, budget, context) else {
+            return Vec::new();
+        };
+        pending.workers = shares.iter().map(|&(worker, _)| worker).collect();
+        pending.unfinished_shares = 1 + shares.len();
+        shares
+    }
+
+    /// Takes a member's message for the data path.
+    pub fn handle_data(&mut self, message: (Member, DataKind, Bytes), context: &mut Context<'_>) {
+        let members = context.members;
+        let find = |number: u64| {
+            let pending = self.pending.get(number.checked_sub(self.first)? as usize)?;
+            Some(pending.open(number, members))
+        };
+        self.dealer.handle(message, find, context);
     }
 
     /// Takes a worker's part of a call's result, or the member whose piece did not fit there.
@@ -214,7 +256,7 @@ impl Executor {
     }
 
     pub fn poll_progress(&mut self) -> Option<CallProgress> {
-        while let Some(progress) = self.dataflow.poll_progress() {
+        while let Some(progress) = self.dealer.poll_progress() {
             match progress {
                 ShareProgress::Whole(number) => self.count_share(number),
                 ShareProgress::SizeMismatch(number, with) => {

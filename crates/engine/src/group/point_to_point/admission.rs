@@ -209,7 +209,7 @@ impl Group {
         let me = self.membership.me;
         let is_replacement = self.point_to_point.streams.first_epoch(me, me) > 0;
         if self.participant.member_state() == MemberState::Superseded {
-            effects.stale_messages += 1;
+            effects.output.stale_messages += 1;
         } else if !self.participant.is_in_epoch() || is_replacement && !self.has_joined() {
             // Until this process has joined, it cannot tell which are its predecessor's.
             self.premature.push(message);
@@ -270,7 +270,7 @@ impl Group {
         };
         if let Some(member) = self.membership.member_of(rank) {
             let departure = Departure { cause, is_orderly, successor_from };
-            self.point_to_point.depart(member, departure, &mut effects.garbage);
+            self.point_to_point.depart(member, departure, &mut effects.output.garbage);
         }
     }
 

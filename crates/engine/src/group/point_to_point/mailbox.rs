@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use graywire_datapath::Garbage;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
@@ -9,7 +10,6 @@ use super::stream::Reassembly;
 use super::streams::Streams;
 use super::transfer::{Transfer, extract};
 use crate::effects::Effects;
-use crate::garbage::Garbage;
 use crate::group::context::SendContext;
 use crate::group::copy_out::CopyOut;
 use crate::message::{Content, StreamMessage};
@@ -269,7 +269,7 @@ impl Mailbox {
 
 fn discard(reassembly: Reassembly, streams: &mut Streams, context: &mut SendContext<'_>) {
     streams.take(&reassembly, context);
-    reassembly.discard(&mut context.effects.garbage);
+    reassembly.discard(&mut context.effects.output.garbage);
 }
 
 impl StreamSet {

@@ -31,6 +31,7 @@ mod transfer;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use graywire_datapath::{Garbage, Resources};
 use graywire_plan::Member;
 use graywire_wire::Time;
 
@@ -38,11 +39,9 @@ use self::mailbox::Mailbox;
 use self::outbox::Outbox;
 use self::streams::Streams;
 use self::transfer::Departure;
-use super::Resources;
 use super::context::SendContext;
 use crate::compute::Finished;
 use crate::effects::Effects;
-use crate::garbage::Garbage;
 use crate::message::StreamMessage;
 use crate::probes::Probe;
 use crate::{Cause, Error, GroupId, StreamEnd};
@@ -84,7 +83,7 @@ impl PointToPoint {
     ) {
         let Self { outbox, streams, mailbox, .. } = self;
         if context.epoch < streams.first_epoch(from, context.membership.me) {
-            context.effects.stale_messages += 1;
+            context.effects.output.stale_messages += 1;
             return;
         }
         match message {

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use graywire_datapath::{Command, Resources, worker_for};
 use graywire_plan::Member;
 use graywire_wire::Time;
 
@@ -20,11 +21,9 @@ use super::streams::Streams;
 use super::transfer::{Departure, Transfer, extract};
 use crate::compute::{Finished, Job, JobId, Purpose};
 use crate::effects::Effects;
-use crate::group::Resources;
 use crate::group::context::SendContext;
 use crate::message::Content;
 use crate::probes::Probe;
-use crate::worker::{Command, worker_for};
 use crate::{Done, Error, Ticket};
 
 pub(super) type Sender = Transfer<Member>;
@@ -179,7 +178,7 @@ impl Outbox {
         let refused = extract(&mut self.copying, |it| error(it.sender.peer).is_some());
         any |= !refused.is_empty();
         for Copying { sender, bodies, .. } in refused {
-            effects.garbage.add(bodies);
+            effects.output.garbage.add(bodies);
             self.rendezvous.remove(&sender.stream());
             if let Some(error) = error(sender.peer) {
                 sender.fail(error, effects);
@@ -273,7 +272,7 @@ impl Outbox {
             && let Some(index) = self.next_to_copy(streams, departures)
             && !self.copying[index].is_waiting(self.piece_bytes)
         {
-            let (send, Effects { compute, orders, now, .. }) =
+            let (send, Effects { output, orders, now, .. }) =
                 (&mut self.copying[index], &mut *context.effects);
             let piece = send.next_piece(self.piece_bytes);
             bytes = bytes.saturating_sub(ENVELOPE_BYTES);
@@ -288,7 +287,7 @@ impl Outbox {
                     Some(worker) => orders.push(worker, Command::Copy(Box::new(job))),
                     None => {
                         bytes = bytes.saturating_sub(job.elements);
-                        compute.start(*now, job).into_iter().for_each(|it| send.take(it));
+                        output.compute.start(*now, job).into_iter().for_each(|it| send.take(it));
                     }
                 }
             }
@@ -340,7 +339,7 @@ impl Outbox {
             sender.fail_as_broken(effects);
         }
         for it in extract(&mut self.copying, |it| broken.contains(&it.sender.stream())) {
-            effects.garbage.add(it.bodies);
+            effects.output.garbage.add(it.bodies);
             it.sender.fail_as_broken(effects);
         }
         self.rendezvous.retain(|stream, _| !broken.contains(stream));

@@ -7,13 +7,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use graywire_datapath::{Garbage, LEAST_SHARED_BYTES, Pieces, worker_for};
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use crate::garbage::Garbage;
-use crate::loan::Pieces;
 use crate::message::{Content, Fragment, StreamMessage};
-use crate::worker::{LEAST_SHARED_BYTES, worker_for};
 
 /// How far a sender may get ahead of one receiver, beyond its last message.
 const WINDOW_BYTES: u64 = 256 << 20;

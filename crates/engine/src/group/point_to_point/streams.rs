@@ -6,15 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use graywire_datapath::{Command, Demand, Garbage, Resources};
 use graywire_plan::Member;
 use graywire_wire::Time;
 
 use super::stream::{ENVELOPE_BYTES, PeerStream, Posting, Reassembly};
-use crate::garbage::Garbage;
-use crate::group::Resources;
+use crate::effects::Effects;
 use crate::group::context::SendContext;
 use crate::message::{Content, Fragment, MessageKind, StreamMessage};
-use crate::worker::{Command, Demand};
 
 /// The most shares into which what may be in flight is divided. A receiver acknowledges each.
 const MOST_SHARES: u64 = 16;
@@ -99,7 +98,7 @@ impl Streams {
     ) {
         match self.with(from).handle_fragment(from, context.epoch, fragment, body) {
             true => _ = self.heard.insert(from),
-            false => context.effects.stale_messages += 1,
+            false => context.effects.output.stale_messages += 1,
         }
     }
 
@@ -150,11 +149,11 @@ impl Streams {
             match stream.and_then(|it| it.poll_fragment(flight_bytes, workers)) {
                 Some(Posting { epoch, fragment, body, worker }) => {
                     let kind = MessageKind::Stream(StreamMessage::Fragment(fragment));
-                    context.in_epoch(epoch).send(peer, kind, body);
-                    if let Some(worker) = worker
-                        && let Some(message) = context.effects.messages.pop_back()
-                    {
-                        context.effects.orders.push(worker, Command::Post(Box::new(message)));
+                    let message = context.in_epoch(epoch).message(peer, kind, body);
+                    let Effects { output, orders, .. } = context.effects;
+                    match worker {
+                        Some(worker) => orders.push(worker, Command::Post(Box::new(message))),
+                        None => output.messages.push_back(message),
                     }
                 }
                 None => {

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use graywire_datapath::Loan;
 use graywire_wire::Time;
 
 use crate::effects::Effects;
-use crate::loan::Loan;
 use crate::{Buffers, Cause, Error, GroupId, Ticket};
 
 /// A send or a receive that has not ended.

@@ -17,10 +17,10 @@ use graywire_wire::Time;
 use smallvec::{SmallVec, smallvec};
 
 pub use self::processor::{Processor, fill};
-pub use crate::call::DeviceMemory;
-pub use crate::group::Offered;
+pub use crate::buffers::DeviceMemory;
 pub use crate::loan::{Claim, Reading, Writing};
-use crate::{GroupId, Ticket};
+use crate::names::{GroupId, Ticket};
+pub use crate::offer::Offered;
 
 /// Something that sums and copies. Every implementation must pass [`contract::check`].
 ///
@@ -43,16 +43,22 @@ pub trait Compute: Send {
 /// Pairs a job with its end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct JobId {
-    pub(crate) group: GroupId,
-    pub(crate) purpose: Purpose,
+    /// Its call's communicator.
+    pub group: GroupId,
+    /// Its call.
+    pub purpose: Purpose,
     /// Which of the call's tasks, or of the message's pieces.
-    pub(crate) index: usize,
+    pub index: usize,
 }
 
+/// The call that a job is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Purpose {
+pub enum Purpose {
+    /// A collective.
     Collective {
+        /// Its communicator's epoch.
         epoch: u32,
+        /// Its place among that epoch's calls.
         number: u64,
     },
     /// A send, which outlasts epochs.
@@ -83,7 +89,7 @@ pub struct Job {
 
 impl Job {
     /// The copying of these bytes of a caller's input.
-    pub(crate) fn copy(id: JobId, input: &Claim, bytes: Range<usize>) -> Self {
+    pub fn copy(id: JobId, input: &Claim, bytes: Range<usize>) -> Self {
         Self {
             id,
             action: Action::Copy,

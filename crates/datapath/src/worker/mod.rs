@@ -6,9 +6,7 @@
 //! ranks. So one thread receives, verifies, sums, tags and sends a piece while it is in cache, and
 //! sends it again by another rail without asking anyone. See `journal/workers.md`.
 
-mod demand;
 mod errands;
-mod orders;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -19,22 +17,21 @@ use graywire_nic::FrameCarrier;
 use graywire_transport::{Heap, Outbound};
 use graywire_wire::{Key, Rank, Time};
 
-pub(crate) use self::demand::{Demand, DemandMeter, Load};
 use self::errands::Errands;
-pub(crate) use self::errands::{LEAST_SHARED_BYTES, worker_for};
-use self::orders::Totals;
-pub(crate) use self::orders::{Command, Epoch, Fragments, News, Orders, Share};
-pub use self::orders::{Order, Report};
-use crate::compute::{Claim, Compute, Processor, Purpose};
-use crate::effects::Effects;
-use crate::group::{Dataflow, Run, SendContext, ShareProgress};
+pub use self::errands::{LEAST_SHARED_BYTES, worker_for};
+use crate::compute::{Claim, Compute, Purpose};
+use crate::config::Config;
+use crate::counters::Totals;
+use crate::dataflow::{Dataflow, Run, ShareProgress};
 use crate::links::Links;
-use crate::message::{Message, MessageKind};
-use crate::{Config, GroupId};
+use crate::message::{DataKind, Message};
+use crate::names::GroupId;
+use crate::orders::{Command, Epoch, News, Order, Report, Share};
+use crate::output::{Context, Output};
 
 /// One more thread's part of a rank, as a state machine that opens no socket and reads no clock.
 ///
-/// A driver loops as it does for the [`Engine`](crate::Engine). A worker may run late or never: the
+/// A driver loops as it does for the engine. A worker may run late or never: the
 /// engine keeps the deadlines, and a call that ends takes its buffers back from every worker.
 pub struct Worker {
     index: usize,
@@ -45,11 +42,13 @@ pub struct Worker {
     /// Each communicator's first epoch that has not ended.
     ended_before: BTreeMap<GroupId, u32>,
     /// Messages of epochs in which this worker has yet to have a share.
-    premature: Vec<Message>,
+    premature: Vec<Message<DataKind>>,
     /// The calls whose results it may help to copy.
     committed: VecDeque<Claim>,
     errands: Errands,
-    effects: Effects,
+    output: Output,
+    /// The latest time that the driver gave.
+    now: Time,
     reports: VecDeque<Report>,
     has_work: bool,
     is_silenced: bool,
@@ -63,7 +62,7 @@ impl Worker {
         let config = Config { key, ..config.clone() };
         let board = Arc::new(PrivateBoard::new(config.rank));
         let mut links = Links::following(&config, Arc::clone(&heap), board, now);
-        let compute = Box::new(Processor::new(heap, None).preparing(links.share_digests()));
+        let output = links.output(heap, None);
         Self {
             index,
             links,
@@ -73,7 +72,8 @@ impl Worker {
             premature: Vec::new(),
             committed: VecDeque::new(),
             errands: Errands::default(),
-            effects: Effects { now, compute, ..Effects::default() },
+            output,
+            now,
             reports: VecDeque::new(),
             has_work: false,
             is_silenced: false,
@@ -82,7 +82,7 @@ impl Worker {
 
     /// Has `compute` do its sums and copies, in place of the processor. No call may be under way.
     pub fn set_compute(&mut self, compute: Box<dyn Compute>) {
-        self.effects.compute = compute;
+        self.output.compute = compute;
     }
 
     /// What sends and takes its frames on the rank's interface of this index.
@@ -97,57 +97,60 @@ impl Worker {
 
     /// Takes one of the engine's orders.
     pub fn handle_order(&mut self, now: Time, Order(command): Order) {
-        (self.effects.now, self.has_work) = (now, true);
+        (self.now, self.has_work) = (now, true);
         match command {
             Command::Run(work) => self.run(work.0, work.1),
             Command::Drop(group, epoch, number) => {
                 let found = self.groups.get_mut(&group).filter(|it| it.0.number == epoch);
                 if let Some(run) = found.and_then(|(_, dataflow)| dataflow.remove(number)) {
-                    run.discard(&mut self.effects.garbage);
+                    run.discard(&mut self.output.garbage);
                 }
             }
             Command::Write(claim) => self.committed.push_back(claim),
             Command::Copy(job) => self.errands.copies.push_back(*job),
-            Command::Post(message) => self.effects.messages.push_back(*message),
+            Command::Post(message) => self.output.messages.push_back(*message),
             Command::End(group, epoch) => self.end_before(group, epoch),
             Command::Health(health) => self.links.multipath.follow(now, *health),
             Command::Exit(rank, successor) => {
-                self.links.handle_exit(rank, successor, &mut self.effects)
+                self.links.send(now, &mut self.output);
+                self.links.handle_exit(now, rank, successor)
             }
-            Command::Start(endpoints, at) => {
-                self.links.handle_start(&endpoints, at, &mut self.effects)
-            }
+            Command::Start(endpoints, at) => self.links.handle_start(&endpoints, at),
             Command::Silence => self.is_silenced = true,
         }
     }
 
     /// Takes the pieces that have arrived, and does a bounded amount of copying and arithmetic.
     pub fn advance(&mut self, now: Time) {
-        self.effects.now = now;
+        self.now = now;
         self.links.multipath.service(now);
-        while let Some(message) = self.links.receive(&mut self.effects) {
-            self.handle_message(message);
+        while let Some(message) = self.links.receive(now) {
+            match DataKind::unpack(message.kind) {
+                Some(kind) => self.handle_message(message.with_kind(kind)),
+                None => self.errands.done.arrived.push(message),
+            }
         }
-        let Self { links, groups, errands, effects, config, .. } = self;
-        while let Some(finished) = effects.compute.poll(now) {
+        let Self { links, groups, errands, output, config, .. } = self;
+        while let Some(finished) = output.compute.poll(now) {
             if let Purpose::Send(_) = finished.id.purpose {
                 errands.done.copied.push(finished);
             } else if let Some((epoch, dataflow)) = groups.get_mut(&finished.id.group) {
-                dataflow.handle_finished(finished, &mut context(epoch, effects));
+                dataflow.handle_finished(finished, &mut context(now, epoch, output));
             }
         }
-        let mut has_work = errands.copy(config.network.sizes().turn_bytes, effects);
+        let mut has_work =
+            errands.copy(now, config.network.sizes().turn_bytes, &mut *output.compute);
         let mut news = Vec::from_iter(errands.poll().map(News::Fragments));
         for (&group, (epoch, dataflow)) in groups.iter_mut().filter(|it| !it.1.1.is_empty()) {
             // Calls are dealt to workers only on fast links.
             let mut budget = links.budget(config, group, true);
-            dataflow.work(&mut budget, &mut context(epoch, effects));
+            dataflow.work(&mut budget, &mut context(now, epoch, output));
             has_work |= budget.work_bytes == 0;
             while let Some(progress) = dataflow.poll_progress() {
                 let (number, outcome) = match progress {
                     ShareProgress::SizeMismatch(number, with) => (number, Err(with)),
                     ShareProgress::Whole(number) => match dataflow.remove(number) {
-                        Some(run) => (number, Ok(run.end(&mut effects.garbage))),
+                        Some(run) => (number, Ok(run.end(&mut output.garbage))),
                         None => continue,
                     },
                 };
@@ -158,11 +161,11 @@ impl Worker {
             let (worker, totals) = (self.index, self.totals());
             self.reports.push_back(Report { worker, news, totals });
         }
-        self.has_work = has_work | self.copy_out() | self.effects.garbage.collect();
-        self.links.send(&mut self.effects);
+        self.has_work = has_work | self.copy_out() | self.output.garbage.collect();
+        self.links.send(now, &mut self.output);
         // The engine tells observers of the links.
         self.links.multipath.take_change();
-        self.effects.events.clear();
+        while self.links.multipath.poll_event().is_some() {}
     }
 
     /// The next thing to tell the engine.
@@ -175,12 +178,12 @@ impl Worker {
         self.links.multipath.poll_local()
     }
 
-    /// As [`Engine::poll_outbound`](crate::Engine::poll_outbound).
+    /// The next frame of the interface of this index, with its head written to `out`.
     pub fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound> {
         (!self.is_silenced).then(|| self.carrier(index).poll_frame(now, out))?
     }
 
-    /// As [`Engine::coalesce_interval`](crate::Engine::coalesce_interval).
+    /// See [`Links::coalesce_interval`].
     pub fn coalesce_interval(&self) -> Duration {
         let awaited_pieces = self.groups.values().map(|it| it.1.awaited_pieces());
         self.links.coalesce_interval(&self.config, awaited_pieces)
@@ -198,13 +201,13 @@ impl Worker {
     pub fn next_wake(&self) -> Time {
         match self.has_work || self.links.multipath.has_output() {
             true => Time::ZERO,
-            false if self.is_silenced => self.effects.compute.next_wake(),
-            false => self.links.multipath.next_wake().min(self.effects.compute.next_wake()),
+            false if self.is_silenced => self.output.compute.next_wake(),
+            false => self.links.multipath.next_wake().min(self.output.compute.next_wake()),
         }
     }
 
     fn run(&mut self, epoch: Epoch, Share { number, tasks, terms, bandwidths }: Share) {
-        let (group, epoch_number) = (epoch.membership.id, epoch.number);
+        let (group, epoch_number) = (epoch.group, epoch.number);
         if self.ended_before.get(&group).is_some_and(|&first| epoch_number < first) {
             return;
         }
@@ -213,7 +216,7 @@ impl Worker {
         let (_, dataflow) = self.groups.entry(group).or_insert_with(new);
         dataflow.suit(bandwidths);
         dataflow.add(number, Box::new(Run::new(tasks, terms)));
-        let is_due = |it: &mut Message| (it.group, it.epoch) == (group, epoch_number);
+        let is_due = |it: &mut Message<_>| (it.group, it.epoch) == (group, epoch_number);
         for message in Vec::from_iter(self.premature.extract_if(.., is_due)) {
             self.handle_message(message);
         }
@@ -227,30 +230,27 @@ impl Worker {
         *first = epoch;
         for (_, (_, dataflow)) in self.groups.extract_if(group..=group, |_, it| it.0.number < epoch)
         {
-            dataflow.discard(&mut self.effects.garbage);
+            dataflow.discard(&mut self.output.garbage);
         }
         self.premature.retain(|it| it.group != group || it.epoch >= epoch);
-        self.links.cancel(group, epoch, &mut self.effects);
+        self.links.send(self.now, &mut self.output);
+        self.links.cancel(group, epoch, |words| DataKind::unpack(words).is_none());
     }
 
-    fn handle_message(&mut self, message: Message) {
-        if let MessageKind::Stream(_) = message.kind {
-            return self.errands.done.arrived.push(message);
-        }
+    fn handle_message(&mut self, message: Message<DataKind>) {
         let found = self.groups.get_mut(&message.group).filter(|it| it.0.number == message.epoch);
         let Some((epoch, dataflow)) = found else {
             let first = self.ended_before.get(&message.group).copied().unwrap_or(0);
             return self.premature.extend((message.epoch >= first).then_some(message));
         };
-        let Some(from) = epoch.membership.member_of(message.from) else { return };
+        let Some(from) = epoch.members.member_of(message.from) else { return };
         let successor = epoch.successors.binary_search_by_key(&from, |it| it.0).ok();
-        let sender = successor.map(|at| epoch.successors[at].1).zip(message.incarnation);
-        if !sender.is_some_and(|(successor, it)| it.precedes(successor)) {
+        if !successor.is_some_and(|at| message.incarnation.precedes(epoch.successors[at].1)) {
             dataflow.handle(
                 from,
                 message.kind,
                 message.body,
-                &mut context(epoch, &mut self.effects),
+                &mut context(self.now, epoch, &mut self.output),
             );
         }
     }
@@ -260,7 +260,7 @@ impl Worker {
         while let Some(claim) = self.committed.front() {
             match claim.write(self.config.network.sizes().turn_bytes) {
                 Some(pieces) => {
-                    self.effects.compute.write(self.effects.now, pieces);
+                    self.output.compute.write(self.now, pieces);
                     return true;
                 }
                 None => drop(self.committed.pop_front()),
@@ -272,13 +272,13 @@ impl Worker {
     fn totals(&self) -> Totals {
         let multipath = &self.links.multipath;
         Totals {
-            counters: crate::NicCounters::of_each(multipath.carriers().iter().map(|it| &**it)),
-            nics: multipath.loads(self.effects.now),
+            counters: self.links.counters(),
+            nics: multipath.loads(self.now),
             bytes_duplicated: multipath.counters().bytes_duplicated,
         }
     }
 }
 
-fn context<'a>(epoch: &'a Epoch, effects: &'a mut Effects) -> SendContext<'a> {
-    SendContext { membership: &epoch.membership, epoch: epoch.number, effects }
+fn context<'a>(now: Time, epoch: &'a Epoch, output: &'a mut Output) -> Context<'a> {
+    Context { now, group: epoch.group, epoch: epoch.number, members: &epoch.members, output }
 }

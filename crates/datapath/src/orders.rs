@@ -1,18 +1,19 @@
 //! All that passes between the engine and its workers. Neither ever waits for the other.
 
-use std::collections::VecDeque;
+use std::sync::Arc;
 
-use graywire_multipath::{Health, NicLoad};
+use graywire_multipath::Health;
 use graywire_plan::{Member, Task};
 use graywire_topology::EndpointId;
 use graywire_wire::{Rank, Time};
 
-use super::{Demand, DemandMeter};
-use crate::GroupId;
 use crate::compute::{Finished, Job};
-use crate::group::{Bandwidths, Membership, Terms};
+use crate::counters::Totals;
+use crate::dataflow::{Bandwidths, Terms};
 use crate::loan::{Claim, Pieces};
-use crate::message::Message;
+use crate::members::Members;
+use crate::message::{Message, Outgoing};
+use crate::names::GroupId;
 
 /// What the engine tells one worker. A driver must pass each worker its orders in the order given.
 pub struct Order(pub(crate) Command);
@@ -24,25 +25,35 @@ pub struct Report {
     pub(crate) totals: Totals,
 }
 
-pub(crate) enum News {
+/// What a report is about.
+pub enum News {
+    /// A share of a call has ended.
     Share {
+        /// The call's communicator.
         group: GroupId,
+        /// Its epoch.
         epoch: u32,
+        /// Its place among that epoch's calls.
         number: u64,
         /// The share's part of the result, or a member whose piece does not fit.
         outcome: Result<Pieces, Member>,
     },
+    /// Long messages have got further.
     Fragments(Fragments),
 }
 
 /// What a worker has done for long messages.
 #[derive(Default)]
-pub(crate) struct Fragments {
+pub struct Fragments {
+    /// The ends of its [copies](Command::Copy).
     pub copied: Vec<Finished>,
+    /// What other ranks' workers have [posted](Command::Post).
     pub arrived: Vec<Message>,
 }
 
-pub(crate) enum Command {
+/// What an order says.
+pub enum Command {
+    /// Run this share of a call.
     Run(Box<(Epoch, Share)>),
     /// The call of this number has failed.
     Drop(GroupId, u32, u64),
@@ -51,9 +62,10 @@ pub(crate) enum Command {
     /// Make one fragment of a send.
     Copy(Box<Job>),
     /// Send one, to the same worker of its receiver.
-    Post(Box<Message>),
+    Post(Box<Outgoing>),
     /// The communicator's epochs before this one have ended.
     End(GroupId, u32),
+    /// The engine's view of the links has changed.
     Health(Box<Health>),
     /// A rank's process has ended, and this one, if any, has taken its place.
     Exit(Rank, Option<u32>),
@@ -65,65 +77,21 @@ pub(crate) enum Command {
 
 /// What a worker must know of a communicator's epoch.
 #[derive(Clone)]
-pub(crate) struct Epoch {
-    pub membership: Membership,
+pub struct Epoch {
+    /// The communicator.
+    pub group: GroupId,
+    /// Who is in it.
+    pub members: Arc<Members>,
+    /// How many of its epochs have ended.
     pub number: u32,
     /// The members that had been replaced when it began, in order, each with its incarnation then.
     pub successors: Vec<(Member, u32)>,
 }
 
 /// One worker's tasks in one call.
-pub(crate) struct Share {
-    pub number: u64,
-    pub tasks: Vec<Task>,
-    pub terms: Terms,
-    pub bandwidths: Bandwidths,
-}
-
-/// What a worker had moved when it last reported.
-#[derive(Default)]
-pub(crate) struct Totals {
-    pub counters: Vec<crate::NicCounters>,
-    pub nics: Vec<NicLoad>,
-    pub bytes_duplicated: u64,
-}
-
-/// The orders that the driver has yet to take.
-#[derive(Default)]
-pub(crate) struct Orders {
-    /// One for each worker.
-    pub totals: Vec<Totals>,
-    pub demand: Demand,
-    pub meter: DemandMeter,
-    queue: VecDeque<(usize, Order)>,
-}
-
-impl Orders {
-    pub fn workers(&self) -> usize {
-        self.totals.len()
-    }
-
-    pub fn push(&mut self, worker: usize, command: Command) {
-        self.queue.push_back((worker, Order(command)));
-    }
-
-    pub fn tell(
-        &mut self,
-        workers: impl IntoIterator<Item = usize>,
-        command: impl Fn() -> Command,
-    ) {
-        workers.into_iter().for_each(|worker| self.push(worker, command()));
-    }
-
-    pub fn tell_all(&mut self, command: impl Fn() -> Command) {
-        self.tell(0..self.workers(), command);
-    }
-
-    pub fn pop(&mut self) -> Option<(usize, Order)> {
-        self.queue.pop_front()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
-    }
+pub struct Share {
+    pub(crate) number: u64,
+    pub(crate) tasks: Vec<Task>,
+    pub(crate) terms: Terms,
+    pub(crate) bandwidths: Bandwidths,
 }

@@ -1,6 +1,13 @@
 //! The dataflow executor: runs one thread's share of one epoch's collectives as their inputs arrive,
 //! and bounds what they have in flight with windows and credits. It decides nothing of their outcomes.
 
+mod bandwidths;
+mod deferred;
+mod directory;
+mod results;
+mod run;
+mod runnable;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
@@ -9,16 +16,18 @@ use graywire_plan::{Action, FlowClass, Input, Member};
 use graywire_sum::Packing;
 use rustc_hash::FxHashMap;
 
-use super::bandwidths::Bandwidths;
-use super::context::SendContext;
-use super::deferred::DeferredSends;
-use super::run::{Arrival, Piece, Run, Setback};
-use super::runnable::Runnable;
-use crate::Network;
+pub(crate) use self::bandwidths::Bandwidths;
+use self::deferred::DeferredSends;
+pub(crate) use self::results::ResultBuffer;
+use self::run::{Arrival, Piece, Setback};
+pub(crate) use self::run::{Run, Terms};
+use self::runnable::Runnable;
 use crate::compute::{Finished, Halt, JobId, Product, Purpose};
-use crate::entry::encode;
+use crate::config::Network;
 use crate::garbage::Garbage;
-use crate::message::{Label, MessageKind};
+use crate::links::Budget;
+use crate::message::{DataKind, Label, encode};
+use crate::output::Context;
 
 /// What a piece that is only passed on or kept costs of a turn's budget.
 const HANDLING_BYTES: usize = 256;
@@ -27,23 +36,11 @@ const HANDLING_BYTES: usize = 256;
 const FAST_STAGING_FACTOR: usize = 4;
 
 /// What has become of a share of a call.
-pub(crate) enum ShareProgress {
+pub enum ShareProgress {
     /// Every task of this number has run.
     Whole(u64),
     /// A piece for this number from this member does not fit this member's call.
     SizeMismatch(u64, Member),
-}
-
-/// How much may be done in one turn.
-pub(crate) struct Budget {
-    /// Bytes that may be copied or reduced.
-    pub work_bytes: usize,
-    /// Bytes that may be fed to the network.
-    pub network_bytes: usize,
-    /// Whether partial sums should spare the processor or the links.
-    pub packing: Packing,
-    /// Whether processors are the limit, so that the local peers must never lack input.
-    pub has_fast_links: bool,
 }
 
 pub(crate) struct Dataflow {
@@ -53,7 +50,7 @@ pub(crate) struct Dataflow {
     /// The numbers below this have had their runs, or have none here.
     planned: u64,
     /// Pieces that came before their collectives were planned.
-    early: BTreeMap<u64, VecDeque<(Member, MessageKind, Bytes)>>,
+    early: BTreeMap<u64, VecDeque<(Member, DataKind, Bytes)>>,
     /// The highest number of which there has been an offer among those.
     latest_offer: u64,
     /// Bytes staged for each local peer and not yet credited.
@@ -146,24 +143,18 @@ impl Dataflow {
     }
 
     /// Takes a piece, an offer or a credit.
-    pub fn handle(
-        &mut self,
-        from: Member,
-        kind: MessageKind,
-        body: Bytes,
-        context: &mut SendContext<'_>,
-    ) {
+    pub fn handle(&mut self, from: Member, kind: DataKind, body: Bytes, context: &mut Context<'_>) {
         let (number, signature) = match kind {
-            MessageKind::Piece(Label { number, signature, .. })
-            | MessageKind::Offer { number, signature } => (number, signature),
-            MessageKind::Credit(bytes) => {
+            DataKind::Piece(Label { number, signature, .. })
+            | DataKind::Offer { number, signature } => (number, signature),
+            DataKind::Credit(bytes) => {
                 let staged = self.staged.entry(from).or_default();
                 return *staged = staged.saturating_sub(bytes as usize);
             }
             _ => return,
         };
         if number >= self.planned {
-            if matches!(kind, MessageKind::Offer { .. }) {
+            if matches!(kind, DataKind::Offer { .. }) {
                 self.latest_offer = self.latest_offer.max(number);
             }
             return self.early.entry(number).or_default().push_back((from, kind, body));
@@ -171,11 +162,11 @@ impl Dataflow {
         let arrival = match self.index_of(number).map(|index| &mut self.runs[index].1) {
             Some(run) if run.terms.signature == signature => {
                 let arrival = match kind {
-                    MessageKind::Piece(Label { tag, partial, staged, .. }) => {
+                    DataKind::Piece(Label { tag, partial, staged, .. }) => {
                         let product = Product { bytes: body, partial };
                         run.accept(from, tag, Piece { product, staged_by: staged.then_some(from) })
                     }
-                    _ => run.accept_offer(from, context.membership.rank_of(from), &body),
+                    _ => run.accept_offer(from, context.members.rank_of(from), &body),
                 };
                 self.runnable.kind(number, run);
                 if arrival == Arrival::Accepted && run.is_finished() {
@@ -188,13 +179,13 @@ impl Dataflow {
         };
         match arrival {
             Arrival::Accepted => {}
-            Arrival::Duplicate => context.effects.stale_messages += 1,
+            Arrival::Duplicate => context.output.stale_messages += 1,
             Arrival::Foreign => self.progress.push_back(ShareProgress::SizeMismatch(number, from)),
         }
     }
 
     /// Takes the end of a job that did not finish at once, unless its call or its epoch has ended.
-    pub fn handle_finished(&mut self, finished: Finished, context: &mut SendContext<'_>) {
+    pub fn handle_finished(&mut self, finished: Finished, context: &mut Context<'_>) {
         let Finished { id: JobId { purpose, index: task, .. }, outcome } = finished;
         if let Purpose::Collective { epoch, number } = purpose
             && epoch == context.epoch
@@ -217,7 +208,7 @@ impl Dataflow {
     }
 
     /// Runs tasks until none is ready or the budget is spent.
-    pub fn work(&mut self, budget: &mut Budget, context: &mut SendContext<'_>) {
+    pub fn work(&mut self, budget: &mut Budget, context: &mut Context<'_>) {
         // Reducing what has arrived frees memory and feeding keeps the link busy; staging can wait.
         const PRIORITY: [FlowClass; 3] = [FlowClass::Free, FlowClass::Feed, FlowClass::Stage];
         self.take_early(budget, context);
@@ -236,12 +227,12 @@ impl Dataflow {
             self.runnable.kind(*number, run);
         }
         for (peer, bytes) in std::mem::take(&mut self.owed) {
-            context.say(peer, MessageKind::Credit(bytes as u64));
+            context.say(peer, DataKind::Credit(bytes as u64));
         }
     }
 
     /// Takes the pieces that came early, of calls that now have plans. All of a broadcast may have.
-    fn take_early(&mut self, budget: &mut Budget, context: &mut SendContext<'_>) {
+    fn take_early(&mut self, budget: &mut Budget, context: &mut Context<'_>) {
         while budget.work_bytes > 0
             && let Some(mut early) = self.early.first_entry().filter(|it| *it.key() < self.planned)
         {
@@ -250,7 +241,7 @@ impl Dataflow {
                 early.remove();
                 continue;
             };
-            let is_read = matches!(kind, MessageKind::Offer { .. })
+            let is_read = matches!(kind, DataKind::Offer { .. })
                 || self.get(number).is_some_and(|it| it.results.is_copied());
             let touched_bytes = if is_read { body.len() } else { HANDLING_BYTES };
             budget.work_bytes = budget.work_bytes.saturating_sub(touched_bytes);
@@ -279,28 +270,28 @@ impl Dataflow {
         index: usize,
         pace: FlowClass,
         budget: &mut Budget,
-        context: &mut SendContext<'_>,
+        context: &mut Context<'_>,
     ) {
         let (number, run) = &mut self.runs[index];
         let Some(task) = run.begin(pace) else { return };
         let bytes = run.bytes_of(task);
         if run.is_staged(task) {
-            let peers = run.task(task).to.iter().filter(|&&to| to != context.membership.me);
+            let peers = run.task(task).to.iter().filter(|&&to| to != context.members.me);
             peers.for_each(|&to| *self.staged.entry(to).or_default() += bytes);
         }
         let purpose = Purpose::Collective { epoch: context.epoch, number: *number };
-        let id = JobId { group: context.membership.id, purpose, index: task };
+        let id = JobId { group: context.group, purpose, index: task };
         let packing = match budget.packing {
             // A small call's time goes on its frames, and not on its arithmetic.
             Packing::Plain if run.terms.is_small => Packing::Quick,
-            _ if budget.has_fast_links && run.task(task).to[..] == [context.membership.me] => {
+            _ if budget.has_fast_links && run.task(task).to[..] == [context.members.me] => {
                 Packing::Plain
             }
             packing => packing,
         };
-        let outcome = match run.job(id, context.membership, packing) {
+        let outcome = match run.job(id, context.members, packing) {
             None => Ok(None),
-            Some(job) => match context.effects.compute.start(context.effects.now, job) {
+            Some(job) => match context.output.compute.start(context.now, job) {
                 Some(finished) => finished.outcome.map(Some),
                 None => return budget.work_bytes = budget.work_bytes.saturating_sub(bytes),
             },
@@ -315,9 +306,9 @@ impl Dataflow {
         task: usize,
         outcome: Result<Option<Product>, Halt>,
         budget: &mut Budget,
-        context: &mut SendContext<'_>,
+        context: &mut Context<'_>,
     ) {
-        let (&mut (number, ref mut run), me) = (&mut self.runs[index], context.membership.me);
+        let (&mut (number, ref mut run), me) = (&mut self.runs[index], context.members.me);
         let repay = |piece: &Piece| {
             if let Some(peer) = piece.staged_by {
                 *self.owed.entry(peer).or_default() += piece.product.bytes.len();
@@ -332,7 +323,7 @@ impl Dataflow {
             // An owner that has died or given up will not answer, and either will end the epoch.
             Err(Setback::Unreadable(slices)) => {
                 for (owner, slice) in slices {
-                    context.send(owner, MessageKind::Unreadable { number }, encode(&slice).into());
+                    context.send(owner, DataKind::Unreadable { number }, encode(&slice).into());
                 }
                 return;
             }
@@ -353,14 +344,14 @@ impl Dataflow {
         let label = Label { number, signature, tag, partial: product.partial, staged };
         let class = if is_small { Class::Small } else { self.deferred.class() };
         for &to in task.to.iter().filter(|&&to| to != me) {
-            if !staged && !context.membership.is_local(to) {
+            if !staged && !context.members.is_local(to) {
                 if task.pace == FlowClass::Free && !product.partial && !is_small {
-                    self.deferred.push(to, label, product.bytes.clone(), context.membership);
+                    self.deferred.push(to, label, product.bytes.clone(), context.members);
                     continue;
                 }
                 budget.network_bytes = budget.network_bytes.saturating_sub(length);
             }
-            context.send_as(to, MessageKind::Piece(label), product.bytes.clone(), class);
+            context.send_piece(to, label, product.bytes.clone(), class);
         }
         if task.to.contains(&me) {
             run.accept(me, tag, Piece { product, staged_by: None });

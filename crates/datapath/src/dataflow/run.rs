@@ -14,12 +14,12 @@ use graywire_sum::{Packing, Reduction};
 use graywire_wire::Rank;
 
 use super::directory::{Directory, Name};
-use super::membership::Membership;
-use super::offer::{Hold, InputLease, Offer, Offered, Unread};
 use super::results::ResultBuffer;
 use crate::compute::{Claim, DeviceMemory, Halt, Job, JobId, Product, Reach, Source};
 use crate::garbage::Garbage;
 use crate::loan::Pieces;
+use crate::members::Members;
+use crate::offer::{Hold, InputLease, Offer, Offered, Unread};
 
 /// What all the shares of a call have in common.
 #[derive(Clone)]
@@ -98,7 +98,7 @@ pub(crate) struct Run {
     awaited_finals: usize,
     begun_bytes: usize,
     /// Held for as long as peers may read the input.
-    pub(super) lease: Option<InputLease>,
+    pub lease: Option<InputLease>,
     /// The input, if pieces of it need not be copies.
     pub lent: Option<Bytes>,
     pub results: ResultBuffer,
@@ -321,7 +321,7 @@ impl Run {
     }
 
     /// What must be computed for a task that has begun. `None` if its piece is there already.
-    pub fn job(&self, id: JobId, membership: &Membership, packing: Packing) -> Option<Job> {
+    pub fn job(&self, id: JobId, members: &Members, packing: Packing) -> Option<Job> {
         let (Task { action, elements, keep, ref inputs, .. }, first_slot) = self.tasks[id.index];
         let (reduction, mut slots) = (self.terms.reduction, self.slots[first_slot..].iter());
         match (action, &inputs[..], slots.as_slice()) {
@@ -347,8 +347,8 @@ impl Run {
         // A job with no sources is malformed, as one that lacks any must be.
         let sources = inputs.iter().map(source).collect::<Option<_>>().unwrap_or_default();
         let (device, keep) = (self.terms.device.clone(), keep.map(|it| self.range_of(it, 0).start));
-        let reach = |&to: &Member| match membership.is_local(to) {
-            _ if to == membership.me => Reach::Own,
+        let reach = |&to: &Member| match members.is_local(to) {
+            _ if to == members.me => Reach::Own,
             true => Reach::Server,
             false => Reach::Network,
         };

@@ -3,17 +3,18 @@
 
 use std::collections::VecDeque;
 
-use super::orders::Fragments;
-use crate::compute::Job;
-use crate::effects::Effects;
+use graywire_wire::Time;
+
+use crate::compute::{Compute, Job};
+use crate::orders::Fragments;
 
 /// A shorter message would spend longer in passing between threads than it saves.
-pub(crate) const LEAST_SHARED_BYTES: usize = 1 << 20;
+pub const LEAST_SHARED_BYTES: usize = 1 << 20;
 /// How many fragments in a row fall to one thread: about a turn's work.
 const RUN_FRAGMENTS: usize = 4;
 
 /// Which of so many `workers` has this fragment of a message of so many `bytes`. `None` is the engine.
-pub(crate) fn worker_for(fragment: usize, bytes: usize, workers: usize) -> Option<usize> {
+pub fn worker_for(fragment: usize, bytes: usize, workers: usize) -> Option<usize> {
     (fragment / RUN_FRAGMENTS % (1 + workers))
         .checked_sub(1)
         .filter(|_| bytes >= LEAST_SHARED_BYTES)
@@ -27,10 +28,10 @@ pub(super) struct Errands {
 
 impl Errands {
     /// Copies about `bytes`, and says whether there is more to copy.
-    pub fn copy(&mut self, mut bytes: usize, effects: &mut Effects) -> bool {
+    pub fn copy(&mut self, now: Time, mut bytes: usize, compute: &mut dyn Compute) -> bool {
         while let Some(job) = self.copies.pop_front_if(|_| bytes > 0) {
             bytes = bytes.saturating_sub(job.elements);
-            self.done.copied.extend(effects.compute.start(effects.now, job));
+            self.done.copied.extend(compute.start(now, job));
         }
         !self.copies.is_empty()
     }

@@ -26,13 +26,14 @@ use graywire_plan::{FlowClass, Input, Member, Task};
 use graywire_wire::Rank;
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffers, Neighbours};
+use crate::buffers::Buffers;
+use crate::neighbours::Neighbours;
 
 /// With less than this for a peer, the system calls cost more than the copy that they save.
-pub(super) const LEAST_OFFERED_BYTES: usize = 8 << 10;
+pub(crate) const LEAST_OFFERED_BYTES: usize = 8 << 10;
 
 /// The owner's promise that its input is intact. It must be dropped before the buffer is given up.
-pub(super) struct InputLease(Box<AtomicU64>);
+pub(crate) struct InputLease(Box<AtomicU64>);
 
 impl InputLease {
     /// `secret` must differ from that of any other lease of the job.
@@ -50,7 +51,7 @@ impl InputLease {
 ///
 /// A peer is offered all its slices or none. It feeds them in order, so a single one that was
 /// staged would make the rest wait for this process to run.
-pub(super) fn offer(
+pub(crate) fn offer(
     tasks: &mut Vec<Task>,
     (base, guard): (usize, Option<Guard>),
     element_bytes: usize,
@@ -74,7 +75,7 @@ pub(super) fn offer(
 }
 
 /// What offers give as the address of an input's first byte.
-pub(super) fn base_of(buffers: &dyn Buffers) -> usize {
+pub(crate) fn base_of(buffers: &dyn Buffers) -> usize {
     if buffers.device().is_some() { 0 } else { buffers.input().as_ptr().addr() }
 }
 
@@ -100,14 +101,14 @@ impl Drop for InputLease {
 
 /// How a reader checks a lease.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Guard {
+pub(crate) struct Guard {
     address: u64,
     secret: u64,
 }
 
 /// One collective's slices for one peer.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Offer {
+pub(crate) struct Offer {
     /// `None` for an input on a device, whose slices' addresses are offsets in that input.
     pub guard: Option<Guard>,
     /// The tag of the piece that each stands for, its address, and its length in bytes.
@@ -115,18 +116,18 @@ pub(super) struct Offer {
 }
 
 /// A slice that could not be read: its tag, address and length, as its offer gave them.
-pub(super) type Unread = (u32, u64, usize);
+pub(crate) type Unread = (u32, u64, usize);
 
 /// A slice of a peer's input.
 #[derive(Clone)]
 pub struct Offered {
-    pub(super) address: u64,
-    pub(super) hold: Hold,
+    pub(crate) address: u64,
+    pub(crate) hold: Hold,
 }
 
 /// What shows that an offered input is intact.
 #[derive(Clone)]
-pub(super) enum Hold {
+pub(crate) enum Hold {
     Lease(Rank, Guard),
     Offer(Arc<Bytes>),
 }

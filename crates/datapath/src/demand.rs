@@ -17,12 +17,15 @@ const FAST_TIME: Duration = Duration::from_millis(10);
 /// queue, and a full link has none while windows open or peers are late.
 const SLOW_SAMPLES: u32 = 4;
 
+/// Whether calls need workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Demand {
+pub enum Demand {
     /// Every call is dealt, from the first.
     #[default]
     Presumed,
+    /// The links may be the limit.
     Unproven,
+    /// The processor is.
     Proven,
 }
 

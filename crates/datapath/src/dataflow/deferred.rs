@@ -14,10 +14,10 @@ use graywire_multipath::Class;
 use graywire_plan::Member;
 
 use super::bandwidths::Bandwidths;
-use super::context::SendContext;
-use super::membership::Membership;
 use crate::garbage::Garbage;
-use crate::message::{Label, MessageKind};
+use crate::members::Members;
+use crate::message::Label;
+use crate::output::Context;
 
 pub(super) struct DeferredSends {
     usual_bytes: usize,
@@ -46,10 +46,10 @@ impl DeferredSends {
         if self.bandwidths.crosses_rails { Class::Balanced } else { Class::Bulk }
     }
 
-    pub fn push(&mut self, to: Member, label: Label, piece: Bytes, membership: &Membership) {
+    pub fn push(&mut self, to: Member, label: Label, piece: Bytes, members: &Members) {
         let bandwidth =
-            |member| self.bandwidths.permille.get(membership.layout.server_of(member) as usize);
-        if bandwidth(to) < bandwidth(membership.me) {
+            |member| self.bandwidths.permille.get(members.layout.server_of(member) as usize);
+        if bandwidth(to) < bandwidth(members.me) {
             return self.urgent.push_back((to, label, piece));
         }
         self.bytes += piece.len();
@@ -66,21 +66,16 @@ impl DeferredSends {
     }
 
     /// Sends what is urgent or beyond the limit, as far as the network has room.
-    pub fn send_excess(&mut self, room_bytes: &mut usize, context: &mut SendContext<'_>) {
+    pub fn send_excess(&mut self, room_bytes: &mut usize, context: &mut Context<'_>) {
         self.send_down_to(self.bandwidths.factor * self.usual_bytes, room_bytes, context);
     }
 
     /// Fills whatever room the network has.
-    pub fn send_any(&mut self, room_bytes: &mut usize, context: &mut SendContext<'_>) {
+    pub fn send_any(&mut self, room_bytes: &mut usize, context: &mut Context<'_>) {
         self.send_down_to(0, room_bytes, context);
     }
 
-    fn send_down_to(
-        &mut self,
-        bytes: usize,
-        room_bytes: &mut usize,
-        context: &mut SendContext<'_>,
-    ) {
+    fn send_down_to(&mut self, bytes: usize, room_bytes: &mut usize, context: &mut Context<'_>) {
         while *room_bytes > 0
             && let Some((to, label, piece)) = self.urgent.pop_front().or_else(|| {
                 let next = self.pieces.pop_front_if(|_| self.bytes > bytes)?;
@@ -89,7 +84,7 @@ impl DeferredSends {
             })
         {
             *room_bytes = room_bytes.saturating_sub(piece.len());
-            context.send_as(to, MessageKind::Piece(label), piece, self.class());
+            context.send_piece(to, label, piece, self.class());
         }
     }
 }

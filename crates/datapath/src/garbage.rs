@@ -6,10 +6,12 @@ use std::collections::VecDeque;
 /// How many items one turn drops. A collection of no more is dropped at once.
 const BATCH: usize = 1024;
 
+/// What is left to drop.
 #[derive(Default)]
-pub(crate) struct Garbage(VecDeque<Box<dyn Iterator<Item = ()> + Send>>);
+pub struct Garbage(VecDeque<Box<dyn Iterator<Item = ()> + Send>>);
 
 impl Garbage {
+    /// Takes a collection to drop.
     pub fn add(&mut self, items: impl IntoIterator<Item: 'static, IntoIter: Send + 'static>) {
         let items = items.into_iter();
         if items.size_hint().1.is_none_or(|most| most > BATCH) {

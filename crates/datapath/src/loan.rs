@@ -19,13 +19,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use graywire_sum::copy_past_cache;
+use graywire_transport::Block;
 
-use crate::{Buffers, Lookout};
+use crate::buffers::Buffers;
+use crate::lookout::Lookout;
 
 mod halt;
 
 /// Pieces of a result, each with its byte offset in the output. No two overlap.
-pub(crate) type Pieces = Vec<(usize, Bytes)>;
+pub type Pieces = Vec<(usize, Bytes)>;
 
 /// A result this large would not stay in a core's share of the cache anyway.
 const UNCACHED_BYTES: usize = 2 << 20;
@@ -91,7 +93,7 @@ impl Output {
 }
 
 /// The engine's end.
-pub(crate) struct Loan {
+pub struct Loan {
     claim: Claim,
     lengths: [usize; 2],
     meaning: String,
@@ -111,6 +113,7 @@ pub struct Writing {
 }
 
 impl Loan {
+    /// Takes a caller's buffers.
     pub fn new(mut buffers: Box<dyn Buffers>) -> Self {
         let (lengths, meaning) = (buffers.lengths(), buffers.meaning().into());
         let state = State {
@@ -141,10 +144,12 @@ impl Loan {
         self.lengths
     }
 
+    /// See [`Buffers::meaning`].
     pub fn meaning(&self) -> &str {
         &self.meaning
     }
 
+    /// What to give to whatever may need the buffers.
     pub fn claim(&self) -> &Claim {
         &self.claim
     }
@@ -157,7 +162,7 @@ impl Loan {
     }
 
     /// Says whether the input is the output, in private memory that the processor can address.
-    pub fn work_in_place(&self) -> bool {
+    pub(crate) fn work_in_place(&self) -> bool {
         let find = |it: &mut dyn Buffers| {
             // To ask for a shared buffer's output might make it copy itself.
             let input = (it.as_shared().is_none() && it.device().is_none())
@@ -170,6 +175,7 @@ impl Loan {
         found.is_some()
     }
 
+    /// Lets results be written over the input before the commit.
     pub fn allow_overwriting(&self) {
         self.claim.state().may_overwrite = true;
     }
@@ -187,6 +193,12 @@ impl Loan {
         assert_eq!(written_early, state.originals.len(), "a result that was rolled back is gone");
         (state.phase, state.unwritten) = (Phase::Committed, result);
         std::mem::take(&mut state.originals)
+    }
+
+    /// Puts the block in which a committed result was gathered in place of a shared buffer's.
+    pub fn replace_shared(&self, whole: Box<dyn Block>) {
+        let replaced = self.alone(|it| it.as_shared().map(|it| it.replace(whole)));
+        assert!(replaced.is_some(), "a call commits only once its jobs have ended");
     }
 
     /// Whether some of the result has yet to be taken by a writer.
@@ -289,7 +301,7 @@ impl Claim {
     }
 
     /// Takes about `bytes` of the committed result, if any is left and the input is no longer read.
-    pub(crate) fn write(&self, bytes: usize) -> Option<Writing> {
+    pub fn write(&self, bytes: usize) -> Option<Writing> {
         let mut state = self.state();
         if state.phase != Phase::Committed || state.readers + state.halts > 0 || bytes == 0 {
             return None;

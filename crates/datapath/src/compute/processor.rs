@@ -12,7 +12,7 @@ use graywire_wire::{Time, prefetch};
 use smallvec::SmallVec;
 
 use super::{Compute, Finished, Halt, Job, Product, Reach, Source, Writing};
-use crate::Neighbours;
+use crate::neighbours::Neighbours;
 
 /// How soon to ask a full heap again, if no other turn comes first. Any thread may free a block.
 const ROOM_RETRY: Duration = Duration::from_millis(1);
