@@ -1851,3 +1851,8 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 | Test | Change | Why |
 |---|---|---|
 | `test_exits.py`, RF3's expected failure | It must pass. Its two waits for a failure last 2 s and 1 s, for 60. It also asserts that no failure came, and that the receives of the open sends name the rank | Those waits ended at once while the bug was there, and would now run out. It still fails without the fix |
+## NCCL's plugin, since 7b8df9d9
+
+| Test | Change | Why, and how strict |
+|---|---|---|
+| `late_nics.rs`, LF2's expected failure | It must pass, as `and_also_if_its_other_nic_has_died_first`. It waits for the message as its neighbours do, where it slept for 3 s | Stricter: the bug is mended. The faults and their order are the same |

@@ -8,7 +8,7 @@
 
 **Cause.** By reading, the announcement of the address took the NIC that had just died. It was not sent again by the new one, which counted as stalled until the announcement arrived. A first guess, that a long silence kept it back, was wrong.
 
-**Fix.** While it is undelivered, it is sent anew with each review of the session, up to four times for each NIC.
+**Fix.** While it is undelivered, it is sent anew with each review of the session, up to four times for each NIC. The fix of [LF2](LF2-a-new-family-needs-another-nic.md) has replaced that.
 
 **Test.** `the_plugin_tells_of_a_new_address_though_its_other_nic_has_just_died` in `tools/cli/tests/network/late_nics.rs`.
 

@@ -24,7 +24,6 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
-- [LF2: The plugin's NIC changes its family after the other has died](LF2-a-new-family-needs-another-nic.md).
 - [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md).
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
@@ -351,6 +350,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [LD25: A woken spare leads by an old plan](LD25-a-woken-spare-leads-by-an-old-plan.md).
 - [LE3: One host's small MTU hides the others' loss of large frames](LE3-one-narrow-host-hides-others-loss-of-large-frames.md).
 - [LF1: Beside a server with a small MTU, a healthy link is left, or a gray one is not](LF1-a-narrow-server-bears-witness-against-a-healthy-link.md).
+- [LF2: The plugin's NIC changes its family after the other has died](LF2-a-new-family-needs-another-nic.md).
 - [LK1: gNMI does not name a link whose job has long steps](LK1-gnmi-never-names-a-link-of-a-job-with-long-steps.md).
 - [LK2: A link returns though a second watcher holds it out](LK2-a-link-returns-though-a-watcher-holds-it-out.md).
 - [LK3: A shrunk job never leaves a gray link](LK3-a-shrunk-job-never-leaves-a-gray-link.md).

@@ -36,8 +36,6 @@ pub(super) enum Message {
     Close(u64),
     /// The session ends.
     Goodbye,
-    /// The body lists where the sender's sockets are, after so many moves.
-    Moved(u32),
 }
 
 /// What the body of a piece is.

@@ -1,5 +1,6 @@
 //! How a session starts. The listener's *handle* reaches the other process by some means of its caller's. That process
 //! sends a greeting to every address in it until one is answered, and each side then knows the other's sockets.
+//! A side whose sockets have moved greets the other again, in the same way.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -94,6 +95,12 @@ pub(super) struct Greeting {
     /// What the session's datagrams to this side are to bear.
     pub number: PeerId,
     pub nics: Vec<SocketAddr>,
+    /// How often those have changed. Only a greeting with 0 proposes a session.
+    pub moves: u32,
+    /// The `moves` of the greeting that this one answers. One that is no answer asks for one.
+    pub answers: Option<u32>,
+    /// Where it is greeted, at each NIC's address.
+    pub port: u16,
     /// The length of its subnets' prefix.
     pub prefix_bits: u32,
     pub datagram_bytes: u16,

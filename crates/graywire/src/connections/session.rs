@@ -4,7 +4,7 @@
 //! keep-alive, as with TCP's user timeout (RFC 5482).
 
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
@@ -51,12 +51,6 @@ pub(super) struct Session {
     leaves_by: Time,
     /// Set by a goodbye, from either side.
     ends_at: Time,
-    /// How often this side's sockets have moved, and how often the peer's are known to have.
-    moves: (u32, u32),
-    /// The latest move's announcement, and how many more times it may be repeated.
-    announcement: (Bytes, u32),
-    /// Where the peer's sockets now are, if that has changed and the driver has yet to take it.
-    pub peer_addresses: Vec<(EndpointId, SocketAddr)>,
 }
 
 impl Session {
@@ -105,9 +99,6 @@ impl Session {
             progress: (0, now),
             leaves_by: Time::NEVER,
             ends_at: Time::NEVER,
-            moves: (0, 0),
-            announcement: Default::default(),
-            peer_addresses: Vec::new(),
         }
     }
 
@@ -136,25 +127,14 @@ impl Session {
             }
             Message::Close(_) => drop(self.connections.remove(&id)),
             Message::Goodbye => self.ends_at = now + LINGER,
-            Message::Open | Message::Read(_) | Message::Moved(_) | Message::Note(_) => {}
+            Message::Open | Message::Read(_) | Message::Note(_) => {}
         }
         self.multipath.send(now, Class::Urgent(CONTROL), packed);
     }
 
-    /// Tells the peer where this side's sockets now are.
-    pub fn announce_move(&mut self, now: Time, addresses: &[SocketAddr]) {
-        self.moves.0 += 1;
-        let body = postcard::to_allocvec(addresses).unwrap_or_default();
-        self.announcement = (body.into(), 4 * self.rails.len() as u32);
-        self.announce(now);
-    }
-
-    /// A copy may take a NIC that has just died, and is not sent again by the new one, which is silent until it arrives.
-    fn announce(&mut self, now: Time) {
-        if let Some(left) = self.announcement.1.checked_sub(1) {
-            self.announcement.1 = left;
-            self.send(now, (0, 0), Message::Moved(self.moves.0), self.announcement.0.clone());
-        }
+    /// The peer's endpoints, in the order of its NICs.
+    pub fn far_endpoints(&self) -> &[EndpointId] {
+        self.map.endpoints_of(self.peer)
     }
 
     /// Takes this machine's agent's verdict on the interface of this index.
@@ -242,12 +222,6 @@ impl Session {
                     self.multipath.cancel(stream, |_| true);
                 }
             }
-            (Message::Moved(count), _) if count > self.moves.1 => {
-                self.moves.1 = count;
-                let addresses: Vec<_> = postcard::from_bytes(&packed.body).unwrap_or_default();
-                let endpoints = self.map.endpoints_of(self.peer).iter().copied();
-                self.peer_addresses = endpoints.zip(addresses).collect();
-            }
             (Message::Note(note), _) => lent.handle_note(self.route.session, note, packed.body),
             (Message::Open, None) => self.send(now, id, Message::Close(0), Bytes::new()),
             (Message::Piece { number, part }, Some(it)) if self.peer == SENDER => {
@@ -280,10 +254,6 @@ impl Session {
             }
             self.asked_at = now;
             self.send(now, (0, 0), Message::KeepAlive, Bytes::from_static(&[0]));
-        }
-        match self.multipath.undelivered_bytes(CONTROL) > 0 && self.ends_at == Time::NEVER {
-            true => self.announce(now),
-            false => self.announcement.1 = 0,
         }
         // A path may carry small frames and lose every large one.
         let waiting_bytes = self.multipath.undelivered_bytes(PIECES) as u64;

@@ -89,18 +89,17 @@ fn a_connection_uses_a_dual_stack_nic_once_it_has_ipv4() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn known_issue_but_not_if_its_other_nic_has_died_first() {
-    assert!(can_run(&["nft"]), "known issue, not run");
+fn and_also_if_its_other_nic_has_died_first() {
+    if !can_run(&["nft"]) {
+        return;
+    }
     let site = site_with_a_late_nic(true);
     let nodes = nodes(&site, |it| it);
-    let (mut sender, mut receiver) = connect(&nodes);
+    let mut ends = connect(&nodes);
     std::thread::sleep(Duration::from_millis(1500));
     site.filter(&kill_link("h1-nic1"));
     site.hosts[1].shell("ip address add 10.1.0.2/24 dev nic0");
-    sender.write(b"word", &mut 0).unwrap().unwrap();
-    std::thread::sleep(Duration::from_secs(3));
-    assert!(receiver.read(&mut [0; 4], &mut 0).unwrap(), "known issue");
+    pass(&mut ends);
 }
 
 #[test]

@@ -3,12 +3,45 @@
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
-use graywire_net::interface::Interface;
+use graywire_net::interface::{self, Interface};
 use graywire_net::socket::DatagramSocket;
 use graywire_os::fork::Unshared;
+use graywire_wire::Time;
 use nix::sys::socket::ControlMessageOwned::{Ipv4RecvErr, Ipv6RecvErr};
 use nix::sys::socket::{MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
+
+use crate::now;
+
+const GREETING_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The repeats of one greeting, by every NIC. They wait for no answer, as a session's transport
+/// would on a rail that has been silent.
+#[derive(Default)]
+pub(super) struct Rounds {
+    pub due_at: Time,
+    count: u32,
+}
+
+impl Rounds {
+    /// How long they have gone on. They are counted, not timed, so a pause of this process is not.
+    pub fn span(&self) -> Duration {
+        GREETING_INTERVAL * self.count
+    }
+
+    /// Sends the next round of `datagram` to the process that has this `port` at these `addresses`.
+    pub fn send(&mut self, greeters: &[Greeter], datagram: &[u8], addresses: &[IpAddr], port: u16) {
+        let (round, here) = (self.count as usize, interface::all());
+        // Every other round keeps to the rails, and the rest try each way across them in turn.
+        let turned =
+            addresses.iter().cycle().skip(round % 2 * (round / 2) % addresses.len().max(1));
+        for (greeter, &to) in greeters.iter().zip(turned) {
+            greeter.send(datagram, (to, port).into(), &here);
+        }
+        (self.due_at, self.count) = (now() + GREETING_INTERVAL, self.count.saturating_add(1));
+    }
+}
 
 pub(super) struct Greeter {
     /// A duplicate of `options`, for plain datagrams.
@@ -64,7 +97,6 @@ impl Greeter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use graywire_net::interface;
 
     #[test]
     fn it_is_bound_to_an_address_that_cannot_be_used_yet() {

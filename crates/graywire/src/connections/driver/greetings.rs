@@ -1,24 +1,21 @@
-//! Starts sessions: proposes them to other processes, and answers theirs.
+//! Starts sessions: proposes them to other processes, and answers theirs. Tells of moved sockets.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
 
 use graywire_net::shared::FarEnd;
 use graywire_net::{Destination, interface};
 use graywire_rdma::rendezvous::PeerConfig;
 use graywire_wire::{Key, Time};
 
-use super::greeter::Greeter;
+use super::greeter::{Greeter, Rounds};
 use super::{Driver, GREETINGS, Peer};
 use crate::connections::connection::Connections;
 use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Target, Terms};
 use crate::connections::session::Session;
 use crate::{fresh_key, now};
-
-const GREETING_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A session that has been proposed and not yet answered.
 pub(super) struct Proposal {
@@ -26,9 +23,7 @@ pub(super) struct Proposal {
     greeting: Greeting,
     pub pool: usize,
     pub connections: Connections,
-    greet_at: Time,
-    /// Greetings are counted, not timed, so that a pause of this process is no failure.
-    greetings: u32,
+    rounds: Rounds,
     /// The peer's addresses that have not said that its port is closed. A firewall may say so of one rail.
     hopes: Vec<IpAddr>,
 }
@@ -46,10 +41,9 @@ impl Driver {
                     | u64::from(SENDER);
                 let pool = self.pool_for(class, &handle.addresses)?;
                 let greeting = self.greeting(token, pool);
-                let (connections, greet_at) = (Connections::default(), now());
+                let (connections, rounds) = (Connections::default(), Rounds::default());
                 let hopes = handle.addresses.clone();
-                let proposal =
-                    Proposal { handle, greeting, pool, connections, greet_at, greetings: 0, hopes };
+                let proposal = Proposal { handle, greeting, pool, connections, rounds, hopes };
                 self.proposals.insert(token, proposal);
                 token
             }
@@ -57,11 +51,11 @@ impl Driver {
         self.proposals.get_mut(&token).ok_or(io::ErrorKind::NotFound.into())
     }
 
-    /// Repeats the proposals, by every NIC, and returns when that is next due.
+    /// Repeats the proposals and the news of moves, and returns when that is next due.
     pub(super) fn greet(&mut self) -> Time {
         self.proposals.retain(|_, proposal| {
             let Proposal { handle, greeting, connections, .. } = proposal;
-            if GREETING_INTERVAL * proposal.greetings > self.settings.deadline {
+            if proposal.rounds.span() > self.settings.deadline {
                 let refusal = format!(
                     "none of {:?} has answered on UDP port {} within the deadline; is GRAYWIRE_KEY the same there?",
                     handle.addresses, handle.port
@@ -73,19 +67,24 @@ impl Driver {
                     handle.addresses, handle.port
                 );
                 connections.drain().for_each(|(_, it)| drop(it.refusal.set(refusal.clone())));
-            } else if now() >= proposal.greet_at {
-                let (datagram, here) = (greeting.seal(handle.key(self.settings.key)), interface::all());
-                for (rail, greeter) in self.greeters.iter().enumerate() {
-                    // Every other round keeps to the rails, and the rest try each way across them in turn.
-                    let round = proposal.greetings as usize;
-                    let to = handle.addresses[(rail + round % 2 * (round / 2)) % handle.addresses.len()];
-                    greeter.send(&datagram, (to, handle.port).into(), &here);
-                }
-                (proposal.greet_at, proposal.greetings) = (now() + GREETING_INTERVAL, proposal.greetings + 1);
+            } else if now() >= proposal.rounds.due_at {
+                let datagram = greeting.seal(handle.key(self.settings.key));
+                proposal.rounds.send(&self.greeters, &datagram, &handle.addresses, handle.port);
             }
             !connections.is_empty()
         });
-        self.proposals.values().map(|it| it.greet_at).min().unwrap_or(Time::NEVER)
+        let mut due_at =
+            self.proposals.values().map(|it| it.rounds.due_at).fold(Time::NEVER, Time::min);
+        for Peer { announcing, greeting, other, key, .. } in self.peers.values_mut() {
+            let Some(rounds) = announcing else { continue };
+            if now() >= rounds.due_at {
+                let addresses = other.nics.iter().map(SocketAddr::ip);
+                let addresses = Vec::from_iter(addresses.filter(|it| !it.is_unspecified()));
+                rounds.send(&self.greeters, &greeting.seal(*key), &addresses, other.port);
+            }
+            due_at = due_at.min(rounds.due_at);
+        }
+        due_at
     }
 
     pub(super) fn read_greetings(&mut self) {
@@ -125,30 +124,34 @@ impl Driver {
     }
 
     fn handle_greeting(&mut self, index: usize, from: SocketAddr, datagram: &[u8]) -> Option<()> {
+        let session_of =
+            |token: u64| self.peers.iter().find(|(_, it)| it.greeting.token == token ^ 1);
         let key_of = |token: u64| match token & 1 == u64::from(RECEIVER) {
-            true => Some(self.proposals.get(&(token ^ 1))?.handle.key(self.settings.key)),
+            true => (self.proposals.get(&(token ^ 1)).map(|it| it.handle.key(self.settings.key)))
+                .or_else(|| Some(session_of(token)?.1.key)),
             false => Some(self.key),
         };
         let other = Greeting::open(datagram, key_of)?;
         let (token, key) = (other.token ^ 1, key_of(other.token)?);
-        if let Some(Proposal { handle, greeting, pool, connections, .. }) =
+        let peer = if let Some((&number, _)) = session_of(other.token) {
+            self.peers.get_mut(&number)?
+        } else if let Some(Proposal { handle, greeting, pool, connections, .. }) =
             self.proposals.remove(&token)
         {
             let peer = self.add_peer(pool, greeting, &other, key);
             peer.secret = Some(handle.secret);
             connections.into_values().for_each(|it| peer.session.open(now(), it));
-            return Some(());
-        }
-        let answer = match self.peers.values().find(|it| it.greeting.token == token) {
-            Some(peer) => peer.greeting.seal(key),
-            None => {
-                let addresses = Vec::from_iter(other.nics.iter().map(SocketAddr::ip));
-                let pool = self.pool_for(other.traffic_class, &addresses);
-                let pool = pool.inspect_err(|error| self.refuse_listeners(error)).ok()?;
-                let greeting = self.greeting(token, pool);
-                self.add_peer(pool, greeting, &other, key).greeting.seal(key)
-            }
+            peer
+        } else if other.moves == 0 && other.answers.is_none() {
+            let addresses = Vec::from_iter(other.nics.iter().map(SocketAddr::ip));
+            let pool = self.pool_for(other.traffic_class, &addresses);
+            let pool = pool.inspect_err(|error| self.refuse_listeners(error)).ok()?;
+            let greeting = self.greeting(token, pool);
+            self.add_peer(pool, greeting, &other, key)
+        } else {
+            return None;
         };
+        let answer = peer.handle_greeting(other)?;
         self.greeters[index].send(&answer, from, &interface::all());
         Some(())
     }
@@ -167,6 +170,9 @@ impl Driver {
             token,
             number: self.sessions,
             nics: pool.addresses.clone(),
+            moves: 0,
+            answers: None,
+            port: self.port,
             prefix_bits: self.interfaces.iter().map(|it| it.prefix_bits).max().unwrap_or(0),
             datagram_bytes: pool.datagram_bytes as u16,
             queue_bytes: pool.queue_bytes as u32,
@@ -191,18 +197,49 @@ impl Driver {
         for (&index, &(fault, version)) in &self.verdicts {
             session.handle_agent(now(), index, fault, version);
         }
-        let (rails, key, class) = (other.nics.len(), session.route.key, greeting.traffic_class);
-        self.lent.add_peer(number, PeerConfig { rails, key, class });
+        let (rails, class) = (other.nics.len(), greeting.traffic_class);
+        self.lent.add_peer(number, PeerConfig { rails, key: session.route.key, class });
         let (route, datagram_bytes) = (Destination::Direct(terms.addresses), terms.datagram_bytes);
         let far = FarEnd { route, number: other.number, datagram_bytes };
-        let peer = Peer { session, pool, far, greeting, secret: None, wake: Time::ZERO };
+        let (other, wake) = (other.clone(), Time::ZERO);
+        let mut peer =
+            Peer { session, pool, far, greeting, other, key, announcing: None, secret: None, wake };
+        // They may have moved since the session was proposed.
+        peer.announce(&self.pools[&pool].addresses);
         self.peers.entry(number).or_insert(peer)
+    }
+}
+
+impl Peer {
+    /// Begins to tell the peer where this side's sockets are, if that has changed.
+    pub(super) fn announce(&mut self, addresses: &[SocketAddr]) {
+        if self.greeting.nics != addresses {
+            self.greeting.nics = addresses.into();
+            self.greeting.moves += 1;
+            self.announcing = Some(Rounds::default());
+        }
+    }
+
+    /// Takes a greeting of this session's, and returns the answer if it asks for one.
+    fn handle_greeting(&mut self, other: Greeting) -> Option<Vec<u8>> {
+        self.announcing.take_if(|_| other.answers == Some(self.greeting.moves));
+        let answer = other.answers.is_none().then(|| {
+            Greeting { answers: Some(other.moves), ..self.greeting.clone() }.seal(self.key)
+        });
+        if other.moves > self.other.moves {
+            for (&endpoint, &address) in self.session.far_endpoints().iter().zip(&other.nics) {
+                self.far.route.readdress(endpoint, address);
+            }
+            self.other = other;
+        }
+        answer
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::net::UdpSocket;
+    use std::time::Duration;
 
     use super::*;
     use crate::Settings;

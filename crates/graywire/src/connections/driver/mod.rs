@@ -34,7 +34,7 @@ use super::session::Session;
 use super::{Rendezvous, status};
 use crate::driver::{DriverInbox, DriverInput, log};
 use crate::{Error, Settings, fresh_key, now};
-use greeter::Greeter;
+use greeter::{Greeter, Rounds};
 use greetings::Proposal;
 use pools::Pool;
 
@@ -51,8 +51,12 @@ struct Peer {
     session: Session,
     pool: usize,
     far: FarEnd,
-    /// This side's, which is sent again if the other's comes again.
+    /// What each side has last said of itself, and the key of those greetings.
     greeting: Greeting,
+    other: Greeting,
+    key: Key,
+    /// The repeats of this side's, if its sockets have moved and the other has yet to say so.
+    announcing: Option<Rounds>,
     /// The other process's, if this one is the sender.
     secret: Option<[u8; 16]>,
     wake: Time,
@@ -226,9 +230,6 @@ impl Driver {
     fn receive(&mut self, began: Time) -> bool {
         for peer in self.peers.values_mut().filter(|it| it.wake <= began) {
             peer.session.receive(began, &self.state.listeners, &mut self.lent);
-            for (endpoint, address) in peer.session.peer_addresses.drain(..) {
-                peer.far.route.readdress(endpoint, address);
-            }
         }
         let had_events = self.lent.service(now());
         while let Some((number, output)) = self.lent.poll_output() {

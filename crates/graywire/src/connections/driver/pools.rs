@@ -11,7 +11,6 @@ use graywire_net::socket::DatagramSocket;
 use graywire_os::tuning::UNSENT_BYTES;
 
 use super::{Driver, FIRST_SOCKET};
-use crate::now;
 
 /// A socket on each interface, for all sessions whose datagrams are marked and routed alike.
 pub(super) struct Pool {
@@ -89,9 +88,7 @@ impl Driver {
             if let Ok(address) = pool.sockets.rebind(index, self.interfaces[index].address) {
                 pool.addresses[index] = address;
                 for peer in self.peers.values_mut().filter(|it| it.pool == at) {
-                    peer.greeting.nics[index] = address;
-                    peer.session.announce_move(now(), &pool.addresses);
-                    peer.hasten();
+                    peer.announce(&pool.addresses);
                 }
             }
             let _ = self.watch(pool.sockets.socket(index).as_fd(), self.token_of(at, index));
