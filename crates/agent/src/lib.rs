@@ -25,6 +25,7 @@ mod message;
 mod meter;
 mod metrics;
 mod port;
+mod process;
 mod standing;
 mod submission;
 mod subscribers;
@@ -41,17 +42,7 @@ pub use message::{
     Withdrawal, read_key,
 };
 pub use port::{Colouring, Device, Evidence, Liveness, Port, PortConfig, Sent, TICK};
+use process::{fresh, log};
 pub use submission::{DEFAULT_PORT, resolve, submit};
 pub use switches::SwitchesConfig;
 pub use watched::STATE_BYTES;
-
-/// Writes one line to standard error, in one write, and does not mind a reader that has gone.
-fn log(text: std::fmt::Arguments<'_>) {
-    use std::io::Write;
-    let _ = std::io::stderr().write_all(format!("graywire agent: {text}\n").as_bytes());
-}
-
-/// A number that no earlier process has used.
-fn fresh() -> std::io::Result<u64> {
-    getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))
-}

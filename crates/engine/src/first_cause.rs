@@ -11,7 +11,7 @@ use std::time::Duration;
 use graywire_wire::{Rank, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::group::Intervals;
+use crate::intervals::Intervals;
 use crate::{Cause, Done, Error, Event, GroupId};
 
 #[derive(Default)]

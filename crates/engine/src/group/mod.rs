@@ -51,7 +51,7 @@ use self::causes::Causes;
 use self::context::SendContext;
 use self::copy_out::CopyOut;
 use self::diagnosis::Diagnosis;
-pub(crate) use self::diagnosis::{Intervals, MessageProbe, SelfTest, tick};
+pub(crate) use self::diagnosis::{MessageProbe, SelfTest};
 pub(crate) use self::dormant::Dormant;
 use self::executor::{CallProgress, Executor};
 use self::fence::Fence;

@@ -9,12 +9,12 @@ use std::time::Duration;
 use graywire_plan::Collective;
 use graywire_wire::{Rank, Time};
 
-use super::intervals::LATE_FRACTION;
 use crate::Cause;
 use crate::effects::Effects;
 use crate::entry::{Stall, StallKind};
 use crate::group::executor::Executor;
 use crate::group::membership::Membership;
+use crate::intervals::LATE_FRACTION;
 
 /// If the whole job is slow then every member has one.
 const MOST_HINTS: usize = 8;

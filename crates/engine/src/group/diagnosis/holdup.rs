@@ -15,7 +15,6 @@ use std::time::Duration;
 use graywire_wire::Time;
 
 use super::excuses::Excuse;
-use super::intervals::{length, overlap, tick};
 use super::reports::weight;
 use super::{Diagnosis, SelfTest};
 use crate::Cause;
@@ -24,6 +23,7 @@ use crate::first_cause::Holdup;
 use crate::group::context::SendContext;
 use crate::group::executor::Executor;
 use crate::group::membership::Membership;
+use crate::intervals::{length, overlap, tick};
 
 impl Holdup {
     /// The weightiest during `window` of these `stalls` and of the `others`, that is longer than

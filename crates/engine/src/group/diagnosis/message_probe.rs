@@ -15,12 +15,12 @@ use bytes::Bytes;
 use graywire_plan::Layout;
 use graywire_wire::{Rank, Time};
 
-use super::intervals::{Intervals, LATE_FRACTION, length, question_interval, tick};
 use super::self_test::SelfTest;
 use crate::effects::Effects;
 use crate::entry::{Stall, StallKind, encode};
 use crate::first_cause::{Holdup, Told};
 use crate::group::Membership;
+use crate::intervals::{Intervals, LATE_FRACTION, length, question_interval, tick};
 use crate::message::MessageKind;
 use crate::{Cause, Event};
 

@@ -13,7 +13,6 @@
 mod excuses;
 mod hints;
 mod holdup;
-mod intervals;
 mod message_probe;
 mod mismatch;
 mod progress_probe;
@@ -29,7 +28,6 @@ use graywire_wire::{Rank, Time};
 
 use self::excuses::Excuses;
 use self::hints::Backlog;
-pub(crate) use self::intervals::{Intervals, OVERDUE_FRACTION, tick};
 pub(crate) use self::message_probe::{MessageProbe, Wait};
 use self::mismatch::Mismatch;
 use self::progress_probe::{ProgressProbe, STALLED};
@@ -45,6 +43,7 @@ use super::timing::{Slots, settling_margin};
 use crate::Cause;
 use crate::entry::{FaultReport, LogEntry, LogRecord, Report, Stall, StallKind};
 use crate::first_cause::Holdup;
+use crate::intervals::OVERDUE_FRACTION;
 
 #[derive(Default)]
 pub(super) struct Diagnosis {

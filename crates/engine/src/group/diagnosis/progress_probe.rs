@@ -17,7 +17,6 @@ use bytes::Bytes;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::intervals::{Intervals, LATE_FRACTION, OVERDUE_FRACTION, length, overlap, tick};
 use super::self_test::SelfTest;
 use super::watch;
 use crate::Cause;
@@ -26,6 +25,7 @@ use crate::first_cause::{Holdup, Told};
 use crate::group::context::SendContext;
 use crate::group::executor::{Executor, PendingCall};
 use crate::group::membership::Membership;
+use crate::intervals::{Intervals, LATE_FRACTION, OVERDUE_FRACTION, length, overlap, tick};
 use crate::message::MessageKind;
 
 /// What a member gives for its idle time if its own stall made its last call end late. An answer can carry no more.

@@ -18,9 +18,9 @@ use bytes::Bytes;
 use graywire_plan::Layout;
 use graywire_wire::{Rank, Time};
 
-use super::intervals::{Intervals, OVERDUE_FRACTION, length, overlap, tick};
 use crate::effects::Effects;
 use crate::entry::{Stall, StallKind};
+use crate::intervals::{Intervals, OVERDUE_FRACTION, length, overlap, tick};
 use crate::message::MessageKind;
 use crate::relays::Relays;
 

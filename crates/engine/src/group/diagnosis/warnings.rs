@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use graywire_wire::{Rank, Time};
 
-use super::intervals::tick;
 use super::reports::heaviest_of;
 use crate::entry::Report;
 use crate::group::membership::Membership;
+use crate::intervals::tick;
 
 /// What a warning gives for its round. Rounds are counted from 1.
 pub(crate) const NO_ROUND: u32 = 0;

@@ -7,9 +7,9 @@
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::intervals::{OVERDUE_FRACTION, question_interval};
 use crate::group::executor::PendingCall;
 use crate::group::membership::Membership;
+use crate::intervals::{OVERDUE_FRACTION, question_interval};
 use crate::outcome::Tree;
 
 /// The most servers under one server, in the narrow tree.

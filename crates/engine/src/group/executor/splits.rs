@@ -10,7 +10,7 @@ use graywire_plan::{Collective, Member};
 use super::{CallProgress, Executor};
 use crate::entry::encode;
 use crate::group::context::SendContext;
-use crate::group::diagnosis::OVERDUE_FRACTION;
+use crate::intervals::OVERDUE_FRACTION;
 use crate::message::MessageKind;
 
 #[derive(Default)]

@@ -16,10 +16,10 @@ pub(crate) const OVERDUE_FRACTION: u32 = 8;
 
 /// A rank is not named for being late by less than this part of the deadline, which any caller may
 /// be between calls.
-pub(super) const LATE_FRACTION: u32 = 4;
+pub(crate) const LATE_FRACTION: u32 = 4;
 
 /// How often a call with this deadline asks those that it waits for.
-pub(super) fn question_interval(deadline: Duration) -> Duration {
+pub(crate) fn question_interval(deadline: Duration) -> Duration {
     (deadline / OVERDUE_FRACTION).clamp(Duration::from_millis(1), LONGEST_INTERVAL)
 }
 
@@ -75,10 +75,10 @@ impl Intervals {
     }
 }
 
-pub(super) fn overlap(one: &Range<Time>, other: &Range<Time>) -> Range<Time> {
+pub(crate) fn overlap(one: &Range<Time>, other: &Range<Time>) -> Range<Time> {
     one.start.max(other.start)..one.end.min(other.end)
 }
 
-pub(super) fn length(interval: &Range<Time>) -> Duration {
+pub(crate) fn length(interval: &Range<Time>) -> Duration {
     interval.end - interval.start
 }

@@ -1,0 +1,12 @@
+//! What every part of the agent needs of its process.
+
+/// Writes one line to standard error, in one write, and does not mind a reader that has gone.
+pub(crate) fn log(text: std::fmt::Arguments<'_>) {
+    use std::io::Write;
+    let _ = std::io::stderr().write_all(format!("graywire agent: {text}\n").as_bytes());
+}
+
+/// A number that no earlier process has used.
+pub(crate) fn fresh() -> std::io::Result<u64> {
+    getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))
+}
