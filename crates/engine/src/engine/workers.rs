@@ -36,6 +36,12 @@ impl Engine {
         self.effects.orders.demand = Demand::Unproven;
     }
 
+    /// As [`reserve_workers`](Self::reserve_workers), in a job whose processors have proved to be
+    /// the limit already. That spares a simulation the megabytes that the proof takes.
+    pub fn presume_fast_links(&mut self) {
+        self.effects.orders.demand = Demand::Proven;
+    }
+
     /// The next order, and the worker that it is for, counted in the order in which they were made.
     pub fn poll_order(&mut self) -> Option<(usize, Order)> {
         self.effects.orders.pop()
