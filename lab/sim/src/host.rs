@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::Votes;
+use graywire_engine::{Packet, Votes};
 use graywire_judge::Entry;
 use graywire_wire::{Rank, Time};
 
@@ -11,6 +11,8 @@ use crate::batch::Duplex;
 use crate::caller::Caller;
 use crate::process::{Boot, Input, Output, Process};
 use crate::setup::Setup;
+use crate::threading::ThreadSet;
+use crate::threads::Letter;
 use crate::view::View;
 use crate::worker::Worker;
 
@@ -28,8 +30,10 @@ pub(crate) struct Host {
     pub life: Life,
     pub carrier: bool,
     pub extra_compute: Duration,
-    /// One for each of its endpoints.
-    pub sockets: Vec<Duplex>,
+    /// The threads that do not run.
+    pub paused: ThreadSet,
+    /// For each thread, one for each of its endpoints.
+    pub sockets: Vec<Box<[Duplex]>>,
     pub neighbours: Arc<View>,
     /// The histories of earlier processes, by workload.
     entries: Vec<Vec<Entry>>,
@@ -38,13 +42,15 @@ pub(crate) struct Host {
 
 impl Host {
     pub fn new(setup: &Setup, rank: Rank, neighbours: Arc<View>, output: &mut Output) -> Self {
+        let open = |_| setup.map.endpoints_of(rank).iter().map(|_| Duplex::default()).collect();
         let mut host = Self {
             rank,
             incarnation: 0,
             life: Life::Running,
             carrier: true,
             extra_compute: Duration::ZERO,
-            sockets: setup.map.endpoints_of(rank).iter().map(|_| Duplex::default()).collect(),
+            paused: ThreadSet::NONE,
+            sockets: (0..setup.threads()).map(open).collect(),
             entries: vec![Vec::new(); setup.workloads.len()],
             neighbours,
             process: None,
@@ -54,16 +60,16 @@ impl Host {
     }
 
     pub fn boot(&mut self, setup: &Setup, now: Time, output: &mut Output) {
-        self.sockets.iter_mut().for_each(|socket| socket.inbound.clear());
+        self.sockets.iter_mut().flatten().for_each(|socket| socket.inbound.clear());
         let Self { rank, incarnation, carrier, extra_compute, .. } = *self;
         let boot = Boot { rank, incarnation, carrier, extra_compute, neighbours: &self.neighbours };
         self.process = Some(Process::boot(&boot, setup, now, output));
     }
 
-    /// Its socket on the NIC of this `rail`, which it must have opened.
-    pub fn socket_on(&mut self, rail: usize) -> &mut Duplex {
-        let index = rail % self.sockets.len();
-        &mut self.sockets[index]
+    /// A `thread`'s socket on the NIC of this `rail`, which it must have opened.
+    pub fn socket_on(&mut self, thread: usize, rail: usize) -> &mut Duplex {
+        let sockets = &mut self.sockets[thread];
+        &mut sockets[rail % sockets.len()]
     }
 
     pub fn votes(&self) -> Option<Votes> {
@@ -94,6 +100,14 @@ impl Host {
         }
     }
 
+    /// Likewise, a neighbour's `packet` for one of its threads.
+    pub fn post_local(&mut self, at: Time, from: Rank, thread: usize, packet: Packet) {
+        match (thread.checked_sub(1), &mut self.process) {
+            (Some(index), Some(it)) => it.threads[index].post(at, Letter::Local(from, packet)),
+            _ => self.post(at, Input::Local(from, packet)),
+        }
+    }
+
     pub fn workers(&self) -> impl Iterator<Item = &(usize, Worker)> {
         self.process.iter().flat_map(|process| &process.workers)
     }
@@ -121,11 +135,19 @@ impl Host {
         workers.for_each(|(_, worker)| worker.do_housekeeping_tasks());
     }
 
-    /// When it next runs, in a round that ends at `end`.
-    pub fn next_wake(&self, setup: &Setup, end: Time) -> Time {
-        let frames_at = self.sockets.iter().map(|socket| socket.inbound.first_at());
-        let frame_at = frames_at.fold(Time::NEVER, Time::min);
-        self.running().map_or(Time::NEVER, |it| it.next_wake(setup, frame_at, end))
+    /// When it next runs, in a round that ends at `end`, and on which thread.
+    pub fn next_wake(&self, setup: &Setup, end: Time) -> (Time, usize) {
+        let wake = |process: &Process, thread: usize| {
+            let frames_at = self.sockets[thread].iter().map(|socket| socket.inbound.first_at());
+            let frame_at = frames_at.fold(Time::NEVER, Time::min);
+            match thread.checked_sub(1) {
+                None => process.next_wake(setup, frame_at, end),
+                Some(index) => process.threads[index].next_wake(frame_at),
+            }
+        };
+        let running = (0..self.sockets.len()).filter(|&it| !self.paused.has(it));
+        let wakes = running.filter_map(|it| Some((wake(self.process.as_ref()?, it), it)));
+        wakes.min().unwrap_or((Time::NEVER, 0))
     }
 
     /// When it will have done what it last woke for.
@@ -138,15 +160,19 @@ impl Host {
         self.process.as_ref().is_some_and(Process::is_held)
     }
 
-    /// One wake-up.
-    pub fn run(&mut self, setup: &Setup, now: Time, output: &mut Output) {
-        if let Some(process) = &mut self.process {
+    /// One wake-up of one `thread`.
+    pub fn run(&mut self, setup: &Setup, now: Time, thread: usize, output: &mut Output) {
+        let (Some(process), sockets) = (&mut self.process, &mut self.sockets[thread]) else {
+            return;
+        };
+        let Some(index) = thread.checked_sub(1) else {
             process.extra_compute = self.extra_compute;
-            process.run(setup, now, &mut self.sockets, output);
+            return process.run(setup, now, sockets, output);
+        };
+        for (at, report) in
+            process.threads[index].run(setup, now, sockets, (&mut output.locals, &mut output.bulk))
+        {
+            process.inputs.push_back((at, Input::Report(report.into())));
         }
-    }
-
-    fn running(&self) -> Option<&Process> {
-        self.process.as_ref().filter(|_| self.life == Life::Running)
     }
 }

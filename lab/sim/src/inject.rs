@@ -12,6 +12,7 @@ use graywire_wire::{Rank, Time, Topology};
 
 use crate::host::Life;
 use crate::process::Input;
+use crate::threading::ThreadSet;
 use crate::world::{World, post};
 
 impl World {
@@ -113,12 +114,20 @@ impl World {
         let mut exits = Vec::new();
         for rank in 0..topology.ranks() {
             let life = lives.get(&Process::Rank(rank)).copied().unwrap_or(Life::Running);
+            let paused = match life {
+                Life::Paused => {
+                    ThreadSet::paused(self.setup.threading, self.setup.scenario.seed, rank)
+                }
+                Life::Running | Life::Dead => ThreadSet::NONE,
+            };
+            // The store's client runs for as long as the engine does.
+            let life = if life == Life::Paused && !paused.has(0) { Life::Running } else { life };
             let events = self.timeline.active();
             let extra_compute = events.map(|(_, event)| event.extra_compute(rank, &topology)).sum();
             let server = &mut self.servers[(rank / topology.nics) as usize];
             let host = &mut server.hosts[(rank % topology.nics) as usize];
             server.wake = now;
-            host.extra_compute = extra_compute;
+            (host.extra_compute, host.paused) = (extra_compute, paused);
             match (std::mem::replace(&mut host.life, life), life) {
                 (Life::Running | Life::Paused, Life::Dead) => {
                     let votes = host.votes();

@@ -11,23 +11,20 @@ use std::time::Duration;
 
 use graywire_engine::NicMap;
 use graywire_scenario::Direct;
-use graywire_wire::frame::{self, HEADER_BYTES, TRAILER_BYTES};
-use graywire_wire::{Frame, FrameKind, Time};
+use graywire_wire::{FrameKind, Time};
 
 use crate::batch::{Batch, Duplex};
 use crate::host::Host;
+use crate::ports::{self, Ends};
+use crate::sockets::Cargo;
 
 /// The most that one datagram holds.
 const PACKET_BYTES: usize = 64 << 10;
-/// Switches route by NIC. The two endpoints follow a frame's body, and stand for UDP's ports.
-const PORTS_BYTES: usize = 4;
-
-/// A frame's source and destination.
-type Ends = [u32; 2];
 
 pub(crate) struct Kernel {
     queue: Queue,
     nics: Vec<Nic>,
+    has_trains: bool,
     /// The server that each packet was for, since these were last taken.
     pub sent_to: Vec<u32>,
     /// How many frames each rank has sent and been sent, but for the detector's probes.
@@ -69,7 +66,7 @@ impl Queue {
         frame: &[u8],
         latest: &mut Packet,
     ) -> (Option<Time>, bool) {
-        let is_apart = self.taken.is_some() && FrameKind::of(frame) == Some(FrameKind::HostProbe);
+        let is_apart = self.taken.is_some() && is_probe(frame);
         let bytes = if is_apart { PACKET_BYTES } else { frame.len() };
         let is_open = latest.done_at >= at && latest.done_at <= at + self.longest_wait;
         if latest.ends == ends && is_open && latest.bytes + bytes <= PACKET_BYTES {
@@ -91,13 +88,14 @@ impl Queue {
 }
 
 impl Kernel {
-    pub fn new(direct: &Direct, nics: u32) -> Self {
+    pub fn new(direct: &Direct, nics: u32, has_trains: bool) -> Self {
         let (packet_time, free_at) = (direct.packet_time, Time::ZERO);
         let longest_wait = packet_time * direct.host_queue;
         let taken = direct.hosts.map(|_| Duration::ZERO);
         Self {
             queue: Queue { packet_time, longest_wait, free_at, taken, dropped_frames: 0 },
             nics: (0..nics).map(|_| Nic::default()).collect(),
+            has_trains,
             sent_to: Vec::new(),
             frames: vec![0; nics as usize],
         }
@@ -123,42 +121,40 @@ impl Kernel {
         for (rail, Nic { cable, queued, latest }) in self.nics.iter_mut().enumerate() {
             queued.inbound.tidy();
             while let Some((at, bytes)) = cable.inbound.pop(Time::NEVER) {
-                let ends = ports_of(bytes).unwrap_or_default();
+                let ends = ports::of(bytes).unwrap_or_default();
                 if let (Some(at), _) = self.queue.admit(at, ends, bytes, &mut latest[0]) {
                     queued.inbound.push(at, bytes);
                 }
             }
             while let Some((at, bytes)) = queued.inbound.pop(end) {
                 // What is damaged, or another tenant's, goes to the NIC's owner.
-                let (place, bytes) = match Frame::parse(bytes).zip(ports_of(bytes)) {
-                    Some((frame, ends)) => {
-                        let body = &frame.body[..frame.body.len() - PORTS_BYTES];
-                        let place = (map.rank_of(ends[1]) - first_rank) as usize;
-                        self.frames[place] += u64::from(frame.kind != FrameKind::HostProbe);
-                        (place, readdress(&frame, ends, [body, &[]], &mut unwrapped))
-                    }
-                    None => (rail, bytes),
-                };
-                hosts[place].socket_on(rail).inbound.offer(at, bytes);
+                let here = first_rank..first_rank + hosts.len() as u32;
+                let (rank, thread, bytes) = ports::unwrap(map, bytes, &mut unwrapped)
+                    .filter(|it| here.contains(&it.0) && it.1 < hosts[0].sockets.len())
+                    .filter(|it| self.has_trains || Cargo::parse(it.2).is_none())
+                    .inspect(|(rank, _, entry)| {
+                        self.frames[(rank - first_rank) as usize] += u64::from(!is_probe(entry));
+                    })
+                    .unwrap_or((first_rank + rail as u32, 0, bytes));
+                hosts[(rank - first_rank) as usize]
+                    .socket_on(thread, rail)
+                    .inbound
+                    .offer(at, bytes);
             }
         }
     }
 
-    /// Queues what `host` has sent.
-    pub fn send(&mut self, map: &NicMap, host: &mut Host) {
+    /// Queues what one `thread` of `host` has sent.
+    pub fn send(&mut self, map: &NicMap, host: &mut Host, thread: usize) {
         let (place, mut wrapped) = (host.rank as usize % self.nics.len(), Vec::new());
-        for (socket, &endpoint) in host.sockets.iter_mut().zip(map.endpoints_of(host.rank)) {
+        let sockets = host.sockets[thread].iter_mut();
+        for (socket, &endpoint) in sockets.zip(map.endpoints_of(host.rank)) {
             let nic = &mut self.nics[map.nics().place_of(map.nic_of(endpoint))];
-            while let Some((at, bytes)) = socket.outbound.pop(Time::NEVER) {
-                let frame = Frame::parse(bytes).expect("an engine sends only valid frames");
-                let ends = [frame.source, frame.destination];
-                let nics = ends.map(|it| map.nic_of(it));
-                let (at, is_first) = self.queue.admit(at, ends, bytes, &mut nic.latest[1]);
-                self.frames[place] += u64::from(frame.kind != FrameKind::HostProbe);
-                self.sent_to.extend(is_first.then(|| map.nics().server_of(nics[1])));
-                let ports = ends.map(|it| (it as u16).to_le_bytes());
-                let bytes =
-                    readdress(&frame, nics, [frame.body, ports.as_flattened()], &mut wrapped);
+            while let Some((at, entry)) = socket.outbound.pop(Time::NEVER) {
+                let (to, ends, bytes) = ports::wrap(map, thread, entry, &mut wrapped);
+                let (at, is_first) = self.queue.admit(at, ends, entry, &mut nic.latest[1]);
+                self.frames[place] += u64::from(!is_probe(entry));
+                self.sent_to.extend(is_first.then(|| map.nics().server_of(to)));
                 at.into_iter().for_each(|at| nic.queued.outbound.push(at, bytes));
             }
             socket.outbound.clear();
@@ -194,28 +190,6 @@ impl SharedKernel {
     }
 }
 
-/// The endpoints that a frame on the wire claims to be between, if a kernel sent it.
-fn ports_of(bytes: &[u8]) -> Option<Ends> {
-    use FrameKind::{Ack, Data, HostProbe, PathCheck};
-    FrameKind::of(bytes).filter(|kind| matches!(kind, Data | PathCheck | Ack | HostProbe))?;
-    let &[a, b, c, d, ..] = bytes.last_chunk::<{ PORTS_BYTES + TRAILER_BYTES }>()?;
-    Some([[a, b], [c, d]].map(|it| u16::from_le_bytes(it).into()))
-}
-
-/// `frame`, between other `ends` and with another body.
-fn readdress<'a>(
-    frame: &Frame<'_>,
-    ends: Ends,
-    body: [&[u8]; 2],
-    out: &'a mut Vec<u8>,
-) -> &'a [u8] {
-    out.resize(HEADER_BYTES, 0);
-    body.iter().for_each(|part| out.extend_from_slice(part));
-    let body_bytes = out.len() - HEADER_BYTES;
-    out.extend([0; TRAILER_BYTES]);
-    frame::seal_on_path(out, frame.kind, frame.path, ends[0], ends[1], body_bytes);
-    if frame.congested {
-        frame::mark_congested(out);
-    }
-    out
+fn is_probe(frame: &[u8]) -> bool {
+    FrameKind::of(frame) == Some(FrameKind::HostProbe)
 }

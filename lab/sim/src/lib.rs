@@ -8,7 +8,7 @@
 //! |---|---|
 //! | Time, in rounds | `world`, with its `setup`; `inject` applies events, and `crew` shares out threads |
 //! | The fabric | `switch`, `store`; `exchange` moves each `batch` of frames over its link |
-//! | A rank | `server` with its `kernel`, `host`, `process`, and its `view` of its peers |
+//! | A rank | `server` with its `kernel` and `ports`, `host`, `process` with its data `threads`, their `threading` and their `sockets`, and its `view` of its peers |
 //! | What it runs | `worker`, `workload`, `prelude`, and an unruly `caller` |
 //! | Scale models | `room` chooses one, `processor` charges for computing, and inputs are `deferred` |
 //! | Large runs | `twin` and `landmarks` spare them time and memory |
@@ -29,6 +29,7 @@ mod landmarks;
 mod load;
 mod losses;
 mod memory;
+mod ports;
 mod prelude;
 mod process;
 mod processor;
@@ -36,8 +37,11 @@ mod rng;
 mod room;
 mod server;
 mod setup;
+mod sockets;
 mod store;
 mod switch;
+mod threading;
+mod threads;
 mod traffic;
 mod twin;
 mod view;
@@ -55,6 +59,7 @@ pub use processor::Work;
 use room::check_memory;
 pub use room::{fit, model, timed_model};
 use setup::Setup;
+pub use threading::Bulk;
 pub use traffic::Traffic;
 use world::World;
 

@@ -6,27 +6,27 @@ use std::time::Duration;
 
 use graywire_engine::outcome::Instance;
 use graywire_engine::{
-    Append, Block, Completion, Engine, GroupId, Heap, Packet, Request, Ticket, Votes,
+    Append, Completion, Engine, GroupId, Packet, Report, Request, Ticket, Votes,
 };
 use graywire_judge::Observation;
 use graywire_scenario::Milestone;
 use graywire_transport::Queue;
-use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use graywire_wire::{Rank, Time};
 
-use crate::batch::{Batch, Duplex};
+use crate::batch::Duplex;
 use crate::caller::{Caller, Ending};
 use crate::processor::{Meter, Processors, Work};
 use crate::setup::Setup;
+use crate::sockets::Sockets;
+use crate::threading::Bulk;
+use crate::threads::{DataThread, DirtyHeap, Letter, Local, MOST_TURNS};
 use crate::view::View;
 use crate::worker::{Context, Worker};
-
-/// An engine that asks this often to be run again at once will never stop asking.
-const MOST_TURNS: u32 = 1_000_000;
 
 /// Anything but a frame that reaches an engine.
 pub(crate) enum Input {
     Local(Rank, Packet),
+    Report(Box<Report>),
     Entry(Arc<[u8]>),
     StoreInstance(Instance),
     StoreSilence(Option<Time>),
@@ -42,7 +42,7 @@ pub(crate) enum Input {
 /// What hosts have done that the rest of the simulation must hear of.
 #[derive(Default)]
 pub(crate) struct Output {
-    pub locals: Vec<(Rank, Packet)>,
+    pub locals: Vec<Local>,
     pub appends: Vec<(Rank, Append)>,
     pub observations: Vec<Observation>,
     pub progress: Vec<(Time, Milestone, u32)>,
@@ -54,19 +54,13 @@ pub(crate) struct Output {
     pub busy: Duration,
     /// All that they have been charged for while they had calls open.
     pub work: Work,
-}
-
-/// Gives out blocks that are not zero, since a real heap's hold whatever they held before.
-struct DirtyHeap;
-
-impl Heap for DirtyHeap {
-    fn allocate(&self, bytes: usize) -> Box<dyn Block> {
-        Box::new(vec![0xa5; bytes])
-    }
+    pub bulk: Bulk,
 }
 
 pub(crate) struct Process {
     pub engine: Engine,
+    pub threads: Vec<DataThread>,
+    sockets: Sockets,
     /// Each with the index of its workload.
     pub workers: Vec<(usize, Worker)>,
     pub caller: Option<Caller>,
@@ -99,6 +93,7 @@ impl Process {
     pub fn boot(host: &Boot<'_>, setup: &Setup, now: Time, output: &mut Output) -> Self {
         let config = setup.engine(host.rank, host.incarnation);
         let mut engine = Engine::new(config, Arc::new(DirtyHeap), host.neighbours.clone(), now);
+        let threads = DataThread::start_all(setup, (host.rank, host.incarnation), &mut engine, now);
         let home = host.neighbours.own % setup.map.endpoints_of(host.rank).len();
         engine.carrier(home).handle_carrier(now, host.carrier);
         let mut workers = Vec::new();
@@ -130,6 +125,8 @@ impl Process {
         Self {
             caller: setup.script.as_ref().and_then(caller),
             engine,
+            threads,
+            sockets: Sockets::new(setup, host.rank),
             workers,
             inputs: VecDeque::new(),
             extra_compute: host.extra_compute,
@@ -177,30 +174,13 @@ impl Process {
     /// One wake-up: all input, then as many turns of the driver's loop as the engine asks for.
     pub fn run(&mut self, setup: &Setup, now: Time, sockets: &mut [Duplex], output: &mut Output) {
         self.ran_at = now;
-        for (index, socket) in sockets.iter_mut().enumerate() {
-            self.take_frames(setup, now, index, &mut socket.inbound);
-        }
+        let count = |frame: &[u8]| self.meter.iter_mut().for_each(|it| it.count_frame(frame));
+        self.sockets.receive(now, sockets, &mut self.engine, count);
         self.take_input(setup, now);
         let comes_to_rest = (0..MOST_TURNS).any(|_| !self.take_turn(setup, now, sockets, output));
         assert!(comes_to_rest, "rank {}'s engine spins at {now:?}", self.rank);
         if let Some(processors) = &setup.processors {
             self.pay(now, processors, output);
-        }
-    }
-
-    fn take_frames(&mut self, setup: &Setup, now: Time, index: usize, frames: &mut Batch) {
-        while let Some((at, frame)) = frames.pop(now) {
-            // The kernel dates what it receives.
-            if setup.scenario.fabric.direct.is_some() {
-                self.engine.carrier(index).handle_arrival(at, true);
-            } else {
-                self.engine.carrier(index).handle_cable_arrival(at);
-            }
-            self.meter.iter_mut().for_each(|meter| meter.count_frame(frame));
-            self.engine.carrier(index).handle_frame(now, frame);
-        }
-        if let missed @ 1.. = frames.take_missed() {
-            self.engine.carrier(index).handle_missed(missed);
         }
     }
 
@@ -210,6 +190,7 @@ impl Process {
         {
             match input {
                 Input::Local(from, message) => self.engine.handle_local(now, from, message),
+                Input::Report(report) => self.engine.handle_report(now, *report),
                 Input::StoreSilence(since) => self.engine.handle_store_silence(since),
                 Input::StoreInstance(it) => self.engine.handle_store_instance(it),
                 Input::Entry(value) => self.engine.handle_entry(now, &value),
@@ -239,8 +220,14 @@ impl Process {
             self.timer = now;
             return false;
         }
-        output.locals.extend(std::iter::from_fn(|| self.engine.poll_local()));
-        self.transmit(setup, now, sockets);
+        while let Some((to, packet)) = self.engine.poll_local() {
+            output.locals.push((to, 0, packet));
+        }
+        self.transmit(setup, now, sockets, output);
+        while let Some((index, order)) = self.engine.poll_order() {
+            let at = self.threads[index].handed_over_at(now);
+            self.threads[index].post(at, Letter::Order(order));
+        }
         let (rank, engine) = (self.rank, &mut self.engine);
         output.appends.extend(std::iter::from_fn(|| Some((rank, engine.poll_append()?))));
         while let Some((at, event)) = engine.poll_event() {
@@ -306,20 +293,15 @@ impl Process {
         }
     }
 
-    fn transmit(&mut self, setup: &Setup, now: Time, sockets: &mut [Duplex]) {
+    fn transmit(&mut self, setup: &Setup, now: Time, sockets: &mut [Duplex], output: &mut Output) {
         let mut sent_at = now;
         if let Some((meter, processors)) = self.meter.as_mut().zip(setup.processors.as_ref()) {
             meter.count_input(self.neighbours.take_bytes_read());
             sent_at = now + meter.elapsed(processors);
         }
-        let longest = setup.scenario.fabric.frame_bytes + MAX_OVERHEAD_BYTES;
-        for (index, Duplex { outbound, .. }) in sockets.iter_mut().enumerate() {
-            while let Some((_, length)) = self.engine.poll_frame(now, index, outbound.room(longest))
-            {
-                self.meter.iter_mut().for_each(|meter| meter.count_frame(outbound.room(length)));
-                outbound.commit(sent_at, length);
-            }
-        }
+        let count = |frame: &[u8]| self.meter.iter_mut().for_each(|it| it.count_frame(frame));
+        output.bulk.engine_trains +=
+            self.sockets.send([now, sent_at], sockets, &mut self.engine, count);
     }
 
     /// Settles the bill for the wake-up that began `now`.

@@ -13,7 +13,7 @@ use crate::batch::Duplex;
 use crate::deferred::SharedInputs;
 use crate::host::Host;
 use crate::kernel::Kernel;
-use crate::process::{Input, Output};
+use crate::process::Output;
 use crate::rng;
 use crate::setup::Setup;
 use crate::view::View;
@@ -51,11 +51,12 @@ impl Server {
             });
             Host::new(setup, index * nics + nic, view, &mut output)
         };
-        let needs_kernel = |it: &Direct| it.shared_nics || !it.packet_time.is_zero();
+        let needs_kernel =
+            |it: &Direct| it.shared_nics || !it.packet_time.is_zero() || setup.threading.is_some();
         let direct = setup.scenario.fabric.direct.filter(needs_kernel);
         Self {
             hosts: (0..nics).map(host).collect(),
-            kernel: direct.map(|it| Kernel::new(&it, nics)),
+            kernel: direct.map(|it| Kernel::new(&it, nics, setup.threading.is_some())),
             output,
             wake: Time::ZERO,
             housekeeping_tasks_due: Time::NEVER,
@@ -67,14 +68,15 @@ impl Server {
     pub fn cable(&mut self, rail: usize) -> &mut Duplex {
         match &mut self.kernel {
             Some(kernel) => kernel.cable(rail),
-            None => self.hosts[rail].socket_on(rail),
+            None => self.hosts[rail].socket_on(0, rail),
         }
     }
 
     /// Among thousands of hosts, none is still in the cache from the last round.
     fn prefetch(&self) {
         self.hosts.iter().for_each(prefetch);
-        self.hosts.iter().flat_map(|host| &host.sockets).for_each(|it| it.inbound.prefetch());
+        let sockets = self.hosts.iter().flat_map(|host| &host.sockets).flatten();
+        sockets.for_each(|it| it.inbound.prefetch());
     }
 
     /// Lives through the round from `start` to `end`.
@@ -86,17 +88,17 @@ impl Server {
         self.kernel.iter_mut().for_each(|it| it.receive(&setup.map, &mut self.hosts, end));
         let mut wakes: Vec<_> = self.hosts.iter().map(|host| host.next_wake(setup, end)).collect();
         let mut held = vec![false; nics];
-        while let Some((place, &wake)) = (wakes.iter().enumerate())
-            .filter(|&(place, &wake)| wake <= end && !held[place])
-            .min_by_key(|&(_, &wake)| wake)
+        while let Some((place, &(wake, thread))) = (wakes.iter().enumerate())
+            .filter(|&(place, &(wake, _))| wake <= end && !held[place])
+            .min_by_key(|&(_, &(wake, _))| wake)
         {
             let now = wake.max(start);
             let host = &mut self.hosts[place];
-            host.run(setup, now, &mut self.output);
-            self.kernel.iter_mut().for_each(|it| it.send(&setup.map, host));
+            host.run(setup, now, thread, &mut self.output);
+            self.kernel.iter_mut().for_each(|it| it.send(&setup.map, host, thread));
             (wakes[place], held[place]) = (host.next_wake(setup, end), host.is_held());
             let (from, sent_at) = (host.rank, host.busy_until().max(now));
-            for (to, message) in self.output.locals.drain(..) {
+            for (to, thread, packet) in self.output.locals.drain(..) {
                 assert_eq!(
                     to as usize / nics,
                     from as usize / nics,
@@ -104,13 +106,14 @@ impl Server {
                 );
                 let latency = rng::between(&mut self.rng, LOCAL_LATENCY[0], LOCAL_LATENCY[1]);
                 let place = to as usize % nics;
-                self.hosts[place].post(sent_at + latency, Input::Local(from, message));
+                self.hosts[place].post_local(sent_at + latency, from, thread, packet);
                 wakes[place] = self.hosts[place].next_wake(setup, end);
             }
         }
         self.kernel.iter_mut().for_each(|it| it.transmit(end));
-        wakes.extend(self.kernel.as_ref().map(Kernel::next_wake));
-        self.wake = wakes.into_iter().min().unwrap_or(Time::NEVER);
+        let wakes = wakes.into_iter().map(|(wake, _)| wake);
+        self.wake =
+            wakes.chain(self.kernel.as_ref().map(Kernel::next_wake)).min().unwrap_or(Time::NEVER);
         let workers = self.hosts.iter().flat_map(Host::workers);
         self.housekeeping_tasks_due =
             workers.map(|(_, worker)| worker.housekeeping_tasks_due()).min().unwrap_or(Time::NEVER);

@@ -16,6 +16,7 @@ use crate::processor::Processors;
 use crate::rng;
 use crate::room::LONGEST_ROUND;
 use crate::room::is_large;
+use crate::threading::Threading;
 use crate::workload::Workload;
 
 /// A busy host wakes once for this many frames, as a NIC that moderates its interrupts would have it.
@@ -33,6 +34,8 @@ pub(crate) struct Setup {
     pub script: Option<Script>,
     /// Whether the store may lose its latest entries whenever a fault begins or ends.
     pub store_forgets: bool,
+    /// `None` if ranks have no workers and send no trains.
+    pub threading: Option<Threading>,
     pub key: Key,
     /// Whether one run has work for every core, and far more state than the cache holds.
     pub is_large: bool,
@@ -67,6 +70,7 @@ impl Setup {
             script: None,
             attempts: Attempts::default(),
             store_forgets: false,
+            threading: None,
             key: Key(rng::stream(scenario.seed, "key", &[]).u128(..).to_le_bytes()),
             sleep: match scale.stretch {
                 1 => (fabric
@@ -84,6 +88,11 @@ impl Setup {
             processors: scenario.charges_computing.then(|| Processors::new(scenario)),
             map: Arc::new(nic_map(fabric)),
         }
+    }
+
+    /// How many threads each rank has, the engine's included.
+    pub fn threads(&self) -> usize {
+        1 + self.threading.map_or(0, |it| it.workers)
     }
 
     pub fn is_model(&self) -> bool {

@@ -45,6 +45,9 @@ pub struct Campaign {
     /// Lose the store's host too, and have the store forget its latest entries now and then
     #[arg(long, conflicts_with_all = ["long", "leisurely", "unruly", "patient", "direct", "rejoining"])]
     forgetful: bool,
+    /// As --direct, with large calls that are dealt to workers and sent as trains, on servers of up to 8 ranks
+    #[arg(long, conflicts_with_all = ["long", "leisurely", "unruly", "patient", "direct", "rejoining", "forgetful"])]
+    large: bool,
 }
 
 impl Campaign {
@@ -56,6 +59,7 @@ impl Campaign {
             _ if self.rejoining => Family::Rejoining,
             _ if self.forgetful => Family::Forgetful,
             _ if self.direct => Family::Direct,
+            _ if self.large => Family::Large,
             _ if self.patient => Family::Patient,
             _ => Family::Short,
         };

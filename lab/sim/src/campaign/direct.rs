@@ -62,8 +62,8 @@ fn one_at_a_time(rng: &mut Rng, seed: u64) -> String {
 impl SeedRun {
     /// The first step that failed, in a job whose servers always had a working rail in common.
     pub(super) fn needless_failure(&self) -> Option<String> {
-        let is_owed = self.scenario.fabric.direct.is_some()
-            && self.scenario.seed.is_multiple_of(ONE_AT_A_TIME_EVERY);
+        let is_owed =
+            self.family == Family::Direct && self.scenario.seed.is_multiple_of(ONE_AT_A_TIME_EVERY);
         self.recording.observations.iter().filter(|_| is_owed).find_map(|seen| match &seen.event {
             Seen::Failed { group: GroupId::WORLD, cause, .. } => {
                 Some(format!("a step failed though every server had a working path: {cause}"))

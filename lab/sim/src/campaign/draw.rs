@@ -45,14 +45,7 @@ pub(super) fn scenario(family: Family, seed: u64) -> String {
         rng,
     };
     let mut text = format!("seed = {}\n{}{}", seed % (1 << 63), draw.fabric(), draw.job(family));
-    // Faults that begin together are what overlapping failures are made of.
-    let mut step = draw.rng.u32(0..draw.steps - 1);
-    for _ in 0..pick(&mut draw.rng, &[0, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6]) {
-        if draw.rng.u32(0..3) == 0 {
-            step = draw.rng.u32(0..draw.steps - 1);
-        }
-        text += &draw.event(|draw| draw.onset(step));
-    }
+    let step = draw.add_events(&mut text);
     if family == Family::Forgetful && draw.rng.bool() {
         let (at, span_us, kind) = (draw.onset(step), draw.span_us(), draw.pick(&["kill", "pause"]));
         text += &format!(
@@ -198,15 +191,28 @@ pub(super) fn pick<T: Clone>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(0..choices.len())].clone()
 }
 
-struct Draw {
-    rng: Rng,
-    topology: Topology,
-    steps: u32,
-    deadline_us: u32,
-    link_delay_us: u32,
+pub(super) struct Draw {
+    pub rng: Rng,
+    pub topology: Topology,
+    pub steps: u32,
+    pub deadline_us: u32,
+    pub link_delay_us: u32,
 }
 
 impl Draw {
+    /// Adds the usual faults to `text`, and returns the step of the last.
+    pub fn add_events(&mut self, text: &mut String) -> u32 {
+        // Faults that begin together are what overlapping failures are made of.
+        let mut step = self.rng.u32(0..self.steps - 1);
+        for _ in 0..self.pick(&[0, 1, 1, 1, 2, 2, 2, 3, 3, 4, 6]) {
+            if self.rng.u32(0..3) == 0 {
+                step = self.rng.u32(0..self.steps - 1);
+            }
+            *text += &self.event(|draw| draw.onset(step));
+        }
+        step
+    }
+
     fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
         pick(&mut self.rng, choices)
     }
@@ -236,7 +242,8 @@ impl Draw {
             | Family::Unruly
             | Family::Rejoining
             | Family::Forgetful
-            | Family::Direct => (self.steps, ["0ms", "2ms", "10ms"]),
+            | Family::Direct
+            | Family::Large => (self.steps, ["0ms", "2ms", "10ms"]),
             Family::Leisurely | Family::Patient => (self.steps + 4, ["500ms", "600ms", "700ms"]),
         };
         let deadline_us = self.deadline_us * if family == Family::Patient { STRETCH } else { 1 };

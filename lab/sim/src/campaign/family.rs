@@ -21,4 +21,7 @@ pub enum Family {
     /// Direct mode on plain switches, with or without a subnet for each rail. Hosts cannot always tell
     /// which link is at fault there, so their mistakes are listed apart from the violations.
     Direct,
+    /// Large calls in direct mode, as the library runs them: dealt to workers and sent as trains, on
+    /// servers of up to 8 ranks that share as many NICs.
+    Large,
 }

@@ -9,6 +9,7 @@ mod doctored;
 mod draw;
 mod family;
 mod fencing;
+mod large;
 mod naming;
 mod ordered;
 mod pairing;
@@ -33,6 +34,7 @@ use rayon::prelude::*;
 
 pub use story::story;
 
+use crate::Bulk;
 use crate::caller::{Ending, Script};
 use crate::memory::Memory;
 use crate::setup::Setup;
@@ -50,7 +52,11 @@ const FENCED: &str = "was fenced, though";
 
 /// The scenario file of `seed`.
 pub fn scenario(family: Family, seed: u64) -> String {
-    if family == Family::Direct { direct::scenario(seed) } else { draw::scenario(family, seed) }
+    match family {
+        Family::Direct => direct::scenario(seed),
+        Family::Large => large::scenario(seed),
+        _ => draw::scenario(family, seed),
+    }
 }
 
 /// What some seeds showed.
@@ -72,6 +78,8 @@ pub struct Tally {
     pub fenced: u64,
     /// Elements of all-reduces that were compared with the oracle.
     pub elements_checked: u64,
+    /// What went by way of workers and trains.
+    pub bulk: Bulk,
     /// Each seed that broke a promise other than P3, or did not finish, with how, in order.
     pub violations: Vec<(u64, String)>,
     /// Each seed that had a detector and missed P3's 200 ms, with how, in order.
@@ -112,6 +120,7 @@ pub fn run_seed(family: Family, seed: u64) -> Tally {
 
 /// One seed's run.
 struct SeedRun {
+    family: Family,
     scenario: Scenario,
     recording: Recording,
     /// The other communicators' workloads, each with its history.
@@ -129,6 +138,7 @@ struct SeedRun {
     store_restarts: Vec<Time>,
     /// Each rank's last process.
     incarnations: Vec<u32>,
+    bulk: Bulk,
 }
 
 impl SeedRun {
@@ -139,12 +149,17 @@ impl SeedRun {
     fn run_file(family: Family, seed: u64, file: &str) -> Result<Self, Box<dyn Error>> {
         let scenario = Scenario::parse(file, &Options::default())?;
         let is_unruly = matches!(family, Family::Unruly | Family::Rejoining);
-        let beside = if is_unruly { Vec::new() } else { draw::side_workloads(&scenario) };
+        let beside = match family {
+            _ if is_unruly => Vec::new(),
+            Family::Large => large::side_workloads(&scenario),
+            _ => draw::side_workloads(&scenario),
+        };
         let mut setup = Setup::new(&scenario, &beside);
         let script = is_unruly.then(|| draw::script(family, &scenario));
         setup.script = script.clone();
         setup.store_forgets = family == Family::Forgetful;
-        let memory = (seed % 2 == 1).then(Memory::open).flatten();
+        setup.threading = (family == Family::Large).then(|| large::threading(seed));
+        let memory = (seed % 2 == 1 && family != Family::Large).then(Memory::open).flatten();
         setup.memory = memory.clone();
         let mut world = World::new(setup)?;
         world.timeline.handle_milestone(Time::ZERO, Milestone::Start);
@@ -153,10 +168,13 @@ impl SeedRun {
         let patience = SETTLING_DEADLINES * scenario.job.deadline;
         let unruly = is_unruly.then(|| world.settle(patience)).transpose()?;
         let (store_restarts, incarnations) = (world.store.restarts.clone(), world.incarnations());
+        let mut bulk = Bulk::default();
+        world.servers.iter().for_each(|server| bulk += server.output.bulk);
         let (recording, histories) = world.finish();
         let beside = beside.into_iter().zip(histories).collect();
         let late_reads = memory.map_or(0, |it| it.late_reads());
         Ok(Self {
+            family,
             scenario,
             recording,
             beside,
@@ -167,10 +185,12 @@ impl SeedRun {
             late_reads,
             store_restarts,
             incarnations,
+            bulk,
         })
     }
 
     fn judge(self, tally: &mut Tally) -> Result<(), String> {
+        tally.bulk = self.bulk;
         let late_read =
             || format!("{} reads were of buffers whose calls had ended", self.late_reads);
         let breach = self.changed_bits().map_err(|error| error.to_string())?;
@@ -338,6 +358,7 @@ impl Tally {
         self.failed += other.failed;
         self.fenced += other.fenced;
         self.elements_checked += other.elements_checked;
+        self.bulk += other.bulk;
         self.violations.extend(other.violations);
         self.speed_misses.extend(other.speed_misses);
         self.misjudged.extend(other.misjudged);
@@ -360,6 +381,14 @@ impl fmt::Display for Tally {
             f,
             "{calls} calls, of which {failed} failed and {fenced} were fenced; {elements_checked} elements checked"
         )?;
+        if self.bulk != Bulk::default() {
+            let Bulk { worker_reports, worker_trains, engine_trains } = self.bulk;
+            let trains = worker_trains + engine_trains;
+            writeln!(
+                f,
+                "{worker_reports} reports from workers, which sent {worker_trains} of {trains} trains"
+            )?;
+        }
         writeln!(f, "{} seeds missed P3's 200 ms", self.speed_misses.len())?;
         if !self.misjudged.is_empty() {
             let count = self.misjudged.len();
