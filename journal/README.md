@@ -188,3 +188,4 @@ The older entries use names that the code has since exchanged for the field's ow
 - [leaving-last.md](leaving-last.md): when a Python process leaves its jobs.
 - [forks-and-buffers.md](forks-and-buffers.md): how a forked child gets whole outputs.
 - [free-cables.md](free-cables.md): who is asked before a cable is called free.
+- [racing-servers.md](racing-servers.md): a seeming regression on servers of eight ranks was a lottery over whether a rank uses its second core.

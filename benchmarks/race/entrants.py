@@ -134,7 +134,7 @@ class Job:
         try:
             yield ["--cue", str(cue)]
         finally:
-            self.hosts.mend()
+            self.hosts.switch.mend()
 
     def _ranks(self, command: list[str]) -> list[Result]:
         interfaces = ",".join(self.hosts.interfaces)

@@ -23,7 +23,7 @@ class Hosts(Network):
             raise ValueError(f"{count} hosts of {cores} cores need more than {len(allowed)} cores")
         if len(mbits) not in (0, nics):
             raise ValueError(f"{len(mbits)} rates were given for {nics} NICs")
-        super().__init__(count, nics)
+        super().__init__(count, nics, mtu, offload=True)
         self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="race")))
         self.cores = [allowed[host * cores : (host + 1) * cores] for host in range(count)]
         # A switch's work should cost the hosts as little as it can.
@@ -32,12 +32,8 @@ class Hosts(Network):
         choices = Path("/proc/sys/net/ipv4/tcp_allowed_congestion_control").read_text().split()
         self.congestion_control = "cubic" if "cubic" in choices else "reno"
         for index, host in enumerate(self.hosts):
-            for nic in self.interfaces:
-                host.ip(f"link set dev {nic} mtu {mtu} gso_max_segs 65535")
-                self.switch.ip(f"link set dev h{index}-{nic} mtu {mtu}")
             for nic, rate in zip(self.interfaces, mbits, strict=False):
-                limit = f"qdisc add dev {nic} root tbf rate {rate}mbit burst 128k latency 10ms"
-                host.run("tc", *limit.split())
+                host.limit(nic, rate)
             # Otherwise TCP would forget its windows between calls.
             host.run("sysctl", "-qw", "net.ipv4.tcp_slow_start_after_idle=0")
             host.run("sysctl", "-qw", f"net.ipv4.tcp_congestion_control={self.congestion_control}")
@@ -51,9 +47,6 @@ class Hosts(Network):
     def harm(self, percent: float) -> None:
         """One NIC loses this share of its packets both ways."""
         self.lose(*_VICTIM, percent / 100)
-
-    def mend(self) -> None:
-        self.switch.run("nft", "flush", "ruleset")
 
     def on(self, host: int) -> list[str]:
         """What to put before a command. Each host has a name and a boot id, as a machine has."""
