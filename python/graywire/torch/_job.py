@@ -1,4 +1,4 @@
-"""Ties PyTorch's process groups to communicators, which all share the default group's engine."""
+"""Ties PyTorch's process groups to communicators. Subgroups share the default group's engine."""
 
 import contextlib
 import os
@@ -25,6 +25,7 @@ from graywire.torch._completer import all_threads, join
 from graywire.torch._detours import reroute_fp16_hook, reroute_gather_out, reroute_monitored_barrier
 from graywire.torch._group import Group
 from graywire.torch._hooks import order_hooks_calls
+from graywire.torch._ownership import Subgroup, owner_of
 from graywire.torch._process_group import GraywireProcessGroup
 from graywire.torch._timeouts import given, mark_default_timeout
 from graywire.torch._work import reveal_failures
@@ -33,7 +34,7 @@ from graywire.torch._wrappers import reset_wrappers
 #: Whether PyTorch can make full use of a backend that is written in Python.
 _HAS_BACKENDS = torch_version() >= (2, 16)
 
-#: The groups that have not been destroyed, oldest first.
+#: The groups that had not been destroyed when :func:`_live` last ran, and any newer ones.
 _groups: list[Group] = []
 #: The communicators of destroyed groups whose messages may be open, each with when those time out.
 _destroyed: list[tuple[graywire.Communicator, float]] = []
@@ -175,11 +176,12 @@ def has_failed() -> bool:
 
 
 def _live() -> list[Group]:
+    """The groups that have not been destroyed: the default group, and then the rest by age."""
     now = time.monotonic()
     _destroyed[:] = [it for it in _destroyed if it[1] > now] + [
         (it.communicator, it.messages_end_at) for it in _groups if it.messages_end_at > now
     ]
-    _groups[:] = [group for group in _groups if not group.closed]
+    _groups[:] = sorted((it for it in _groups if not it.closed), key=lambda it: not it.is_default)
     return _groups
 
 
@@ -232,16 +234,12 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     if not torch.cuda.device_count():
         # PyTorch puts tensors of its own on any other device that a backend claims.
         dist.Backend.backend_capability[NAME] = ["cpu"]
-    ranks = options.global_ranks_in_group
-    world = next((group for group in _live() if group.is_default), None)
-    if ranks and world:
-        group = _derive(world, options.group_id, ranks, options.timeout)
+    owner = owner_of(options)
+    if isinstance(owner, Subgroup):
+        group = _derive(owner.parent, options.group_id, owner.members, options.timeout)
     else:
         rank, size = options.group_rank, options.group_size
-        # A side group has no ranks either, but it has a store and numbers of its own.
-        is_default = not ranks and not dist.is_initialized()
-        scope = Scope(f"{options.group_id} {ranks}", is_launchers=is_default or bool(ranks))
-        group = start_job(options.store, rank, size, options.timeout, scope, is_default)
+        group = start_job(options.store, rank, size, options.timeout, owner.scope, owner.is_default)
         _groups.append(group)
     if _HAS_BACKENDS:
         return GraywireBackend(group, _derive)
