@@ -55,6 +55,8 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [hostile-input.md](hostile-input.md): a stranger could take a link out of service or forge an exit; reading found more such flaws than fuzzing did.
 - [pytorch.md](pytorch.md): a Python `Backend` subclass runs FSDP2 unchanged, and recovering groups one after another deadlocks.
 - [python-calls.md](python-calls.md): a result could miss its tensor when nobody waited, so calls are now ordered as on a stream; and two smaller defects.
+- [whose-group.md](whose-group.md): a group belongs to its store, and neither its age nor its ranks choose a job.
+- [covering-synchronize.md](covering-synchronize.md): why the host, and not the device, waits for a call in `torch.cuda.synchronize()`.
 - [accelerators.md](accelerators.md): NCCL gives a plugin no job, so each pair of processes is one; and a CUDA tensor is one more tensor that needs a copy.
 - [libfabric.md](libfabric.md): libfabric takes the socket's place and not the transport's, since a provider cannot let go of a dead path.
 - [shipping.md](shipping.md): one class with two thin adapters serves every PyTorch from 2.8, and torchft, from one wheel.

@@ -64,6 +64,7 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
 - [CF1, SG2 and VF2: Two ranks on different threads of one process are refused](CF1-ranks-on-two-threads-are-refused.md). Partly mended, for a job of one process. The fix of [SB6](SB6-two-threads-trials-are-summed.md) caused it.
 - [GA3: `nobody` does not know itself in another PID namespace](GA3-nobody-does-not-know-itself-in-another-pid-namespace.md). Partly mended. It remains before Linux 6.5, and where `pidfd_getfd` is forbidden.
+- [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
 - [J1, Q15: A restarted sweep's next trial ends with the last one's weights](J1-a-restarted-sweep-resumes-the-finished-trial.md).
@@ -267,6 +268,8 @@ how it was fixed, which test shows it and what the fix cost. [Known issues](../.
 - [G17: The last rail is drained if each rank lists only its own NIC](G17-the-last-rail-is-drained.md).
 - [G18: A cancelled `doctor` spoils the next](G18-an-interrupted-doctor-spoils-the-next.md).
 - [GA2: A new card inherits the drain for good](GA2-a-new-card-inherits-the-drain-for-good.md).
+- [GP1: A group joins the job of another store](GP1-a-group-joins-another-stores-job.md).
+- [GP3: A send blocks, streams are shared, and an open call breaks a capture](GP3-cuda-calls-differ-from-nccls.md).
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
 - [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).

@@ -65,6 +65,7 @@ class ProcessGroupGraywire(ProcessGroupWrapper):  # type: ignore[misc]
 class _Quorum(GraywireProcessGroup):
     def __init__(self, group: Group) -> None:
         super().__init__(group)
+        group.is_voted_on = True
         self._receives: Spans[Work] = Spans()
 
     def recv(self, tensors: list[Tensor], srcRank: int, tag: int) -> Work:

@@ -1,5 +1,6 @@
 """Waiting for a GPU, with a stand-in for its streams and events. CPU tensors take the place of its own."""
 
+import contextlib
 import itertools
 import sys
 import threading
@@ -40,7 +41,7 @@ class Stream:
 
 
 class Gpu:
-    Stream = Stream
+    ExternalStream, device = Stream, contextlib.nullcontext
     is_capturing = False
 
     def __init__(self):
@@ -49,11 +50,16 @@ class Gpu:
         native = SimpleNamespace(
             _cuda_setStream=vars(self).update, DisableTorchFunction=torch._C.DisableTorchFunction
         )
-        self.torch = SimpleNamespace(cuda=self, _C=native)
+        self.torch = SimpleNamespace(cuda=self, _C=native, version=SimpleNamespace(hip=None))
+        #: The runtime's functions that have been called, each with its thread.
+        self.called = []
+
+    def __getitem__(self, name):
+        return lambda *_: self.called.append((name, threading.get_ident()))
 
     def install(self):
         """For the rest of the process's life."""
-        _cuda.torch = self.torch
+        _cuda.torch, _cuda._runtime = self.torch, lambda: self
         _tensors._staging_for = lambda tensor: _cuda.Staging(tensor.device)
         return self
 

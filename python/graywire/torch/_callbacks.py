@@ -11,7 +11,7 @@ from typing import Any
 from torch.futures import Future
 
 from graywire import Communicator, GraywireError, TimedOut
-from graywire.torch._completer import run_callbacks
+from graywire.torch._completer import is_background, run_callbacks
 from graywire.torch._operation import Operation
 from graywire.torch._stream import Stream
 
@@ -48,6 +48,8 @@ class Callbacks:
         self._thread: int | None = None
         self._is_over = False
         self._sequence = _current.sequence
+        #: Whether it was another callback that asked for the future.
+        self.is_nested = is_background()
 
     def __call__(self) -> None:
         self._thread = threading.get_ident()
@@ -63,6 +65,15 @@ class Callbacks:
         if holds_turn and self._sequence is not None:
             self._sequence.append(self)
         _pending.add(weakref.ref(self, _pending.discard))
+
+    def await_return(self, since: float) -> None:
+        """Raises once the join timeout has passed ``since`` that time."""
+        patience = self._stream._communicator._native.join_timeout.total_seconds()
+        while time.monotonic() < since + patience:
+            if self._is_over:
+                return
+            time.sleep(_POLL_S / 10)
+        raise TimedOut("the callbacks of a future have not returned within the join timeout")
 
     def _is_due(self, abandoned: Sequence[Communicator]) -> bool:
         """Whether its calls have ended, or are about to."""
@@ -126,6 +137,11 @@ def has_callbacks() -> bool:
     """Whether there are any to wait for. If it is one of them that asks, there are none."""
     pending = _unfinished()
     return bool(pending) and all(it._thread != threading.get_ident() for it in pending)
+
+
+def pending_on(gpu: int) -> list[Callbacks]:
+    """Those that are for calls on this GPU, and have yet to return."""
+    return [it for it in _unfinished() if any(call.gpu == gpu for call in it._operations)]
 
 
 def _unfinished() -> list[Callbacks]:

@@ -31,6 +31,7 @@ _MOST_ASLEEP_S = 10.0
 
 class _Current(threading.local):
     worker: "_Worker | None" = None
+    is_background = False
 
 
 _current = _Current()
@@ -64,10 +65,16 @@ class Thread:
     def _run(self, jobs: list[Callable[[], None]]) -> None:
         try:
             _native.wait_soundly()
+            _current.is_background = True
             # The job holds tensors, which must be freed before the thread counts as ended.
             jobs.pop()()
         finally:
             self._running.release()
+
+
+def is_background() -> bool:
+    """Whether this thread is one of Graywire's, and not the program's."""
+    return _current.is_background
 
 
 #: The threads of `run_apart` and of stopped lanes, while they run, and so hold themselves.

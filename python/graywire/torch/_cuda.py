@@ -9,15 +9,25 @@ there would hold up the others.
 For a call that GPUs sum, the rank's arena takes the place of the host's memory.
 """
 
+import ctypes
 import functools
 import itertools
 import operator
+import threading
 from collections.abc import Iterable, Iterator
 
 import torch
 from torch import Tensor
 
+from graywire.torch._completer import is_background
+
 _copy = Tensor.copy_
+
+# The runtime's `cudaStreamNonBlocking` and `cudaStreamCaptureModeThreadLocal`.
+_NON_BLOCKING, _THREAD_LOCAL = 1, 1
+_HIGH_PRIORITY = -1
+
+_thread = threading.local()
 
 
 class Staging:
@@ -25,11 +35,17 @@ class Staging:
 
     def __init__(self, device: torch.device) -> None:
         self._device = device
+        _ignore_others_captures(device)
         self._awaited = torch.cuda.current_stream(device).record_event()
 
     def is_settled(self) -> bool:
         """Whether the GPU has reached the call, and has made any copy to the host."""
+        _ignore_others_captures(self._device)
         return bool(self._awaited.query())
+
+    def probe_way_back(self) -> None:
+        """Comes once it is settled. It is so again when the stream for results has been seen to move."""
+        self._awaited = _stream(self._device, False).record_event()
 
     def copy(self, pairs: list[tuple[Tensor, Tensor]], *, to_host: bool) -> None:
         """Takes each target with its source, once it is settled. A copy to the host has yet to end."""
@@ -79,5 +95,30 @@ def _selecting(stream: torch.cuda.Stream) -> Iterator[None]:
 
 @functools.cache
 def _stream(device: torch.device, _to_host: bool) -> torch.cuda.Stream:
-    """One for each way, so that results and inputs travel side by side."""
-    return torch.cuda.Stream(device, priority=-1)
+    """One for each way, so that results and inputs travel side by side.
+
+    PyTorch hands out the streams of a small pool in turn, and so would share these with others.
+    """
+    made = ctypes.c_void_p()
+    _call("StreamCreateWithPriority", device, ctypes.byref(made), _NON_BLOCKING, _HIGH_PRIORITY)
+    return torch.cuda.ExternalStream(made.value, device)
+
+
+def _ignore_others_captures(device: torch.device) -> None:
+    """By default, a thread that asks about an event breaks any graph that another is capturing."""
+    if is_background() and not hasattr(_thread, "ignores_captures"):
+        _call("ThreadExchangeStreamCaptureMode", device, ctypes.byref(ctypes.c_int(_THREAD_LOCAL)))
+        _thread.ignores_captures = True
+
+
+def _call(name: str, device: torch.device, *arguments: object) -> None:
+    """Calls a function that PyTorch has no binding for, in the runtime that it is linked to."""
+    name = ("hip" if torch.version.hip else "cuda") + name
+    with torch.cuda.device(device):
+        if status := _runtime()[name](*arguments):
+            raise torch.cuda.CudaError(status)
+
+
+@functools.cache
+def _runtime() -> ctypes.CDLL:
+    return ctypes.CDLL(torch._C.__file__)

@@ -14,6 +14,7 @@ from typing import Any
 import torch
 
 from graywire import Communicator, Handle, _native
+from graywire.torch._synchronize import note_told
 from graywire.torch._untraced import untraced
 
 _MOST_ERRORS = 1024
@@ -57,8 +58,11 @@ def _wrap(name: str) -> None:
 
 
 def _report(text: str) -> None:
-    for calls in list(_failed.values()):
+    for communicator, calls in list(_failed.items()):
         for words, call in list(calls.items()):
-            error = call.report() if words in text else None
+            if words not in text:
+                continue
+            error = call.report()
+            note_told(communicator, call)
             if isinstance(error, ValueError) and str(error) not in words:
                 raise error

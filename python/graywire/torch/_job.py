@@ -27,6 +27,7 @@ from graywire.torch._group import Group
 from graywire.torch._hooks import order_hooks_calls
 from graywire.torch._ownership import Subgroup, owner_of
 from graywire.torch._process_group import GraywireProcessGroup
+from graywire.torch._synchronize import cover_synchronize, note_given_up
 from graywire.torch._timeouts import given, mark_default_timeout
 from graywire.torch._work import reveal_failures
 from graywire.torch._wrappers import reset_wrappers
@@ -140,6 +141,7 @@ def end_calls() -> timedelta:
     # The callbacks may have made calls that were held back.
     for group in groups:
         group.stream.drain()
+        note_given_up(group.communicator)
     return timedelta(seconds=max(until - time.monotonic(), 0))
 
 
@@ -162,6 +164,7 @@ def abandon() -> None:
     """Ends the calls of every group, so that all the ranks come to :func:`recover`."""
     for group in _live():
         group.stream.abandon()
+        note_given_up(group.communicator)
 
 
 def label(step: int | None) -> None:
@@ -311,6 +314,7 @@ os.register_at_fork(after_in_child=_disown)
 mark_default_timeout()
 reroute_fp16_hook()
 order_hooks_calls()
+cover_synchronize()
 if _HAS_BACKENDS:
     reveal_failures()
     label_shrunk_groups()

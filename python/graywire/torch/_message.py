@@ -49,4 +49,4 @@ class MessageWork(Work):
         """The group's timeout begins once, and a ``timeout`` of the caller's takes its place."""
         if timeout or not self._is_limited:
             self._is_limited = self._operations[0].has_started
-            self._native.limit(timeout or self._native.deadline)
+            self._operations[0].limit(timeout or self._native.deadline)

@@ -24,7 +24,7 @@ _log = logging.getLogger("graywire")
 AT_ONCE, NEVER = 0.0, math.inf
 
 #: The longest pause between two looks at the GPU, in seconds. A call may start this late at no cost.
-_TICK = 0.001
+TICK = 0.001
 
 _NO_TIME = timedelta()
 
@@ -60,8 +60,10 @@ class Operation:
             target.check_writable()
         self.handle, self.source, self.target = handle, source, target
         self.has_started = self.has_finished = self.has_succeeded = False
+        #: The index of the GPU that its result is on, or else its input.
+        self.gpu = target.gpu if target and target.gpu is not None else source and source.gpu
         #: Whether it starts only once the GPU has done with its tensors.
-        self.waits_for_gpu = bool((source and source.is_on_gpu) or (target and target.is_on_gpu))
+        self.waits_for_gpu = self.gpu is not None
         #: Its deadline, once that has begun to run.
         self.due = NEVER
         #: Whether its communicator has been abandoned, so that it need not wait for the GPU.
@@ -110,6 +112,10 @@ class Operation:
         seconds = (timeout or self.handle._native.deadline).total_seconds()
         self.due = min(self.due, time.monotonic() + seconds)
 
+    def limit(self, time: timedelta) -> None:
+        """Lets a message last so much longer at most."""
+        self.handle._native.limit(time)
+
     def start(self, *, is_awaited: bool = False, until: float = NEVER) -> None:
         """Does nothing if the GPU is still busy at ``until``."""
         if self.has_started or (self.waits_for_gpu and not self._await_gpu(until)):
@@ -118,8 +124,8 @@ class Operation:
         if self.waits_for_gpu and not self._await_gpu(until):
             return
         native, left = self.handle._native, self.due - time.monotonic()
-        if not self.is_posted_ahead and left < native.deadline.total_seconds() - _TICK:
-            native.allow(timedelta(seconds=max(left, _TICK)))
+        if not self.is_posted_ahead and left < native.deadline.total_seconds() - TICK:
+            native.allow(timedelta(seconds=max(left, TICK)))
         native.start(is_awaited, counts=True)
         self.has_started = True
 
@@ -131,7 +137,8 @@ class Operation:
         if not self.has_started or not self.handle._native.wait(left):
             return False
         target = self.target
-        if target and target.is_on_gpu and not self.has_failed() and not self._await_gpu(until):
+        is_on_gpu = target is not None and target.gpu is not None
+        if is_on_gpu and not self.has_failed() and not self._await_gpu(until):
             return False
         self._step(self._land)
         return True
@@ -180,6 +187,8 @@ class Operation:
     def _land(self) -> None:
         if (target := self.target) and not target.has_result() and not self.has_failed():
             self._lose_result()
+        if (target := self.target) and target.gpu is not None and not self.has_failed():
+            self._await_way_back(target)
         has_succeeded = not self.has_failed()
         if has_succeeded and (target := self.target) and target.is_copy:
             target.write_back()
@@ -188,6 +197,16 @@ class Operation:
             on_finish()
         self.source = self.target = self._previous = self._rival = None
         self.uses, self.has_finished, self.has_succeeded = (), True, has_succeeded
+
+    def _await_way_back(self, target: Flat) -> None:
+        """A copy into the caller's tensor cannot be called off, so its stream must first move."""
+        began, seconds = time.monotonic(), self.handle._native.deadline.total_seconds()
+        target.probe_way_back()
+        while not (target.is_settled() or self.has_finished):
+            if (waited := time.monotonic() - began) > seconds:
+                problem = "the call succeeded, but the GPU was not free to take its result in time"
+                return self._give_up(TimedOut(problem))
+            time.sleep(min(waited / 8, TICK))
 
     def _lose_result(self) -> None:
         communicator = self.handle._communicator
@@ -207,7 +226,7 @@ class Operation:
         while not self._step(self._has_done_with_gpu):
             if (now := time.monotonic()) >= until:
                 return False
-            time.sleep(min((now - began) / 8, _TICK))
+            time.sleep(min((now - began) / 8, TICK))
         return True
 
     def _has_done_with_gpu(self) -> bool:

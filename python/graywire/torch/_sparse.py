@@ -20,7 +20,7 @@ class _Whole(Flat):
     the tensor itself stands for its content.
     """
 
-    is_copy, is_on_gpu = True, False
+    is_copy, gpu = True, None
 
     def __init__(self, tensor: Tensor) -> None:
         self.views = [View((tensor._cdata, tensor._cdata + 1), (1,), (1,))]

@@ -11,6 +11,7 @@ copies the input, while the caller runs ahead and earlier calls are being exchan
 import contextlib
 import functools
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from typing import TypeVar
@@ -21,6 +22,7 @@ from graywire._unwinding import Watcher, on_unwinding
 from graywire.torch._completer import Completer, Thread, await_calls, run_apart
 from graywire.torch._copies import check_free, claim, has_copies
 from graywire.torch._operation import AT_ONCE, NEVER, Operation, is_interrupted
+from graywire.torch._outbox import Outbox, Send
 from graywire.torch._untraced import untraced
 
 T = TypeVar("T")
@@ -39,6 +41,8 @@ class Stream:
         #: The latest call that was run with no operation.
         self._bare: Handle | None = None
         self._completer, self._stager = Completer(), Completer()
+        #: The group's sends that wait for the GPU, by peer. They are drained and abandoned with it.
+        self.outboxes: dict[int, Outbox] = defaultdict(Outbox)
 
     def run(
         self,
@@ -102,6 +106,14 @@ class Stream:
             until = time.monotonic() + timeout if timeout > 0 else AT_ONCE
         return self._guard(lambda: self._finish(operations, until, Operation.finish), operations)
 
+    def await_tensors(self, operations: Sequence[Operation]) -> None:
+        """Waits until a call's tensors are its caller's again, and raises none of its errors."""
+        self.wait(operations, None)
+
+    def is_done_with_tensors(self, operation: Operation) -> bool:
+        """Whether a call's tensors are as they should be, however it may yet end."""
+        return operation.has_succeeded
+
     def see_through(self, operations: Sequence[Operation]) -> None:
         """Waits for these calls, on a thread that runs no signal handlers and has nobody to raise to."""
         await_calls(self._finish, operations, NEVER, Operation.finish_or_fail)
@@ -114,19 +126,33 @@ class Stream:
     def abort(self) -> None:
         """Ends the calls that are under way. If there is none, no failure is caused or logged."""
         is_bare_open = self._bare is not None and not self._bare.wait(timedelta())
-        if is_bare_open or not self.wait(self._unfinished.all(), 0):
+        if is_bare_open or self._unstarted_sends() or not self.wait(self._unfinished.all(), 0):
             self.abandon()
             self.drain()
 
     def drain(self) -> None:
         """Waits for every call that has been made, and raises none of their errors."""
+        self.start_sends()
         self.wait(self._unfinished.all(), None)
 
+    def start_sends(self) -> None:
+        """Waits until the engine has been given every send."""
+        self._start(self._unstarted_sends())
+
     def stop(self) -> list[Thread]:
-        return self._stager.stop() + self._completer.stop()
+        starters = [thread for it in list(self.outboxes.values()) for thread in it.stop()]
+        return starters + self._stager.stop() + self._completer.stop()
+
+    def _unstarted_sends(self) -> list[Operation]:
+        return [send for it in list(self.outboxes.values()) for send in list(it.sends)]
+
+    def _start(self, sends: Sequence[Operation]) -> None:
+        # A forked child may find their locks held.
+        for send in () if self._communicator._native.is_inherited else sends:
+            self._guard(send.start, [send])
 
     def _release(self) -> None:
-        for operation in self._unfinished.all():
+        for operation in [*self._unfinished.all(), *self._unstarted_sends()]:
             operation.is_abandoned = True
 
     def _time(self, operation: Operation) -> None:
@@ -201,13 +227,26 @@ def _needs_attention(operation: Operation) -> bool:
 class MessageStream(Stream):
     """Holds one send or receive. These end in any order, so they are in no stream with other calls."""
 
+    def await_tensors(self, operations: Sequence[Operation]) -> None:
+        """A send need only have been copied. A receive's timeout begins, as with any other wait."""
+        if isinstance(message := operations[0], Send):
+            return self._start(operations)
+        message.limit(message.handle._native.deadline)
+        super().await_tensors(operations)
+
+    def is_done_with_tensors(self, operation: Operation) -> bool:
+        return operation.has_started if isinstance(operation, Send) else operation.has_succeeded
+
     def _time(self, operation: Operation) -> None:
         """The engine times a message. A receive is posted at once, and waits for the GPU afterwards."""
-        operation.waits_for_gpu &= operation.source is not None
+        operation.waits_for_gpu = isinstance(operation, Send)
+        if operation.waits_for_gpu:
+            operation.begin_deadline()
 
     def _stage(self, operation: Operation) -> None:
-        """Messages to one peer must start in order, and they share no thread."""
-        operation.start()
+        assert isinstance(operation, Send)
+        operation.outbox.start_soon(operation)
 
     def _attend(self, operations: Sequence[Operation]) -> None:
-        run_apart(lambda: self.see_through(operations))
+        if not isinstance(operations[0], Send) or operations[0].on_finish:
+            run_apart(lambda: self.see_through(operations))

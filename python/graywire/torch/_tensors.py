@@ -103,6 +103,8 @@ class Flat:
     """Tensors of one type, end to end in one buffer."""
 
     is_copy = False
+    #: The index of the tensors' GPU, if they are on one.
+    gpu: int | None
     _copy: Tensor | None = None
     _tensors: Sequence[Tensor] = ()
     #: Each tensor with its run of the copy, until the result has been written.
@@ -121,9 +123,9 @@ class Flat:
         first = flat = tensors[0]
         _check(tensors)
         self._staging = _staging_for(first)
-        self.is_on_gpu = self._staging is not None
+        self.gpu = first.get_device() if self._staging else None
         is_flat = first.is_contiguous() and not first.is_conj() and not first.is_neg()
-        if len(tensors) > 1 or not is_flat or self.is_on_gpu or copies:
+        if len(tensors) > 1 or not is_flat or self._staging or copies:
             for tensor in tensors:
                 Memory.storage_of(tensor)
             # The caller may reuse its list, or point a tensor elsewhere, before the call ends.
@@ -162,6 +164,11 @@ class Flat:
     def has_result(self) -> bool:
         """Whether the buffer holds the result of a call that has committed."""
         return True
+
+    def probe_way_back(self) -> None:
+        """It is next settled once nothing on the GPU would hold up ``write_back``."""
+        if self._staging:
+            self._staging.probe_way_back()
 
     def write_back(self) -> None:
         """Puts the buffer's values in the tensors, if they are not there already.
@@ -246,10 +253,14 @@ class Results(Flat):
         self._parts = parts
         self._tensors = [tensor for part in parts for tensor in part._tensors]
         self.views = [view for part in parts for view in part.views]
-        self.is_on_gpu = any(part.is_on_gpu for part in parts)
+        self.gpu = next((part.gpu for part in parts if part.gpu is not None), None)
 
     def is_settled(self) -> bool:
         return all(part.is_settled() for part in self._parts)
+
+    def probe_way_back(self) -> None:
+        for part in self._parts:
+            part.probe_way_back()
 
     def write_back(self) -> None:
         for part in self._parts:
