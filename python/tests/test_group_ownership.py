@@ -1,6 +1,8 @@
 """A group belongs to the store that it was given. `GRAYWIRE_TEST_SEEDS=0..500` draws more programs."""
 
 import os
+import socket
+import time
 
 import drawn_groups
 import pytest
@@ -8,6 +10,7 @@ import torch
 import torch.distributed as dist
 from drawn_groups import TIMEOUT, Drawn
 from test_errors import total
+from test_rendezvous import free_port
 from torch.distributed import distributed_c10d as c10d
 
 import graywire.torch
@@ -87,3 +90,23 @@ def test_a_subgroup_whose_numbers_contradict_its_ranks_is_refused(job):
         return total(1)
 
     assert job.run(main) == [2, 2]
+
+
+def test_a_destroyed_side_group_frees_its_stores_port(job):
+    job.size, port = 2, free_port()
+
+    def main():
+        graywire.torch.init_process_group()
+        rank = dist.get_rank()
+        side = side_group(dist.TCPStore("127.0.0.1", port, 2, is_master=rank == 0), rank)
+        assert total(1, side) == 2
+        dist.destroy_process_group(side)
+        del side
+        dist.barrier()
+        with pytest.raises(ConnectionError):
+            # A thread that is ending may hold the store for a moment.
+            for _ in range(100):
+                socket.create_connection(("127.0.0.1", port)).close()
+                time.sleep(0.1)
+
+    job.run(main)

@@ -192,8 +192,8 @@ def _live() -> list[Group]:
 def _waiting() -> Iterator[None]:
     with contextlib.ExitStack() as stack:
         for group in _live():
-            if group.rendezvous:
-                stack.enter_context(group.rendezvous.waiting())
+            if rendezvous := group.rendezvous:
+                stack.enter_context(rendezvous.waiting())
         yield
 
 
