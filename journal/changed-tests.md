@@ -1856,3 +1856,10 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 | Test | Change | Why, and how strict |
 |---|---|---|
 | `late_nics.rs`, LF2's expected failure | It must pass, as `and_also_if_its_other_nic_has_died_first`. It waits for the message as its neighbours do, where it slept for 3 s | Stricter: the bug is mended. The faults and their order are the same |
+
+## Since 7b8df9d9: groups and CUDA tensors
+
+| Test | Change | Why |
+|---|---|---|
+| `test_side_groups.py`, `test_a_shrink_discards_no_message_unasked` | Rank 1 shrinks only once rank 0's send has returned. The assertions are the same | It raced with itself. If rank 1 shrank first, the send rightly raised, and there was no message to discard. With 16 copies on four cores, 2 failed so at `7b8df9d9` |
+| `test_gpu_waits.py` | The stand-in has `ExternalStream` and a runtime, for `Stream`. No test's body changed | The backend now makes its streams through CUDA's runtime |

@@ -5,6 +5,7 @@ import os
 import pytest
 import torch
 import torch.distributed as dist
+from conftest import PATIENCE_S, fork
 from test_errors import needs_backends, total
 from torch.distributed.distributed_c10d import _new_process_group_helper, _world
 
@@ -37,6 +38,8 @@ def test_a_group_that_spans_two_default_groups_recovers(job, tmp_path, trainers)
 
 @needs_backends
 def test_a_shrink_discards_no_message_unasked(job):
+    is_sent = fork.Event()
+
     def main():
         graywire.torch.init_process_group()
         rank, batch = dist.get_rank(), torch.tensor([5])
@@ -44,6 +47,9 @@ def test_a_shrink_discards_no_message_unasked(job):
             return None
         if rank == 0:
             dist.send(batch, 1)
+            is_sent.set()
+        # A shrink would fail a send that had yet to arrive.
+        assert is_sent.wait(PATIENCE_S)
         dist.shrink_group([2])
         with pytest.raises(graywire.ResyncNeeded):
             dist.recv(batch, 0) if rank else dist.send(batch + 1, 1)
