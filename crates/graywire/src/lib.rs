@@ -25,6 +25,7 @@ mod collectives;
 mod communicator;
 pub mod connections;
 mod driver;
+mod event_loop;
 mod feed;
 mod flight;
 mod handle;

@@ -6,16 +6,16 @@
 use std::fs::File;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
-use std::time::Duration;
 
 use graywire_engine::{Engine, Order, Worker};
 use graywire_join::Contact;
 use graywire_net::SocketSet;
 use graywire_os::Process;
 use graywire_os::inbox::ring;
-use graywire_os::tuning::{RETRY, SEND_RETRY, SWEEP_INTERVAL};
+use graywire_os::tuning::RETRY;
 use graywire_shm::gpu::GpuMemory;
 use graywire_shm::heap::SharedHeap;
 use graywire_shm::peers::{Link, Peers};
@@ -26,14 +26,11 @@ use parking_lot::Mutex;
 
 use super::inbox::{DriverInbox, DriverInput};
 use super::panics;
-use super::polling::Polling;
 use super::seats::Seats;
-use super::sleep::{self, Poller, SocketInterest};
+use super::sleep::{self, Poller};
+use super::thread_io::ThreadIo;
+use crate::event_loop::{self, Driven, Polling, Turn};
 use crate::now;
-
-/// The longest that a worker polls: longer than the gaps between a share's pieces, and
-/// than the commit that follows them.
-const SPIN: Duration = Duration::from_micros(400);
 
 enum Letter {
     Order(Order),
@@ -85,33 +82,23 @@ impl Crew {
         }
         let (letters, mail) = channel();
         let (poller, interest, _) = sleep::create_pollers(&sockets, sockets.others(), &bell)?;
-        let spin = if may_poll { SPIN } else { Duration::ZERO };
+        let mut polling = if may_poll { Polling::of_worker() } else { Polling::default() };
         let (seats, number) = (self.seats.clone(), self.mailboxes.len() + 1);
-        let mut hand = Hand {
-            number,
-            seats,
-            worker,
-            sockets,
-            peers,
-            heap,
-            mail,
-            inbox,
-            poller,
-            interest,
-            spin,
-        };
+        let io = ThreadIo::new(sockets, interest, peers, heap);
+        let mut hand = Hand { number, seats, worker, io, mail, inbox, poller, wake: Time::ZERO };
         let thread = std::thread::Builder::new().name(format!("graywire-{number}"));
         // Its poller would lose the last ring if the bell were closed first.
         let ((running, ended), own_bell) = (channel(), bell.clone());
         thread.spawn(move || {
-            if let Err(panic) = with_default_floats(|| panics::catch(|| hand.serve())) {
+            let serve = || event_loop::run(&mut hand, &mut polling);
+            if let Err(panic) = with_default_floats(|| panics::catch(serve)) {
                 // Neighbours may still be reading what the worker has lent.
-                hand.heap.retire();
+                hand.io.heap.retire();
                 let place = panic.origin.unwrap_or_default();
                 let reason = format!("a worker broke down: {} at {place}", panic.message);
                 hand.inbox.post(DriverInput::Broken(reason));
             }
-            drop((hand.sockets, own_bell, running));
+            drop((hand.io.sockets, own_bell, running));
         })?;
         self.mailboxes.push(Mailbox { letters, bell, is_unrung: false, ended });
         Ok(())
@@ -192,55 +179,56 @@ struct Hand {
     number: usize,
     seats: Seats,
     worker: Worker,
-    sockets: SocketSet,
-    peers: Peers,
-    heap: SharedHeap,
+    io: ThreadIo,
     mail: Receiver<Letter>,
     inbox: Arc<DriverInbox>,
     poller: Poller,
-    interest: SocketInterest,
-    spin: Duration,
+    /// When the last turn asked for the next.
+    wake: Time,
+}
+
+impl Driven for Hand {
+    type End = ();
+
+    fn turn(&mut self, is_polling: bool) -> ControlFlow<(), Turn> {
+        let Some(had_mail) = self.read_mail() else { return ControlFlow::Break(()) };
+        let Self { worker, io, .. } = self;
+        if self.seats.sit(self.number) && worker.is_busy() {
+            // A worker that cannot move is only slower.
+            let _ = self.seats.move_away();
+        }
+        if is_polling {
+            io.announce_polling();
+        }
+        io.peers.announce_waking();
+        let (at, had_frames) = io.sockets.receive(worker, Time::NEVER);
+        let had_input = had_mail || had_frames || io.peers.has_work();
+        if !had_input && at < self.wake {
+            return ControlFlow::Continue(Turn::idle(at, self.wake));
+        }
+        io.peers.receive(|rank, packet| worker.handle_local(at, rank, packet));
+        worker.advance(at);
+        io.send_local(|| worker.poll_local());
+        while let Some(report) = worker.poll_report() {
+            self.inbox.post(DriverInput::Report(Box::new(report)));
+        }
+        let has_work = io.sockets.transmit(worker, at, Time::NEVER) | io.tidy(at);
+        let wake = io.next_wake(at, has_work, || worker.next_wake());
+        let turn = Turn::ended(at, had_input, wake, worker.coalesce_interval());
+        self.wake = turn.wake;
+        ControlFlow::Continue(turn)
+    }
+
+    fn sleep(&mut self, wake: Time) -> ControlFlow<()> {
+        if self.io.announce_sleep() {
+            self.poller.set_alarm_by(wake);
+            self.poller.sleep();
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 impl Hand {
-    fn serve(&mut self) {
-        let (mut wake, mut sweep_at, mut polling) =
-            (Time::ZERO, Time::ZERO, Polling::new(self.spin));
-        while let Some(had_mail) = self.read_mail() {
-            if self.seats.sit(self.number) && self.worker.is_busy() {
-                // A worker that cannot move is only slower.
-                let _ = self.seats.move_away();
-            }
-            self.peers.announce_waking();
-            let began = now();
-            let (at, had_frames) = self.sockets.receive(&mut self.worker, Time::NEVER);
-            if had_mail || had_frames || self.peers.has_work() || at >= wake {
-                wake = self.turn(at, &mut sweep_at);
-                let interval = self.worker.coalesce_interval();
-                if wake > at && !interval.is_zero() {
-                    // The link is the limit, so no poll would end a share any sooner.
-                    std::thread::sleep(wake.min(at + interval) - now());
-                    polling = Polling::new(self.spin);
-                    continue;
-                }
-                polling.handle_work(began, now());
-            }
-            let time = now();
-            if time < polling.until() {
-                self.interest.close(&self.sockets);
-                if time < wake && !had_frames {
-                    std::thread::yield_now();
-                }
-            } else if time < wake
-                && self.interest.open(&self.sockets)
-                && self.peers.announce_sleep()
-            {
-                self.poller.set_alarm_by(wake);
-                self.poller.sleep();
-            }
-        }
-    }
-
     /// Says whether there was any, or gives `None` once the driver has stopped.
     fn read_mail(&mut self) -> Option<bool> {
         let mut had_mail = false;
@@ -248,55 +236,32 @@ impl Hand {
             match self.mail.try_recv() {
                 Ok(Letter::Order(order)) => self.worker.handle_order(now(), order),
                 Ok(Letter::Arrival(process, addresses)) => {
-                    self.peers.expect(process);
-                    self.sockets.readdress(process.rank, &addresses);
+                    self.io.peers.expect(process);
+                    self.io.sockets.readdress(process.rank, &addresses);
                 }
-                Ok(Letter::Neighbour(link)) => self.peers.connect(link),
+                Ok(Letter::Neighbour(link)) => self.io.peers.connect(link),
                 Ok(Letter::NeighbourExit(process)) => {
                     let deliver = |rank, packet| self.worker.handle_local(now(), rank, packet);
-                    self.peers.disconnect(process, deliver);
+                    self.io.peers.disconnect(process, deliver);
                 }
                 Ok(Letter::Stop(watch)) => {
                     drop(watch);
                     return None;
                 }
                 Ok(Letter::Moved(rank, index, ip)) => {
-                    let old = self.sockets.addresses_of(rank).nth(index);
+                    let old = self.io.sockets.addresses_of(rank).nth(index);
                     old.inspect(|old| {
-                        self.sockets.readdress_one(rank, index, (ip, old.port()).into())
+                        self.io.sockets.readdress_one(rank, index, (ip, old.port()).into())
                     });
                 }
                 Ok(Letter::Renumbered(index, ip)) => {
-                    self.interest.close(&self.sockets);
                     // If that fails, this worker's pieces go by the other rails.
-                    let _ = self.sockets.rebind(index, ip);
+                    let _ = self.io.rebind(index, ip);
                 }
                 Err(TryRecvError::Empty) => return Some(had_mail),
                 Err(TryRecvError::Disconnected) => return None,
             }
             had_mail = true;
-        }
-    }
-
-    /// A bounded amount of work, then all output. Returns when the next is due if no input comes.
-    fn turn(&mut self, at: Time, sweep_at: &mut Time) -> Time {
-        self.peers.receive(|rank, packet| self.worker.handle_local(at, rank, packet));
-        self.worker.advance(at);
-        while let Some((rank, packet)) = self.worker.poll_local() {
-            self.peers.send(rank, packet);
-        }
-        self.peers.flush();
-        while let Some(report) = self.worker.poll_report() {
-            self.inbox.post(DriverInput::Report(Box::new(report)));
-        }
-        let has_frames = self.sockets.transmit(&mut self.worker, at, Time::NEVER);
-        if at >= *sweep_at && self.heap.sweep() {
-            *sweep_at = at + SWEEP_INTERVAL;
-        }
-        match (self.sockets.is_blocked(), self.heap.trim() || has_frames) {
-            (true, _) => at + SEND_RETRY,
-            (false, true) => at,
-            (false, false) => self.worker.next_wake().min(*sweep_at),
         }
     }
 }

@@ -29,12 +29,6 @@ pub struct Poller {
     set_for: Time,
     /// When a caller last left the driver lock.
     pub left_at: Time,
-    /// How long a caller has lately had to drive. One slow call only doubles it.
-    pub call_time: Duration,
-    /// How long callers may still poll, for the work that they have done.
-    pub polling_credit: Duration,
-    /// Until when callers do not offer their core to other processes.
-    pub shy_until: Time,
     reminder_at: Time,
 }
 
@@ -88,9 +82,6 @@ pub fn create_pollers(
             alarm,
             set_for: Time::NEVER,
             left_at: Time::ZERO,
-            call_time: Duration::ZERO,
-            polling_credit: Duration::ZERO,
-            shy_until: Time::ZERO,
             reminder_at: Time::ZERO,
         },
         interest,

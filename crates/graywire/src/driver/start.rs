@@ -46,17 +46,15 @@ use super::restarts::Restarts;
 use super::ring::{self, Ring};
 use super::slot::Completions;
 use super::store_work::look_up_in;
+use super::thread_io::ThreadIo;
 use super::turns::Venue;
 use super::verbs::{VerbsNics, VerbsRails};
 use super::{Driver, DriverInbox, DriverInput, Identity, panics, sleep};
 use crate::driver::place::{self, Ended, Place};
+use crate::event_loop::Polling;
 use crate::flight::Recorder;
 use crate::machine::{Lineage, Machine};
 use crate::{Attachment, Error, Settings, fresh_key, now};
-
-/// Longer than the gaps within a collective, and short beside any real wait. It must be ample: to
-/// wake a sleeper costs the sender time, which lengthens the gaps, so that more ranks fall asleep.
-const SPIN: Duration = Duration::from_millis(2);
 
 /// A rank's sockets, and what it tells the job about them.
 struct Ports {
@@ -83,7 +81,8 @@ struct Map {
     /// One for each worker.
     worker_routes: Vec<Destination>,
     datagram_bytes: usize,
-    spin: Duration,
+    /// Whether each rank of this machine can have a core to poll on.
+    may_poll: bool,
     /// Whether this host poses as several servers.
     is_posing: bool,
     /// It is empty on the emulated fabric.
@@ -393,7 +392,7 @@ impl Map {
             worker_routes: Vec::new(),
             datagram_bytes: rank_info.datagram_bytes,
             // The emulator needs the cores more, and its links take milliseconds.
-            spin: Duration::ZERO,
+            may_poll: false,
             is_posing: true,
             directory: Directory::default(),
         })
@@ -421,7 +420,7 @@ impl Map {
             is_posing,
             directory: Directory::of(membership),
             datagram_bytes: membership.datagram_bytes,
-            spin: if membership.ranks_beside(rank) <= cores { SPIN } else { Duration::ZERO },
+            may_poll: membership.ranks_beside(rank) <= cores,
         }
     }
 }
@@ -437,8 +436,16 @@ impl Registration {
     ) -> Result<Driver, Error> {
         let Self { settings, own, ended, inbox, store, bootstrap, countdown } = self;
         let listener = PeerListener::open(run_key, own).during("listening for neighbours")?;
-        let Map { nics, network, route, worker_routes, datagram_bytes, spin, is_posing, directory } =
-            map;
+        let Map {
+            nics,
+            network,
+            route,
+            worker_routes,
+            datagram_bytes,
+            may_poll,
+            is_posing,
+            directory,
+        } = map;
         let layout = nics.ranks().clone();
         let (key, Process { rank, incarnation }) = (bootstrap.key, own);
         let local_ranks = layout.members_of(layout.server_of(rank));
@@ -547,7 +554,7 @@ impl Registration {
             let mut own = SocketSet::new(own, nics.clone(), route, wiring, &heap)
                 .during("setting up epoll")?;
             own.share_source_ports(&sockets);
-            crew.add(&mut engine, (own, heap, gpu.as_ref()), peers, inbox.clone(), !spin.is_zero())
+            crew.add(&mut engine, (own, heap, gpu.as_ref()), peers, inbox.clone(), may_poll)
                 .during("starting a worker's thread")?;
         }
         if network.has_wires {
@@ -580,12 +587,9 @@ impl Registration {
             bar: Bar::new(rank, local_ranks, placement),
             engine,
             crew,
-            sockets,
             verbs,
             reopener,
-            interest,
-            peers,
-            heap,
+            io: ThreadIo::new(sockets, interest, peers, heap),
             watch,
             ring,
             look_up: look_up_in(&store, inbox.clone(), settings.join_timeout),
@@ -598,6 +602,7 @@ impl Registration {
             own,
             size,
         };
+        let polling = if may_poll { Polling::of_callers() } else { Polling::default() };
         Ok(Driver {
             identity: Identity {
                 settings,
@@ -609,12 +614,11 @@ impl Registration {
                 gpu: gpu.as_ref().map(Arc::downgrade).unwrap_or_default(),
             },
             core: ProcessLocal::new(Mutex::new(Some(Core::new(parts)))),
-            driver_lock: ProcessLocal::new(Mutex::new(poller)),
+            driver_lock: ProcessLocal::new(Mutex::new((poller, polling))),
             outer_poller: ProcessLocal::new(outer_poller),
             inbox: ProcessLocal::new(inbox),
             completions: ProcessLocal::new(Arc::new(completions)),
             writers,
-            spin,
             start: countdown,
             first_join_timeout: Mutex::new(None),
             venue: OnceLock::new(),

@@ -6,6 +6,7 @@ mod pools;
 
 use std::io;
 use std::net::IpAddr;
+use std::ops::ControlFlow::{self, Continue};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -33,13 +34,12 @@ use super::handshake::{Greeting, Handle};
 use super::session::Session;
 use super::{Rendezvous, status};
 use crate::driver::{DriverInbox, DriverInput, log};
+use crate::event_loop::{self, Driven, Polling, Turn};
 use crate::{Error, Settings, fresh_key, now};
 use greeter::{Greeter, Rounds};
 use greetings::Proposal;
 use pools::Pool;
 
-/// How long the thread polls after its last input, which spares the next small message a wake-up.
-const SPIN: Duration = Duration::from_micros(200);
 /// What the poller calls its descriptors.
 const GREETINGS: u64 = 0;
 const COMMANDS: u64 = 1;
@@ -149,65 +149,76 @@ pub(super) fn start(
     Ok(handle)
 }
 
-impl Driver {
-    fn run(mut self, inbox: &mpsc::Receiver<Command>) {
-        let (mut busy_at, mut sweep_at, mut agent_at) = (now(), now(), Time::ZERO);
-        let mut events = [EpollEvent::empty(); 64];
-        // An address may have changed before there were notices of that.
-        self.read_addresses();
-        loop {
-            // Timers run by a time before which all that arrived has been read.
-            let began = now();
-            let ready = self.poller.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0);
-            for event in &events[..ready] {
-                match event.data() {
-                    GREETINGS => {
-                        self.read_greetings();
-                        if self.carrier.as_mut().is_some_and(|it| it.await_like(&self.interfaces)) {
-                            self.read_addresses();
-                        }
-                    }
-                    COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
-                    ADDRESSES => self.read_addresses(),
-                    NICS => {}
-                    token => self.read_socket(token),
-                }
-            }
-            if let Some(agent) = self.agent.as_mut().filter(|_| now() >= agent_at) {
-                agent.serve(&self.news);
-                self.read_news();
-                // A thread that never sleeps hears the agent this often.
-                agent_at = now() + Duration::from_millis(5);
-            }
-            if inbox.try_iter().map(|command| self.obey(command)).count() > 0 {
-                busy_at = now();
-            }
-            if self.receive(began) {
-                busy_at = now();
-            }
-            let wake =
-                self.transmit(began).min(self.lent.next_wake()).min(self.greet()).min(sweep_at);
-            if now() >= sweep_at && self.heap.sweep() {
-                sweep_at = now() + SWEEP_INTERVAL;
-            }
-            if wake <= now() {
-                continue;
-            }
-            if now() - busy_at < SPIN {
-                std::thread::yield_now();
-                continue;
-            }
-            self.close_idle_pools();
-            if !self.lent.nics().all(|nic| nic.may_sleep()) {
-                continue;
-            }
-            self.state.is_asleep.swap(true, SeqCst);
-            match inbox.try_recv() {
-                Ok(command) => self.obey(command),
-                Err(_) if self.sleep(wake) => agent_at = Time::ZERO,
+/// The driver, with what only its loop needs.
+struct Thread<'a> {
+    driver: Driver,
+    inbox: &'a mpsc::Receiver<Command>,
+    events: [EpollEvent; 64],
+    sweep_at: Time,
+    agent_at: Time,
+}
+
+impl Driven for Thread<'_> {
+    type End = ();
+
+    fn turn(&mut self, _: bool) -> ControlFlow<(), Turn> {
+        // Timers run by a time before which all that arrived has been read.
+        let (began, driver) = (now(), &mut self.driver);
+        let ready = driver.poller.wait(&mut self.events, EpollTimeout::ZERO).unwrap_or(0);
+        self.events[..ready].iter().for_each(|event| driver.read(event.data()));
+        if let Some(agent) = driver.agent.as_mut().filter(|_| now() >= self.agent_at) {
+            agent.serve(&driver.news);
+            driver.read_news();
+            // A thread that never sleeps hears the agent this often.
+            self.agent_at = now() + Duration::from_millis(5);
+        }
+        let had_commands = self.inbox.try_iter().map(|command| driver.obey(command)).count() > 0;
+        let had_input = driver.receive(began) || had_commands;
+        let wake = driver.transmit(began).min(driver.lent.next_wake()).min(driver.greet());
+        if now() >= self.sweep_at && driver.heap.sweep() {
+            self.sweep_at = now() + SWEEP_INTERVAL;
+        }
+        Continue(Turn::ended(began, had_input, wake.min(self.sweep_at), Duration::ZERO))
+    }
+
+    fn sleep(&mut self, wake: Time) -> ControlFlow<()> {
+        let driver = &mut self.driver;
+        driver.close_idle_pools();
+        if driver.lent.nics().all(|nic| nic.may_sleep()) {
+            driver.state.is_asleep.swap(true, SeqCst);
+            match self.inbox.try_recv() {
+                Ok(command) => driver.obey(command),
+                Err(_) if driver.sleep(wake) => self.agent_at = Time::ZERO,
                 Err(_) => {}
             }
-            self.state.is_asleep.store(false, Relaxed);
+            driver.state.is_asleep.store(false, Relaxed);
+        }
+        Continue(())
+    }
+}
+
+impl Driver {
+    fn run(mut self, inbox: &mpsc::Receiver<Command>) {
+        // An address may have changed before there were notices of that.
+        self.read_addresses();
+        let (events, sweep_at, agent_at) = ([EpollEvent::empty(); 64], now(), Time::ZERO);
+        let thread = &mut Thread { driver: self, inbox, events, sweep_at, agent_at };
+        event_loop::run(thread, &mut Polling::of_plugin());
+    }
+
+    /// Reads the descriptors that the poller knows by this `token`.
+    fn read(&mut self, token: u64) {
+        match token {
+            GREETINGS => {
+                self.read_greetings();
+                if self.carrier.as_mut().is_some_and(|it| it.await_like(&self.interfaces)) {
+                    self.read_addresses();
+                }
+            }
+            COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
+            ADDRESSES => self.read_addresses(),
+            NICS => {}
+            token => self.read_socket(token),
         }
     }
 

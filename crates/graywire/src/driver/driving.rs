@@ -1,0 +1,154 @@
+//! Who runs the engine's loop: its own thread, or a caller that waits.
+
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::time::Duration;
+
+use graywire_wire::Time;
+
+use super::Driver;
+use super::core::Core;
+use super::sleep::Poller;
+use super::slot::CompletionSlot;
+use crate::event_loop::{self, Driven, Polling, Turn};
+use crate::{Error, now};
+
+/// A call that follows the last this closely is likely to be followed as closely itself. PyTorch
+/// alone may put a third of this between two calls.
+const BACK_TO_BACK_GAP: Duration = Duration::from_millis(1);
+
+/// The engine's thread. It never polls, since the application may be computing on its core, and it
+/// leaves the loop in order to sleep, so that a caller can take its place meanwhile.
+struct OwnThread<'a> {
+    driver: &'a Driver,
+    poller: &'a mut Poller,
+}
+
+/// A caller, which drives until its request ends or `until`.
+struct Caller<'a> {
+    driver: &'a Driver,
+    poller: &'a mut Poller,
+    slot: &'a CompletionSlot,
+    until: Time,
+}
+
+impl Driven for OwnThread<'_> {
+    type End = Result<(), Error>;
+
+    fn turn(&mut self, is_polling: bool) -> ControlFlow<Self::End, Turn> {
+        if !self.driver.outer_poller.is_threads_duty() {
+            return Break(Ok(()));
+        }
+        self.driver.unless_stopped(|core| core.turn(&self.driver.inbox, is_polling))
+    }
+
+    fn sleep(&mut self, wake: Time) -> ControlFlow<Self::End> {
+        if !self.driver.unless_stopped(Core::announce_sleep)? {
+            return Continue(());
+        }
+        self.poller.set_alarm(wake);
+        Break(Ok(()))
+    }
+}
+
+impl Driven for Caller<'_> {
+    /// When the engine next wants a turn.
+    type End = Result<Time, Error>;
+
+    fn turn(&mut self, is_polling: bool) -> ControlFlow<Self::End, Turn> {
+        let turn = self.driver.unless_stopped(|core| core.turn(&self.driver.inbox, is_polling))?;
+        if self.slot.is_done() || turn.at >= self.until {
+            return Break(Ok(turn.wake));
+        }
+        Continue(Turn { coalesce: turn.coalesce.map(|it| it.min(self.until)), ..turn })
+    }
+
+    fn sleep(&mut self, wake: Time) -> ControlFlow<Self::End> {
+        if self.driver.unless_stopped(Core::announce_sleep)? {
+            self.poller.set_alarm_by(wake.min(self.until));
+            self.poller.sleep();
+        }
+        Continue(())
+    }
+}
+
+impl Driver {
+    /// The engine's thread. Whenever it is woken, it drives until there is nothing to do, or a
+    /// caller wants to.
+    pub(super) fn serve(&self) {
+        loop {
+            if self.outer_poller.wake_up() {
+                let (poller, _) = &mut *self.driver_lock.lock();
+                if self.outer_poller.is_threads_duty() {
+                    poller.forget();
+                }
+                let thread = &mut OwnThread { driver: self, poller };
+                if event_loop::run(thread, &mut Polling::default()).is_err() {
+                    return;
+                }
+            }
+            if self.completions.is_closed() {
+                return;
+            }
+            self.outer_poller.wait();
+        }
+    }
+
+    /// Drives until the request ends or `until`, unless another caller is driving.
+    pub(super) fn try_drive(&self, slot: &CompletionSlot, until: Time) -> bool {
+        if slot.is_done() || !self.outer_poller.claim() {
+            return false;
+        }
+        let mut guard = self.driver_lock.lock();
+        let (poller, polling) = &mut *guard;
+        let is_back_to_back =
+            polling.is_ever_allowed() && now() - poller.left_at < BACK_TO_BACK_GAP;
+        // The thread may have ended the request in the turn that this caller has just waited for.
+        let drove = match slot.is_done() {
+            true => Ok(Time::ZERO),
+            false => Caller { driver: self, poller, slot, until }.drive(polling),
+        };
+        poller.left_at = now();
+        if is_back_to_back && self.with_core(|core| !core.has_requests()) == Ok(true) {
+            self.outer_poller.park(poller);
+            return true;
+        }
+        let may_sleep = drove.and_then(|wake| self.hand_back(poller, wake));
+        drop(guard);
+        self.outer_poller.release();
+        if may_sleep != Ok(true) {
+            self.inbox.ring();
+        }
+        may_sleep.is_ok()
+    }
+
+    /// Leaves things as the sleeping thread would have, and says whether it can sleep on.
+    fn hand_back(&self, poller: &mut Poller, wake: Time) -> Result<bool, Error> {
+        poller.forget();
+        let is_idle = |core: &mut Core| self.inbox.is_empty() && core.announce_sleep();
+        let may_sleep = wake > now() && self.with_core(is_idle)?;
+        if may_sleep {
+            poller.set_alarm_by(wake);
+        }
+        Ok(may_sleep)
+    }
+
+    /// Locks the core, or ends the loop if the engine has stopped.
+    fn unless_stopped<T, End>(
+        &self,
+        work: impl FnOnce(&mut Core) -> T,
+    ) -> ControlFlow<Result<End, Error>, T> {
+        self.with_core(work).map_or_else(|error| Break(Err(error)), Continue)
+    }
+}
+
+impl Caller<'_> {
+    fn drive(mut self, polling: &mut Polling) -> Result<Time, Error> {
+        if polling.is_ever_allowed() {
+            self.driver.with_core(Core::announce_polling)?;
+        }
+        polling.begin_call(now());
+        let end = event_loop::run(&mut self, polling);
+        polling.end_call(now());
+        end
+    }
+}
