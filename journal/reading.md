@@ -13,7 +13,7 @@ Both paths could be followed to the end. Single files were seldom the trouble: i
 
 | Where the reader got lost | Mended by |
 |---|---|
-| The reading list began with the planner, and never said how a call gets there from Python | A [table of the ten steps](../docs/architecture.md#one-all-reduce), and a picture |
+| The reading list began with the planner, and never said how a call gets there from Python | A [table of the ten steps](../docs/architecture.md#a-large-all-reduce), and a picture |
 | Nothing seems to start the call. `Communicator._make` makes a lazy handle, and it is `wait` that submits it | Steps 1 to 3 |
 | Nothing seems to send. No layer calls the socket: each leaves its output in a queue, and the driver pulls frames at the end of its turn | Steps 4 to 7 |
 | The same bytes are a `Piece`, `Message`, `PeerMessage`, `Routed`, `Packet`, `TransportMessage` and `Frame` | A table of what each layer adds. The types remain |
@@ -28,7 +28,7 @@ Both paths could be followed to the end. Single files were seldom the trouble: i
 
 | Where the reader got lost | Mended by |
 |---|---|
-| No file of the switch is named for judging. That happens in `emit.rs`, on a tick | Its header, and a [table of the seven steps](../docs/architecture.md#one-verdict) |
+| No file of the switch is named for judging. That happens in `emit.rs`, on a tick | Its header, and a [table of the seven steps](../docs/architecture.md#a-verdict) |
 | The verdict is in turn a `NoticeEntry`, `HealthEvent`, `HealthUpdate`, `LinkEvent` and `Event`. The last two look like the way to the planner, but are only for observers | Step 6: the engine polls a flag, `take_change` |
 | `HealthEvent::Rumour` sounded less trusted than a verdict, though it is obeyed at once | It is `Overheard`, and says that it comes from a broadcast |
 | A *word* was a verdict in `layer.rs`, and 64 bits in `board.rs` beside it | The first is an *update* |
