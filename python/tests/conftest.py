@@ -1,7 +1,8 @@
 """Runs a function as every rank of a job, each in a process forked from the test's."""
 
-import multiprocessing
+import faulthandler
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -9,16 +10,21 @@ import sys
 import tempfile
 import time
 import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from multiprocessing.connection import Connection
+from pathlib import Path
 from typing import Any
 
 import pytest
+from forking import Context
 
 #: Only a hang takes this long.
 PATIENCE_S = 120
 
-fork = multiprocessing.get_context("fork")
+fork = Context()
+
+#: Has a rank print its threads' stacks.
+SHOW_STACKS = signal.SIGRTMAX - 4
 
 
 class Job:
@@ -75,7 +81,7 @@ class Job:
         results = []
         for rank in ranks or range(self.size):
             _, pipe = self._ranks[rank]
-            assert pipe.poll(PATIENCE_S), f"rank {rank} hangs"
+            assert pipe.poll(PATIENCE_S), self._show_stacks() or f"rank {rank} hangs"
             result, error = pipe.recv()
             assert error is None, f"rank {rank} raised:\n{error}"
             results.append(result)
@@ -101,6 +107,13 @@ class Job:
         self._store.wait()
         self._port.close()
 
+    def _show_stacks(self) -> None:
+        for rank, (process, _) in self._ranks.items():
+            if process.is_alive():
+                print(f"Rank {rank}, unless it is stopped, is here:", file=sys.stderr, flush=True)
+                self.signal(rank, SHOW_STACKS)
+                time.sleep(0.2)
+
     def _rank(self, main: Callable[[], Any], rank: int, pipe: Connection) -> None:
         place = {
             "RANK": rank,
@@ -111,6 +124,7 @@ class Job:
         os.environ |= {**self.variables, **{name: str(value) for name, value in place.items()}}
         # A shell's `&` starts the suite with SIGINT ignored, and Python then installs no handler.
         signal.signal(signal.SIGINT, signal.default_int_handler)
+        faulthandler.register(SHOW_STACKS, file=2)
         try:
             pipe.send((main(), None))
         except BaseException:
@@ -124,3 +138,20 @@ def job() -> Iterator[Job]:
     job = Job()
     yield job
     job.end()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(
+    item: pytest.Item, call: pytest.CallInfo[None]
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """Under `scripts/test`, keeps the files and flight records of a test that fails."""
+    report = yield
+    if report.failed and (logs := os.environ.get("TEST_LOGS")):
+        kept = Path(tempfile.mkdtemp(prefix="files-", dir=logs))
+        for record in Path(tempfile.gettempdir()).glob("graywire-*/flights-*"):
+            if record.stat().st_mtime >= call.start:
+                shutil.copytree(record, kept / record.name)
+        if own := getattr(item, "funcargs", {}).get("tmp_path"):
+            subprocess.run(["cp", "-r", own, kept])
+        report.sections.append(("Its files are kept in", str(kept)))
+    return report
