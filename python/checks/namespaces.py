@@ -16,6 +16,9 @@ from typing import Any
 
 NEEDS = "needs the privilege to make network namespaces (root), and the ip and nft commands"
 
+#: Goes before a command in a namespace, so that /sys/class/net shows it that one's interfaces.
+OWN_SYSFS = ["unshare", "--mount", "sh", "-c", 'mount -t sysfs sysfs /sys && exec "$@"', "-"]
+
 
 def available() -> bool:
     if not all(map(shutil.which, ("unshare", "nsenter", "ip", "nft"))):

@@ -159,9 +159,12 @@ impl Job {
 fn spawn(settings: Settings, env: &[(&str, String)]) -> (Settings, Child) {
     let test = std::thread::current().name().unwrap().to_owned();
     let mut command = Command::new(std::env::current_exe().unwrap());
+    // Only `scripts/test` clears flight records away, and keeps those of a test that fails.
+    if std::env::var_os("TEST_LOGS").is_none() {
+        command.env("GRAYWIRE_FLIGHTS", "off");
+    }
     command
         .args(["--exact", &test, "--nocapture"])
-        .env("GRAYWIRE_FLIGHTS", "off")
         .env(IS_RANK, "1")
         .env("GRAYWIRE_STORE_COMMAND", env!("CARGO_BIN_EXE_graywire-store"))
         .envs(env.iter().cloned())
