@@ -38,7 +38,8 @@ def make_credentials(folder: Path) -> None:
 class ClosedSwitch:
     def __init__(self, folder: Path, graywire: str, hosts: int, rate: str | None):
         self.folder, self.graywire = folder, graywire
-        self.network, self.manager = Namespaces(hosts), Machine()
+        self.network = Namespaces(hosts)
+        self.manager = Machine(self.network)
         #: When which agent logged what. An agent is named by its host's number, or is the "watcher".
         self.log: list[tuple[float, int | str, str]] = []
         self.agents: dict[int | str, subprocess.Popen] = {}
@@ -53,15 +54,15 @@ class ClosedSwitch:
     def connect_management(self) -> None:
         self.manager.shell("ip link add br0 up type bridge; ip address add 10.8.0.200/24 dev br0")
         for number, machine in self.network.here.items():
-            pair = f"m{number} up master br0 type veth peer name mgmt netns {machine.pid}"
-            self.manager.shell(f"ip link add {pair}")
+            self.manager.connect(f"m{number}", machine, "mgmt")
+            self.manager.ip(f"link set m{number} master br0 up")
             machine.shell(f"ip link set mgmt up; ip address add 10.8.0.{number or 100}/24 dev mgmt")
 
     def connect_bad_frames(self) -> None:
         switch = self.network.here[0]
         for host, nic in self.network.links:
             name = f"bad-p{host}n{nic}"
-            self.network.wire.shell(f"ip link add {name} type veth peer {name} netns {switch.pid}")
+            self.network.wire.connect(name, switch, name)
             for machine in self.network.wire, switch:
                 machine.shell(f"ip link set {name} addrgenmode none arp off; ip link set {name} up")
 
@@ -110,5 +111,5 @@ class ClosedSwitch:
         return self.manager.shell(f"{sys.executable} {Path(__file__).parent}/measure.py metrics")
 
     def close(self) -> None:
-        machines = [*self.network.here.values(), self.network.wire, self.manager]
-        stop([*self.agents.values(), self.target, *(it.holder for it in machines)])
+        stop([*self.agents.values(), self.target])
+        self.network.close()

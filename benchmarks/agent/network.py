@@ -4,43 +4,35 @@ Machine 0 is the switch. Host H's NIC N is `nN`, with the address 10.9.N.H, and 
 Loss is by nftables, on the wire between the two agents, and for each frame after segmentation.
 """
 
-import ctypes
+import contextlib
 import json
 import os
-import signal
 import subprocess
+import sys
 from dataclasses import dataclass
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python" / "checks"))
+
+from namespaces import Namespace, chance
 
 NICS = 2
 VXLAN_PORT = 8400
 
 
-def die_with_parent() -> None:
-    ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
+class Machine(Namespace):
+    """It answers ARP only on the NIC that has the address, and its programs print into pipes."""
 
-
-class Machine:
-    """A network namespace. It goes when its last process does, and they all go with this program."""
-
-    def __init__(self) -> None:
-        self.prefix: list[str] = []
-        self.holder = self.start(["unshare", "-n", "sh", "-c", "echo; exec cat"], stdin=-1)
-        self.holder.stdout.readline()
-        self.prefix = ["nsenter", "-n", "-t", str(self.holder.pid)]
-        self.pid = self.holder.pid
-        self.shell("ip link set lo up; echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore")
+    def __init__(self, stack: contextlib.ExitStack) -> None:
+        super().__init__(stack)
+        self.shell("echo 1 >/proc/sys/net/ipv4/conf/all/arp_ignore")
 
     def start(self, command: list[str], **options) -> subprocess.Popen:
-        options = {"stdout": subprocess.PIPE, "text": True} | options
-        return subprocess.Popen([*self.prefix, *command], preexec_fn=die_with_parent, **options)
-
-    def shell(self, script: str) -> str:
-        return shell(script, self.prefix)
+        return super().start(*command, **{"stdout": subprocess.PIPE, "text": True} | options)
 
 
-def shell(script: str, prefix: list[str] | None = None) -> str:
-    command = [*(prefix or []), "sh", "-ec", script]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+def shell(script: str) -> str:
+    return subprocess.check_output(["sh", "-ec", script], text=True)
 
 
 @dataclass(frozen=True)
@@ -55,12 +47,13 @@ class Way:
         return f"{'up' if self.up else 'down'}{self.host}n{self.nic}"
 
 
-class Network:
+class Network(contextlib.ExitStack):
     """`here` holds the machines that this program runs, by number."""
 
     here: dict[int, Machine]
 
     def __init__(self, hosts: int):
+        super().__init__()
         self.hosts = hosts
         self.links = [(host, nic) for host in range(1, hosts + 1) for nic in range(NICS)]
 
@@ -96,19 +89,18 @@ class Namespaces(Network):
 
     def __init__(self, hosts: int, wire: bool = True):
         super().__init__(hosts)
-        self.here, self.wire = {number: Machine() for number in range(hosts + 1)}, Machine()
+        self.here = {number: Machine(self) for number in range(hosts + 1)}
+        self.wire, switch = Machine(self), self.here[0]
         script, rules = [], ["add table netdev wire"]
         for host, nic in self.links:
-            link, switch, pid = f"{host}n{nic}", self.here[0].pid, self.here[host].pid
+            link = f"{host}n{nic}"
             if not wire:
-                script += [f"ip link add p{link} netns {switch} type veth peer n{nic} netns {pid}"]
+                switch.connect(f"p{link}", self.here[host], f"n{nic}")
                 continue
+            self.wire.connect(f"host{link}", self.here[host], f"n{nic}")
+            self.wire.connect(f"switch{link}", switch, f"p{link}")
             # The pair in the middle takes one segment at a time, so the kernel segments on the way in.
-            script += [
-                f"ip link add host{link} type veth peer n{nic} netns {pid}",
-                f"ip link add switch{link} type veth peer p{link} netns {switch}",
-                f"ip link add up{link} type veth peer down{link}",
-            ]
+            self.wire.connect(f"up{link}", self.wire, f"down{link}")
             hops = {"host": "down", "up": "switch", "switch": "up", "down": "host"}
             for here, there in hops.items():
                 name = here + link
@@ -145,7 +137,7 @@ class Tunnels(Network):
 
     def __init__(self, addresses: list[str], own: int):
         super().__init__(len(addresses) - 1)
-        self.here, self.own = {own: Machine()}, own
+        self.here, self.own = {own: Machine(self)}, own
         route = shell(f"ip -o route get {addresses[0 if own else 1]}").split()
         device = route[route.index("dev") + 1]
         hook = f"{{ type filter hook ingress device {device} priority 0; }}"
@@ -169,9 +161,8 @@ class Tunnels(Network):
 
 
 def loss_rule(way: Way, share: float) -> str:
-    chance = f"numgen random mod 1000000 lt {round(share * 1e6)}" if share < 1 else ""
     flush = f"flush chain netdev wire {way}\n"
-    return flush + (f"add rule netdev wire {way} {chance} drop\n" if share else "")
+    return flush + (f"add rule netdev wire {way} {chance(share)} drop\n" if share else "")
 
 
 def need_root() -> None:

@@ -52,7 +52,7 @@ def main() -> None:
             for rank in range(2 * SERVERS):
                 server, nic = divmod(rank, 2)
                 place = {"RANK": str(rank), "LOCAL_RANK": str(nic), "GRAYWIRE_SERVER": str(server)}
-                command = f"nsenter -n -t {hosts[server].pid} {args.program} 200003 20".split()
+                command = hosts[server].command(args.program, 200003, 20)
                 ranks.append(subprocess.Popen(command, env=shared | place, stdout=log))
             for fault in range(args.faults):
                 time.sleep(args.respite)

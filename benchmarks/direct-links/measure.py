@@ -10,6 +10,7 @@ datagrams by nftables. It needs root or user namespaces, and no packet leaves th
 """
 
 import argparse
+import contextlib
 import json
 import multiprocessing
 import os
@@ -25,6 +26,9 @@ import tempfile
 import threading
 import time
 from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "python" / "checks"))
+from namespaces import Namespace, Place
 
 # The elements of each all-reduce, and the milliseconds between them. A job that wakes rests
 # until its link has gone bad, and then calls once.
@@ -81,20 +85,17 @@ def arguments() -> argparse.Namespace:
     return args
 
 
-def shell(script: str, inside: int | None = None) -> str:
-    prefix = ["nsenter", "-n", "-t", str(inside)] if inside else []
-    command = [*prefix, "sh", "-ec", script]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+def shell(script: str) -> str:
+    return subprocess.check_output(["sh", "-ec", script], text=True)
 
 
-def wire_up(server: int, args: argparse.Namespace) -> subprocess.Popen:
-    """Makes a server, whose last NIC is only for the store."""
-    host = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; cat"], stdin=-1, stdout=-1)
-    host.stdout.readline()
-    outer, inner = [], ["ip link set lo up"]
+def wire_up(server: int, args: argparse.Namespace) -> Namespace:
+    """Makes a server, which lasts as long as this program. Its last NIC is only for the store."""
+    host, outer, inner = Namespace(contextlib.ExitStack()), [], []
     for nic in range(args.nics + 1):
         net, port, table = f"10.{server + 1}.{nic}", f"s{server}n{nic}", f"table {nic + 1}"
-        outer += [f"ip link add {port} up type veth peer n{nic} netns {host.pid}"]
+        Place(os.getpid()).connect(port, host, f"n{nic}")
+        outer += [f"ip link set {port} up"]
         outer += [f"ip address add {net}.1/24 dev {port}"]
         if args.congest and nic < args.nics:
             add = f"tc qdisc add dev {port}"
@@ -104,7 +105,7 @@ def wire_up(server: int, args: argparse.Namespace) -> subprocess.Popen:
         inner += [f"ip address add {net}.2/24 dev n{nic}", f"ip rule add from {net}.2 {table}"]
         inner += [f"ip route add default via {net}.1 {it}" for it in (table, f"metric {99 - nic}")]
     shell("\n".join(outer))
-    shell("\n".join(inner), inside=host.pid)
+    host.shell("\n".join(inner))
     return host
 
 
@@ -134,7 +135,7 @@ def be_hog() -> None:
 
 
 class Jobs:
-    def __init__(self, hosts: list[subprocess.Popen], args: argparse.Namespace):
+    def __init__(self, hosts: list[Namespace], args: argparse.Namespace):
         self.lines: queue.Queue[list[str]] = queue.Queue()
         self.leavers: dict[int, list[float]] = {}
         self.calls_ms: list[float] = []
@@ -147,7 +148,7 @@ class Jobs:
         for _ in self.ranks:
             self.lines.get(timeout=20)
 
-    def start(self, hosts: list[subprocess.Popen], args: argparse.Namespace, load: str) -> None:
+    def start(self, hosts: list[Namespace], args: argparse.Namespace, load: str) -> None:
         shared = os.environ | {
             "TMPDIR": self.folder.name,
             "MASTER_ADDR": f"10.1.{args.nics}.2",
@@ -160,7 +161,7 @@ class Jobs:
         for rank in range(len(hosts) * args.ranks):
             server, local = divmod(rank, args.ranks)
             place = {"RANK": str(rank), "LOCAL_RANK": str(local), "GRAYWIRE_SERVER": str(server)}
-            command = f"nsenter -n -t {hosts[server].pid} {args.program}".split()
+            command = hosts[server].command(*args.program.split())
             if args.one_core:
                 cores = sorted(os.sched_getaffinity(0))
                 command = ["taskset", "-c", str(cores[server % len(cores)]), *command]

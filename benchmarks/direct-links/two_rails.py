@@ -10,33 +10,33 @@ Then another NIC dies for good. It needs root or user namespaces, and no packet 
 """
 
 import argparse
+import contextlib
 import os
 import secrets
 import subprocess
 import sys
 import time
 
-from measure import shell
+from measure import Namespace, Place, shell
 
 DEADLINE_S = 5
 # How long the link is left alone after each fault. The holds that follow are 1, 4 and 12 s.
 RESPITES_S = (3, 7, 0.3)
 
 
-def wire_up(server: int, routed: bool) -> subprocess.Popen:
+def wire_up(server: int, routed: bool) -> Namespace:
     """Makes a server, whose last NIC is only for the store."""
-    host = subprocess.Popen(["unshare", "-n", "sh", "-c", "echo; cat"], stdin=-1, stdout=-1)
-    host.stdout.readline()
-    shell("ip link set lo up", inside=host.pid)
+    host = Namespace(contextlib.ExitStack())
     for nic in range(3):
         port, address = f"s{server}n{nic}", f"10.0.{nic}.{server + 1}"
-        shell(f"ip link add {port} up master rail{nic} type veth peer n{nic} netns {host.pid}")
+        Place(os.getpid()).connect(port, host, f"n{nic}")
+        shell(f"ip link set {port} master rail{nic} up")
         lines = [f"ip link set n{nic} up", f"ip address add {address}/24 dev n{nic}"]
         # Without these, a server itself would pass frames from one rail to the other.
         lines += [f"ip rule add from {address} table {nic + 1}"]
         lines += [f"ip route add 10.0.{nic}.0/24 dev n{nic} table {nic + 1}"]
         lines += [f"ip route add default via 10.0.{nic}.254 table {nic + 1}"]
-        shell("\n".join(lines), inside=host.pid)
+        host.shell("\n".join(lines))
     shell(f"echo {int(routed)} >/proc/sys/net/ipv4/ip_forward")
     return host
 
@@ -75,7 +75,7 @@ def main() -> int:
         for rank in range(2 * args.servers):
             server, nic = divmod(rank, 2)
             place = {"RANK": str(rank), "LOCAL_RANK": str(nic), "GRAYWIRE_SERVER": str(server)}
-            command = f"nsenter -n -t {hosts[server].pid} {args.program} 200003 50".split()
+            command = hosts[server].command(args.program, 200003, 50)
             ranks.append(subprocess.Popen(command, env=shared | place, stdout=-1, text=True))
         for rank in ranks:
             while rank.stdout.readline().startswith("left"):

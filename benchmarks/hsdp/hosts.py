@@ -1,8 +1,6 @@
 """Four hosts that are network namespaces, each with a name and two NICs."""
 
-import contextlib
 import os
-import signal
 import subprocess
 import sys
 import tempfile
@@ -21,25 +19,16 @@ class Hosts(Network):
 
     def __init__(self, rate: str, has_offloads: bool) -> None:
         """An empty `rate` is no limit. With offloads, a loss is of a whole burst of frames."""
-        super().__init__(COUNT, NICS)
+        super().__init__(COUNT, NICS, MTU, has_offloads)
         self._names = Path(self.enter_context(tempfile.TemporaryDirectory()), "hosts")
-        self._started: dict[Namespace, list[subprocess.Popen[bytes]]] = {}
         lines = [f"10.0.0.{index + 1} h{index}" for index in range(COUNT)]
         self._names.write_text("\n".join(["127.0.0.1 localhost", "10.0.0.254 switch", *lines, ""]))
         self.switch.ip("address add 10.0.0.254/24 dev manage-rail")
         for index, host in enumerate(self.hosts):
-            for nic in self.interfaces:
+            for nic in self.interfaces if rate else []:
                 for end, device in [(host, nic), (self.switch, f"h{index}-{nic}")]:
-                    end.ip(f"link set dev {device} mtu {MTU}")
-                    if has_offloads:
-                        end.ip(f"link set dev {device} gso_max_segs 65535")
-                    if rate:
-                        limit = (
-                            f"qdisc add dev {device} root tbf rate {rate} burst 256k latency 20ms"
-                        )
-                        end.run("tc", *limit.split())
-        for place in [self.switch, *self.hosts]:
-            self.callback(self.kill, place)
+                    limit = f"qdisc add dev {device} root tbf rate {rate} burst 256k latency 20ms"
+                    end.run("tc", *limit.split())
 
     def start(
         self, place: Namespace, command: Sequence[object], variables: Mapping[str, str], log: Path
@@ -51,33 +40,18 @@ class Hosts(Network):
         )
         inside = ["unshare", "--mount", "--uts", "sh", "-c", prepare, "sh", *map(str, command)]
         with log.open("a") as output:
-            process = subprocess.Popen(
-                place.command(*inside),
-                env={**os.environ, **variables},
-                stdout=output,
-                stderr=output,
+            return place.start(
+                *inside, env={**os.environ, **variables}, stdout=output, stderr=output
             )
-        self._started.setdefault(place, []).append(process)
-        return process
-
-    def kill(self, place: Namespace) -> None:
-        """Ends all that runs there. Ranks and stores leave their launcher's process group."""
-        network = os.readlink(f"/proc/{place.pid}/ns/net")
-        for process in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                if os.readlink(process / "ns/net") == network and int(process.name) != place.pid:
-                    os.kill(int(process.name), signal.SIGKILL)
-        for started in self._started.pop(place, []):
-            started.wait()
 
     def power_off(self, host: int) -> None:
         """Its cables go silent first, so that nobody hears its processes end."""
         for nic in [*self.interfaces, "manage"]:
             self.switch.ip(f"link set dev h{host}-{nic} nomaster")
-        self.kill(self.hosts[host])
+        self.hosts[host].kill()
 
     def mend(self) -> None:
-        self.switch.run("nft", "flush", "ruleset")
+        self.switch.mend()
         for host in range(COUNT):
             for nic in [*self.interfaces, "manage"]:
                 self.switch.ip(f"link set dev h{host}-{nic} master {nic}-rail")

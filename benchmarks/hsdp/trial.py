@@ -51,7 +51,7 @@ class Job:
         script += [f"--{it}={vars(options)[it]}" for it in ("backend", "steps", "timeout", "width")]
         script += [] if self._replica is None else [f"--replica={self._replica}"]
         for host in self._hosts:
-            rig.kill(rig.hosts[host])
+            rig.hosts[host].kill()
         for node, host in enumerate(self._hosts):
             command = [sys.executable, "-B", "-m", "torch.distributed.run", f"--node-rank={node}"]
             command += [f"--nnodes={len(self._hosts)}", f"--nproc-per-node={RANKS_A_HOST}"]

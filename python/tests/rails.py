@@ -60,9 +60,8 @@ class Rails(contextlib.ExitStack):
     def __init__(self, shape: Shape, folder: Path):
         super().__init__()
         self.shape, self.folder = shape, folder
-        self.network = Namespaces(shape.hosts + shape.lost)
+        self.network = self.enter_context(Namespaces(shape.hosts + shape.lost))
         self.switch, *self.hosts = self.network.here.values()
-        self.callback(stop, [it.holder for it in (self.switch, self.network.wire, *self.hosts)])
         self.ranks: list[subprocess.Popen[str]] = []
 
     def start(self) -> None:
@@ -81,9 +80,8 @@ class Rails(contextlib.ExitStack):
         host, plain = self.hosts[number - 1], self.shape.plain
         own = PLAIN if plain == "all" or (plain, number) == ("one host", 2) else JUMBO
         port = PLAIN if plain == "ports" or (plain, number) == ("its ports", 2) else own
-        self.switch.shell(
-            f"ip link add m{number} up master railm type veth peer mg netns {host.pid}"
-        )
+        self.switch.connect(f"m{number}", host, "mg")
+        self.switch.ip(f"link set m{number} master railm up")
         host.shell(
             f"ip link set mg up; ip address add 10.8.0.{number}/24 dev mg\n"
             "echo 0 >/proc/sys/net/ipv4/conf/all/arp_ignore"

@@ -3,6 +3,7 @@
 Nothing here depends on speed, which `benchmarks/agent/gnmi.py` measures.
 """
 
+import contextlib
 import json
 import os
 import shutil
@@ -236,19 +237,15 @@ def test_a_certificate_of_version_1_is_trusted_if_it_is_listed(tmp_path, protoco
         shell(f"cd {tmp_path}; {request} | openssl x509 -req -signkey {name}.key -out {name}.pem")
     if "Version: 1" not in shell(f"openssl x509 -in {tmp_path}/factory.pem -text"):
         pytest.skip("this openssl makes no certificate of version 1")
-    machine = Machine()
-    started = [machine.holder]
-    try:
+    with contextlib.ExitStack() as stack:
+        machine = Machine(stack)
         for trusted, outcome in ("factory.pem", "accepted"), ("switch.pem", "refused"):
             server = machine.start([sys.executable, "-c", HANDSHAKE, protocol.name], cwd=tmp_path)
-            started.append(server)
             address = f"127.0.0.1:{int(server.stdout.readline())}"
             words = f"agent none --key-file key --state . --gnmi {address} --gnmi-ca {trusted}"
-            started.append(machine.start([GRAYWIRE, *words.split()], cwd=tmp_path))
+            agent = machine.start([GRAYWIRE, *words.split()], cwd=tmp_path)
             assert server.communicate(timeout=PATIENCE_S)[0].strip() == outcome
-            stop([started.pop()])
-    finally:
-        stop(started)
+            stop([agent])
 
 
 def test_both_ends_are_verified_and_the_password_is_never_logged(switch):

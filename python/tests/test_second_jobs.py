@@ -10,6 +10,7 @@ import sys
 
 import pytest
 from conftest import PATIENCE_S
+from namespaces import OWN_SYSFS, Namespace
 
 STORE = "10.91.0.100:7000"
 
@@ -44,10 +45,6 @@ def can_make_hosts():
 pytestmark = pytest.mark.skipif(not can_make_hosts(), reason="needs to make namespaces")
 
 
-def ip(words):
-    subprocess.run(["ip", *words.split()], check=True)
-
-
 def kill(*processes):
     for process in processes:
         process.kill()
@@ -73,26 +70,19 @@ class Hosts:
     """Each has a network and process ids of its own, and is on one of two bridges."""
 
     def __init__(self, stack, folder):
-        self.stack, self.folder, self.names = stack, folder, {}
+        self.stack, self.folder, self.places = stack, folder, {}
         self.key = secrets.token_hex(16)
-        self.switch = self.namespace("switch")
-        for bridge in ("main", "apart"):
-            ip(f"-n {self.switch} link add {bridge} up type bridge")
-
-    def namespace(self, name):
-        name = f"graywire-second-{os.getpid()}-{name}"
-        ip(f"netns add {name}")
-        self.stack.callback(ip, f"netns del {name}")
-        ip(f"-n {name} link set lo up")
-        return name
+        self.switch = Namespace(stack)
+        self.switch.ip("link add main up type bridge", "link add apart up type bridge")
 
     def spawn(self, host, arguments, **variables):
-        if host not in self.names:
-            self.names[host] = name = self.namespace(host)
-            ip(f"-n {self.switch} link add p{host} up master main type veth peer eth0 netns {name}")
-            ip(f"-n {name} address add 10.91.0.{host}/24 dev eth0")
-            ip(f"-n {name} link set eth0 up")
-        prefix = f"ip netns exec {self.names[host]} unshare -pf --mount-proc --kill-child".split()
+        if host not in self.places:
+            self.places[host] = place = Namespace(self.stack)
+            self.switch.connect(f"p{host}", place, "eth0")
+            self.switch.ip(f"link set p{host} master main up")
+            place.ip(f"address add 10.91.0.{host}/24 dev eth0", "link set eth0 up")
+        own_ids = "unshare", "-pf", "--mount-proc", "--kill-child"
+        prefix = self.places[host].command(*OWN_SYSFS, *own_ids)
         variables |= {"TMPDIR": self.folder, "GRAYWIRE_KEY": self.key, "GRAYWIRE_FLIGHTS": "off"}
         process = subprocess.Popen(
             [*prefix, sys.executable, *arguments],
@@ -106,7 +96,7 @@ class Hosts:
 
     def cut_off(self, *hosts):
         for host in hosts:
-            ip(f"-n {self.switch} link set p{host} master apart")
+            self.switch.ip(f"link set p{host} master apart")
 
     def store(self):
         log = self.folder / "disk"

@@ -12,7 +12,7 @@ import pytest
 import test_second_jobs
 from conftest import PATIENCE_S, fork
 from test_errors import until
-from test_second_jobs import ask, ip, kill
+from test_second_jobs import ask, kill
 
 import graywire
 
@@ -42,7 +42,7 @@ def test_behind_a_firewall_that_forgets_idle_connections(hosts):
     ranks = start(hosts)
     forget = "echo 5 >/proc/sys/net/netfilter/nf_conntrack_tcp_timeout_established"
     for host in (1, 2, 3):
-        command = ["ip", "netns", "exec", hosts.names[host], "sh", "-c", f"nft -f - && {forget}"]
+        command = hosts.places[host].command("sh", "-c", f"nft -f - && {forget}")
         if subprocess.run(command, input=FIREWALL.encode(), check=False).returncode:
             pytest.skip("needs connection tracking")
     assert ask(ranks, "total(comm := graywire.init(), 1)") == ["3"] * 3
@@ -60,7 +60,7 @@ NO_REFUSALS = """table ip filter { chain output { type filter hook output priori
 @pytest.mark.skipif(not shutil.which("nft"), reason="needs nft")
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="VB10: a reset alone proves no exit")
 def test_known_issue_of_a_paused_rank_whose_host_answers_no_dial(hosts):
-    ranks, host = start(hosts), ["ip", "netns", "exec", hosts.names[3]]
+    ranks, host = start(hosts), hosts.places[3].command()
     if subprocess.run([*host, "nft", "-f", "-"], input=NO_REFUSALS.encode()).returncode:
         pytest.skip("needs nftables")
     ask(ranks, "total(comm := graywire.init(), 1)")
@@ -77,8 +77,8 @@ def test_known_issue_of_a_paused_rank_whose_host_answers_no_dial(hosts):
 
 def move(hosts, ranks, moved):
     for host in moved:
-        ip(f"-n {hosts.names[host]} address del 10.91.0.{host}/24 dev eth0")
-        ip(f"-n {hosts.names[host]} address add 10.91.0.{host + 10}/24 dev eth0")
+        hosts.places[host].ip(f"address del 10.91.0.{host}/24 dev eth0")
+        hosts.places[host].ip(f"address add 10.91.0.{host + 10}/24 dev eth0")
     assert ask(ranks, "total(comm, 1)") == ["3"] * 3
 
 
@@ -97,7 +97,7 @@ def await_connections(hosts, condition, among=(1, 2, 3)):
     listing = "ss -Htni state established ( src 10.91.0.3 or dst 10.91.0.3 ) not dst 10.91.0.100"
     latest = time.monotonic() + PATIENCE_S / 4
     for host in among:
-        command = f"ip netns exec {hosts.names[host]} {listing}".split()
+        command = hosts.places[host].command(*listing.split())
         while not condition(found := subprocess.check_output(command, text=True)):
             assert time.monotonic() < latest, found
             time.sleep(0.1)

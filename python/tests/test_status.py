@@ -1,5 +1,6 @@
 """`graywire status`, `metrics` and `drain` find the one culprit, and cover several jobs at once."""
 
+import contextlib
 import json
 import os
 import re
@@ -61,9 +62,10 @@ def start(tmp_path):
     """Starts a script's processes where they see no other test's, and gives a way to ask them."""
     if os.geteuid() != 0:
         pytest.skip("it needs root")
-    machine, processes = Machine(), []
+    machine, processes = Machine(stack := contextlib.ExitStack()), []
     for name, subnet in ("a", 1), ("b", 2):
-        machine.shell(f"ip link add name {name} up type veth peer name {name}-far")
+        machine.connect(name, machine, f"{name}-far")
+        machine.ip(f"link set dev {name} up")
         machine.shell(f"ip link set {name}-far up; ip address add 10.7.{subnet}.1/24 dev {name}")
     variables = os.environ | {
         "TMPDIR": str(tmp_path),
@@ -85,7 +87,8 @@ def start(tmp_path):
         return ask
 
     yield start
-    stop([*processes, machine.holder])
+    stop(processes)
+    stack.close()
 
 
 def late_ranks(ask):
