@@ -63,7 +63,7 @@ The same trace showed that a rank with two NICs gave each message to the one wit
 | The caller never offers its core | 1.11 to 1.18 ms. We had blamed that for calls of 5 ms beside compilers, wrongly | No |
 | A finished call returns no work, or one made in C++ | 12 µs less, but the flight recorder never shows the call as completed | No |
 
-The figures in ms are medians with the setting switched from batch to batch within one job, on busy machines. [`variants.patch`](../benchmarks/race/variants.patch) has the switches.
+The figures in ms are medians with the setting switched from batch to batch within one job, on busy machines. [`variants.patch`](calls-through-pytorch-variants.patch) has the switches.
 
 ## Why torchft was three times as slow
 

@@ -36,7 +36,7 @@ Someone who can forge that address can spoil trains, and so hold a flow to singl
 
 ## What each change gains
 
-Jobs differ by more than most changes do, so [`paired.patch`](../benchmarks/data-path/paired.patch), for `4d254b62`, changes the variant from call to call within one job. Each figure is a job's median of 16 calls on Milan.
+Jobs differ by more than most changes do, so [`paired.patch`](data-path-paired.patch), for `4d254b62`, changes the variant from call to call within one job. Each figure is a job's median of 16 calls on Milan.
 All but the second row also read at most four packets in a turn, so the first two rows show the noise.
 
 | | ms | Kept |
@@ -103,8 +103,8 @@ Connected sockets, with the head spliced too, saved about 4 us a packet in the s
 It costs 1.32 to 1.37, where the aim is 1.1. The time itself, 29 ms, is no more than it was. But a re-plan cuts the weak server's cell into pieces of 24 and 12 KB, which nearly doubles a round's packets.
 Splicing from 10 KiB, and not from 32, took Genoa from 25.4 and 24.5 ms to 22.8 and 21.4, and is in those figures.
 
-[`turns.patch`](../benchmarks/data-path/turns.patch) has owners take turns at whole cells. It gave 23.4 ms against 22.1 in one noisy series, and 24.1 against 30.0 in another. [The third comparison](last-comparison.md#two-designs-for-a-lost-nic) has its later form.
-[`tiles.patch`](../benchmarks/data-path/tiles.patch) sends less of an inexact block the slow way under AVX2, and gained nothing visible.
+[`turns.patch`](data-path-turns.patch) has owners take turns at whole cells. It gave 23.4 ms against 22.1 in one noisy series, and 24.1 against 30.0 in another. [The third comparison](last-comparison.md#two-designs-for-a-lost-nic) has its later form.
+[`tiles.patch`](data-path-tiles.patch) sends less of an inexact block the slow way under AVX2, and gained nothing visible.
 
 A call of 7 MiB is slower than Open MPI's. That was not traced.
 
@@ -168,4 +168,4 @@ Copying by AVX2 was in every row, and was not timed alone. Larger pieces may gai
 **Pinning workers made it slower:** 35 to 37 ms against 25 to 30. The throw-away pins its calling thread too, which a library may not, and gains nothing by it. Never batching input, and sending trains
 while a probe is unanswered, changed nothing that could be seen.
 
-[`variants.patch`](../benchmarks/data-path/variants.patch) has the code that was not kept.
+[`variants.patch`](data-path-variants.patch) has the code that was not kept.

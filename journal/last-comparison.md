@@ -2,7 +2,7 @@
 
 `benchmarks/readme/round.py` ran three times for each build, in turn, on a virtual AMD EPYC of 32 cores with no AVX-512. Every result was checked, and none was wrong. Each cell gives every run, in order.
 
-**"After" is not quite the product.** It is the Rust code of `f99f6dfc` with [`turns.patch`](../benchmarks/data-path/turns.patch) and `address.patch`, which has since been applied.
+**"After" is not quite the product.** It is the Rust code of `f99f6dfc` with [`turns.patch`](data-path-turns.patch) and `address.patch`, which has since been applied.
 The first acts only where workers run and a NIC is out of service, as in the rows marked \*. The second acts only on replayed heads.
 
 **The first round after was disturbed** from the scenario on. The processors waited 2,081 s for their host, against 1 s in the other two, and 37, 0.3 and 34 s in the rounds before.

@@ -68,7 +68,7 @@ so only the larger figures mean much. The table gives a rank's median processor 
 | No copy to the caller at all, as a bound | All-to-all | 24.3 | 20.1 | |
 | | 2 x 4 | 43.2 | 39.0 | |
 
-Rounding by hand in AVX2 gained `bf16` nothing and `f16` about a fifth, in cache, and was not kept. [`variants.patch`](../benchmarks/race/variants.patch) has that, the resting backup, and most of the switches.
+Rounding by hand in AVX2 gained `bf16` nothing and `f16` about a fifth, in cache, and was not kept. [`variants.patch`](calls-through-pytorch-variants.patch) has that, the resting backup, and most of the switches.
 
 ## What holds them back
 

@@ -88,4 +88,4 @@ We accepted the losses in bold, of up to about a sixth, for the gains on `bf16` 
 - Those two runs came before the last changes to resting, boxing and the portable count of bits.
 - No bugs were planted, so what these tests would miss is not known.
 
-Two of the designs that lost are kept as patches, in [benchmarks/short-sums](../benchmarks/short-sums).
+Two of the designs that lost are kept as patches, [`boxed`](short-sums-boxed.patch) and [`two-pass`](short-sums-two-pass.patch).

@@ -31,7 +31,7 @@ A trace showed what begins one. Four in five began with a train of large probes 
 | A crowd must be lost in one direction | 2 | 7 | 11 | 3 | 3 | 6 |
 | **After a train that lost small probes in three places, a spell takes a second crowded train** | 1 | 0 | 2 | 0 | 0 | 2 |
 
-The last is [this patch](../../benchmarks/second-crowd.patch). It differs from the failed attempts above in that a path with no such losses is treated as before. The rule was chosen on those seeds, and judged on fresh ones.
+The last is [this patch](X6703-second-crowd.patch). It differs from the failed attempts above in that a path with no such losses is treated as before. The rule was chosen on those seeds, and judged on fresh ones.
 
 | Fresh seeds | Before | After |
 |---|--:|--:|

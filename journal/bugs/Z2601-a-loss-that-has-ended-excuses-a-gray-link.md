@@ -8,7 +8,7 @@
 
 **Cause.** A link must stand out from what its server's other NICs lose, and their loss of small frames counts for large ones too. Their averages fade over 2 s or 20,000 probes, so they report a heavy loss long after it has ended.
 
-**Tried.** In [this patch](../../benchmarks/ended-loss.patch), a NIC that has reported a heavy loss drops its averages once it has lost nothing for 30 ms, over so many probes that it should have lost 20. The seed's link was then left after 202 ms, and in time once the NIC also stopped saying that it was unsure. `hosts_alone.rs` passed with it.
+**Tried.** In [this patch](Z2601-ended-loss.patch), a NIC that has reported a heavy loss drops its averages once it has lost nothing for 30 ms, over so many probes that it should have lost 20. The seed's link was then left after 202 ms, and in time once the NIC also stopped saying that it was unsure. `hosts_alone.rs` passed with it.
 On a later prober the seed missed again, with no probe lost on the gray link. Its bursts come every 9.9 ms and rounds every 10, which may be why. The patch has not been tried on the test below, or on the other campaigns.
 
 **Tried again,** with no timer: the averages are dropped after so many clean probes that 20 should have been lost. The test below then passed, but more healthy links were left, so it is not kept.
