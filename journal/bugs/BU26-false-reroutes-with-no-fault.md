@@ -12,4 +12,4 @@ The judge knows only the scenario's faults, so it counted each link that had car
 
 **Fix.** None was made. The report does say that a switch fell behind, and could call P4 unsure then, but that would also excuse real false shifts in such a run.
 
-**Test.** `audit/repros/links/BU26-a-starved-leaf-counts-as-false-reroutes.py`. The suite has no expected failure: it takes a real process that the kernel starves, so no test could be sure to fail on a loaded machine, and in the simulator no switch falls behind.
+**Test.** `audit/repros/BU26-a-starved-leaf-counts-as-false-reroutes.py`. The suite has no expected failure: it takes a real process that the kernel starves, so no test could be sure to fail on a loaded machine, and in the simulator no switch falls behind.

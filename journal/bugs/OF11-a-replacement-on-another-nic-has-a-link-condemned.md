@@ -11,6 +11,6 @@
 **Failed attempt.** When a NIC of the same rail turned up at an address that this one did not lead to, the pin was lifted. The finder's job then had no link condemned.
 But sound pins were lifted too, and a confirmed drain then left the payload on its cable ([OG1 and OG3](OG1-a-sound-pin-is-lifted.md)). A right fix must ask whether the device itself has a route to that address.
 
-**Test.** `audit/repros/operator/OF11-a-replacement-on-another-nic-is-called-dead.py`, and `known_issue_a_ranks_only_nic_stays_pinned_though_it_no_longer_leads_to_its_rail`, in `crates/net/src/sockets.rs`.
+**Test.** `audit/repros/OF11-a-replacement-on-another-nic-is-called-dead.py`, and `known_issue_a_ranks_only_nic_stays_pinned_though_it_no_longer_leads_to_its_rail`, in `crates/net/src/sockets.rs`.
 
 **Cost.** The job goes on without that link.

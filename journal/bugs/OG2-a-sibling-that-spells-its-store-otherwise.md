@@ -10,4 +10,4 @@
 
 **Fix.** None was tried. To fall back on the launch alone could give the order to another job of the same key and launch, which is what that change prevents. Give all ranks the same `GRAYWIRE_STORE`.
 
-**Test.** `audit/repros/operator/OG2-a-sibling-that-spells-its-store-otherwise.py`. Expected to fail: `python/tests/test_siblings.py`, `test_known_issue_a_rank_that_spells_its_store_otherwise_is_a_sibling`, which passes with one spelling. It asks for `status`, which misses the same sibling at once, and not for the `drain` that takes 12 s.
+**Test.** `audit/repros/OG2-a-sibling-that-spells-its-store-otherwise.py`. Expected to fail: `python/tests/test_siblings.py`, `test_known_issue_a_rank_that_spells_its_store_otherwise_is_a_sibling`, which passes with one spelling. It asks for `status`, which misses the same sibling at once, and not for the `drain` that takes 12 s.

@@ -11,4 +11,4 @@ No sum was wrong, and the job went on. After a jam it showed in five runs of fiv
 
 **Fix.** None was tried.
 
-**Test.** `audit/repros/operator/OG4-links-that-lose-alike-are-left-after-a-jam.py`, and X3503's `known_issue_now_and_then_one_of_them_is_left`. The suite has none with real ranks. The verdicts follow from random loss and the machine's load over about 20 s, so a strict expected failure could pass by chance.
+**Test.** `audit/repros/OG4-links-that-lose-alike-are-left-after-a-jam.py`, and X3503's `known_issue_now_and_then_one_of_them_is_left`. The suite has none with real ranks. The verdicts follow from random loss and the machine's load over about 20 s, so a strict expected failure could pass by chance.

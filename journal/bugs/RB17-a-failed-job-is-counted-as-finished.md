@@ -10,6 +10,6 @@
 
 **Fix.** RB14's mends the first. Nothing was tried for the second: to count every open call would make a healthy trial's successor need a resync.
 
-**Test.** `audit/repros/views/RB17-a-job-closed-in-mid-call-is-counted-as-finished.py` shows the second, as does the expected failure `test_known_issue_a_job_that_was_closed_in_a_call_may_be_made_again` in `python/tests/test_identity_sweeps.py`. The first held on real processes.
+**Test.** `audit/repros/RB17-a-job-closed-in-mid-call-is-counted-as-finished.py` shows the second, as does the expected failure `test_known_issue_a_job_that_was_closed_in_a_call_may_be_made_again` in `python/tests/test_identity_sweeps.py`. The first held on real processes.
 
 **Cost.** None.

@@ -10,4 +10,4 @@
 
 **Fix.** None has been tried. It would take the other run's announcements too.
 
-**Test.** Expected to fail: `python/tests/test_store_places.py`, `test_known_issue_a_later_runs_backup_keeps_no_replacement_from_a_restored_one`. Also `audit/repros/starts/SE8-*.py`.
+**Test.** Expected to fail: `python/tests/test_store_places.py`, `test_known_issue_a_later_runs_backup_keeps_no_replacement_from_a_restored_one`. Also `audit/repros/SE8-*.py`.

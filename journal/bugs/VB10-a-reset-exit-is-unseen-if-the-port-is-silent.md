@@ -11,4 +11,4 @@ A subgroup was told after 7.7 s of a deadline of 8 that it had stopped answering
 
 **Fix.** None. To believe the silence brings back [VB3](VB3-a-live-rank-passes-for-exited.md). One more connection to each peer, which carries no votes, would always close in good order. That has not been tried.
 
-**Test.** Expected to fail: `python/tests/test_seen_exits.py`, `test_known_issue_of_a_paused_rank_whose_host_answers_no_dial`, which passes if the host answers. Also `audit/repros/views/VB10-a-reset-exit-is-unseen-if-the-port-is-silent.py`.
+**Test.** Expected to fail: `python/tests/test_seen_exits.py`, `test_known_issue_of_a_paused_rank_whose_host_answers_no_dial`, which passes if the host answers. Also `audit/repros/VB10-a-reset-exit-is-unseen-if-the-port-is-silent.py`.

@@ -68,13 +68,20 @@ class Place:
         lines = Path(f"/proc/{self.pid}/net/dev").read_text().splitlines()[2:]
         return {row[0]: int(row[9]) for row in (it.replace(":", " ").split() for it in lines)}
 
-    def drop(self, ports: Iterable[str], share: float) -> None:
-        """Has a bridge here silently drop this share of the frames to and from each of its `ports`.
+    def drop(
+        self,
+        ports: Iterable[str],
+        share: float,
+        ways: Iterable[str] = ("iifname", "oifname"),
+        replaces: bool = False,
+    ) -> None:
+        """Has a bridge here silently drop this share of the frames from and to each of its `ports`.
 
-        The loss adds to any earlier one. A port's name may end in `*`.
+        The loss adds to any earlier one, unless it `replaces` that. A port's name may end in `*`.
         """
-        ends = (f'{way} "{port}"' for port in ports for way in ("iifname", "oifname"))
+        ends = (f'{way} "{port}"' for port in ports for way in ways)
         self.nft(
+            "flush ruleset" if replaces else "",
             "table bridge faults { chain wire { type filter hook forward priority 0; }; }",
             *(f"add rule bridge faults wire {it} {chance(share)} counter drop" for it in ends),
         )

@@ -1,7 +1,7 @@
 """One leaf of an emulated fabric gets next to no processor for 2 s of a run that has no fault.
 
 The report must not blame the product for false reroutes. In the control the leaf is left alone.
-It needs rig.py of audit/repros/links, and two processors.
+It needs two processors.
 """
 
 import json
@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from rig import CONTROL, main
+from rig import CONTROL, GRAYWIRE, main
 
 SCENARIO = """
 fabric = { servers = 3, nics = 2, servers_per_leaf = 8, spines = 2, nic_rate = "100Mbit" }
@@ -42,7 +42,7 @@ def starve(process):
 def trial():
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "s.toml").write_text(SCENARIO)
-        command = [os.environ["GRAYWIRE"], "run", "s.toml", "--report", "r.json"]
+        command = [GRAYWIRE, "run", "s.toml", "--report", "r.json"]
         with subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as run:
             time.sleep(2.5)
             names = {it: Path(f"/proc/{it}/comm").read_text() for it in descendants(run.pid)}

@@ -3,7 +3,6 @@
 None is worse than another, so none may be left.
 
 With --control the loss ends after that second. With --steady it is 8% from before the job's start.
-It needs the rig of audit/repros/operator.
 """
 
 import re
@@ -15,18 +14,18 @@ from rig import CONTROL, Job, World, main
 STEADY = "--steady" in sys.argv
 
 
-def everywhere(share):
-    return {f"h{host}-nic{nic}": share for host in range(4) for nic in range(2)}
+def lose_everywhere(world, share):
+    world.switch.drop(world.ports() if share else [], share, replaces=True)
 
 
 def trial():
     with World(4) as world:
-        world.lose(everywhere(0.08) if STEADY else {})
-        job = Job(world, [0, 1, 2, 3], LENGTH=65536)
+        lose_everywhere(world, 0.08 if STEADY else 0)
+        job = Job(world, [0, 1, 2, 3], BYTES=1 << 19)
         time.sleep(1)
-        world.lose(everywhere(0.08 if STEADY else 0.3))
+        lose_everywhere(world, 0.08 if STEADY else 0.3)
         time.sleep(1)
-        world.lose({} if CONTROL else everywhere(0.08))
+        lose_everywhere(world, 0 if CONTROL else 0.08)
 
         def verdicts():
             return set(
