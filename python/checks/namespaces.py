@@ -16,8 +16,10 @@ from typing import Any
 
 NEEDS = "needs the privilege to make network namespaces (root), and the ip and nft commands"
 
+# A new /sys would hide the control groups, so they are mounted on it again.
+_NEW_SYSFS = "cd /sys/fs/cgroup; mount -t sysfs sysfs /sys; mount -c --rbind . /sys/fs/cgroup"
 #: Goes before a command in a namespace, so that /sys/class/net shows it that one's interfaces.
-OWN_SYSFS = ["unshare", "--mount", "sh", "-c", 'mount -t sysfs sysfs /sys && exec "$@"', "-"]
+OWN_SYSFS = ["unshare", "--mount", "sh", "-ec", f'({_NEW_SYSFS}); exec "$@"', "-"]
 
 
 def available() -> bool:
