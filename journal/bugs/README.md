@@ -29,7 +29,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
 - [OG4: With real ranks, many links are left when all lose alike](OG4-links-that-lose-alike-are-left.md).
-- [PK5: A test pauses a rank that holds its barrier's lock](PK5-a-test-pauses-a-rank-that-holds-its-barrier.md). Open. It is probably a fault of the test alone.
 - [RD1: A look at a spare `irecv` stops the job](RD1-a-look-at-a-spare-irecv-stops-the-job.md).
 - [SC4: A retry loop whose pauses are longer than its timeout never meets](SC4-a-long-backoff-never-meets.md). Open. No fix is possible without a wrong sum.
 - [SD3 and SE7: A parent that is rank 0 can have only one job](SD3-a-parent-that-is-rank-0-has-only-one-job.md). Open. Its fix caused SE7, a wrong sum, and was undone.
@@ -442,6 +441,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [PK2: `train` fails on Python 3.13.0](PK2-train-fails-on-python-3-13-0.md).
 - [PK3: A test deletes one of Inductor's options](PK3-a-test-deletes-inductors-option.md).
 - [PK4: A program failed to start while another thread was in `init`](PK4-a-program-fails-to-start-beside-init.md). Mended. The fault was the test's.
+- [PK5: A test pauses a rank that holds its barrier's lock](PK5-a-test-pauses-a-rank-that-holds-its-barrier.md). Mended. It was a fault of the test alone.
 - [PR1: Two jobs under one torchrun are summed together](PR1-two-jobs-under-one-torchrun.md).
 - [PR2, KN15: One host's memory is briefly full, and every host erases its snapshots](PR2-a-full-host-erases-every-snapshot.md).
 - [PR4: Spawned ranks never meet in a shell of `srun`](PR4-no-start-in-a-shell-of-srun.md).
