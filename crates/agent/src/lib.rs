@@ -14,6 +14,7 @@
 //! - A `Meter` turns one kind of count into samples for the `Score` that the emulated switch uses too.
 //! - A [`Message`] is what agents say to each other, under a key that they share.
 //! - [`run`] drives the ports on Linux, and [`submit`] gives a running agent another system's verdict.
+//! - On a router, it takes faulty uplinks out of ECMP.
 //! - For switches that run no agent, it drives `graywire_gnmi`, and tells their hosts' agents the verdicts.
 
 mod daemon;
@@ -31,6 +32,7 @@ mod submission;
 mod subscribers;
 mod switch_word;
 mod switches;
+mod uplinks;
 mod watched;
 
 pub use daemon::{Config, run};

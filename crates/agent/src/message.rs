@@ -61,6 +61,8 @@ pub struct Query {
     pub colours: bool,
     /// Whether the response should carry a [`Card`].
     pub wants_card: bool,
+    /// Whether it has chosen to take the link out of routing. Agents of `7b8df9d9` leave this off.
+    pub is_out: bool,
 }
 
 /// The answer to a [`Query`].
@@ -196,7 +198,8 @@ impl Message {
         let (tag, rest) = rest.split_first_chunk()?;
         let body = rest.get(..u16::from_le_bytes(*length).into())?;
         let is_authentic = u64::from_le_bytes(*tag) == key.tag(PURPOSE, &[body]);
-        is_authentic.then(|| postcard::from_bytes(body).ok())?
+        // A last field that the sender does not know of is zero.
+        is_authentic.then(|| postcard::from_bytes(&[body, &[0]].concat()).ok())?
     }
 }
 

@@ -13,11 +13,12 @@ use crate::{STATE_BYTES, log};
 
 type Metric = (&'static str, &'static str, fn(&Watched) -> f64);
 
-const OF_PORTS: [Metric; 9] = [
+const OF_PORTS: [Metric; 10] = [
     ("link_sick", "1 while there is a verdict against the link.", |it| it.told.is_some().into()),
     ("link_loss_ratio", "The share of frames lost, according to that verdict.", |it| {
         it.told.map_or(0.0, |(fault, _)| f64::from(fault.loss_ppm) / 1e6)
     }),
+    ("link_out", "1 while the port is out of routing.", |it| it.interface.is_testing.into()),
     ("neighbour", "1 if an agent answers at the other end.", |it| {
         it.port.neighbour().is_some().into()
     }),

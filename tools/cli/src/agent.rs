@@ -27,6 +27,9 @@ pub struct Agent {
     #[arg(long, value_name = "FRAMES", default_value_t = 12_500)]
     #[arg(value_parser = clap::value_parser!(u32).range(..=100_000))]
     probe_rate: u32,
+    /// What to do about a faulty uplink, where a routing daemon such as FRR runs
+    #[arg(long, value_enum, default_value = "withdraw")]
+    uplinks: Uplinks,
     /// Where to take submissions, and word from neighbours whose link is dead (UDP)
     #[arg(long, value_name = "ADDRESS", default_value_t = ([0; 4], DEFAULT_PORT).into())]
     listen: SocketAddr,
@@ -61,6 +64,14 @@ enum Counting {
     Colours,
     /// Only by the interfaces' counters. No eBPF is loaded, and no frame is altered
     Counters,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Uplinks {
+    /// Take it out of ECMP until it is fit, if half of the uplinks stay
+    Withdraw,
+    /// Only tell the log, the metrics and the hook
+    Report,
 }
 
 #[derive(Subcommand)]
@@ -117,6 +128,7 @@ impl Agent {
             secret,
             counting,
             probe_rate,
+            uplinks,
             listen,
             metrics,
             hook,
@@ -138,6 +150,7 @@ impl Agent {
             key,
             colours,
             probes_per_s,
+            withdraws: uplinks == Uplinks::Withdraw,
             listen,
             metrics,
             hook,

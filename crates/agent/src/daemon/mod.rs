@@ -3,6 +3,7 @@
 mod outsiders;
 mod reports;
 mod roster;
+mod routing;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
@@ -31,6 +32,7 @@ use crate::message::MAX_BYTES;
 use crate::metrics::{self, Scrapes};
 use crate::standing::Standing;
 use crate::subscribers::Subscribers;
+use crate::uplinks::Uplinks;
 use crate::watched::STATE_BYTES;
 use crate::watched::{Machine, Watched, log_fields};
 use crate::{
@@ -58,6 +60,8 @@ pub struct Config {
     pub colours: bool,
     /// The frames a second that a link should carry each way, if need be as probes.
     pub probes_per_s: u32,
+    /// Whether to take faulty uplinks out of routing, where a routing daemon runs.
+    pub withdraws: bool,
     /// Where to listen for submissions, and for neighbours that cannot use their link.
     pub listen: SocketAddr,
     /// Where to serve metrics.
@@ -86,6 +90,7 @@ struct Daemon {
     far_ends: FarEnds,
     kept: Kept,
     hook: Option<Hook>,
+    uplinks: Option<Uplinks>,
     scrapes: Option<Scrapes>,
     /// What the next submission must carry.
     ticket: u64,
@@ -121,6 +126,7 @@ pub fn run(config: Config) -> io::Result<()> {
                 device.set_colouring(Colouring { unmark: true, ..Colouring::default() });
             }
             drop(daemon.subscribers);
+            daemon.uplinks.into_iter().for_each(Uplinks::stop);
             return Ok(());
         }
         if has_direct {
@@ -199,6 +205,7 @@ impl Daemon {
             subscribers,
             far_ends: FarEnds::default(),
             hook: config.hook.clone().map(Hook::start).transpose()?,
+            uplinks: config.withdraws.then(Uplinks::start).transpose()?,
             scrapes: None,
             ticket: fresh()?,
             ticks: 0,
@@ -371,7 +378,7 @@ impl Daemon {
         }
     }
 
-    /// Tells jobs, then the log and the hook, of each verdict that has changed.
+    /// Tells jobs, then the log, the hook and routing, of each verdict that has changed.
     fn publish(&mut self) {
         for at in 0..self.ports.len() {
             let watched = &self.ports[at];
@@ -381,6 +388,7 @@ impl Daemon {
                 standing.or_else(|| watched.trial.standing(&watched.port, watched.standing));
             self.announce(at, verdict, standing);
         }
+        self.review_routing();
     }
 
     fn announce(

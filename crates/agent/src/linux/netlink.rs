@@ -18,6 +18,8 @@ pub struct Interface {
     pub address: [u8; 6],
     pub mtu: u16,
     pub has_carrier: bool,
+    /// Whether its operational state is `testing`, as when it is out of routing.
+    pub is_testing: bool,
     pub is_promiscuous: bool,
     /// Whether it belongs to a bridge or a bond.
     pub has_master: bool,
@@ -110,6 +112,7 @@ fn interface(body: &[u8]) -> Option<Interface> {
         address: find(libc::IFLA_ADDRESS)?.try_into().ok()?,
         mtu: word(find(libc::IFLA_MTU)?)?.try_into().unwrap_or(u16::MAX),
         has_carrier: flags & libc::IFF_LOWER_UP != 0,
+        is_testing: find(libc::IFLA_OPERSTATE) == Some(&[libc::IF_OPER_TESTING as u8]),
         is_promiscuous: find(libc::IFLA_PROMISCUITY).and_then(word) > Some(0),
         has_master: find(libc::IFLA_MASTER).is_some(),
         is_bypassed: xdp.is_some_and(|it| it != [0]) || find(libc::IFLA_PHYS_SWITCH_ID).is_some(),

@@ -14,7 +14,7 @@ use super::netlink::{Interface, Netlink};
 use crate::log;
 
 /// Not every change brings a notice, and a listing may fail.
-const INTERVAL: Duration = Duration::from_secs(8);
+pub const INTERVAL: Duration = Duration::from_secs(8);
 
 pub struct Survey {
     pub interfaces: Vec<Interface>,

@@ -44,6 +44,10 @@ pub trait Device {
     fn overruns(&self) -> u8;
     /// Whether to ask the neighbour who it is.
     fn wants_card(&self) -> bool;
+    /// Whether this agent has chosen to take the link out of routing.
+    fn is_out(&self) -> bool {
+        false
+    }
     /// Whether there is a carrier.
     fn has_carrier(&self) -> bool;
     /// The interface's MTU.
