@@ -83,6 +83,8 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [cheap-probes.md](cheap-probes.md): what probes really cost on small machines, and how they were made cheap.
 - [payload-as-evidence.md](payload-as-evidence.md): why a busy job's own frames say too little on a small machine, how they direct the probes, and how probes yield to delay.
 - [agent-counting.md](agent-counting.md): colours, counters or probes on a real Linux link, and why none decides alone.
+- [leaves-and-spines.md](leaves-and-spines.md): the rig of Linux leaves and spines, and what it has measured.
+- [uplinks.md](uplinks.md): how a switch takes a gray uplink out of ECMP, and why it cannot edit the next-hop groups itself.
 - [agent-protocol.md](agent-protocol.md): how agents find and believe each other, and how jobs follow them.
 
 ## Old words

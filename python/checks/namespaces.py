@@ -5,12 +5,15 @@ one: hosts with several NICs each, on rails. Loss is injected by nftables.
 """
 
 import contextlib
+import ctypes
 import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -55,6 +58,18 @@ class Place:
 
     def nft(self, *lines: str) -> None:
         self.run("nft", "-f", "-", input="\n".join(lines))
+
+    def socket(self, family: int, kind: int, protocol: int = 0) -> socket.socket:
+        """A new socket here, for this process to use."""
+
+        def make() -> socket.socket:
+            with open(f"/proc/{self.pid}/ns/net") as there:
+                if ctypes.CDLL(None, use_errno=True).setns(there.fileno(), 0):
+                    raise OSError(ctypes.get_errno(), "setns")
+            return socket.socket(family, kind, protocol)
+
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(make).result()
 
     def connect(self, own: str, other: "Place", theirs: str, mtu: int = 1500) -> None:
         """Joins a new interface, `own`, to `other`'s new interface `theirs`. Both are left down."""

@@ -1,0 +1,146 @@
+"""Strikes links, and times how soon payload stops entering them."""
+
+import math
+import sys
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from statistics import median
+
+from fabric.counters import SAMPLE_S
+from fabric.shape import Link, link_of
+from fabric.waiting import happens
+from fabric.wire import LOST, MET, Loss
+from session import Fault, Finding, Session, Setup
+
+LIMIT_MS, LAST_MS, LIMIT_COST = 200, 1000, 1.15
+#: A way has been left once it is this quiet.
+QUIET_S = 0.4
+#: Fewer frames than this, on a way that was left, are not its return.
+STRAY_FRAMES = 10
+#: How long each of a growing loss's milder stages lasts.
+STAGE_S = 0.3
+
+
+@dataclass(frozen=True)
+class Onset:
+    ways: Sequence[str]
+    #: From the onset until the last payload, and until the verdict on the last link, if that came.
+    left_ms: float
+    verdict_ms: float
+    first_loss_ms: float
+    #: How many ways carried payload again during the fault.
+    returns: int
+    #: The share of their payload that they still carried at the fault's end.
+    stayed: float
+    step_s: float
+
+    @property
+    def ms(self) -> float:
+        """A lull in the job can make a link look left before it is, so the later time counts."""
+        return max(self.left_ms, self.verdict_ms if self.verdict_ms < math.inf else 0)
+
+    def __str__(self) -> str:
+        times = f"first loss {self.first_loss_ms:.0f}, verdict {self.verdict_ms:.0f}"
+        return f"{' '.join(self.ways)}: {times}, left {self.left_ms:.0f} ms"
+
+
+def strike(session: Session, ways: Sequence[str], stages: Sequence[Loss], seconds: float) -> Onset:
+    """The onset is that of the last stage, which lasts for `seconds`."""
+    wire, counters = session.fabric.wire, session.counters
+    if not session.is_idle:
+        session.require_payload(ways)
+    session.faults.append(fault := Fault(set(map(link_of, ways)), time.monotonic()))
+    for loss in stages[:-1]:
+        wire.set_loss(ways, loss)
+        time.sleep(STAGE_S)
+    began, applied = wire.set_loss(ways, stages[-1])
+    time.sleep(seconds)
+    ended, fault.ended = wire.set_loss(ways, None)
+    # The fault began within one sample of the first frame that met its rule.
+    onset = max(began, min([applied, *counters.moves([MET], began, applied)]) - SAMPLE_S)
+    verdicts = [it for it in session.verdicts() if fault.began < it[0] < ended]
+    firsts = (
+        min((at for at, it in verdicts if it == link), default=math.inf) for link in fault.links
+    )
+    verdict = max(firsts)
+    quiet = {way: counters.silences([way], onset, ended, QUIET_S) for way in ways}
+    left = max(it[0][0] if it else math.inf for it in quiet.values())
+    later = [counters.count([way], it[0][0], ended) for way, it in quiet.items() if it]
+    before = counters.count(ways, fault.began - QUIET_S, fault.began)
+    return Onset(
+        ways,
+        # An idle link carries no payload, so only the verdict shows that it has been left.
+        left_ms=1000 * max(0, (verdict if session.is_idle else left) - onset),
+        verdict_ms=1000 * (verdict - onset),
+        first_loss_ms=1000 * (min(counters.moves([LOST], onset, ended), default=math.inf) - onset),
+        returns=sum(it >= STRAY_FRAMES for it in later),
+        stayed=counters.count(ways, ended - QUIET_S, ended) / max(1, before),
+        step_s=session.job.step_s(onset + 0.3, ended),
+    )
+
+
+def recover(session: Session, ways: Sequence[str]) -> None:
+    """Waits until the links are in use again, so that the next fault is the only one."""
+    session.fabric.wait_for_routes()
+    if session.is_idle:
+        time.sleep(1.3)
+    else:
+        happens(lambda: all(map(session.carries, ways)), 3)
+        time.sleep(2 * session.step_s)
+    time.sleep(session.fabric.draws.uniform(0.1, 0.3))
+
+
+@dataclass(frozen=True)
+class Series:
+    """Onsets of one kind. `targets` has the ways that each strikes; no session strikes one twice."""
+
+    tier: Sequence[Link]
+    targets: Sequence[Sequence[str]]
+    stages: Sequence[Loss]
+    #: The longest step that a fault may cause, against a healthy one.
+    limit_cost: float = LIMIT_COST
+
+    def measure(self, setup: Setup, count: int, seconds: float, limit_ms: float) -> Finding:
+        onsets: list[Onset] = []
+        costs, false, busy, is_sound = list[float](), list[str](), list[float](), True
+        while len(onsets) < count:
+            with Session(setup, self.tier) as session:
+                new = self._strike_each(session, count - len(onsets), seconds)
+                session.time_healthy_steps()
+                onsets += new
+                costs += [it.step_s / session.step_s for it in new if not session.is_idle]
+                false += session.false_reroutes()
+                busy.append(session.busy_share())
+                is_sound &= session.job.is_sound()
+        times = sorted(it.ms for it in onsets)
+        misses, returns = sum(it > limit_ms for it in times), sum(it.returns for it in onsets)
+        text = f"{count - misses} of {count} left within {limit_ms:.0f} ms"
+        text += f" (median {median(times):.0f}, worst {times[-1]:.0f}; verdicts' median"
+        text += f" {median(it.verdict_ms for it in onsets):.0f});"
+        text += f" false {len(false)}{''.join(f' {it}' for it in false)}; returns {returns};"
+        if costs:
+            text += f" {median(it.stayed for it in onsets):.0%} of the payload stayed;"
+            text += f" a step costs {median(costs):.2f};"
+        promises = {
+            "sums": is_sound,
+            "99 in 100": 100 * (misses + len(false)) <= count,
+            "all within 1 s": times[-1] <= LAST_MS,
+            "no storm": not returns,
+            "cost": not costs or median(costs) <= self.limit_cost,
+        }
+        return Finding(f"{text} cores {max(busy):.0%} busy", promises)
+
+    def _strike_each(self, session: Session, most: int, seconds: float) -> list[Onset]:
+        onsets: list[Onset] = []
+        for ways in session.fabric.draws.sample(self.targets, len(self.targets)):
+            is_fresh = all(link_of(ways[0]) not in it.links for it in session.faults)
+            # The hash may have put none of a small job's flows on some uplink.
+            is_used = session.is_idle or any(map(session.carries, ways))
+            if len(onsets) < most and is_fresh and is_used:
+                onsets.append(strike(session, ways, self.stages, seconds))
+                print(f"  {onsets[-1]}", file=sys.stderr, flush=True)
+                recover(session, ways)
+        if not onsets:
+            session.require_payload([way for ways in self.targets for way in ways])
+        return onsets

@@ -1,0 +1,136 @@
+"""Agents on Linux leaves and spines that run FRR, and the rig that measures them.
+
+Nothing here depends on speed, which `benchmarks/fabric/measure.py` measures.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import namespaces
+import pytest
+from fabric import routers
+from fabric.agents import Agents
+from fabric.network import Fabric
+from fabric.shape import Shape
+from fabric.waiting import happens, wait_for
+from fabric.wire import Loss
+
+MEASURE = Path(__file__).parents[2] / "benchmarks" / "fabric" / "measure.py"
+GRAY, BOTH = Loss(0.02), {"swu0", "swu1"}
+
+pytestmark = pytest.mark.skipif(
+    not (namespaces.available() and routers.DAEMONS.exists()), reason=f"{namespaces.NEEDS}, and FRR"
+)
+
+
+class Pair(Fabric):
+    """Two leaves under two spines, with agents on the uplinks."""
+
+    def __init__(self, stack, options=()):
+        super().__init__(stack, Shape(servers=2, nics=1, per_leaf=1))
+        self.agents = Agents(stack, self.nodes, self.shape.uplinks, options)
+
+    def hops(self):
+        return self.next_hops("l0", "l1"), self.next_hops("l1", "l0")
+
+    def comes_to_use(self, ports):
+        wait_for(f"both leaves use {ports}", lambda: self.hops() == (ports, ports))
+
+    def is_out(self, node, port):
+        (link,) = json.loads(self.nodes[node].run("ip", "-json", "link", "show", port))
+        return link["operstate"] == "TESTING"
+
+
+@pytest.fixture
+def pair():
+    with contextlib.ExitStack() as stack:
+        yield Pair(stack)
+
+
+@pytest.mark.parametrize("ways", [["u_l0p1"], ["d_l0p1"]])
+def test_both_leaves_route_around_a_gray_uplink_until_it_is_mended(pair, ways):
+    pair.wire.set_loss(ways, GRAY)
+    pair.comes_to_use({"swu0"})
+    pair.wire.set_loss(ways, None)
+    pair.comes_to_use(BOTH)
+
+
+def test_a_spine_follows_its_leaf_though_their_link_is_dead(pair):
+    pair.wire.set_loss(["u_l0p1", "d_l0p1"], Loss(1))
+    wait_for("the spine has taken it out", lambda: pair.is_out("p1", "swd0"))
+    pair.comes_to_use({"swu0"})
+    pair.wire.set_loss(["u_l0p1", "d_l0p1"], None)
+    pair.comes_to_use(BOTH)
+
+
+@pytest.mark.parametrize("second", ["l0p0", "l1p0"])
+def test_the_last_path_between_two_leaves_stays_though_it_is_gray(pair, second):
+    pair.wire.set_loss(["u_l0p1"], GRAY)
+    pair.comes_to_use({"swu0"})
+    pair.wire.set_loss([f"u_{second}"], GRAY)
+    wait_for("it is named", lambda: second in {link for _, link in pair.agents.verdicts()})
+    assert not happens(lambda: pair.is_out("l0", "swu1") and pair.is_out(second[:2], "swu0"), 2)
+    wait_for("there is a path", lambda: all(pair.hops()))
+
+
+def test_a_gray_uplink_goes_back_when_the_other_path_is_cut(pair):
+    pair.wire.set_loss(["u_l0p1"], GRAY)
+    pair.comes_to_use({"swu0"})
+    pair.nodes["l1"].ip("link set swu0 down")
+    pair.comes_to_use({"swu1"})
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_an_uplink_goes_back_when_its_agent_ends_and_out_when_that_restarts(pair, how):
+    pair.wire.set_loss(["u_l0p1"], GRAY)
+    pair.comes_to_use({"swu0"})
+    pair.agents.processes["l0"].send_signal(how)
+    pair.agents.processes["l0"].wait()
+    pair.comes_to_use(BOTH)
+    pair.agents.start("l0")
+    pair.comes_to_use({"swu0"})
+
+
+def test_a_new_agent_puts_back_what_one_that_was_killed_with_its_children_has_left_out(pair):
+    pair.wire.set_loss(["u_l0p1"], GRAY)
+    wait_for("it is out", lambda: any(it.node == "l0" for it in pair.agents.said("taken out")))
+    agent = pair.agents.processes["l0"]
+    children = subprocess.check_output(["ps", "-o", "pid=", "--ppid", str(agent.pid)]).split()
+    for pid in [*children, agent.pid]:
+        os.kill(int(pid), signal.SIGKILL)
+    agent.wait()
+    pair.wire.set_loss(["u_l0p1"], None)
+    pair.comes_to_use({"swu0"})
+    pair.agents.start("l0")
+    pair.comes_to_use(BOTH)
+
+
+def test_an_agent_that_only_reports_leaves_the_routes_alone():
+    with contextlib.ExitStack() as stack:
+        pair = Pair(stack, ["--uplinks", "report"])
+        pair.wire.set_loss(["u_l0p1"], GRAY)
+        wait_for("it is named", pair.agents.verdicts)
+        assert not happens(lambda: pair.hops() != (BOTH, BOTH), 1)
+
+
+def measure(*words):
+    small = ["--servers", "2", "--kib", "256", "--onsets", "1", "--seconds", "1"]
+    return subprocess.run([sys.executable, MEASURE, *small, *words], capture_output=True, text=True)
+
+
+def test_the_rig_measures_a_job():
+    run = measure("--per-leaf", "1", "--loss", "0.05", "--fault-s", "3", "gray", "uplink", "incast")
+    assert run.returncode in (0, 1) and "Traceback" not in run.stderr, run.stderr
+    cases = [line.split()[0] for line in run.stdout.splitlines()[1:-1]]
+    assert cases == ["gray", "uplink", "incast"]
+    assert "sums" not in run.stdout and "first loss inf" not in run.stderr, run
+
+
+def test_the_rig_refuses_to_strike_an_uplink_that_carries_no_payload():
+    run = measure("--per-leaf", "2", "uplink")
+    assert run.returncode == 2 and "no payload has entered" in run.stderr, run
