@@ -26,7 +26,7 @@ FORMS: dict[str, tuple[type, ...]] = {
     "offer": (str, str),
     "answer": (str, str, str, str, str, str),
     "job": (str, str, str, int, str),
-    "first": (str, str),
+    "first": (str, str, str),
     "refused": (str, str),
     "waiting": (str, str, str),
     "knock": (str, str, int, str, str),

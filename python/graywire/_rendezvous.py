@@ -9,14 +9,16 @@ process believes only what it knows to be fresh, by challenge and response:
 | ``offer`` | Rank 0 | Its nonce and its ``Site`` |
 | ``answer/RANK`` | Each rank, at each offer | The offer, and its nonce, host, address, site and ``Card`` |
 | ``job/RANK`` | Rank 0, once all have answered its offer | That rank's nonce, and the job or a refusal |
-| ``first/RANK`` | Rank 0, just before | The job's name, and that rank's card |
+| ``first/RANK`` | Rank 0, and each replacement | The job's name, the rank's first card and latest turn |
 | ``refused`` | Rank 0 | Static torchruns' agents that are of two runs, and why |
 | ``waiting`` | Any member that is waiting for the others | A changing value, the job's name and its site |
 | ``knock/SLOT`` | A new process that sees ``waiting`` change | Two of those, its rank, nonce and site |
 | ``welcome/RANK`` | A waiting member that sees a knock | As for ``job/RANK`` |
 
 A process that is welcomed replaces a lost member. That takes proof that it is of the same start: the
-same launch, or the same agent's attempt, and a card that fits the first process's.
+same launch, or the same agent's attempt, and a card that fits the first process's. It also takes the
+word of the user or the launcher. An *uninvited* one has neither. It knocks with no nonce,
+and that ends the members' wait.
 
 Ranks meet at the store that they were given, under the names that they were given. What a process
 only infers is on its card. Rank 0 compares those, and refuses the job to all if they do not fit.
@@ -50,6 +52,7 @@ import torch.distributed as dist
 from graywire import _native
 from graywire._agent import Agent, Round, find_round
 from graywire._card import TWO_RUNS, Card, problem_among
+from graywire._communicator import worlds
 from graywire._errors import TimedOut
 from graywire._launch import is_torchruns, readable, seated, shared_launch
 from graywire._records import Records
@@ -72,6 +75,10 @@ _LOOPBACK = "127.0.0.1"
 _NO_KEY = (
     "this job spans machines, so anyone who reaches its store could join it; give every rank the "
     "same secret, as by `export GRAYWIRE_KEY=$(openssl rand -hex 16)`"
+)
+_UNINVITED = (
+    "this process may be its wrapper's next trial; if it is a restart, give each job a "
+    "GRAYWIRE_ATTEMPT of its own"
 )
 
 #: The jobs that this process has been in. It never goes back to one, whoever may still wait there.
@@ -202,11 +209,14 @@ class Rendezvous:
         self._records.write("waiting", *word)
         heard, self._knocks = self._knocks, self._records.read(self._slots)
         news = [it for it in self._knocks if it and it not in heard]
-        nonces = {
-            f"welcome/{rank}": nonce
-            for _, name, rank, nonce, site in news
-            if name == job.name and self._takes_replacements and self._site.matches(site)
-        }
+        nonces = {}
+        for _, name, rank, nonce, site in news:
+            if name != job.name or not self._site.matches(site):
+                continue
+            if nonce and self._takes_replacements:
+                nonces[f"welcome/{rank}"] = nonce
+            elif not nonce and (world := worlds.get(self.variables()["GRAYWIRE_LAUNCH"])):
+                world._native.tell_of_uninvited(rank)
         self._welcome(nonces, job)
         return word
 
@@ -270,16 +280,19 @@ class Rendezvous:
         obstacle: str | None = None
         while (waited := time.monotonic() - began) <= timeout:
             self._round.check()
-            offer, waiting, *welcomes = records.read(polled)
-            for welcome in welcomes:
-                if welcome and welcome[0] == nonce:
-                    return self._accept(*welcome[1:])
+            offer, waiting, begun, welcome = records.read(polled)
+            if begun and begun[0] == nonce:
+                return self._accept(*begun[1:])
+            if welcome and welcome[0] == nonce:
+                return self._succeed(self._accept(*welcome[1:]))
             if waiting and waiting != seen and waiting[1] not in _joined:
-                seen, told, obstacle = waiting, obstacle, self._obstacle(waiting[1])
-                if not obstacle:
-                    knock, has_knocked = [*waiting[:2], rank, nonce, site.echo(waiting[2])], True
+                seen, told = waiting, obstacle
+                obstacle, is_uninvited = self._obstacle(waiting[1])
+                if is_uninvited or not obstacle:
+                    knock = [*waiting[:2], rank, "" if obstacle else nonce, site.echo(waiting[2])]
                     records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
-                elif obstacle != told:
+                    has_knocked = True
+                if obstacle and obstacle != told:
                     # Its members may yet end, or come to begin another job with this process.
                     print(f"graywire: rank {rank} waits for a new job; {obstacle}", file=sys.stderr)
             if offer and offer != answered:
@@ -326,22 +339,31 @@ class Rendezvous:
         if self._round.confirm and not self._round.name:
             self._round.confirm(self._records.ask)
 
-    def _obstacle(self, name: str) -> str | None:
-        """Why this process may not take its rank in the job of this ``name``, if it may not."""
-        (first,) = self._records.read([f"first/{self._rank}"])
+    def _obstacle(self, name: str) -> tuple[str | None, bool]:
+        """Why this process may not take its rank in this job, and whether it is uninvited there."""
+        own, (first,) = self._card, self._records.read([f"first/{self._rank}"])
+        card, is_uninvited = Card.read(first[1]) if first and first[0] == name else None, False
+        if first and card and (own.attempt, own.agent) == (card.attempt, card.agent):
+            is_uninvited = _native.is_uninvited(own.turn, first[2])
         if not self._takes_replacements:
             why: str | None = (
                 "nothing shows that this process is of its start: give all ranks one "
                 "GRAYWIRE_LAUNCH, new for each start"
             )
-        elif first and first[0] == name:
-            card = Card.read(first[1])
-            why = self._card.problem_after(self._rank, card)
-            if not why and _native.is_late_to_replace(self._card.turn, card.turn):
+        elif card:
+            why = own.problem_after(self._rank, card) or (_UNINVITED if is_uninvited else None)
+            if not why and _native.is_late_to_replace(own.turn, card.turn):
                 raise TimedOut("this start came too late: the job there began after it had failed")
         else:
             why = "a later one has begun"
-        return why and f"a job there is waiting for a replacement, but {why}"
+        return why and f"a job there is waiting for a replacement, but {why}", is_uninvited
+
+    def _succeed(self, job: Job) -> Job:
+        """A replacement leaves its turn, which the next one's is compared with."""
+        (first,) = self._records.read([name := f"first/{self._rank}"])
+        if first and first[0] == job.name:
+            self._records.write(name, *first[:2], self._card.turn)
+        return job
 
     def _gather(self, offer: str, ranks: Sequence[int]) -> tuple[list[int], list[Any]]:
         """Those of the ``ranks`` that have not answered the ``offer``, and the records of all."""
@@ -379,7 +401,8 @@ class Rendezvous:
             )
             host, port = self._reservation.address
             job = job._replace(host=host, port=port)
-        self._records.write_all({f"first/{rank}": (name, it[5]) for rank, it in enumerate(answers)})
+        firsts = ((name, it[5], Card.read(it[5]).turn) for it in answers)
+        self._records.write_all({f"first/{rank}": it for rank, it in enumerate(firsts)})
         self._welcome(nonces, job)
         return job
 

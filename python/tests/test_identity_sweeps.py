@@ -85,7 +85,7 @@ def test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one(site, 
         """,
     )
     task = f"export SCRATCH=$(mktemp -d); for try in a b; do {run} && break; done"
-    site.launch("srun", task, size=3)
+    site.launch("srun", task, size=3, GRAYWIRE_ATTEMPT="one")
     assert site.hear("2-0", "2-1", "2-2") == [""] * 3
 
 

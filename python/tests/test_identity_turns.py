@@ -104,7 +104,8 @@ def test_a_second_job_takes_a_replacement_that_skips_the_first(site, key):
         job("last", 1)
         """,
     )
-    site.launch("srun", "$PYTHON script.py || $PYTHON script.py; true", **key)
+    task = "$PYTHON script.py || $PYTHON script.py; true"
+    site.launch("srun", task, GRAYWIRE_ATTEMPT="one", **key)
     assert site.hear("end-0", "end-1", "last-0", "last-1") == ["False", "True", "2", "2"]
 
 
@@ -203,13 +204,20 @@ def test_known_issue_a_rank_that_skips_a_trial_unseen_does_not_meet_the_others(s
     assert "1001" not in site.hear("sum-0", "sum-1")
 
 
-@known("SB16: these are the calls of a survivor that starts again to meet a restarted script")
-def test_known_issue_a_rank_that_gives_up_a_failed_trial_does_not_meet_a_restarted_one(site):
+@pytest.mark.parametrize(
+    "word",
+    [{}, pytest.param({"GRAYWIRE_ATTEMPT": "one"}, marks=known("SB16: its trials have one name"))],
+    ids=["alone", "known issue on a false word"],
+)
+def test_a_rank_that_gives_up_a_failed_trial_does_not_meet_a_restarted_one(site, word):
     site.program(
         "script.py",
         """
         import contextlib, graywire, numpy
+        sys.excepthook = lambda _, error, __: say(f"sum-{RANK}", error)
         for value in (1, 1000):
+            if was_said(f"began-{RANK}") and "GRAYWIRE_ATTEMPT" not in os.environ:
+                os.environ["GRAYWIRE_JOIN_TIMEOUT"] = "5"
             with contextlib.suppress(graywire.StepFailed), graywire.init() as comm:
                 if not was_said(f"began-{RANK}"):
                     say(f"began-{RANK}"), wait("began-0"), RANK and os._exit(1)
@@ -218,7 +226,7 @@ def test_known_issue_a_rank_that_gives_up_a_failed_trial_does_not_meet_a_restart
                 sys.exit(say(f"sum-{RANK}", array[0]))
         """,
     )
-    site.launch("srun", "$PYTHON script.py || $PYTHON script.py; true")
+    site.launch("srun", "$PYTHON script.py || { [ $R = 1 ] && $PYTHON script.py; }; true", **word)
     assert "1001" not in site.hear("sum-0", "sum-1")
 
 

@@ -284,6 +284,7 @@ pub enum Error {
     Stopped(String),
     /// A process's first join timed out though every rank had started, so the network is the likely cause. Or it was a
     /// retry, and gave up with another rank's. Or any join or shrink timed out while replacements were barred, as the text says.
+    /// Or a member's rank has gone to an [uninvited process](crate::Engine::handle_uninvited).
     #[error("{0}")]
     NotJoined(String),
     /// The communicator has been closed, but this rank had not confirmed a message that was sent OK.

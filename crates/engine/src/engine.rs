@@ -4,6 +4,7 @@ mod log;
 mod requests;
 mod shrinks;
 mod unheard;
+mod uninvited;
 mod usage;
 mod views;
 mod workers;
@@ -62,6 +63,7 @@ pub struct Engine {
     unopened: Vec<Message>,
     views: Views,
     shrinks: Shrinks,
+    uninvited: uninvited::Uninvited,
     canvasses: Canvasses,
     processes: Processes,
     unconfirmed: Unconfirmed,
@@ -134,6 +136,7 @@ impl Engine {
             memberships: BTreeMap::new(),
             unopened: Vec::new(),
             shrinks: Shrinks::default(),
+            uninvited: Default::default(),
             processes: Processes::default(),
             unconfirmed: Unconfirmed::default(),
             recent: Recent::default(),

@@ -43,7 +43,7 @@ pub use build::{OWN as BUILD, decode, decode_answer, encode};
 pub use countdown::Countdown;
 pub use membership::Contact;
 use membership::RankInfo;
-pub use roll_call::Firsts;
+pub use roll_call::{Firsts, read_uninvited, tell_of_uninvited};
 pub use turn::{Child, Jobs, Tries, Turn};
 
 /// What the names of the log's announcements of replacements begin with.

@@ -3,6 +3,10 @@
 //! Each process but a launch's very first ones gives its count in the directory. It then waits
 //! until the latest process of every rank fits, and only then tells the job that it has come. Of
 //! two that do not fit, the later always sees the earlier.
+//!
+//! A new process joins old ones only if the user, or a launcher that restarts ranks, says so. Any
+//! other is *uninvited*. It says that in the log, and those that were in its predecessor's job
+//! then refuse to join it. See `journal/uninvited.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
@@ -14,8 +18,10 @@ use graywire_os::{Error, Process};
 use graywire_store::Client;
 use serde::{Deserialize, Serialize};
 
-use crate::{Countdown, Turn, parts};
+use crate::{Countdown, Jobs, Turn, parts};
 
+/// What the log's word of an uninvited process begins with.
+const UNINVITED: &[u8] = b"graywire uninvited";
 const TURNS: &str = "turn/";
 const PAUSE_FOR_EACH_RANK: Duration = Duration::from_micros(250);
 const DOING: &str = "comparing the ranks' earlier jobs";
@@ -61,7 +67,32 @@ pub(crate) fn close(store: &Client, countdown: Countdown) -> Result<(), Error> {
     Word::Closed.say(store, countdown)
 }
 
+/// Tells the job that an uninvited process has taken a rank, with this incarnation at first.
+pub fn tell_of_uninvited(store: &Client, process: Process) {
+    let name = format!("uninvited/{}/{}", process.rank, process.incarnation);
+    store.append(name, [UNINVITED, &postcard::to_allocvec(&process).unwrap_or_default()].concat());
+}
+
+/// What [`tell_of_uninvited`] wrote, if that is what this entry of the log is.
+pub fn read_uninvited(entry: &[u8]) -> Option<Process> {
+    postcard::from_bytes(entry.strip_prefix(UNINVITED)?).ok()
+}
+
 impl Turn {
+    /// Whether this process is uninvited in the job of the `last` one to have had its rank. That
+    /// one's turn is the default if the store has lost it.
+    pub fn is_uninvited_after(self, last: Self) -> bool {
+        self.jobs.joined == 0 && self.restarts.is_some_and(|it| it <= last.restarts.unwrap_or(0))
+    }
+
+    /// Whether it may join a process that has had these `jobs`. After an error that one may be
+    /// repeating a job.
+    pub(crate) fn may_go_on_with(self, jobs: Jobs) -> bool {
+        // An earlier start of its own may have succeeded on the other rank alone.
+        let has_started = self.tries.is_some_and(|it| it.number() > 0);
+        jobs.finished == jobs.joined || has_started || !self.is_uninvited_after(Self::default())
+    }
+
     /// Returns once the latest process of each rank may be in one job with this one.
     pub fn wait_for_all(
         self,

@@ -28,6 +28,8 @@ pub struct Turn {
     pub threads: Threads,
     /// Its launcher's [start](Origin::start), if it has one.
     pub start: Option<u64>,
+    /// Its [restarts](Origin::restarts), unless the user has named its job.
+    pub restarts: Option<u32>,
 }
 
 /// How many jobs a process has had at one place. After an error its caller may repeat the job or
@@ -112,7 +114,8 @@ impl Turn {
         // A replacement may have skipped the jobs that the program makes elsewhere.
         let is_same_call =
             self.here.zip(theirs.here).is_some_and(|(a, b)| a.0 == b.0 && a.1.fits(b.1));
-        (!is_same_call && !self.jobs.fits(theirs.jobs)).then(|| {
+        let may_meet = self.may_go_on_with(theirs.jobs) && theirs.may_go_on_with(self.jobs);
+        (!may_meet || !is_same_call && !self.jobs.fits(theirs.jobs)).then(|| {
             format!(
                 "rank {rank} is at its program's job number {}, but {other} at number {}; {REMEDY}",
                 self.jobs, theirs.jobs
@@ -162,7 +165,7 @@ impl Turn {
 
 impl Tries {
     /// How many starts the process has made before the present one.
-    fn number(self) -> u32 {
+    pub(crate) fn number(self) -> u32 {
         self.earlier.saturating_add(self.failed)
     }
 }

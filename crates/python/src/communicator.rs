@@ -374,6 +374,10 @@ impl Communicator {
         py.detach(|| self.0.abandon_sends());
     }
 
+    fn tell_of_uninvited(&self, py: Python<'_>, rank: u32) {
+        py.detach(|| self.0.tell_of_uninvited(rank));
+    }
+
     fn give_up(&self, py: Python<'_>) {
         py.detach(|| self.0.give_up());
     }

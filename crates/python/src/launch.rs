@@ -144,6 +144,13 @@ pub fn is_late_to_replace(own: &str, first: &str) -> PyResult<bool> {
     Ok(read_turn(own)?.lateness_as_replacement(0, read_turn(first)?).is_some())
 }
 
+/// Whether a process follows the `last` one of its rank in one task, on nobody's word.
+#[pyfunction]
+pub fn is_uninvited(own: &str, last: &str) -> PyResult<bool> {
+    let (own, last) = (read_turn(own)?, read_turn(last)?);
+    Ok(own.start == last.start && own.is_uninvited_after(last))
+}
+
 /// The rank, the size and the join timeout that these variables give.
 #[pyfunction]
 pub fn seat(variables: BTreeMap<String, String>) -> PyResult<(u32, u32, Duration)> {

@@ -45,8 +45,8 @@ mod native {
     #[pymodule_export]
     use crate::launch::{
         Reservation, are_alike, are_one_program, compare_turns, finished_jobs, identity,
-        is_late_to_replace, latecomers, lose_count_of_tries, may_replace, neighbourhood, origin,
-        seat, set_command, turn,
+        is_late_to_replace, is_uninvited, latecomers, lose_count_of_tries, may_replace,
+        neighbourhood, origin, seat, set_command, turn,
     };
 
     #[pymodule_export]

@@ -217,7 +217,18 @@ impl Variables<'_> {
             .filter(|_| origin.start.is_some())
             .map(|it| digest(it.as_bytes()));
         origin.has_attempt = self.text("GRAYWIRE_ATTEMPT").is_some();
+        let is_vouched = is_named || origin.has_attempt || self.text("GRAYWIRE_FABRIC").is_some();
+        origin.restarts = (!is_vouched).then(|| self.restarts(launcher).unwrap_or(0));
         Some(origin)
+    }
+
+    /// Each job of `graywire.run`'s has a new launch, so it counts only the forks within one.
+    fn restarts(&self, launcher: Launcher) -> Option<u32> {
+        match (launcher, self.text("GRAYWIRE_SUPERVISOR")) {
+            (Launcher::Env, Some(it)) if !self.is_torchruns() => it.split(' ').nth(2)?.parse().ok(),
+            (Launcher::Env, _) => self.get("TORCHELASTIC_RESTART_COUNT").ok()?,
+            _ => None,
+        }
     }
 
     /// The name of this start. Given to a replacement in `GRAYWIRE_LAUNCH`, it stands for itself.

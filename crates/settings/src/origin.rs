@@ -90,6 +90,8 @@ pub struct Origin {
     pub is_child: bool,
     /// Whether the user has named this one among the start's jobs.
     pub has_attempt: bool,
+    /// How often its launcher has started this rank again. `None` if the user has named the job.
+    pub restarts: Option<u32>,
     /// The script's name, without its directory.
     pub script: String,
     /// How far its wrappers had come.
@@ -177,6 +179,7 @@ impl Origin {
             is_renumbered: false,
             is_one_of_several: false,
             has_attempt: false,
+            restarts: None,
             seat,
         }
     }
@@ -317,6 +320,7 @@ mod tests {
             is_renumbered: false,
             is_one_of_several: false,
             has_attempt: false,
+            restarts: None,
             seat: [Some(rank), Some(rank % 8), Some(rank / 8)],
         }
     }

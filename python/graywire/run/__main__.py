@@ -109,7 +109,6 @@ def _variables(
     values = {
         "GRAYWIRE_LAUNCH": f"{given}+start={plan.job}" if given else plan.job,
         "GRAYWIRE_LAUNCHER": "env",
-        "GRAYWIRE_SUPERVISOR": f"{os.getpid()} {plan.run}",
         "GRAYWIRE_SERVER": os.environ.get("GRAYWIRE_SERVER") or server,
         "WORLD_SIZE": options.hosts * size,
         "ROLE_WORLD_SIZE": options.hosts * size,

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import os
 import signal
 from collections import Counter
 from collections.abc import Callable
@@ -28,6 +29,7 @@ class _Job:
     #: How far each rank has said that it is in ``train``, and which process said so.
     said: dict[int, tuple[str, int]] = field(default_factory=dict)
     calls: Counter[int] = field(default_factory=Counter)
+    forks: Counter[int] = field(default_factory=Counter)
     joining: set[int] = field(default_factory=set)
     recovering: set[int] = field(default_factory=set)
     paused: set[int] = field(default_factory=set)
@@ -110,8 +112,7 @@ class Host:
         for local in range(self.size):
             rank = place * self.size + local
             own = {"RANK": str(rank), "ROLE_RANK": str(rank), "LOCAL_RANK": str(local)}
-            self._job.ranks[rank] = common | own
-            self.forker.fork(self.start, common | own)
+            self._fork(rank, common | own)
 
     def listen(self, now: float) -> None:
         for what, start, rank, pid, detail in self.forker.reports():
@@ -140,6 +141,13 @@ class Host:
         """A run that the user has not named gets its name from the plan."""
         kept = self._kept(run)
         self.note(kept_at=kept.at, kept_step=kept.step, run=run)
+
+    def _fork(self, rank: int, variables: dict[str, str]) -> None:
+        """A higher count of forks is this launcher's word that a new process is of the same job."""
+        supervisor = f"{os.getpid()} {self.report.run} {self._job.forks[rank]}"
+        self._job.ranks[rank] = variables
+        self._job.forks[rank] += 1
+        self.forker.fork(self.start, variables | {"GRAYWIRE_SUPERVISOR": supervisor})
 
     def _kill(self) -> None:
         self.forker.kill()
@@ -207,8 +215,8 @@ class Host:
         is_allowed = self.may_restart and rank not in job.irreplaceable and not report.has_returned
         if variables and is_simple and is_allowed:
             _log.warning("%s: forking it again", words)
-            job.ranks[rank], job.may_replace = variables, False
+            job.may_replace = False
             job.replacing.add(rank)
-            self.forker.fork(self.start, variables)
+            self._fork(rank, variables)
         elif said == "refused" or not report.failure:
             self.note(failure=words, is_refusal=said == "refused")

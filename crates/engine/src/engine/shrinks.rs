@@ -128,6 +128,7 @@ impl Engine {
         if !is_new && !self.views.view().has_rank(origin, rank) {
             return Err(Error::LeftOut);
         }
+        self.uninvited.check(shrink.ranks.iter().copied())?;
         // Until then it has yet to read of the views that came before this process.
         if self.processes.stage_of(rank).incarnation >= self.config.incarnation {
             let generation = self.generation_for(shrink, is_new);

@@ -5,6 +5,7 @@
 
 use graywire_join::Countdown;
 use graywire_os::tuning::{PATIENCE, POLL_INTERVAL};
+use graywire_wire::Rank;
 
 use super::record::Record;
 use super::turns::Job;
@@ -31,6 +32,14 @@ impl Communicator {
             world.give_up();
             timeout = rest.ok_or(error)?.rest();
         }
+    }
+
+    /// For bindings: ends the joins that wait for this `rank` of the job, on all ranks. A
+    /// [process that is uninvited](graywire_join::Turn::is_uninvited_after) has it.
+    #[doc(hidden)]
+    pub fn tell_of_uninvited(&self, rank: Rank) {
+        // A process that has left waits for nobody.
+        let _ = self.driver().with_core(|core| core.tell_of_uninvited(rank));
     }
 
     /// For bindings, after a first join that has failed: the start's timeout, if it must begin again.

@@ -38,6 +38,8 @@ pub enum DriverInput {
     /// An entry of the log that is the engine's.
     Entry(Vec<u8>),
     Arrival(Process, Contact),
+    /// See [`graywire_engine::Engine::handle_uninvited`].
+    Uninvited(Process),
     /// The network namespace that a replacement runs in.
     Namespace(Process, u64),
     /// Where an operator finds a replacement.

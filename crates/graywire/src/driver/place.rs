@@ -15,6 +15,7 @@ use graywire_join::directory::{Listing, MOVE, MOVES, read_move};
 use graywire_join::membership::{JobMembership, ROSTER, RankInfo};
 use graywire_join::{
     ARRIVALS, Countdown, Firsts, Turn, check_build, closing, decode, encode, launches, parts,
+    read_uninvited, tell_of_uninvited,
 };
 use graywire_net::interface::Interface;
 use graywire_os::Process;
@@ -186,6 +187,14 @@ impl Place {
             {
                 return Err(parts::closed());
             }
+            let others = known.iter().filter(|it| !it.1.task.is_same_process(rank_info.task));
+            let (incarnation, last) = match others.max_by_key(|it| it.0) {
+                Some((incarnation, it)) => (incarnation.saturating_add(1), it.turn),
+                None => (1, Turn::default()),
+            };
+            if rank_info.turn.is_uninvited_after(last) {
+                tell_of_uninvited(store, Process { rank, incarnation });
+            }
             ended.first = first_ended(&known, own.incarnation, rank_info);
             ended.unannounced.retain(|&it| it >= ended.first);
         }
@@ -287,6 +296,9 @@ fn sorter(inbox: Arc<DriverInbox>, turn: Turn) -> impl FnMut(Vec<u8>) {
         if let Some(next) = closing::read(&entry) {
             return inbox
                 .post(DriverInput::PartClosed { fits: turn.problem(0, None, next).is_none() });
+        }
+        if let Some(process) = read_uninvited(&entry) {
+            return inbox.post(DriverInput::Uninvited(process));
         }
         let moved = read_move(&entry);
         let gave_up = entry.strip_prefix(GAVE_UP).and_then(|it| postcard::from_bytes(it).ok());

@@ -56,7 +56,9 @@ impl Driver {
         if settings.fabric.is_none() && settings.policy.detection == Detection::Switch {
             settings.policy.detection = Detection::Host;
         }
-        let turn = Turn { start: settings.origin.as_ref().and_then(|it| it.start), ..turn };
+        let origin = settings.origin.as_ref();
+        let (start, restarts) = origin.map_or((None, None), |it| (it.start, it.restarts));
+        let turn = Turn { start, restarts, ..turn };
         follow_to_loopback(&mut settings);
         let (wanted, mut given) = (settings.clone(), settings.clone());
         let (mut ports, control_socket) =

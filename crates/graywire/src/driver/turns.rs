@@ -28,6 +28,7 @@ pub struct Venue {
     child: Option<Child>,
     threads: Threads,
     start: Option<u64>,
+    restarts: Option<u32>,
 }
 
 /// What is known of a job that was started.
@@ -79,6 +80,7 @@ impl Venue {
             child: None,
             threads: Threads::default(),
             start: None,
+            restarts: None,
         }
     }
 
@@ -90,6 +92,7 @@ impl Venue {
             threads: caller.map(|it| it.threads).unwrap_or_default(),
             child,
             start: origin.and_then(|it| it.start),
+            restarts: origin.and_then(|it| it.restarts),
             ..self
         }
     }
@@ -120,7 +123,7 @@ impl Venue {
 
     /// Begins a start here, and gives its turn.
     pub fn turn(self) -> Turn {
-        let Self { site, child, start, .. } = self;
+        let Self { site, child, start, restarts, .. } = self;
         self.change(|past| {
             if !std::mem::take(&mut past.is_repeating) {
                 past.count_latest();
@@ -142,6 +145,7 @@ impl Venue {
                 child,
                 threads: self.threads,
                 start,
+                restarts,
             }
         })
     }

@@ -31,7 +31,7 @@ def is_restart() -> bool:
 
 def launch() -> Launch:
     if own := os.environ.get("GRAYWIRE_SUPERVISOR"):
-        pid, _, run = own.partition(" ")
+        pid, run, *_ = own.split(" ")
         return Launch(run, watcher.user(int(pid)), _first_with("GRAYWIRE_SUPERVISOR"), True)
     # torchrun sets this to nothing if it keeps no logs.
     if "TORCHELASTIC_ERROR_FILE" in os.environ:

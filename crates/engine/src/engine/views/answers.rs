@@ -39,6 +39,10 @@ impl Engine {
                 }
                 // A second resync with no step could meet the others' next.
                 Ok(Progress::Void) if intent != Intent::Resync(None) => {
+                    if let Err(error) = self.check_uninvited(group) {
+                        self.refuse(held, error);
+                        continue;
+                    }
                     self.end_petition(held.petition.origin);
                     self.join(group, Some(ticket), intent, request);
                 }

@@ -25,7 +25,11 @@ impl Engine {
     /// Says why the caller may not join this communicator, if it may not.
     pub(in crate::engine) fn check_join(&mut self, group: GroupId) -> Result<(), Error> {
         let verdict = self.check_outlived(self.shrinks.origin_of(group));
-        if self.is_retired(group) { Err(Error::LeftOut) } else { verdict }
+        if self.is_retired(group) {
+            Err(Error::LeftOut)
+        } else {
+            verdict.and(self.check_uninvited(group))
+        }
     }
 
     /// Every join is refused until a caller has [heard](Self::handle_heard) the error.
@@ -34,7 +38,7 @@ impl Engine {
     }
 
     /// Refuses the joins that are already waiting, before they can vote with a replacement.
-    pub(super) fn review_joins(&mut self) {
+    pub(in crate::engine) fn review_joins(&mut self) {
         let awaited = self.groups.active.iter().filter(|(_, group)| group.is_awaited());
         for id in Vec::from_iter(awaited.map(|(&id, _)| id)) {
             if let Err(error) = self.check_join(id)
