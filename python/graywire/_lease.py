@@ -14,6 +14,8 @@ import sys
 import time
 from typing import Any, NamedTuple
 
+from graywire import _native
+
 #: Leads a program to its launcher's descriptors.
 _VARIABLE = "_GRAYWIRE_LEASE"
 _BYTES = 24
@@ -112,6 +114,14 @@ def report_joins() -> None:
 
     for module in dist, distributed_c10d, device_mesh:
         vars(module)["init_process_group"] = init_and_tell
+
+
+def report_suspects(world: _native.Communicator) -> None:
+    """Has the launcher told which rank holds up this job, if its ranks are the launcher's."""
+    seat = world.rank, str(len(world.members))
+    if current and seat == (current.rank, os.environ.get("WORLD_SIZE")):
+        line = f'["suspects",{current.start},{current.rank},{os.getpid()},{{}}]\n'
+        world.report_suspects(f"/proc/self/fd/{current.pipe}", line)
 
 
 def has_loaded() -> None:

@@ -1,6 +1,7 @@
 //! Checks requests, and makes a handle of each, which is where the starting and waiting are done.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use crate::error::{in_range, parse, raise};
 use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
 use crate::standing::Standing;
-use crate::{tensors, watch};
+use crate::{suspects, tensors, watch};
 
 /// One rank's end of a group of ranks.
 #[pyclass(frozen)]
@@ -376,6 +377,10 @@ impl Communicator {
 
     fn tell_of_uninvited(&self, py: Python<'_>, rank: u32) {
         py.detach(|| self.0.tell_of_uninvited(rank));
+    }
+
+    fn report_suspects(&self, py: Python<'_>, pipe: PathBuf, template: String) -> PyResult<()> {
+        Ok(py.detach(|| suspects::report(&self.0, &pipe, template))?)
     }
 
     fn give_up(&self, py: Python<'_>) {

@@ -17,6 +17,7 @@ mod queue;
 mod shelter;
 mod spans;
 mod standing;
+mod suspects;
 mod tensors;
 mod walk;
 mod watch;

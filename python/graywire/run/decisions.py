@@ -6,6 +6,7 @@ replaces a rank by itself only in the simplest case, and any doubt about that is
 
 import hashlib
 import logging
+from collections import Counter
 
 from graywire.run.places import Hosts
 from graywire.run.plan import Plan, Report, Rules, View
@@ -167,13 +168,26 @@ def _pause(members: dict[str, Report]) -> str:
 
 
 def _blame(plan: Plan, members: dict[str, Report]) -> Plan:
-    """A host that is the first to fail twice, with no snapshot between, gives way to a spare."""
-    first = next((it for it, report in members.items() if report.failure), "")
-    if first not in plan.blamed:
-        return plan._replace(blamed=(*plan.blamed, first) if first else plan.blamed)
+    """A host that is blamed twice, with no snapshot between, gives way to a spare."""
+    culprit = _culprit(plan, members)
+    if culprit not in plan.blamed:
+        return plan._replace(blamed=(*plan.blamed, culprit) if culprit else plan.blamed)
     # If that has been tried, it may only be the first to notice another host's fault.
-    suspect = next((it for it in (first, *plan.places) if it not in plan.benched), first)
+    suspect = next((it for it in (culprit, *plan.places) if it not in plan.benched), culprit)
     return plan._replace(benched=(*(it for it in plan.benched if it != suspect), suspect))
+
+
+def _culprit(plan: Plan, members: dict[str, Report]) -> str:
+    """The host that most hosts' errors name, or else the first on which a rank has failed."""
+    named = {
+        it: {host for place, host in enumerate(plan.places) if place in report.suspects}
+        for it, report in members.items()
+        if report.suspects
+    }
+    votes = Counter(host for hosts in named.values() for host in sorted(hosts))
+    first = next((it for it, report in members.items() if report.failure), "")
+    # Of two that are named as often, one may itself have been waiting for the other.
+    return max(votes, key=lambda it: (votes[it], named.get(it, set()) <= {it}), default=first)
 
 
 def _stop(plan: Plan, members: dict[str, Report], is_urgent: bool) -> Plan:

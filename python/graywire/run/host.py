@@ -34,6 +34,8 @@ class _Job:
     recovering: set[int] = field(default_factory=set)
     paused: set[int] = field(default_factory=set)
     replacing: set[int] = field(default_factory=set)
+    #: The rank that each says is holding it up.
+    suspects: dict[int, int | None] = field(default_factory=dict)
     #: The ranks whose present call has loaded a snapshot.
     resuming: set[int] = field(default_factory=set)
     #: The ranks that are in groups of another backend.
@@ -163,6 +165,10 @@ class Host:
                 job.joining.add(rank) if detail else job.joining.discard(rank)
             case "paused":
                 job.paused.add(rank) if detail else job.paused.discard(rank)
+            case "suspects":
+                job.suspects[rank] = detail
+                places = {it // self.size for it in job.suspects.values() if it is not None}
+                self.note(suspects=tuple(sorted(places)))
             case "entered":
                 job.calls[rank] += rank not in job.replacing
                 job.resuming.discard(rank)

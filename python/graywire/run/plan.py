@@ -35,6 +35,8 @@ class Report(NamedTuple):
     #: Why the job cannot go on, and whether a restart would meet the same.
     failure: str = ""
     is_refusal: bool = False
+    #: The places of the ranks that, by this host's ranks, are holding the job up.
+    suspects: tuple[int, ...] = ()
     is_done: bool = False
     #: Whether any rank has entered ``train``, has returned from it, or has exited with 0 inside it.
     is_training: bool = False
@@ -100,7 +102,7 @@ class Plan(NamedTuple):
     awaited: tuple[str, ...] = ()
     #: Those that have a further snapshot than the last job had, and so are seated first.
     recalled: tuple[str, ...] = ()
-    #: Whose failure has ended a job since the last new snapshot, and who gives way to a spare.
+    #: Who has been blamed for a job's end since the last new snapshot, and who gives way to a spare.
     blamed: tuple[str, ...] = ()
     benched: tuple[str, ...] = ()
     #: The one launcher whose drain is under way, and those that may now exit.
