@@ -203,14 +203,16 @@ impl Message {
     }
 }
 
-/// Derives the agents' key from a file that holds a secret.
+/// Derives the agents' key from a text file that holds a secret. An error names the file.
 pub fn read_key(path: &Path) -> io::Result<Key> {
-    let secret = std::fs::read(path)?;
-    if secret.trim_ascii().len() < MIN_SECRET_BYTES {
+    let refuse = |why: String| io::Error::new(io::ErrorKind::InvalidInput, why);
+    let text = graywire_text::read_text(path).map_err(refuse)?;
+    let secret = text.trim_ascii().as_bytes();
+    if secret.len() < MIN_SECRET_BYTES {
         let why = format!("the secret must have at least {MIN_SECRET_BYTES} characters");
-        return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
+        return Err(refuse(format!("{}: {why}", path.display())));
     }
-    let derived = blake3::derive_key("graywire agent key, version 1", secret.trim_ascii());
+    let derived = blake3::derive_key("graywire agent key, version 1", secret);
     Ok(Key(std::array::from_fn(|at| derived[at])))
 }
 

@@ -14,7 +14,7 @@ use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::transport::{ClientTlsConfig, Endpoint, Identity};
 use webpki::RawPublicKeyEntity;
 
-use crate::table::read_text;
+use graywire_text::read_text;
 
 /// Files that are read for each connection, so they may be rotated.
 #[derive(Clone, Debug, Default)]

@@ -6,8 +6,8 @@
 use serde_json::Value;
 
 use crate::messages::{Notification, SubscribeResponse, TypedValue};
-use crate::table::is_name;
 use crate::{Counter, LldpField};
+use graywire_text::is_name;
 
 /// What one notification said.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -22,7 +22,6 @@ mod messages;
 mod port;
 mod rack;
 mod settings;
-mod table;
 
 pub use client::{Event, Recount, Topic, subscribe};
 pub use counters::Counter;

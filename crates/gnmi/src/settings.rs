@@ -8,7 +8,7 @@ use std::time::Duration;
 use http::uri::Authority;
 
 use crate::Credentials;
-use crate::table::{is_name, read_table};
+use graywire_text::{is_name, read_table};
 
 /// The switches that one agent watches, and how.
 #[derive(Clone, Debug)]

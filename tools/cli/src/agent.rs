@@ -116,7 +116,7 @@ fn share(text: &str) -> Result<f64, &'static str> {
 
 impl Secret {
     fn read(&self) -> Result<Key, Failure> {
-        graywire_agent::read_key(&self.key_file).map_err(Failure::file(&self.key_file))
+        graywire_agent::read_key(&self.key_file).map_err(Failure::input)
     }
 }
 

@@ -187,18 +187,13 @@ impl Site {
     }
 
     fn cluster(&self, list: &str) -> Result<Cluster, Failure> {
-        let list = match list.strip_prefix('@') {
-            Some(path) => fs::read_to_string(path).map_err(Failure::file(path.as_ref()))?,
-            None => list.to_owned(),
+        let names = list.split(|c: char| c == ',' || c.is_whitespace()).filter(|it| !it.is_empty());
+        let machines = match list.strip_prefix('@') {
+            Some(path) => graywire_text::read_list(path.as_ref()).map_err(Failure::input)?,
+            None => names.map(Into::into).collect(),
         };
-        let names = list.split(|c: char| c == ',' || c.is_whitespace());
         let key = read_key("--machines", self.key_file.as_deref()).map_err(Failure::input)?;
-        Ok(Cluster {
-            machines: names.filter(|name| !name.is_empty()).map(Into::into).collect(),
-            machine: self.machine.unwrap_or(0),
-            port: self.port,
-            key,
-        })
+        Ok(Cluster { machines, machine: self.machine.unwrap_or(0), port: self.port, key })
     }
 }
 
@@ -218,8 +213,7 @@ fn check_variables() -> Result<(), Failure> {
 pub fn read_key(flag: &str, file: Option<&Path>) -> io::Result<Key> {
     let refuse = |why: String| io::Error::new(io::ErrorKind::InvalidInput, why);
     let secret = match file {
-        Some(path) => fs::read_to_string(path)
-            .map_err(|error| refuse(format!("{}: {error}", path.display())))?,
+        Some(path) => graywire_text::read_text(path).map_err(refuse)?,
         None => std::env::var(KEY_VARIABLE).unwrap_or_default(),
     };
     match secret.trim() {

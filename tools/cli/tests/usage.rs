@@ -72,3 +72,14 @@ fn the_help_lists_the_laboratorys_commands_apart() {
     assert!(job.contains("\n  status ") && !job.contains("\n  sim "), "{help}");
     assert!(laboratory.contains("\n  sim ") && !laboratory.contains("\n  status "), "{help}");
 }
+
+/// The last name is refused, which shows that all before it were read.
+#[test]
+fn a_list_of_machines_may_have_a_mark_and_comments() {
+    let bench = Bench::new(&[]);
+    let list = "\u{feff}127.0.0.1, 127.0.0.2 # rack 1\r\n\r\n# 127.0.0.3 is away\r\n::1\r\n";
+    std::fs::write(bench.path("hosts"), list).unwrap();
+    std::fs::write(bench.path("key"), "\u{feff}0123456789abcdef0123456789abcdef\r\n").unwrap();
+    let (_, text) = said(bench.output("run s.toml --machines @hosts --machine 0 --key-file key"));
+    assert!(text.contains(r#""::1" has no IPv4 address"#), "{text}");
+}

@@ -1,4 +1,4 @@
-//! Reads the files that operators type.
+//! Reads the files that operators type: secrets, lists and tables.
 //!
 //! No name in a table holds a space, a comma, a semicolon or a quote. So any of those separates two
 //! cells, and a table may be typed by hand or saved by a spreadsheet.
@@ -15,6 +15,7 @@ pub fn is_name(text: &str) -> bool {
     (1..=MAX_NAME_BYTES).contains(&text.len()) && text.bytes().all(is_plain)
 }
 
+/// The file's text, without the byte-order mark that some editors add. An error names the file.
 pub fn read_text(path: &Path) -> Result<String, String> {
     match std::fs::read_to_string(path) {
         Ok(text) => Ok(text.replace('\u{feff}', "")),
@@ -45,9 +46,8 @@ pub fn read_table(
             Some(cell) => Err(format!(
                 "cell {cell} is not a name of up to {MAX_NAME_BYTES} printable ASCII characters"
             )),
-            None if header
-                .iter()
-                .all(|it| row.iter().any(|cell| cell.eq_ignore_ascii_case(it))) =>
+            None if !header.is_empty()
+                && header.iter().all(|it| row.iter().any(|cell| cell.eq_ignore_ascii_case(it))) =>
             {
                 Err(format!("the columns must be just these, in this order: {}", header.join(", ")))
             }
@@ -57,4 +57,14 @@ pub fn read_table(
         rows += 1;
     }
     if rows == 0 { Err(format!("{}: it lists nothing", path.display())) } else { Ok(()) }
+}
+
+/// The names in a file, any number of them on a line.
+pub fn read_list(path: &Path) -> Result<Vec<String>, String> {
+    let mut names = Vec::new();
+    read_table(path, &[], |row| {
+        names.extend(row.iter().map(|it| it.to_string()));
+        Ok(())
+    })?;
+    Ok(names)
 }

@@ -1,0 +1,28 @@
+//! A key file gives one key however it was saved, or an error that says why not.
+
+use std::io;
+
+use graywire_agent::read_key;
+
+const SECRET: &str = "0123456789abcdef0123456789abcdef";
+
+fn key_of(bytes: impl AsRef<[u8]>) -> io::Result<[u8; 16]> {
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(file.path(), bytes)?;
+    read_key(file.path()).map(|it| it.0)
+}
+
+#[test]
+fn what_an_editor_adds_is_no_part_of_the_secret() {
+    let derived = blake3::derive_key("graywire agent key, version 1", SECRET.as_bytes());
+    for (start, end) in [("", ""), ("", "\n"), ("\u{feff}", ""), ("\u{feff} ", "\r\n\r\n")] {
+        assert_eq!(key_of(format!("{start}{SECRET}{end}")).unwrap(), derived[..16]);
+    }
+}
+
+#[test]
+fn a_file_in_utf_16_is_refused() {
+    let text = format!("\u{feff}{SECRET}\r\n");
+    let error = key_of(Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap_err();
+    assert!(error.to_string().contains("save it as UTF-8"), "{error}");
+}
