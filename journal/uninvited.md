@@ -39,6 +39,24 @@ but scripts read that, and would then differ between the ranks of one job.
 - A survivor that closed after the error and called `init` again was a fresh engine, which had never joined. Its turn shows the job that
   ended in an error, and an uninvited process no longer fits such a turn. The first version let it through as a replacement that had skipped a job.
 
+## Which cases no library can see
+
+Each remaining wrong sum was checked against two arguments. **A:** a sound job has the same processes, variables, calls and times, and must be summed.
+**C:** a host that is cut off looks like a dead one, and what only dead processes knew is gone. This was done by reading, and by the tests named in the bugs' records.
+
+| Case | The sound twin, or what is gone | Holds |
+|---|---|---|
+| A kill in mid-trial (BU3) | A wrapper's retry, which now needs a word | **No.** Mended |
+| A survivor gives up a failed trial, and meets a restarted script (SB16) | A survivor that starts again to meet it, which now needs a word | **No.** Mended, unless that word is given |
+| A skip, or a failure before the import (ST7, BU3) | A job whose ranks have other inputs or variables | Yes |
+| A wrapper's first trial times out in `init`, and its second meets a late rank's first | Both are at their second, and the late rank's first died before it reached the store | Yes, though Graywire's code did run |
+| Threads or children side by side (SB6, SC6, SC9) | A job beside a helper | Yes |
+| Static torchruns (SD1) | Nodes with paths of their own, or an agent that is started again before the job has begun | Yes |
+| One launch for two runs, Open MPI 5's included | The ranks of one run | Yes, for all that is compared. Gloo sums them too |
+| A repeated step, or a false step (KN4, KN7, KN8, RB13) | A program whose next step has those inputs | Yes |
+| A second set of processes, a false word, or more launchers (KN5, KN6, KN12) | The first set may be dead | Yes. With its disk, the store keeps the second set out |
+| The count of commits, and a shrunk job's steps (KN13, KN16) | Only the dead knew them | Yes |
+
 ## What is left
 
 A trial that ends on one rank before it has joined leaves no job to protect. That is a skip, which Gloo sums too.

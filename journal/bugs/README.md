@@ -303,6 +303,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [J14: A new epoch comes back spent](J14-a-new-epoch-comes-back-spent.md).
 - [J16: A snapshot's transfer ignores the group's timeout](J16-a-snapshot-outwaits-the-timeout.md).
 - [J17: A model under plain `torch.compile` is refused](J17-a-compiled-model-is-refused.md).
+- [JN1: The launcher evicts healthy hosts, and keeps the one that every error names](JN1-the-launcher-evicts-healthy-hosts.md).
+- [JN2: A byte-order mark makes another key](JN2-a-byte-order-mark-makes-another-key.md).
 - [K1: By default, someone on the path changes a sum](K1-payload-altered-in-transit.md).
 - [K2: One dead NIC on the master's network cuts a rank off from the store](K2-the-store-behind-a-dead-nic.md).
 - [K3 (the shrink): Survivors cannot go on while the default store's host stays away](K3-no-shrink-while-the-first-host-is-away.md). Mended, for survivors that are most of the job. For half or fewer it is impossible.

@@ -188,3 +188,24 @@ def test_a_rank_that_outlives_the_winners_unawares_is_told(hosts, size):
     assert hear(ranks[:2]) == ["3", "3"]
     ask(ranks, "comm.resync(0)")
     assert ask(ranks, "total(comm, 100, step=7)") == ["300"] * 3
+
+
+LOST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="KN5: it looks like a first start"
+)
+
+
+@pytest.mark.parametrize("disk", ["kept", pytest.param("known issue: lost", marks=LOST)])
+def test_a_second_set_of_processes_does_not_commit_a_step_again(hosts, disk):
+    store = hosts.store()
+    old = [hosts.rank(rank, 2, rank + 1) for rank in range(2)]
+    assert ask(old, "total(comm := graywire.init(), 1)") == ["2", "2"]
+    hosts.cut_off(1, 2)
+    kill(store)
+    if disk != "kept":
+        (hosts.folder / "disk").unlink()
+    hosts.store()
+    assert ask(old, "total(comm, 1, step=7)") == ["2", "2"]
+    new = [hosts.rank(rank, 2, rank + 3) for rank in range(2)]
+    answers = ask(new, "total(refusal(), 1000, step=7)")
+    assert all("may not join" in it for it in answers), answers
