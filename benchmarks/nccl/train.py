@@ -12,7 +12,6 @@ import hashlib
 import itertools
 import os
 import statistics
-import subprocess
 import sys
 import tempfile
 import threading
@@ -20,7 +19,9 @@ import time
 from datetime import timedelta
 from pathlib import Path
 
-from hosts import Hosts
+sys.path.insert(0, str(Path(__file__).parents[2] / "python/checks"))
+
+from namespaces import Network, Place
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("kind", choices=["plugin", "socket", "graywire", "gloo"])
@@ -47,18 +48,20 @@ parser.add_argument(
 parser.add_argument("--device", default="cuda")
 parser.add_argument("--give-up", type=float, default=300)
 args = parser.parse_args()
-hosts = Hosts(args.hosts, args.rails, args.mbits, 9000, int(os.environ.get("SITE", os.getpid())))
 
 
-def launch(folder: str) -> int:
+def launch(folder: str, network: Network) -> int:
+    for host in network.hosts if args.mbits else []:
+        for nic in network.interfaces:
+            host.limit(nic, args.mbits)
     variables = {
-        "SITE": str(os.getpid()),
+        "SWITCH": str(network.switch.pid),
         "LOCAL_RANK": "0",
         "WORLD_SIZE": str(args.hosts * args.ranks),
         "MASTER_ADDR": "10.0.0.1",
         "MASTER_PORT": "29500",
-        "GLOO_SOCKET_IFNAME": ",".join(hosts.nics),
-        "GRAYWIRE_INTERFACES": ",".join(hosts.nics),
+        "GLOO_SOCKET_IFNAME": ",".join(network.interfaces),
+        "GRAYWIRE_INTERFACES": ",".join(network.interfaces),
         "GRAYWIRE_KEY": os.urandom(16).hex(),
         "GRAYWIRE_DEADLINE": "5" if args.cut else "60",
         "NCCL_SOCKET_IFNAME": "manage" if args.kind == "plugin" else "nic",
@@ -80,8 +83,8 @@ def launch(folder: str) -> int:
             "GRAYWIRE_INTERFACES": "lo",
         }
     ranks = [
-        subprocess.Popen(
-            [*hosts.within(0 if args.loopback else host), sys.executable, "-u", *sys.argv],
+        network.hosts[0 if args.loopback else host].start(
+            *(sys.executable, "-u", *sys.argv),
             env=os.environ
             | variables
             | {"RANK": str(rank), "NCCL_HOSTID": f"host{rank}"}
@@ -101,8 +104,9 @@ def launch(folder: str) -> int:
 
 
 if "RANK" not in os.environ:
-    with tempfile.TemporaryDirectory() as scratch, hosts:
-        sys.exit(launch(scratch))
+    with tempfile.TemporaryDirectory() as scratch, Network(args.hosts, args.rails, 9000) as site:
+        sys.exit(launch(scratch, site))
+switch = Place(int(os.environ["SWITCH"]))
 
 import torch  # noqa: E402
 import torch.distributed as dist  # noqa: E402
@@ -192,7 +196,7 @@ def train(wrap: str, loss: float) -> str:
         torch.manual_seed(step * size + rank)
         batch = torch.randn(8, 32, 64)
         if step == onset and rank == 0 and loss:
-            threading.Timer(0.01, hosts.lose, [loss]).start()
+            threading.Timer(0.01, switch.drop, [["h1-nic1"], loss / 100]).start()
         optimizer.zero_grad()
         losses.append(nn.functional.mse_loss(model(batch), batch.flip(2)))
         losses[-1].backward()
@@ -206,8 +210,8 @@ def train(wrap: str, loss: float) -> str:
         f" loss {losses[0].item():.3f} to {losses[-1].item():.3f}"
     )
     if rank == 0 and loss:
-        say(f"the switch dropped {hosts.dropped()} frames")
-        hosts.lose(0)
+        say(f"the switch dropped {switch.dropped()} frames")
+        switch.mend()
     local = (it.to_local() if wrap == "fsdp2" else it for it in model.parameters())
     return hashlib.sha256(b"".join(it.detach().cpu().numpy().tobytes() for it in local)).hexdigest()
 
@@ -238,7 +242,7 @@ for wrap in args.wrap:
 if args.cut:
     dist.barrier()
     if rank == 0:
-        hosts.lose(100, "nic*")
+        switch.drop(["h1-nic*"], 1)
     time.sleep(1)
     print(f"rank {rank} calls at {time.strftime('%T')}, with no NIC left")
     dist.all_reduce(torch.ones(1 << 20))

@@ -2,8 +2,7 @@
 //
 //     ring LIBRARY SYMBOL FOLDER RANK SIZE CHANNELS BYTES
 //
-// SYMBOL is ncclNetPlugin_v10 to _v12. For NCCL's own socket transport it is the offsets in libnccl.so of ncclNetSocket
-// and of cudaGetDevice, as in 0x1234,0x5678.
+// SYMBOL is ncclNetPlugin_v10 to _v12. The channels take the devices in turn.
 //
 // Each step is the messages of an all-reduce of BYTES. If that is 0 they have random sizes instead, and the
 // buffers are checked for late writes and overwritten after use. Handles are exchanged through FOLDER, and the ring
@@ -15,7 +14,6 @@
 // registers the buffers as a GPU's, at addresses that the processor then cannot touch; it needs a BYTES of 0.
 #define _GNU_SOURCE
 #include <dlfcn.h>
-#include <link.h>
 #include <sched.h>
 #include <stdarg.h>
 #include <stdint.h>
@@ -175,16 +173,7 @@ static void abort_ring(Side (*sides)[2], int channels) {
 int main(int count, char **words) {
   if (count != 8) FAIL(2, "usage: ring LIBRARY SYMBOL FOLDER RANK SIZE CHANNELS BYTES");
   void *library = dlopen(words[1], RTLD_NOW), *context = NULL, *device = NULL;
-  struct link_map *map;
-  if (!library || dlinfo(library, RTLD_DI_LINKMAP, &map)) FAIL(2, "%s", dlerror());
-  net = *words[2] == '0' ? (void *)(map->l_addr + strtoul(words[2], NULL, 16)) : dlsym(library, words[2]);
-  if (!net) FAIL(2, "%s", dlerror());
-  if (strchr(words[2], ',')) {
-    // The transport asks for its GPU only to name its threads. On x86-64, this makes the call return success.
-    uintptr_t function = map->l_addr + strtoul(strchr(words[2], ',') + 1, NULL, 16);
-    CALL(mprotect((void *)(function & -4096), 8192, PROT_READ | PROT_WRITE | PROT_EXEC));
-    memcpy((void *)function, "\x31\xc0\xc3", 3);
-  }
+  if (!library || !(net = dlsym(library, words[2]))) FAIL(2, "%s", dlerror());
   folder = words[3];
   int rank = atoi(words[4]), size = atoi(words[5]), channels = atoi(words[6]), previous = (rank + size - 1) % size;
   int is_v10 = strstr(words[2], "v10") != NULL, config = atoi(getenv("RING_CLASS") ?: "-1"), devices;
@@ -204,7 +193,7 @@ int main(int count, char **words) {
   memset(properties, POISON, sizeof properties);
   CALL(net->getProperties(0, properties));
   size_t defined = is_v10 ? 104 : strstr(words[2], "v11") ? 112 : 128;
-  if (*words[2] != '0') expect_poison((char *)properties + defined, sizeof properties - defined, "the properties are too long");
+  expect_poison((char *)properties + defined, sizeof properties - defined, "the properties are too long");
 
   fprintf(stderr, "the plugin has started\n");
   while (fetch("hold", properties, 0)) usleep(1000);
