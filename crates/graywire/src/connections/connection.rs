@@ -59,7 +59,7 @@ pub(super) struct Connection {
     pub sender: AtomicU32,
     /// Set once the other end has been found.
     pub route: OnceLock<Route>,
-    /// Why it never will be.
+    /// Why it never will be, or why it has gone with no goodbye.
     pub refusal: OnceLock<String>,
     /// How many pieces the receiver is known to have read.
     pub read: AtomicU64,

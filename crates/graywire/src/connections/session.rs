@@ -51,6 +51,8 @@ pub(super) struct Session {
     leaves_by: Time,
     /// Set by a goodbye, from either side.
     ends_at: Time,
+    /// When a peer whose lifeline has been closed is taken for dead, unless it has answered.
+    doubted_until: Time,
 }
 
 impl Session {
@@ -99,6 +101,7 @@ impl Session {
             progress: (0, now),
             leaves_by: Time::NEVER,
             ends_at: Time::NEVER,
+            doubted_until: Time::NEVER,
         }
     }
 
@@ -132,6 +135,14 @@ impl Session {
         self.multipath.send(now, Class::Urgent(CONTROL), packed);
     }
 
+    /// Learns that the peer's process seems to have ended. It has half a second to show otherwise.
+    pub fn doubt(&mut self, now: Time) {
+        if self.ends_at == Time::NEVER {
+            self.doubted_until = self.doubted_until.min(now + LINGER / 2);
+            self.send(now, (0, 0), Message::KeepAlive, Bytes::from_static(&[0]));
+        }
+    }
+
     /// The peer's endpoints, in the order of its NICs.
     pub fn far_endpoints(&self) -> &[EndpointId] {
         self.map.endpoints_of(self.peer)
@@ -155,6 +166,13 @@ impl Session {
         self.multipath.service(now);
         while let Some(message) = self.multipath.poll_received(now) {
             self.handle(now, message, listeners, lent);
+        }
+        if self.multipath.undelivered_bytes(KEEP_ALIVE) == 0 {
+            self.doubted_until = Time::NEVER;
+        } else if now >= self.doubted_until {
+            let cause = format!("the process at {} has been killed", self.route.peer);
+            self.connections.values().for_each(|it| drop(it.refusal.set(cause.clone())));
+            self.handle_departure(now, lent);
         }
         self.multipath.take_change();
         while let Some(event) = self.multipath.poll_event() {
@@ -214,14 +232,7 @@ impl Session {
             self.attach(listener);
         }
         match (message, self.connections.get(&id)) {
-            (Message::Goodbye, _) => {
-                self.close_all(now, lent);
-                self.ends_at = self.ends_at.min(now + LINGER);
-                self.queue.clear();
-                for stream in [PIECES, CONTROL, KEEP_ALIVE] {
-                    self.multipath.cancel(stream, |_| true);
-                }
-            }
+            (Message::Goodbye, _) => self.handle_departure(now, lent),
             (Message::Note(note), _) => lent.handle_note(self.route.session, note, packed.body),
             (Message::Open, None) => self.send(now, id, Message::Close(0), Bytes::new()),
             (Message::Piece { number, part }, Some(it)) if self.peer == SENDER => {
@@ -238,6 +249,15 @@ impl Session {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn handle_departure(&mut self, now: Time, lent: &mut Rendezvous) {
+        self.close_all(now, lent);
+        (self.ends_at, self.doubted_until) = (self.ends_at.min(now + LINGER), Time::NEVER);
+        self.queue.clear();
+        for stream in [PIECES, CONTROL, KEEP_ALIVE] {
+            self.multipath.cancel(stream, |_| true);
         }
     }
 
@@ -312,7 +332,7 @@ impl Session {
             false => {
                 let ending =
                     if self.ends_at == Time::NEVER { self.leaves_by } else { self.ends_at };
-                self.multipath.next_wake().min(self.review_at).min(ending)
+                self.multipath.next_wake().min(self.review_at).min(ending).min(self.doubted_until)
             }
         }
     }

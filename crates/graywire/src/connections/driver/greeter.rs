@@ -1,7 +1,7 @@
 //! The socket on one NIC by which sessions are proposed and answered.
 
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use graywire_wire::Time;
 use nix::sys::socket::ControlMessageOwned::{Ipv4RecvErr, Ipv6RecvErr};
 use nix::sys::socket::{MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 
+use super::lifelines;
 use crate::now;
 
 const GREETING_INTERVAL: Duration = Duration::from_millis(50);
@@ -46,6 +47,8 @@ impl Rounds {
 pub(super) struct Greeter {
     /// A duplicate of `options`, for plain datagrams.
     pub socket: Unshared<UdpSocket>,
+    /// Takes lifelines, on the same port.
+    pub listener: Unshared<TcpListener>,
     pub address: IpAddr,
     /// Its interface's place among the process's.
     pub index: usize,
@@ -69,7 +72,8 @@ impl Greeter {
             SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4RecvErr, &true),
             SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvErr, &true),
         };
-        Ok((Self { socket, address: address.ip(), index, options, interface }, port))
+        let listener = lifelines::listen((address.ip(), port).into())?;
+        Ok((Self { socket, listener, address: address.ip(), index, options, interface }, port))
     }
 
     /// If the next error that ICMP has brought says that a port is closed: where, and how much of the datagram it quotes.

@@ -9,6 +9,7 @@ use graywire_net::shared::FarEnd;
 use graywire_net::{Destination, interface};
 use graywire_rdma::rendezvous::PeerConfig;
 use graywire_wire::{Key, Time};
+use nix::sys::epoll::{EpollEvent, EpollFlags};
 
 use super::greeter::{Greeter, Rounds};
 use super::{Driver, GREETINGS, Peer};
@@ -96,14 +97,28 @@ impl Driver {
             if let Ok((length, from)) = self.greeters[index].socket.recv_from(&mut datagram) {
                 self.handle_greeting(index, from, &datagram[..length]);
             }
+            self.lifelines.accept(&self.greeters[index].listener);
         }
+        for number in self.lifelines.poll() {
+            if let Some(peer) = self.peers.get_mut(&number) {
+                peer.session.doubt(now());
+                peer.hasten();
+            }
+        }
+    }
+
+    pub(super) fn watch_greeter(&self, greeter: &Greeter) -> io::Result<()> {
+        // A lifeline that cannot be accepted, for want of a descriptor, must not keep the thread awake.
+        let arrivals = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, GREETINGS);
+        self.poller.add(&greeter.listener, arrivals)?;
+        self.watch(greeter.socket.as_fd(), GREETINGS)
     }
 
     /// Listens at the present address of the interface of this `index`, and has later handles say so.
     pub(super) fn move_greeter(&mut self, index: usize) -> io::Result<()> {
         let address = (self.interfaces[index].address, self.port).into();
         let (greeter, _) = Greeter::bind(address, &self.interfaces)?;
-        self.watch(greeter.socket.as_fd(), GREETINGS)?;
+        self.watch_greeter(&greeter)?;
         for old in self.greeters.extract_if(.., |it| it.index == index) {
             let _ = self.poller.delete(old.socket.as_fd());
         }
@@ -151,8 +166,10 @@ impl Driver {
         } else {
             return None;
         };
-        let answer = peer.handle_greeting(other)?;
-        self.greeters[index].send(&answer, from, &interface::all());
+        let (number, to) = (peer.greeting.number, (from.ip(), other.port).into());
+        let answer = peer.handle_greeting(other);
+        self.lifelines.attach(number, self.greeters[index].index, to);
+        self.greeters[index].send(&answer?, from, &interface::all());
         Some(())
     }
 

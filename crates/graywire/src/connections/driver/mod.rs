@@ -2,6 +2,7 @@
 
 mod greeter;
 mod greetings;
+mod lifelines;
 mod pools;
 
 use std::io;
@@ -38,6 +39,7 @@ use crate::event_loop::{self, Driven, Polling, Turn};
 use crate::{Error, Settings, fresh_key, now};
 use greeter::{Greeter, Rounds};
 use greetings::Proposal;
+use lifelines::Lifelines;
 use pools::Pool;
 
 /// What the poller calls its descriptors.
@@ -73,6 +75,7 @@ struct Driver {
     greeters: Vec<Greeter>,
     /// The one that they all have.
     port: u16,
+    lifelines: Lifelines,
     pools: FxHashMap<usize, Pool>,
     lent: Rendezvous,
     /// How many sessions have been proposed or answered, and how many turns there have been.
@@ -112,6 +115,7 @@ pub(super) fn start(
         poller: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC).during("setting up epoll")?,
         greeters,
         port,
+        lifelines: Lifelines::new().during("setting up epoll")?,
         pools: FxHashMap::default(),
         lent,
         sessions: 0,
@@ -125,8 +129,11 @@ pub(super) fn start(
         flushes: Vec::new(),
         interfaces,
     };
-    let sources = (driver.greeters.iter().map(|it| (it.socket.as_fd(), GREETINGS)))
-        .chain([(driver.state.eventfd.as_fd(), COMMANDS)])
+    for greeter in &driver.greeters {
+        driver.watch_greeter(greeter).during("setting up epoll")?;
+    }
+    let sources = [(driver.lifelines.as_fd(), GREETINGS), (driver.state.eventfd.as_fd(), COMMANDS)]
+        .into_iter()
         .chain(driver.carrier.iter().map(|it| (it.as_fd(), ADDRESSES)));
     for (source, token) in sources {
         driver.watch(source, token).during("setting up epoll")?;
@@ -281,6 +288,7 @@ impl Driver {
             if session.has_ended(began) {
                 session.close_all(at, &mut self.lent);
                 self.peers.remove(&number);
+                self.lifelines.detach(number);
             }
         }
         if !self.flushes.is_empty() && self.peers.values().all(|it| it.session.is_flushed()) {
