@@ -88,6 +88,9 @@ pub fn examine(settings: &Settings, show: impl FnOnce(&Report)) -> Result<bool, 
 fn open_rails(settings: &Settings) -> Result<(Vec<Interface>, Vec<Rail>), Error> {
     // As if in a small job, since in a very large one each rank opens only one interface.
     let (interfaces, _) = interface::choose_with_dead(&Settings { size: 1, ..settings.clone() })?;
+    if let Some(absent) = interfaces.iter().find(|it| !it.exists()) {
+        return Err(Error::Settings(format!("no interface is called {}", absent.name)));
+    }
     let rails: Result<_, _> =
         interfaces.iter().map(|it| Rail::open(it, &interfaces, settings)).collect();
     Ok((interfaces, rails.during("opening the NIC's sockets")?))

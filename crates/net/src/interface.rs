@@ -78,27 +78,17 @@ pub fn all() -> Vec<Interface> {
 
 /// The interfaces in the settings' list, or else the one that leads to the master, and the index of this
 /// rank's turn among them.
-pub fn choose(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
-    let (names, turn) = list(settings)?;
-    Ok((names.iter().map(|name| find(name)).collect::<Result<_, _>>()?, turn))
-}
-
-/// The same, but an interface may lack an address, as many lose theirs with their carrier. It is a dead rail, which keeps
-/// its place and has the unspecified address. The turn then passes to the next that has one.
+///
+/// An interface may lack an address, as many lose theirs with their carrier, or have vanished with its driver. It is
+/// a dead rail, which keeps its place and has the unspecified address. One at least must have an address.
 pub fn choose_with_dead(settings: &Settings) -> Result<(Vec<Interface>, usize), Error> {
     let (names, turn) = list(settings)?;
-    let mut turns = (turn..names.len()).chain(0..turn);
-    let turn = turns.find(|&it| find(&names[it]).is_ok()).unwrap_or(turn);
     let first = find(&names[turn])?.address;
     let ipv4 = names.iter().filter_map(|it| Some(find(it).ok()?.address)).find(IpAddr::is_ipv4);
     let address = unspecified(ipv4.unwrap_or(first));
-    let each = names.into_iter().map(|name| match find(&name) {
-        Err(_) if if_nametoindex(name.as_str()).is_ok() => {
-            Ok(Interface { name, address, prefix_bits: 0, has_carrier: false, awaits_ipv4: false })
-        }
-        found => found,
-    });
-    Ok((each.collect::<Result<_, _>>()?, turn))
+    let dead =
+        |name| Interface { name, address, prefix_bits: 0, has_carrier: false, awaits_ipv4: false };
+    Ok((names.into_iter().map(|name| find(&name).unwrap_or_else(|_| dead(name))).collect(), turn))
 }
 
 /// Learns from a peer's `nics` which family each rail has: IPv4 if anybody's is, and otherwise IPv6. One of these
@@ -124,6 +114,9 @@ fn list(settings: &Settings) -> Result<(Vec<String>, usize), Error> {
         names.push(route_to_job(settings)?.to_string());
     }
     let turn = settings.local_rank.unwrap_or(settings.rank) as usize % names.len();
+    // The turn passes to the next that has an address.
+    let mut turns = (turn..names.len()).chain(0..turn);
+    let turn = turns.find(|&it| find(&names[it]).is_ok()).unwrap_or(turn);
     let (own, mut seen) = (names[turn].clone(), BTreeSet::new());
     // Frames can address only so many endpoints. In a larger job each rank opens one, and its peers relay.
     let opens_all = names.len() <= MOST_INTERFACES
@@ -179,6 +172,11 @@ fn source_for(target: SocketAddr) -> std::io::Result<IpAddr> {
 }
 
 impl Interface {
+    /// Whether the machine has it now. If not, it has vanished, or its name is mistyped.
+    pub fn exists(&self) -> bool {
+        if_nametoindex(self.name.as_str()).is_ok()
+    }
+
     /// If its address is none of those `here`, what it has now in its place. Or the address of IPv4 that it awaited.
     pub fn renumbered<'a>(&self, here: &'a [Self]) -> Option<&'a Self> {
         let is_kept =

@@ -215,6 +215,15 @@ pub fn write_no_rdma(interface: &str, peer: &str, cause: &str) {
     SINK.with(|sink| sink.say(Level::WARN, "no-rdma", fields));
 }
 
+/// Tells of each interface that the settings name and the machine lacks, since that may be a slip.
+pub fn write_absent(interfaces: &[Interface]) {
+    for interface in interfaces.iter().filter(|it| !it.exists()) {
+        SINK.with(|sink| {
+            sink.say(Level::WARN, "no-such-nic", vec![("link", json!(interface.name))])
+        });
+    }
+}
+
 /// Tells why a verdict or a drain will not outlast the machine's jobs.
 pub fn write_unkept_verdict(cause: &std::io::Error) {
     let fields = vec![("cause", json!(cause.to_string()))];

@@ -46,6 +46,7 @@ impl Ports {
             Some(_) => (Vec::new(), 0),
             None => interface::choose_with_dead(settings)?,
         };
+        crate::driver::log::write_absent(&interfaces);
         let range = settings.ports.as_ref();
         let bind_each = || DatagramSocket::bind_each(interfaces.iter().map(|it| it.address), range);
         let sockets: std::io::Result<Vec<_>> = match settings.fabric.map(|it| it.socket) {
@@ -63,7 +64,8 @@ impl Ports {
         let mut nics = nics.during("opening the NIC's socket")?;
         let (mut datagram_bytes, mut queue_bytes) = (usize::MAX, usize::MAX);
         for (index, socket) in sockets.iter().enumerate() {
-            let mtu = interfaces.get(index).map_or(Ok(usize::MAX), |it| socket.mtu_of(&it.name));
+            let present = interfaces.get(index).filter(|it| it.exists());
+            let mtu = present.map_or(Ok(usize::MAX), |it| socket.mtu_of(&it.name));
             let mtu = mtu.during("reading the MTU")?.min(settings.mtu.unwrap_or(usize::MAX));
             datagram_bytes = datagram_bytes.min(graywire_net::datagram_bytes(mtu, nics[index]));
             queue_bytes = queue_bytes.min(socket.queue_bytes().during("sizing the NIC's socket")?);
