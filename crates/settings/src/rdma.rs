@@ -44,9 +44,9 @@ impl RdmaSettings {
     /// NCCL's names are of its RDMA traffic, so they count only for the verbs carrier.
     pub(super) fn read(env: &Variables<'_>, carrier: CarrierKind) -> Result<Self, Error> {
         let number = |own: &str, nccl: &str, most: u16| {
-            // NCCL takes -1 for no value.
-            let is_set =
-                carrier == CarrierKind::Verbs && env.text(nccl).is_some_and(|it| it != "-1");
+            // NCCL takes these for no value.
+            let is_value = |it: String| it != "-1" && !it.eq_ignore_ascii_case("AUTO");
+            let is_set = carrier == CarrierKind::Verbs && env.text(nccl).is_some_and(is_value);
             let name = if env.text(own).is_none() && is_set { nccl } else { own };
             env.text(name).map_or(Ok(0), |text| read_number(name, &text, most))
         };
@@ -121,6 +121,7 @@ mod tests {
             Ok(RdmaSettings { traffic_class: 0, ..marked })
         );
         assert_eq!(read("GRAYWIRE_CARRIER=verbs NCCL_IB_TC=-1"), Ok(usual));
+        assert_eq!(read("GRAYWIRE_CARRIER=verbs NCCL_IB_TC=AUTO NCCL_IB_SL=auto"), Ok(usual));
     }
 
     #[test]
