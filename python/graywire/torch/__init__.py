@@ -19,6 +19,7 @@ from graywire.torch._job import (  # noqa: E402
     label,
     recover,
 )
+from graywire.torch._vote import commit_step  # noqa: E402
 
 if TYPE_CHECKING:
     from graywire.torch._train import Run, train
@@ -28,6 +29,7 @@ __all__ = [
     "Refused",
     "Run",
     "abandon",
+    "commit_step",
     "communicator",
     "has_failed",
     "init_process_group",
