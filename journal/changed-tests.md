@@ -1865,3 +1865,7 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 |---|---|---|
 | `test_side_groups.py`, `test_a_shrink_discards_no_message_unasked` | Rank 1 shrinks only once rank 0's send has returned. The assertions are the same | It raced with itself. If rank 1 shrank first, the send rightly raised, and there was no message to discard. With 16 copies on four cores, 2 failed so at `7b8df9d9` |
 | `test_gpu_waits.py` | The stand-in has `ExternalStream` and a runtime, for `Stream`. No test's body changed | The backend now makes its streams through CUDA's runtime |
+| `nccl.rs` in `tools/cli/tests/network`, and `lab/rdma/tests/plugin.sh` | The ring has a channel for each NIC: four where it had two, and on Soft-RoCE two where it had one | As strict. A channel now keeps to one NIC, so with fewer a fault could miss all payload. No assertion, fault or seed changed |
+| `plugin.sh`, a GPU's memory | It sets `NCCL_PROTO=Simple` | Follows an intended change: without it the plugin refuses GPUDirect, which `test_real_nccl.py` tests |
+| `crates/nccl/src/plugin.rs`, the two tests of choosing interfaces | Moved to `choice.rs` | As strict: no assertion changed |
+| `rendezvous.rs` in `crates/rdma/tests`, the seeds | They also run with standbys | Stricter |

@@ -81,6 +81,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md). Partly mended. It remains in a job of two servers.
 - [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md). Partly mended. A burst still condemns if a sample cuts it evenly and the traffic then pauses.
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
+- [NC5: One failed RDMA device fails every registration](NC5-one-rdma-device-fails-every-registration.md). Partly mended. A device that has been reset is not opened again.
 - [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. Some jobs in other network namespaces are still not seen.
 - [OF3: A backoff never ends, and hides a link that loses half](OF3-a-backoff-never-ends.md). Partly mended. The backoff ends, but a gray link is left some 4 to 6 s late after one.
 - [OF7: An orderly end is a failure](OF7-an-orderly-end-is-a-failure.md).
@@ -396,6 +397,12 @@ how it was fixed, which test shows it and what the fix cost.
 - [N12: Messages that a relay has acknowledged are lost when it exits](N12-relay-exit-loses-messages.md).
 - [N13: A third server is not tried across rails, where each rail is a subnet](N13-third-server-across-rails.md). Mended, but for static striping, whose shares stay fixed by design until a verdict.
 - [N14: The plugin needs more ports than it says](N14-plugin-ports-linger.md).
+- [NC1: The plugin sends its payload by the management network](NC1-the-plugin-takes-the-management-network.md).
+- [NC2: NCCL is shown one device with no place, and plans for that](NC2-nccl-plans-for-one-device.md).
+- [NC3: The plugin notices a killed peer only at the deadline](NC3-a-killed-peer-waits-for-the-deadline.md).
+- [NC4: A NIC that has vanished stops the next start](NC4-a-vanished-nic-stops-the-start.md).
+- [NC6: The plugin asks for a flush that the GPU may not have](NC6-the-flush-is-unconditional.md).
+- [NC7: `NCCL_IB_TC=AUTO` stops the plugin](NC7-auto-stops-the-plugin.md).
 - [O1 = A3 = L1 = K12: A store that comes back with less decides a call again](O1-a-store-that-forgets-decides-again.md).
 - [O2 = A4: A store with an old or empty disk never catches up](O2-a-store-never-catches-up.md). Mended. This is also the store's half of O1.
 - [O3 = O13: A fenced rank that skips or retries adds up different steps](O3-a-fenced-rank-guesses.md).

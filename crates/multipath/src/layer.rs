@@ -115,6 +115,13 @@ impl<C: Carrier> Multipath<C> {
         self.router.send(now, message.peer, class, (message.header, message.body), &self.health);
     }
 
+    /// As [`send`](Self::send), and a copy goes by a path that is not in use. A rank that keeps to one
+    /// NIC has no other way to know that its standbys work, or what to expect of that NIC.
+    pub fn send_with_copy(&mut self, now: Time, class: Class, message: PeerMessage) {
+        let contents = (message.header, message.body);
+        self.router.send_with_copy(now, message.peer, class, contents, &self.health);
+    }
+
     /// Gives up the messages of `stream` whose headers `pick` selects. They may still arrive.
     pub fn cancel(&mut self, stream: u64, pick: impl Fn(&[u8; HEADER_BYTES]) -> bool) {
         self.router

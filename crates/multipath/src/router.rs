@@ -217,6 +217,22 @@ impl<C: Carrier> Router<C> {
         Some(id)
     }
 
+    pub fn send_with_copy(
+        &mut self,
+        now: Time,
+        to: Rank,
+        class: Class,
+        contents: ([u8; HEADER_BYTES], Bytes),
+        health: &Health,
+    ) {
+        let Some(id) = self.send_as(now, to, (class, false), contents, health) else { return };
+        let Some(entry) = self.outstanding.get(&id) else { return };
+        let used = Vec::from_iter(entry.copies.iter().map(|it| it.0));
+        if let Some(path) = self.scheduler.another(&entry.message, &used, health) {
+            self.add_copy(now, id, path);
+        }
+    }
+
     pub fn send_control(
         &mut self,
         now: Time,

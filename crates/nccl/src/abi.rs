@@ -145,7 +145,7 @@ fn start() -> Result<Plugin> {
     let plugin = Plugin::start().inspect_err(|error| {
         let _ = writeln!(std::io::stderr(), "graywire: the NCCL plugin cannot start: {error}");
     })?;
-    log(LOG_INFO, &format!("Using {}", plugin.interfaces.join(", ")));
+    log(LOG_INFO, &format!("Using {}", plugin.node.interfaces().join(", ")));
     // Any that are counted are an ancestor's.
     OPEN_COMMS.store(0, Relaxed);
     // SAFETY: the library is never unloaded.
@@ -193,27 +193,29 @@ extern "C" fn finalize(context: Option<Box<Context>>) -> c_int {
 }
 
 extern "C" fn devices(count: Out<c_int>) -> c_int {
-    count.write(1);
-    SUCCESS
+    guard(|| {
+        count.write(plugin()?.devices.len() as c_int);
+        Ok(())
+    })
 }
 
 extern "C" fn properties<const MERGED: usize, T: Tail>(
-    _device: c_int,
+    device: c_int,
     out: Out<Properties<MERGED, T>>,
 ) -> c_int {
     guard(|| {
-        out.write(Properties::of(plugin()?));
+        out.write(Properties::of(plugin()?, device)?);
         Ok(())
     })
 }
 
 extern "C" fn listen_v10(
-    _device: c_int,
+    device: c_int,
     handle: Out<Handle>,
     out: Out<Option<Box<Listener>>>,
 ) -> c_int {
     guard(|| {
-        let (listener, bytes) = plugin()?.listen()?;
+        let (listener, bytes) = plugin()?.listen(device)?;
         handle.write(bytes);
         out.write(Some(Box::new(listener)));
         Ok(())

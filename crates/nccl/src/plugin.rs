@@ -2,21 +2,22 @@
 
 use std::collections::BTreeMap;
 use std::ffi::c_int;
-use std::io::{Error, ErrorKind, Result};
+use std::io::{Error, ErrorKind, Result, Write};
 use std::time::{Duration, Instant};
 
 use graywire::Settings;
-use graywire::connections::{Candidate, HANDLE_BYTES, Node, Receiver, Sender, candidates};
+use graywire::connections::{HANDLE_BYTES, Node, Receiver, Sender, candidates, pci};
 use parking_lot::Mutex;
 
-/// What NCCL's own socket transport takes an interface for if the kernel does not say.
-const DEFAULT_MBITS: i32 = 10_000;
+use crate::choice;
+use crate::devices::{self, Device};
 
 pub type Handle = [u8; HANDLE_BYTES];
 
 pub struct Plugin {
     pub node: Node,
-    pub interfaces: Vec<String>,
+    /// One for each of the node's interfaces.
+    pub devices: Vec<Device>,
     /// Whether NCCL says which receives a GPU polls. If not, any may be.
     pub is_told_of_polling: bool,
     /// NCCL calls again with the same handle until it is given a connection. Each has the time of its last call.
@@ -40,7 +41,6 @@ pub struct Listener {
 
 impl Plugin {
     pub fn start() -> Result<Self> {
-        let variable = |name: &str| std::env::var(name).ok().filter(|text| !text.is_empty());
         let mut settings = Settings::from_lookup(|name| match name {
             "RANK" => Some("0".into()),
             "WORLD_SIZE" => Some("1".into()),
@@ -52,41 +52,41 @@ impl Plugin {
         })
         .map_err(Error::other)?;
         if settings.interfaces.is_empty() {
-            settings.interfaces = choose(variable("NCCL_SOCKET_IFNAME"), candidates());
-        }
-        if settings.interfaces.is_empty() {
-            return Err(Error::other("NCCL_SOCKET_IFNAME names no interface that is up"));
+            settings.interfaces = choose_interfaces()?;
         }
         Self::with(settings)
     }
 
     fn with(settings: Settings) -> Result<Self> {
+        let describe = |interfaces| devices::describe(pci::CLASSES.as_ref(), interfaces);
+        if settings.rdma.gpu_direct {
+            let protocols = variable("NCCL_PROTO");
+            devices::check_detours(&describe(&settings.interfaces), protocols.as_deref())?;
+        }
         let node = Node::start(&settings).map_err(Error::other)?;
         let is_told_of_polling =
             std::env::var_os("NCCL_NET_OPTIONAL_RECV_COMPLETION").is_none_or(|it| it == "1");
         Ok(Self {
+            devices: describe(node.interfaces()),
             node,
-            interfaces: settings.interfaces,
             is_told_of_polling,
             connecting: Mutex::default(),
             deadline: settings.deadline,
         })
     }
 
-    /// The speed of all the interfaces together, from which NCCL decides how many channels to use.
-    pub fn mbits(&self) -> i32 {
-        let speed = |name| {
-            let text = std::fs::read_to_string(format!("/sys/class/net/{name}/speed")).ok()?;
-            text.trim().parse().ok().filter(|&mbits| mbits > 0)
-        };
-        self.interfaces
-            .iter()
-            .map(|name| speed(name).unwrap_or(DEFAULT_MBITS))
-            .fold(0, i32::saturating_add)
+    /// One that NCCL knows by this `number`.
+    pub fn device(&self, number: c_int) -> Result<(usize, &Device)> {
+        let index = usize::try_from(number).ok().filter(|&it| it < self.devices.len());
+        let problem =
+            || Error::new(ErrorKind::InvalidInput, format!("there is no device {number}"));
+        index.map(|it| (it, &self.devices[it])).ok_or_else(problem)
     }
 
-    pub fn listen(&self) -> Result<(Listener, Handle)> {
-        let (receiver, handle) = self.node.listen().map_err(Error::other)?;
+    /// The connection takes the rail of this `device`, whichever the sender is given.
+    pub fn listen(&self, device: c_int) -> Result<(Listener, Handle)> {
+        let (receiver, handle) =
+            self.node.listen_on(self.device(device)?.0).map_err(Error::other)?;
         Ok((Listener { receiver: Some(receiver) }, handle))
     }
 
@@ -127,48 +127,46 @@ impl Plugin {
     }
 }
 
-/// Chooses as NCCL's socket transport does, and in the order of the names, which must be that of the rails.
-///
-/// Unlike NCCL it keeps a NIC that is down, so that the others keep their places and it can be taken back. A machine also
-/// has idle bridges and unused ports, so the less the filter says of one, the more it must look like a rail.
-fn choose(filter: Option<String>, mut candidates: Vec<Candidate>) -> Vec<String> {
-    candidates.sort_by(|a, b| a.name.cmp(&b.name));
-    let (is_given, is_up) = (filter.is_some(), |it: &Candidate| it.has_address && it.has_carrier);
-    let matching = |filter: &str| {
-        let (is_excluded, filter) =
-            filter.strip_prefix('^').map_or((false, filter), |it| (true, it));
-        let (is_exact, list) = filter.strip_prefix('=').map_or((false, filter), |it| (true, it));
-        let is_listed = |name: &str| {
-            list.split_terminator(',')
-                .any(|it| if is_exact { name == it } else { name.starts_with(it) })
-        };
-        let is_rail = |it: &&Candidate| match (it.has_address, it.has_carrier) {
-            (true, true) => true,
-            (true, false) => !is_excluded || it.is_hardware,
-            (false, false) => !is_excluded && is_given,
-            (false, true) => list.split(',').any(|name| name == it.name),
-        };
-        let rails =
-            candidates.iter().filter(|it| is_listed(&it.name) != is_excluded).filter(is_rail);
-        rails.clone().any(is_up).then(|| rails.map(|it| it.name.clone()).collect())
-    };
-    let filters =
-        filter.as_deref().map_or(vec!["ib", "^docker,lo,virbr", "docker", "lo"], |it| vec![it]);
-    filters.into_iter().find_map(matching).unwrap_or_default()
+/// The interfaces that NCCL itself would send payload by.
+fn choose_interfaces() -> Result<Vec<String>> {
+    let (candidates, filter) = (candidates(), variable("NCCL_IB_HCA"));
+    let is_rdma_off = variable("NCCL_IB_DISABLE").is_some_and(|it| it != "0");
+    let ports = if is_rdma_off { Vec::new() } else { choice::rdma_ports(pci::CLASSES.as_ref()) };
+    let by_rdma = choice::by_rdma(filter.as_deref().unwrap_or_default(), &ports, &candidates);
+    if !by_rdma.is_empty() {
+        return Ok(by_rdma);
+    }
+    let by_name = choice::by_name(variable("NCCL_SOCKET_IFNAME").as_deref(), candidates);
+    if by_name.is_empty() {
+        return Err(Error::other("NCCL_SOCKET_IFNAME names no interface that is up"));
+    }
+    if !is_rdma_off && (filter.is_some() || !ports.is_empty()) {
+        let _ = writeln!(
+            std::io::stderr(),
+            "graywire: no RDMA port that NCCL_IB_HCA admits is up and has an IP address, so the \
+             plugin sends by {}; GRAYWIRE_INTERFACES names others",
+            by_name.join(", ")
+        );
+    }
+    Ok(by_name)
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|text| !text.is_empty())
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::{Duration, Instant};
 
-    use super::{Candidate, Plugin, Settings};
+    use super::{Plugin, Settings};
 
     #[test]
     fn a_peer_that_is_late_to_connect_is_no_failure() {
         let (interfaces, deadline) = (vec!["lo".into()], Duration::from_millis(10));
         let plugin =
             Plugin::with(Settings { interfaces, deadline, ..Settings::new(0, 1) }).unwrap();
-        let (mut listener, _) = plugin.listen().unwrap();
+        let (mut listener, _) = plugin.listen(0).unwrap();
         for _ in 0..3 {
             assert!(plugin.accept(&mut listener).unwrap().is_none());
             std::thread::sleep(2 * deadline);
@@ -181,7 +179,7 @@ mod tests {
         // It has another key, and so never answers.
         let peer = Plugin::with(Settings { key: graywire::fresh_key().ok(), ..settings.clone() });
         let (plugin, (_listener, handle)) =
-            (Plugin::with(settings).unwrap(), peer.unwrap().listen().unwrap());
+            (Plugin::with(settings).unwrap(), peer.unwrap().listen(0).unwrap());
         assert!(
             [0, 1].iter().all(|&context| plugin.connect(context, &handle, 0).unwrap().is_none())
         );
@@ -189,36 +187,5 @@ mod tests {
         assert_eq!(owners(), [0, 1]);
         plugin.close_abandoned(Instant::now() + 2 * plugin.deadline);
         assert_eq!(owners(), [1]);
-    }
-
-    /// After a name, `!` says that it has no carrier, and `?` that it has no address.
-    fn choose(filter: Option<&str>, names: &str) -> String {
-        let candidate = |it: &str| Candidate {
-            name: it.trim_end_matches(['!', '?']).into(),
-            has_address: !it.contains('?'),
-            has_carrier: !it.contains('!'),
-            is_hardware: it.starts_with("eth") || it.starts_with("ib"),
-        };
-        super::choose(filter.map(Into::into), names.split(' ').map(candidate).collect()).join(" ")
-    }
-
-    #[test]
-    fn a_nic_that_is_down_keeps_its_place() {
-        assert_eq!(choose(Some("eth"), "eth0! eth1!? eth2 eth3?"), "eth0 eth1 eth2");
-        assert_eq!(choose(Some("eth2,eth3"), "eth0! eth2 eth3?"), "eth2 eth3");
-        assert_eq!(choose(None, "br0! eth0! eth1 eth2!? veth0?"), "eth0 eth1");
-        assert_eq!(choose(None, "eth0 ib0! ib1 ib2!?"), "ib0 ib1");
-        assert_eq!(choose(Some("eth"), "eth0! lo"), "");
-    }
-
-    #[test]
-    fn chooses_interfaces_as_nccl_does() {
-        assert_eq!(choose(None, "lo eth1 docker0 eth0"), "eth0 eth1");
-        assert_eq!(choose(None, "lo eth0 ib0"), "ib0");
-        assert_eq!(choose(None, "lo"), "lo");
-        assert_eq!(choose(Some("eth1,ib"), "eth0 eth1 eth10 ib0"), "eth1 eth10 ib0");
-        assert_eq!(choose(Some("=eth1"), "eth0 eth1 eth10"), "eth1");
-        assert_eq!(choose(Some("^=eth1,lo"), "lo eth1 eth10"), "eth10");
-        assert_eq!(choose(Some("x"), "lo"), "");
     }
 }

@@ -1,6 +1,7 @@
-//! What NCCL is told of the one device, in each version's layout.
+//! What NCCL is told of a device, in each version's layout.
 
 use std::ffi::{CStr, c_char, c_int};
+use std::io::Result;
 use std::ptr;
 
 use crate::comm::MOST_BYTES;
@@ -58,16 +59,18 @@ impl Tail for TailV12 {
 }
 
 impl<const MERGED: usize, T: Tail> Properties<MERGED, T> {
-    pub fn of(plugin: &Plugin) -> Self {
+    pub fn of(plugin: &'static Plugin, number: c_int) -> Result<Self> {
+        let (index, device) = plugin.device(number)?;
         let gpus = if plugin.node.takes_gpu_memory() { POINTER_CUDA | POINTER_DMA_BUF } else { 0 };
-        Self {
-            name: NAME.as_ptr(),
-            pci_path: ptr::null(),
-            guid: 0,
+        Ok(Self {
+            name: device.name.as_ptr(),
+            pci_path: device.pci_path.as_deref().map_or(ptr::null(), CStr::as_ptr),
+            // NCCL takes devices of one GUID and port to share their bandwidth.
+            guid: index as u64,
             pointer_support: POINTER_HOST | gpus,
             registration_is_global: 0,
             force_flush: 0,
-            mbits: plugin.mbits(),
+            mbits: device.mbits,
             port: 0,
             latency: 0.0,
             max_comms: 65_536,
@@ -75,10 +78,10 @@ impl<const MERGED: usize, T: Tail> Properties<MERGED, T> {
             device_type: 0,
             device_version: 0,
             merged_count: 1,
-            merged: [0; MERGED],
+            merged: std::array::from_fn(|at| if at == 0 { number } else { 0 }),
             max_p2p_bytes: MOST_BYTES,
             max_collective_bytes: MOST_BYTES,
             tail: T::VALUE,
-        }
+        })
     }
 }

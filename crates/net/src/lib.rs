@@ -12,6 +12,7 @@ mod batch;
 pub mod cargo;
 pub mod interface;
 mod ofi;
+pub mod pci;
 pub mod rdma;
 mod routes;
 mod send_time;

@@ -97,6 +97,12 @@ impl NicMap {
         Self { ranks, nics, endpoints, by_rank, homes }
     }
 
+    /// Has each rank use only the NIC that it prefers while all is well. Its others are standbys.
+    pub fn with_standbys(mut self) -> Self {
+        self.homes.iter_mut().for_each(|it| it.truncate(1));
+        self
+    }
+
     /// Where the ranks are.
     pub fn ranks(&self) -> &Arc<Layout> {
         &self.ranks

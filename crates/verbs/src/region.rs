@@ -47,12 +47,15 @@ impl Registrar {
         Self(nics.iter().map(|it| it.shared.clone()).collect())
     }
 
-    /// It blocks while the kernel pins the memory.
+    /// It blocks while the kernel pins the memory. A device that refuses it is not used for this region,
+    /// and only a refusal by all is an error: NCCL registers whenever it connects, even in mid-job.
     pub fn register(&self, addresses: Range<usize>, kind: Kind) -> io::Result<Region> {
         let rails = self.0.iter().filter(|_| !addresses.is_empty());
         let rails = rails.map(|it| (it.clone(), OnceLock::new())).collect();
         let region = Region { addresses, kind, rails };
-        if let Some(error) = region.registrations().find_map(|it| it?.as_ref().err()) {
+        if region.registrations().flatten().all(Result::is_err)
+            && let Some((_, error)) = region.refusals().next()
+        {
             return Err(io::Error::new(error.kind(), error.to_string()));
         }
         Ok(region)
@@ -68,6 +71,11 @@ impl Region {
         // SAFETY: each is registered.
         let keys = usable.map(|it| it.map(|it| unsafe { (*it.region.raw).lkey })).collect();
         Memory { address, bytes, keys, is_host: matches!(self.kind, Kind::Host) }
+    }
+
+    /// Each rail whose device has refused it, and why.
+    pub fn refusals(&self) -> impl Iterator<Item = (usize, &io::Error)> {
+        self.registrations().enumerate().filter_map(|(rail, it)| Some((rail, it?.as_ref().err()?)))
     }
 
     fn registrations(&self) -> impl Iterator<Item = Option<&io::Result<Registration>>> {

@@ -154,7 +154,7 @@ pub fn rendezvous(input: &[u8]) {
         let address = buffer.as_mut_ptr().expose_provenance();
         let nic = || StrictNic { lent: address..address + bytes, ..StrictNic::default() };
         let mut end = Rendezvous::new(vec![nic(), nic()], KEY);
-        end.add_peer(0, PeerConfig { rails: 2, key, class: 0 });
+        end.add_peer(0, PeerConfig { rails: 2, key, ..PeerConfig::default() });
         // SAFETY: nothing else uses the buffers, which are dropped after the ends.
         (end, unsafe { Loan::new(Memory { address, bytes, keys: vec![Some(0); 2], is_host }) })
     });

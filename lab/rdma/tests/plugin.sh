@@ -3,12 +3,13 @@
 
 SHORT+=(the_plugin_through_a_dead_and_a_late_link the_plugin_follows_a_nic_to_another_address)
 
-# start_ring [VARIABLE=VALUE]...: its two ranks use versions 11 and 12 of the API.
+# start_ring [VARIABLE=VALUE]...: its two ranks use versions 11 and 12 of the API, and have a channel
+# on each rail.
 start_ring() {
     RING=$(mktemp -d "$COMMON/ring.XXXXXX") PROGRESS='^step ' CYCLE=2
     # shellcheck disable=SC2016
     start_job "$@" sh -c "'exec ring $RUN/programs/libnccl_net_graywire.so" \
-        'ncclNetPlugin_v$((11 + RANK))' "$RING" '$RANK 2 1 0'\'
+        'ncclNetPlugin_v$((11 + RANK))' "$RING" '$RANK 2 2 0'\'
     await_calls 1
 }
 
@@ -48,6 +49,7 @@ test_the_plugin_with_no_rdma_at_all() {
 # Host memory stands in for a GPU's: the driver makes it unreadable once it has been registered.
 test_the_plugin_never_touches_a_gpus_memory() {
     local SETTINGS="$SETTINGS RING_GPU=1 GRAYWIRE_GPU_DIRECT=true GRAYWIRE_AUTHENTICATE_DATA=false"
+    SETTINGS="$SETTINGS NCCL_PROTO=Simple"
     ring_through "dead 0 1" "late 1 0"
 }
 
@@ -103,4 +105,13 @@ test_the_plugin_follows_a_nic_to_another_address() {
     await_rdma 1
     finish_ring
     on 1 "ip -4 address flush dev rail1; ip address add $old dev rail1"
+}
+
+# Each rank has four buffers of 96 MiB for each of its two devices, and may lock only seven.
+test_the_plugin_goes_on_when_one_device_refuses_a_buffer() {
+    start_ring prlimit --memlock=$((720 << 20)) setpriv --bounding-set=-ipc_lock
+    await_rdma 0
+    await_calls 2
+    finish_ring
+    printed 1 'event=no-rdma link=rail1 peer=any'
 }

@@ -25,6 +25,9 @@ const MOST_NICS: usize = 64;
 /// What a link of IPv4's least MTU carries, in round numbers.
 const LEAST_DATAGRAM_BYTES: usize = 512;
 
+/// The rail that a session keeps to while that is healthy. With none, it uses them all alike.
+pub(super) type Near = Option<u8>;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Handle {
     /// It is first, and of a fixed size, so that every build can read it.
@@ -32,6 +35,7 @@ pub(super) struct Handle {
     /// The listening process's own, from which the keys of its sessions are derived.
     pub secret: [u8; 16],
     pub connection: u64,
+    pub near: Near,
     pub port: u16,
     /// As many of its addresses as fit: 16 of IPv4, or 5 of IPv6. A session uses all its NICs nonetheless.
     pub addresses: Vec<IpAddr>,
@@ -46,8 +50,8 @@ pub(super) struct Target {
 
 impl Target {
     /// What the connections of one session have in common.
-    pub fn session(&self) -> ([u8; 16], u8) {
-        (self.handle.secret, self.class)
+    pub fn session(&self) -> ([u8; 16], u8, Near) {
+        (self.handle.secret, self.class, self.handle.near)
     }
 }
 
@@ -57,7 +61,7 @@ fn own_build() -> [u8; 8] {
 
 impl Handle {
     pub fn new(secret: Key, port: u16, addresses: Vec<IpAddr>) -> Self {
-        Self { build: own_build(), secret: secret.0, connection: 0, port, addresses }
+        Self { build: own_build(), secret: secret.0, connection: 0, near: None, port, addresses }
     }
 
     pub fn encode(mut self) -> [u8; HANDLE_BYTES] {
@@ -109,9 +113,15 @@ pub(super) struct Greeting {
     pub policy: Policy,
     /// The sender's, which the receiver takes too.
     pub traffic_class: u8,
+    pub near: Near,
 }
 
 impl Greeting {
+    /// The [session](Target::session) that it proposes to the process of this `secret`.
+    pub fn session(&self, secret: [u8; 16]) -> ([u8; 16], u8, Near) {
+        (secret, self.traffic_class, self.near)
+    }
+
     pub fn rank(&self) -> Rank {
         (self.token & 1) as Rank
     }
@@ -140,15 +150,22 @@ pub(super) struct Terms {
     pub datagram_bytes: usize,
     /// Each endpoint's.
     pub addresses: Vec<SocketAddr>,
+    /// The rail that it keeps to, which both sides have.
+    pub near: Option<usize>,
 }
 
 impl Terms {
     pub fn agree(own: &Greeting, other: &Greeting, key: Key) -> Self {
         let both @ [sender, receiver] =
             if own.rank() == SENDER { [own, other] } else { [other, own] };
-        let interfaces =
-            both.map(|it| Interfaces { names: Vec::from_iter(0..it.nics.len()), preferred: 0 });
-        let map = Arc::new(NicMap::new(Arc::new(Layout::uniform(2, 1, 2)), &interfaces));
+        let rails = sender.nics.len().min(receiver.nics.len());
+        let near = sender.near.map(|it| usize::from(it) % rails);
+        let interfaces = both.map(|it| Interfaces {
+            names: Vec::from_iter(0..it.nics.len()),
+            preferred: near.unwrap_or(0),
+        });
+        let map = NicMap::new(Arc::new(Layout::uniform(2, 1, 2)), &interfaces);
+        let map = Arc::new(if near.is_some() { map.with_standbys() } else { map });
         let addresses = [&sender.nics[..], &receiver.nics].concat();
         let queue_bytes = sender.queue_bytes.min(receiver.queue_bytes) as usize;
         let queue_bytes = queue_bytes.max(membership::MIN_QUEUE_FRAMES * LEAST_DATAGRAM_BYTES);
@@ -175,6 +192,6 @@ impl Terms {
             graywire_net::direct_policy(Policy { detection: Detection::Off, ..sender.policy }),
         );
         let config = Config::first(own.rank(), map, key, policy, network);
-        Self { config, authenticate_data, datagram_bytes, addresses }
+        Self { config, authenticate_data, datagram_bytes, addresses, near }
     }
 }

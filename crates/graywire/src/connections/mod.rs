@@ -1,7 +1,7 @@
 //! Ordered, one-way connections between processes that share no job, store or layout. NCCL's network plugin is made
 //! of them.
 //!
-//! All the connections from one process to another share a *session*, which is a job of two ranks as far as the
+//! The connections from one process to another, of one class and one near rail, share a *session*, which is a job of two ranks as far as the
 //! multipath layer knows: it has a key and its own scheduler, and shares a socket on each NIC. So there is failover between NICs,
 //! but no relaying by a third process. Nor does it probe: verdicts come only from the agent.
 //!
@@ -15,7 +15,7 @@
 //! | `connection`, `commands` | What callers share with the thread |
 //! | `handshake` | The handle, and the two datagrams that start a session |
 //! | `session` | Sharing the multipath layer among connections, and giving up on a peer |
-//! | `driver` | Sockets, and the event loop |
+//! | `driver` | Sockets, the event loop, and the lifelines that tell of a killed peer |
 //! | `rails`, `status` | What `graywire status` is told |
 
 mod commands;
@@ -39,18 +39,21 @@ pub use graywire_verbs::Kind as MemoryKind;
 use graywire_verbs::Registrar;
 use parking_lot::Mutex;
 
+use crate::driver::log;
 use crate::{CarrierKind, Error, RdmaSettings, Settings, fresh_key};
 use commands::{Command, Commands, DriverState};
 use connection::{Connection, INHERITED, LINGER};
 use graywire_net::interface;
 #[doc(hidden)]
 pub use graywire_net::interface::{Candidate, candidates};
+#[doc(hidden)]
+pub use graywire_net::pci;
 use graywire_net::rdma;
 #[doc(hidden)]
 pub use graywire_os::fork::ProcessLocal;
 use graywire_shm::heap::SharedHeap;
 pub use handshake::HANDLE_BYTES;
-use handshake::{Handle, Target};
+use handshake::{Handle, Near, Target};
 use lending::Rendezvous;
 pub use lending::{Buffer, Region};
 #[doc(hidden)]
@@ -63,6 +66,7 @@ const LEAST_LENT_BYTES: usize = 16 << 10;
 /// One process's end of all its connections. Its thread runs until the process ends.
 pub struct Node {
     commands: Commands,
+    interfaces: Vec<String>,
     heap: ProcessLocal<SharedHeap>,
     /// Every handle is this one, with another connection's number and the addresses of its time.
     handle: Handle,
@@ -82,6 +86,7 @@ impl Node {
             return Err(Error::Settings(problem.into()));
         }
         let (interfaces, _) = interface::choose_with_dead(settings)?;
+        log::write_absent(&interfaces);
         let (heap, _) = SharedHeap::create(1).during("reserving memory")?;
         // The arena holds only the checks of new queue pairs.
         let opened = is_verbs.then(|| rdma::open(settings, &interfaces, &heap, SLOT_BYTES));
@@ -102,9 +107,11 @@ impl Node {
             })),
         };
         let lent = Rendezvous::new(nics, fresh_key()?);
+        let names = interfaces.iter().map(|it| it.name.clone()).collect();
         let handle = driver::start(settings, interfaces, (heap.clone(), lent), &commands, inbox)?;
         Ok(Self {
             commands,
+            interfaces: names,
             heap: ProcessLocal::new(heap),
             handle,
             senders: 0.into(),
@@ -120,12 +127,30 @@ impl Node {
     }
 
     /// A connection's receiving end, and a handle by which one process can make the other.
+    /// Its messages are spread over all the NICs.
     pub fn listen(&self) -> Result<(Receiver, [u8; HANDLE_BYTES]), Error> {
+        self.listen_near(None)
+    }
+
+    /// The same for a connection that keeps to one rail while that is healthy, at both ends. The rail
+    /// is that of this index among the [`interfaces`](Self::interfaces), and the others are standbys.
+    pub fn listen_on(&self, rail: usize) -> Result<(Receiver, [u8; HANDLE_BYTES]), Error> {
+        let near = u8::try_from(rail).ok().filter(|_| rail < self.interfaces.len());
+        let problem = || format!("there is no rail {rail} among {:?}", self.interfaces);
+        self.listen_near(Some(near.ok_or_else(|| Error::Settings(problem()))?))
+    }
+
+    /// The names of its NICs, in the order of their rails.
+    pub fn interfaces(&self) -> &[String] {
+        &self.interfaces
+    }
+
+    fn listen_near(&self, near: Near) -> Result<(Receiver, [u8; HANDLE_BYTES]), Error> {
         self.check_process()?;
         let number = fresh_key()?.tag("connection", &[]);
         let connection = Connection::new((number, 0));
         let addresses = self.commands.shared.addresses.lock().clone();
-        let handle = Handle { connection: number, addresses, ..self.handle.clone() };
+        let handle = Handle { connection: number, near, addresses, ..self.handle.clone() };
         self.commands.shared.listeners.lock().insert(connection.name(), connection.clone());
         Ok((Receiver::new(connection, self.commands.clone()), handle.encode()))
     }
@@ -161,7 +186,11 @@ impl Node {
             return Err(Error::Settings("a GPU's memory needs GRAYWIRE_GPU_DIRECT=true".into()));
         }
         let region = self.registrar.register(data.addr()..data.addr().saturating_add(bytes), kind);
-        Ok(Region(ProcessLocal::new(region.during("registering a buffer")?)))
+        let region = region.during("registering a buffer")?;
+        for (rail, cause) in region.refusals() {
+            log::write_no_rdma(&self.interfaces[rail], "any", &cause.to_string());
+        }
+        Ok(Region(ProcessLocal::new(region)))
     }
 
     /// Whether a GPU's memory may be registered.

@@ -30,6 +30,9 @@ const PIECES: u64 = 0;
 const CONTROL: u64 = 1;
 const KEEP_ALIVE: u64 = 2;
 
+/// While there are standbys, one piece in so many is also sent by one of them.
+const COPIED_EVERY: u64 = 128;
+
 pub(super) struct Session {
     pub multipath: Multipath<FrameCarrier>,
     pub connections: Connections,
@@ -44,13 +47,16 @@ pub(super) struct Session {
     review_at: Time,
     /// When the last keep-alive was sent.
     asked_at: Time,
+    sent_pieces: u64,
     sent_bytes: u64,
-    /// How many of those had been delivered when that last grew, or none were waiting.
+    /// How many of those bytes had been delivered when that last grew, or none were waiting.
     progress: (u64, Time),
     /// If this process is leaving, when it says goodbye whatever is undelivered.
     leaves_by: Time,
     /// Set by a goodbye, from either side.
     ends_at: Time,
+    /// Whether the peer has said goodbye, or has died.
+    has_departed: bool,
     /// When a peer whose lifeline has been closed is taken for dead, unless it has answered.
     doubted_until: Time,
 }
@@ -97,10 +103,12 @@ impl Session {
             deadline,
             review_at: now,
             asked_at: now,
+            sent_pieces: 0,
             sent_bytes: 0,
             progress: (0, now),
             leaves_by: Time::NEVER,
             ends_at: Time::NEVER,
+            has_departed: false,
             doubted_until: Time::NEVER,
         }
     }
@@ -193,8 +201,9 @@ impl Session {
             self.keep_alive(now);
         }
         if !self.queue.is_empty() {
-            let health = self.multipath.health();
-            let links = self.rails.iter().filter(|it| health.is_in_service(it.nic)).count();
+            let (health, homes) = (self.multipath.health(), self.map.homes_of(1 - self.peer));
+            let links = homes.iter().filter(|&&it| health.is_in_service(it)).count();
+            let has_standbys = homes.len() < self.rails.len();
             while self.multipath.undelivered_bytes(PIECES) < links.max(1) * self.window_bytes
                 && let Some(piece) = self.queue.pop_front()
             {
@@ -202,7 +211,11 @@ impl Session {
                     self.progress = (self.sent_bytes, now);
                 }
                 self.sent_bytes += piece.body.len() as u64;
-                self.multipath.send(now, Class::Bulk(PIECES), piece);
+                match has_standbys && self.sent_pieces.is_multiple_of(COPIED_EVERY) {
+                    true => self.multipath.send_with_copy(now, Class::Bulk(PIECES), piece),
+                    false => self.multipath.send(now, Class::Bulk(PIECES), piece),
+                }
+                self.sent_pieces += 1;
             }
         }
         // Only the sender knows that no other connection is on its way.
@@ -255,6 +268,7 @@ impl Session {
     fn handle_departure(&mut self, now: Time, lent: &mut Rendezvous) {
         self.close_all(now, lent);
         (self.ends_at, self.doubted_until) = (self.ends_at.min(now + LINGER), Time::NEVER);
+        self.has_departed = true;
         self.queue.clear();
         for stream in [PIECES, CONTROL, KEEP_ALIVE] {
             self.multipath.cancel(stream, |_| true);
@@ -319,7 +333,9 @@ impl Session {
 
     /// Whether the peer has all that it was told, or never will.
     pub fn is_flushed(&self) -> bool {
-        self.queue.is_empty() && self.multipath.is_drained() || self.is_unreachable()
+        self.queue.is_empty() && self.multipath.is_drained()
+            || self.is_unreachable()
+            || self.has_departed
     }
 
     pub fn has_ended(&self, now: Time) -> bool {
@@ -362,7 +378,10 @@ pub fn exercise(input: &[u8]) {
     let mut session = Session::new((0, &terms), [].into_iter(), LINGER, Arc::new(PrivateHeap), now);
     let listeners = Mutex::new(Connections::from_iter([((1, 0), Connection::new((1, 0)))]));
     let mut lent = Rendezvous::new(Vec::new(), key);
-    lent.add_peer(0, PeerConfig { rails: other.nics.len(), key: Some(key), class: 0 });
+    lent.add_peer(
+        0,
+        PeerConfig { rails: other.nics.len(), key: Some(key), ..PeerConfig::default() },
+    );
     let _ = Announcement::decode(headers, true);
     session.open(now, Connection::new((2, 1)));
     assert!(session.route.piece_bytes > 0);

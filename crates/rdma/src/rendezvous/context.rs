@@ -11,7 +11,7 @@ use super::notes::{Note, PeerId};
 use crate::{Cause, LendingNic};
 
 /// What is agreed with a peer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct PeerConfig {
     /// How many NICs the peer has. Each is paired with the NIC of the same index here.
     pub rails: usize,
@@ -19,6 +19,10 @@ pub struct PeerConfig {
     pub key: Option<Key>,
     /// The traffic class of its queue pairs.
     pub class: u8,
+    /// Sets of rails, as bits, in the order of their distance from the receiver's buffers. All other
+    /// rails make a last set. Payload is shared among the nearest set that has a sound rail, and the
+    /// next set is kept connected.
+    pub nearest: [u64; 3],
 }
 
 /// Something for the driver to do about a peer.

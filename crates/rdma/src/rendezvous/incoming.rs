@@ -30,6 +30,14 @@ struct Filling {
 pub(super) struct Health {
     pub in_service: u64,
     pub sound: u64,
+    /// As in the peer's configuration.
+    pub nearest: [u64; 3],
+}
+
+/// A bit for each rail that a buffer's segments take now, and for each that is to have a lane.
+struct Rails {
+    used: u64,
+    connected: u64,
 }
 
 /// How a segment is to come.
@@ -63,9 +71,9 @@ impl Incoming {
         self.fetched.retain(|(transfer, _)| transfer.0 != stream);
     }
 
-    /// A bit for each rail by which some buffer is to be filled.
+    /// A bit for each rail by which some buffer is to be filled, or is to have a standby.
     pub fn wanted_rails(&self, health: Health) -> u64 {
-        self.buffers.values().fold(0, |all, it| all | it.rails(health))
+        self.buffers.values().fold(0, |all, it| all | it.rails(health).connected)
     }
 
     /// The next missing segment that has a way to come. `load` counts the requests on each rail's
@@ -78,7 +86,7 @@ impl Incoming {
         self.turns.retain(|it| self.buffers.get(it).is_some_and(|it| !it.missing.is_empty()));
         self.turns.iter().find_map(|&transfer| {
             let filling = self.buffers.get_mut(&transfer)?;
-            let (index, rails) = (*filling.missing.front()?, filling.rails(health));
+            let (index, rails) = (*filling.missing.front()?, filling.rails(health).used);
             // Ties go round the rails, so that short messages use them all.
             let first = (transfer.1 as usize).wrapping_add(index as usize);
             let order = (0..count).map(|step| first.wrapping_add(step) % count);
@@ -151,8 +159,17 @@ impl Filling {
     }
 
     /// What cannot come in frames has the rails that are out of service for its last resort.
-    fn rails(&self, health: Health) -> u64 {
-        let all = self.loan.rails() & self.announcement.rails;
-        if self.may_fetch() || all & health.sound != 0 { all & health.in_service } else { all }
+    fn rails(&self, health: Health) -> Rails {
+        let mut all = self.loan.rails() & self.announcement.rails;
+        if self.may_fetch() || all & health.sound != 0 {
+            all &= health.in_service;
+        }
+        let rest = health.nearest.iter().fold(all, |rest, set| rest & !set);
+        let sets = health.nearest.into_iter().chain([rest]).map(|set| set & all);
+        let (mut sets, mut connected) = (sets.filter(|&set| set != 0), 0);
+        // A nearer rail that has failed is tried again, and is used once its lane is proven.
+        let used =
+            sets.by_ref().inspect(|set| connected |= set).find(|set| set & health.sound != 0);
+        Rails { used: used.unwrap_or(all), connected: connected | sets.next().unwrap_or(0) }
     }
 }

@@ -4,7 +4,7 @@
 //! a state machine with no I/O and no clock. Its driver carries its [`Note`]s, by any rail.
 //!
 //! The sender announces a message. The receiver cuts its buffer into segments, posts each as a
-//! receive on its least busy queue pair, and grants it. The sender answers each grant with a SEND.
+//! receive on the least busy of its nearest queue pairs, and grants it. The sender answers each grant with a SEND.
 //!
 //! 1. No peer has the right to read or write a buffer. A NIC writes only what has been posted.
 //! 2. A segment is granted to one queue pair at a time. If that stalls, the receiver destroys it, and

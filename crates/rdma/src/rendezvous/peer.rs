@@ -129,7 +129,7 @@ impl Peer {
             rails.map(|(at, it)| u64::from(!it.is_excluded && pick(it)) << at).sum()
         };
         let sound = bits(|it| !it.has_failed || it.lane.as_ref().is_some_and(Lane::is_proven));
-        Health { in_service: bits(|_| true), sound }
+        Health { in_service: bits(|_| true), sound, nearest: self.config.nearest }
     }
 
     /// The rails on which a lane is wanted, and there is none.

@@ -73,6 +73,10 @@ impl End {
 
 impl Pair {
     fn new(seed: u64, is_trusted: bool, is_host: bool) -> Self {
+        Self::with_nearest([0; 3], seed, is_trusted, is_host)
+    }
+
+    fn with_nearest(nearest: [u64; 3], seed: u64, is_trusted: bool, is_host: bool) -> Self {
         let (mut random, key) = (Rng::with_seed(seed), (!is_trusted).then_some(Key([3; 16])));
         let ends = [SENDER, RECEIVER].map(|end| {
             let block = PrivateHeap.allocate(SLOT_BYTES + STREAMS * BUFFER_BYTES);
@@ -80,7 +84,7 @@ impl Pair {
             let nics =
                 (0..RAILS).map(|_| SimulatedNic::new(end as u16, arena.clone(), random.fork()));
             let mut machine = Rendezvous::new(nics.collect(), Key(random.u128(..).to_le_bytes()));
-            machine.add_peer(0, PeerConfig { rails: RAILS, key, class: 0 });
+            machine.add_peer(0, PeerConfig { rails: RAILS, key, class: 0, nearest });
             End { machine, arena, loans: Default::default(), paused_until: Time::ZERO }
         });
         Self {
@@ -215,6 +219,13 @@ impl Pair {
         }
     }
 
+    /// Which rails carry more than checks and repeats while so many messages pass.
+    fn rails_used(&mut self, count: u32) -> [bool; RAILS] {
+        let before = self.rails.each_ref().map(|it| it.sent);
+        self.pass(count);
+        std::array::from_fn(|rail| self.rails[rail].sent > before[rail] + 5 * u64::from(count))
+    }
+
     fn abandoned(&self) -> u64 {
         self.ends[RECEIVER].machine.counters().queue_pairs_abandoned
     }
@@ -228,6 +239,44 @@ fn on_sound_rails_all_are_used_and_nothing_is_copied() {
     pair.pass(20);
     assert!(pair.rails.iter().zip(before).all(|(rail, before)| rail.sent > before + 1000));
     assert_eq!((pair.fetched_bytes, pair.abandoned()), (0, 0));
+}
+
+#[test]
+fn payload_keeps_to_the_nearest_rail_that_works_and_returns_when_a_nearer_is_mended() {
+    for (is_host, loss) in [(true, 1.0), (false, 1.0), (false, 0.005)] {
+        let mut pair = Pair::with_nearest([0b010, 0b100, 0], 1, true, is_host);
+        pair.pass(200);
+        let lanes = pair.ends[RECEIVER].machine.nics().map(|it| it.queue_pairs());
+        assert!(lanes.eq([0, 1, 1]), "the standby is connected, and no other");
+        let (before, fetched_bytes) = (pair.rails[2].sent, pair.fetched_bytes);
+        assert_eq!(pair.rails_used(200), [false, true, false]);
+        assert_eq!(pair.rails[2].sent, before);
+
+        pair.rails[1].weather = Weather::losing(loss);
+        assert!(pair.pass(200) < TIMEOUT / 50);
+        // A gray rail passes its checks, and so is given payload each time that it is tried again.
+        let [far, near, standby] = pair.rails_used(200);
+        assert!(standby && !far && (!near || loss < 1.0), "{loss}: {far} {near} {standby}");
+        pair.rails[2].weather = Weather::losing(1.0);
+        assert!(pair.pass(200) < TIMEOUT / 50);
+        assert!(pair.rails_used(200)[0]);
+
+        pair.rails.iter_mut().for_each(|it| it.weather = Weather::default());
+        pair.now = pair.now + 8000 * MILLISECOND;
+        pair.pass(200);
+        assert_eq!(pair.rails_used(200), [false, true, false]);
+        assert_eq!(pair.fetched_bytes, fetched_bytes);
+    }
+}
+
+#[test]
+fn with_no_standby_on_its_switch_a_rails_load_is_shared() {
+    let mut pair = Pair::with_nearest([0b001, 0, 0b110], 1, true, false);
+    pair.pass(20);
+    pair.ends[RECEIVER].machine.set_excluded(0, 0, true);
+    assert_eq!(pair.rails_used(200), [false, true, true]);
+    let [_, one, other] = pair.rails.each_ref().map(|it| it.sent);
+    assert!(one.abs_diff(other) < one / 4, "{one} and {other}");
 }
 
 #[test]
@@ -300,12 +349,22 @@ fn a_paused_sender_keeps_its_lanes() {
 
 #[test]
 fn seeds_bring_no_wrong_byte_and_no_early_return() {
+    run_seeds([0; 3]);
+}
+
+#[test]
+fn nor_do_they_with_standbys() {
+    run_seeds([0b010, 0b100, 0]);
+}
+
+fn run_seeds(nearest: [u64; 3]) {
     let seeds = std::env::var("GRAYWIRE_TEST_SEEDS").map_or(30, |it| it.parse().unwrap());
     let (mut abandoned, mut rejected) = (0, 0);
     for seed in 0..seeds {
         println!("seed {seed}");
         let (is_trusted, is_host) = (seed % 3 > 0, seed % 3 < 2);
-        let (mut pair, mut random) = (Pair::new(seed, is_trusted, is_host), Rng::with_seed(seed));
+        let (mut pair, mut random) =
+            (Pair::with_nearest(nearest, seed, is_trusted, is_host), Rng::with_seed(seed));
         for _ in 0..12 {
             let mut span = |most: u32| random.u32(..=most) * MILLISECOND;
             let (duplication, reordering) = (0.1, (0.3, span(40)));

@@ -35,7 +35,7 @@ impl Ring {
         Some(Self { folder: site.switch.folder.path().into(), site })
     }
 
-    /// Each rank uses another version of the API. Steps are of `bytes`, or of random sizes if that is 0.
+    /// Each rank uses another version of the API, and has a channel on each NIC. Steps are of `bytes`, or of random sizes if that is 0.
     fn start(&self, variables: &str, bytes: usize) -> Vec<Process> {
         let ranks = self.spawn(variables, bytes);
         step(&ranks, 1);
@@ -47,7 +47,7 @@ impl Ring {
         let (plugin, folder) = (plugin.display(), self.folder.display());
         let start = |rank: usize| {
             self.site.hosts[rank].start(&format!(
-                "env NCCL_SOCKET_IFNAME=nic {variables} {folder}/ring {plugin} ncclNetPlugin_v{} {folder} {rank} {HOSTS} 2 {bytes} >&2",
+                "env NCCL_SOCKET_IFNAME=nic {variables} {folder}/ring {plugin} ncclNetPlugin_v{} {folder} {rank} {HOSTS} {RAILS} {bytes} >&2",
                 10 + rank
             ))
         };
@@ -242,6 +242,35 @@ fn with_no_path_left_every_rank_has_an_error() {
     for (status, log) in ends(ranks) {
         assert!(status == 3 && log.contains("error 6 from"), "{status}: {log}");
     }
+}
+
+/// The deadline is 300 s, and the tests wait for 60 s.
+#[test]
+fn a_killed_peer_is_noticed_though_a_nic_is_dead() {
+    for dead in 0..2 {
+        let Some(ring) = Ring::new() else { return };
+        let ranks = ring.start("", 2 << 20);
+        ring.filter(&kill_link(&format!("h1-nic{dead}")));
+        ranks[1].signal(Signal::SIGKILL);
+        let ends = ends(ranks);
+        assert!(ends[0].0 == 3 && ends[2].0 == 3, "{ends:?}");
+        assert!(ends.iter().any(|it| it.1.contains("10.1.0.2 has been killed")), "{ends:?}");
+    }
+}
+
+#[test]
+fn a_peer_is_not_taken_for_dead_when_it_is_paused_and_its_tcp_is_refused() {
+    let Some(ring) = Ring::new() else { return };
+    ring.site.hosts[1].shell(
+        "echo 'table inet wall { chain in { type filter hook input priority 0; \
+         meta l4proto tcp reject with tcp reset; }; }' | nft -f -",
+    );
+    let ranks = ring.start("", 2 << 20);
+    ranks[1].signal(Signal::SIGSTOP);
+    std::thread::sleep(Duration::from_secs(2));
+    ranks[1].signal(Signal::SIGCONT);
+    step(&ranks, 2);
+    ring.finish(ranks);
 }
 
 #[test]

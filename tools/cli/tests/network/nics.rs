@@ -21,8 +21,12 @@ pub fn nodes(site: &Site, change: fn(Settings) -> Settings) -> [Node; 2] {
     [0, 1].map(|host| node(site, host, "nic0,nic1", change))
 }
 
-pub fn connect([from, to]: &[Node; 2]) -> (Sender, Receiver) {
-    let (receiver, handle) = to.listen().unwrap();
+pub fn connect(nodes: &[Node; 2]) -> (Sender, Receiver) {
+    connect_on(nodes, None)
+}
+
+fn connect_on([from, to]: &[Node; 2], rail: Option<usize>) -> (Sender, Receiver) {
+    let (receiver, handle) = rail.map_or_else(|| to.listen(), |it| to.listen_on(it)).unwrap();
     let sender = from.connect(&handle).unwrap();
     eventually("they connect", || sender.is_open().unwrap() && receiver.is_open().unwrap());
     (sender, receiver)
@@ -197,6 +201,49 @@ fn a_replacement_that_is_placed_apart_from_its_server_is_told_so() {
     drop(misplaced);
     let beside = connect(1, 0);
     together(|| first.recover().unwrap(), || beside.recover().unwrap());
+}
+
+/// What a host's first NIC may be like at a start.
+const AILMENTS: [&str; 5] = [
+    "ip link delete nic0",
+    "ip link set nic0 down",
+    "ip link set nic0 down; ip link set nic0 name renamed",
+    "ip address flush dev nic0; ip address add 169.254.7.7/16 dev nic0",
+    "ip link add bridge up type bridge; ip address flush dev nic0; ip link set nic0 master bridge",
+];
+
+#[test]
+fn a_job_and_a_connection_start_whatever_ails_one_nic() {
+    for ailment in AILMENTS.into_iter().filter(|_| can_run(&[])) {
+        let site = Site::new(2, 2);
+        site.hosts[1].shell(ailment);
+        let ends = ends(site.launch(2, 0..4, "", "perf all-reduce -b 1M -e 1M"));
+        assert!(ends.iter().all(|it| it.0 == 0), "{ailment}: {ends:?}");
+        let is_gone = site.hosts[1].attempt("ip link show nic0").0 != 0;
+        assert_eq!(ends[2].1.contains("event=no-such-nic link=nic0"), is_gone, "{ends:?}");
+        let mut pair = nodes(&site, |it| it);
+        for _ in 0..2 {
+            pass(&mut connect_on(&pair, Some(0)));
+            pair.reverse();
+        }
+    }
+}
+
+#[test]
+fn a_nic_that_had_vanished_at_the_start_is_used_once_it_is_back() {
+    if !can_run(&["nft"]) {
+        return;
+    }
+    let site = Site::new(2, 2);
+    site.hosts[1].shell("ip link delete nic0");
+    let _job = site.launch(1, 0..2, "", STEP_FOR_EVER);
+    eventually("the job steps", watch_for_payload(&site, 1));
+    let nodes = nodes(&site, |it| it);
+    let mut ends = connect(&nodes);
+    site.plug(1, 1, "nic0");
+    eventually("it carries payload", watch_for_payload(&site, 0));
+    site.filter(&kill_link("h1-nic1"));
+    pass(&mut ends);
 }
 
 #[test]

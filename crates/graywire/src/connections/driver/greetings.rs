@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 
+use graywire_net::pci::Distance;
 use graywire_net::shared::FarEnd;
 use graywire_net::{Destination, interface};
 use graywire_rdma::rendezvous::PeerConfig;
@@ -14,7 +15,7 @@ use nix::sys::epoll::{EpollEvent, EpollFlags};
 use super::greeter::{Greeter, Rounds};
 use super::{Driver, GREETINGS, Peer};
 use crate::connections::connection::Connections;
-use crate::connections::handshake::{Greeting, Handle, RECEIVER, SENDER, Target, Terms};
+use crate::connections::handshake::{Greeting, Handle, Near, RECEIVER, SENDER, Target, Terms};
 use crate::connections::session::Session;
 use crate::{fresh_key, now};
 
@@ -30,9 +31,9 @@ pub(super) struct Proposal {
 }
 
 impl Driver {
-    /// The proposal to the target's process in its class, which is made if there is none.
+    /// The proposal to the target's process in its class and by its rail, which is made if there is none.
     pub(super) fn propose(&mut self, target: Target) -> io::Result<&mut Proposal> {
-        let session_of = |it: &Proposal| (it.handle.secret, it.greeting.traffic_class);
+        let session_of = |it: &Proposal| it.greeting.session(it.handle.secret);
         let known = self.proposals.iter().find(|(_, it)| session_of(it) == target.session());
         let Target { handle, class } = target;
         let token = match known {
@@ -41,7 +42,7 @@ impl Driver {
                 let token = fresh_key().map_err(io::Error::other)?.tag("token", &[]) << 1
                     | u64::from(SENDER);
                 let pool = self.pool_for(class, &handle.addresses)?;
-                let greeting = self.greeting(token, pool);
+                let greeting = self.greeting(token, pool, handle.near);
                 let (connections, rounds) = (Connections::default(), Rounds::default());
                 let hopes = handle.addresses.clone();
                 let proposal = Proposal { handle, greeting, pool, connections, rounds, hopes };
@@ -161,7 +162,7 @@ impl Driver {
             let addresses = Vec::from_iter(other.nics.iter().map(SocketAddr::ip));
             let pool = self.pool_for(other.traffic_class, &addresses);
             let pool = pool.inspect_err(|error| self.refuse_listeners(error)).ok()?;
-            let greeting = self.greeting(token, pool);
+            let greeting = self.greeting(token, pool, other.near);
             self.add_peer(pool, greeting, &other, key)
         } else {
             return None;
@@ -180,7 +181,7 @@ impl Driver {
         }
     }
 
-    fn greeting(&mut self, token: u64, pool: usize) -> Greeting {
+    fn greeting(&mut self, token: u64, pool: usize, near: Near) -> Greeting {
         self.sessions = self.sessions.wrapping_add(1);
         let pool = &self.pools[&pool];
         Greeting {
@@ -195,7 +196,18 @@ impl Driver {
             queue_bytes: pool.queue_bytes as u32,
             policy: self.settings.policy_for(true),
             traffic_class: pool.class,
+            near,
         }
+    }
+
+    /// The `near` rail, those on its PCIe switch, and those on its processor.
+    fn nearest_rails(&self, near: usize) -> [u64; 3] {
+        let at = |distance| {
+            let rails = self.places.iter().enumerate().filter(|&(rail, _)| rail != near);
+            let rails = rails.filter(|(_, it)| it.distance(&self.places[near]) == distance);
+            rails.map(|(rail, _)| 1 << rail).sum()
+        };
+        [1 << near, at(Distance::SameSwitch), at(Distance::SameProcessor)]
     }
 
     fn add_peer(
@@ -215,7 +227,8 @@ impl Driver {
             session.handle_agent(now(), index, fault, version);
         }
         let (rails, class) = (other.nics.len(), greeting.traffic_class);
-        self.lent.add_peer(number, PeerConfig { rails, key: session.route.key, class });
+        let nearest = terms.near.map(|it| self.nearest_rails(it)).unwrap_or_default();
+        self.lent.add_peer(number, PeerConfig { rails, key: session.route.key, class, nearest });
         let (route, datagram_bytes) = (Destination::Direct(terms.addresses), terms.datagram_bytes);
         let far = FarEnd { route, number: other.number, datagram_bytes };
         let (other, wake) = (other.clone(), Time::ZERO);

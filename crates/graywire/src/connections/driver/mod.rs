@@ -15,6 +15,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use graywire_net::interface::Interface;
+use graywire_net::pci::{self, Place};
 use graywire_net::shared::FarEnd;
 use graywire_os::error::During;
 use graywire_os::fork::ProcessLocal;
@@ -67,6 +68,8 @@ struct Peer {
 struct Driver {
     settings: Settings,
     interfaces: Vec<Interface>,
+    /// Where each is in the PCI tree.
+    places: Vec<Place>,
     key: Key,
     heap: SharedHeap,
     state: Arc<ProcessLocal<DriverState>>,
@@ -127,6 +130,7 @@ pub(super) fn start(
         news: DriverInbox::new().during("making an eventfd")?,
         verdicts: FxHashMap::default(),
         flushes: Vec::new(),
+        places: interfaces.iter().map(|it| Place::of(pci::CLASSES.as_ref(), &it.name)).collect(),
         interfaces,
     };
     for greeter in &driver.greeters {
@@ -333,8 +337,7 @@ impl Driver {
         match command {
             Command::Connect(target, connection) => {
                 let is_wanted = |it: &Peer| {
-                    it.secret.map(|secret| (secret, it.greeting.traffic_class))
-                        == Some(target.session())
+                    it.secret.map(|secret| it.greeting.session(secret)) == Some(target.session())
                 };
                 let mut peers = self.peers.values_mut();
                 if let Some(peer) = peers.find(|it| is_wanted(it) && it.session.is_open()) {
