@@ -6,12 +6,14 @@
 # PYTHON is an interpreter that has NCCL's wheel. Run python/tests/test_real_nccl.py first: this can
 # fetch nothing that the stand-in's build needs.
 
-mapfile -t files < <(PYTHONPATH=python/checks "$1" -c '
-import real_nccl
-print(real_nccl.library(), real_nccl.program(), sep="\n")')
-SHARES+=("$(dirname "${files[0]}")")
-cp "${files[1]}" "$RUN/programs"
-PYTHONPATH=python/checks "$1" -c 'import real_nccl; print(real_nccl.topology())' >"$COMMON/topology.xml"
+ask() { PYTHONPATH=python/checks "$python" -c "import real_nccl; print(real_nccl.$1)"; }
+
+python=$1
+library=$(ask 'library()')
+SHARES+=("$(dirname "$library")")
+cp "$(ask 'rank_library()')" "$RUN/programs/rank.so"
+ask RANK >"$RUN/programs/rank.py"
+ask 'topology()' >"$COMMON/topology.xml"
 
 PROGRESS='^step ' CYCLE=3
 SETTINGS="$SETTINGS GRAYWIRE_INTERFACES= GRAYWIRE_GPU_DIRECT=true GRAYWIRE_AUTHENTICATE_DATA=false"
@@ -23,8 +25,8 @@ SETTINGS+=" NCCL_PROTO=Simple NCCL_NET_GDR_LEVEL=SYS NCCL_DEBUG=INFO"
 
 through_faults() {
     # shellcheck disable=SC2016
-    start_job sh -c "'exec nccl-rank --library ${files[0]} --folder $COMMON" \
-        '--rank $RANK --size 2 --gpu 0 --bytes 2000004,4096'\'
+    start_job sh -c "'exec python3 -S $RUN/programs/rank.py $RUN/programs/rank.so --" \
+        "--library $library --folder $COMMON" '--rank $RANK --size 2 --gpu 0 --bytes 2000004,4096'\'
     await_calls 2
     printed 0 'NET/Graywire : Using rail0, rail1'
     printed 0 'via NET/graywire/[01]/GDRDMA'

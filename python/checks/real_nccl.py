@@ -8,6 +8,7 @@ import functools
 import importlib.metadata
 import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Mapping
@@ -23,6 +24,8 @@ GPUS = 8
 PATIENCE_S = 240
 #: Each ring's GB/s, and the NICs and GPUs that each passes.
 Rings = tuple[float, list[list[str]]]
+#: The program of a rank, whose first argument is `rank_library()`.
+RANK = "import ctypes, sys; sys.exit(ctypes.CDLL(sys.argv[1]).run_rank())"
 _LINK = 'link_speed="32.0 GT/s PCIe" link_width="16"'
 
 
@@ -33,13 +36,13 @@ def library() -> Path:
 
 
 @functools.cache
-def program() -> str:
+def rank_library() -> Path:
     """Builds the rank in a folder of its own, where no other build holds the lock or replaces it."""
     root = Path(__file__).parents[2]
     target = root / os.environ.get("CARGO_TARGET_DIR", "target") / "nccl-rank"
     command = ["cargo", "build", "--locked", "--quiet", "-p", "graywire-nccl-rank"]
     subprocess.run([*command, "--target-dir", target], cwd=root, check=True)
-    return str(target / "debug/nccl-rank")
+    return target / "debug/libgraywire_nccl_rank.so"
 
 
 def topology() -> str:
@@ -146,7 +149,8 @@ class Servers(Network):
             with path.open("w") as log:
                 process = self.hosts[host].start(
                     *("unshare", "--mount", "sh", "-c", mounts, self.folder / f"sys{host}/class"),
-                    *(program(), f"--library={library()}", f"--folder={self._job}", *options),
+                    *(sys.executable, "-S", "-c", RANK, rank_library(), "--", *options),
+                    *(f"--library={library()}", f"--folder={self._job}"),
                     *(f"--rank={rank}", f"--size={size}", f"--gpu={gpu}"),
                     env=common | {"NCCL_HOSTID": f"server{host}"},
                     stdout=log,
@@ -209,10 +213,12 @@ class Servers(Network):
 
     def _await_dump(self, name: str, end: str) -> str:
         path, limit = self.folder / name, time.monotonic() + PATIENCE_S
-        while not (path.exists() and end in (text := path.read_text())):
-            assert time.monotonic() < limit, self.ranks[0].log()[-3000:]
+        while True:
+            is_hopeless = self.ranks[0].process.poll() is not None or time.monotonic() > limit
+            if path.exists() and end in (text := path.read_text()):
+                return text
+            assert not is_hopeless, self.ranks[0].log()[-3000:]
             time.sleep(0.02)
-        return text
 
     def _kill(self) -> None:
         for host in self.hosts:

@@ -3,6 +3,8 @@
 //! NCCL's bootstrap, topology search, tuning, proxy and network transport are its own. CUDA and the
 //! kernel are stand-ins, so no GPU is needed. `docs/nccl.md` says what that cannot show.
 //!
+//! It is a library that `real_nccl.py` has Python call, since only Python can load the wheel's plugin.
+//!
 //! | Module | What it is |
 //! |---|---|
 //! | `nccl` | The library's public calls |
@@ -19,8 +21,8 @@ mod memory;
 mod nccl;
 mod patch;
 
+use std::ffi::c_int;
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use clap::Parser;
@@ -52,22 +54,24 @@ struct Options {
     only_plan: bool,
 }
 
-fn main() -> ExitCode {
-    let options = Options::parse();
+/// Returns the exit status. The options are the process's arguments after `--`.
+#[unsafe(no_mangle)]
+extern "C" fn run_rank() -> c_int {
+    let options = Options::parse_from(std::env::args().skip_while(|it| it != "--"));
     let library = Library::load(&options.library);
     cuda::set_device(options.gpu);
     let report = |error: &_| println!("error {error} from NCCL");
     let joined = share_id(&library, &options)
         .and_then(|id| library.join(id, options.rank, options.size))
         .inspect_err(report);
-    let Ok(communicator) = joined else { return ExitCode::from(3) };
+    let Ok(communicator) = joined else { return 3 };
     if run(&communicator, &options).inspect_err(report).is_err() {
         communicator.abort().expect("an abort succeeds");
-        return ExitCode::from(3);
+        return 3;
     }
     communicator.destroy().expect("a sound communicator can be destroyed");
     println!("every sum was right");
-    ExitCode::SUCCESS
+    0
 }
 
 fn run(communicator: &Communicator<'_>, options: &Options) -> nccl::Result<()> {
