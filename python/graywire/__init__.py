@@ -21,7 +21,7 @@ from graywire import _native
 from graywire._buffer import Buffer
 from graywire._calls import Op
 from graywire._command import describe_command
-from graywire._communicator import Communicator, Handle, init
+from graywire._communicator import Communicator, Handle
 from graywire._errors import (
     Fenced,
     FencedCall,
@@ -34,6 +34,7 @@ from graywire._errors import (
     Superseded,
     TimedOut,
 )
+from graywire._init import init
 
 __version__ = _native.VERSION
 

@@ -4,11 +4,10 @@ So this must be quick and must not fail: the backend is imported only when a gro
 """
 
 import os
-import re
 from typing import Any
 
-NAME = "graywire"
-OLDEST_TORCH = (2, 8)
+from graywire._pytorch import NAME, devices
+
 #: ``graywire.run`` sets this for a program that it executes. The program's helpers do not get it.
 REPORTS_JOINS = "_GRAYWIRE_REPORTS_JOINS"
 
@@ -25,29 +24,6 @@ def register() -> None:
         from graywire._lease import report_joins
 
         report_joins()
-
-
-def devices() -> list[str]:
-    """Whether there is a GPU is not asked, since a process that has asked can no longer fork."""
-    import torch
-
-    return ["cpu", "cuda"] if torch.backends.cuda.is_built() else ["cpu"]
-
-
-def torch_version() -> tuple[int, ...]:
-    import torch
-
-    return tuple(int(part) for part in re.findall(r"\d+", torch.__version__)[:2])
-
-
-def check_torch() -> None:
-    import torch
-
-    if torch_version() < OLDEST_TORCH:
-        oldest = ".".join(map(str, OLDEST_TORCH))
-        raise ImportError(
-            f"Graywire needs PyTorch {oldest} or newer, but {torch.__version__} is installed."
-        )
 
 
 def _create(group: Any, _options: object) -> Any:

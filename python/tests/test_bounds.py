@@ -25,7 +25,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 import graywire
 import graywire.torch
-from graywire._plugin import torch_version
+from graywire._pytorch import torch_version
 from graywire._rendezvous import Rendezvous, Scope
 
 DEADLINE_S, JOIN_TIMEOUT_S = 2, 20

@@ -16,7 +16,7 @@ from test_rendezvous import free_port
 
 import graywire
 import graywire.torch
-from graywire._plugin import torch_version
+from graywire._pytorch import torch_version
 from graywire.torch import _job
 
 needs_backends = pytest.mark.skipif(torch_version() < (2, 16), reason="needs PyTorch 2.16")

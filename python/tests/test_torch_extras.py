@@ -15,7 +15,7 @@ from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
 import graywire.torch
-from graywire._plugin import torch_version
+from graywire._pytorch import torch_version
 
 needs_2_16 = pytest.mark.skipif(torch_version() < (2, 16), reason="needs PyTorch 2.16")
 

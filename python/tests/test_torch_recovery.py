@@ -17,7 +17,7 @@ from conftest import PATIENCE_S, fork
 
 import graywire
 import graywire.torch
-from graywire._plugin import torch_version
+from graywire._pytorch import torch_version
 from graywire.torch import _callbacks
 
 

@@ -6,7 +6,8 @@ PyTorch finds the backend by itself: ``init_process_group("graywire")`` needs no
 import importlib
 from typing import TYPE_CHECKING, Any
 
-from graywire._plugin import check_torch, register
+from graywire._plugin import register
+from graywire._pytorch import check_torch
 
 # The modules below may not even import on an older PyTorch.
 check_torch()

@@ -8,7 +8,7 @@ import torch
 import torch.distributed as dist
 from torch._C._distributed_c10d import Backend
 
-from graywire._plugin import NAME
+from graywire._pytorch import NAME
 from graywire.torch._group import Group
 from graywire.torch._untraced import untraced
 

@@ -15,7 +15,7 @@ from graywire import _lease, _native
 from graywire._communicator import start_world
 from graywire._exit import at_exit, has_raised
 from graywire._launch import identity, is_torchruns, join_timeout, readable, seated
-from graywire._plugin import NAME, torch_version
+from graywire._pytorch import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, recover_each, shrink_to
 from graywire._rendezvous import Rendezvous, Scope
 from graywire._stores import must_meet

@@ -14,7 +14,7 @@ import torch.distributed as dist
 from torch import Tensor
 from torch._C import _distributed_c10d as c10d
 
-from graywire._plugin import NAME, devices
+from graywire._pytorch import NAME, devices
 from graywire.torch._group import Group
 from graywire.torch._untraced import untraced
 from graywire.torch._work import Work, let_reducer_hold_works

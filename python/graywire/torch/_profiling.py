@@ -9,7 +9,7 @@ from typing import Any
 import torch
 from torch.futures import Future
 
-from graywire._plugin import NAME
+from graywire._pytorch import NAME
 from graywire.torch._operation import Operation
 
 

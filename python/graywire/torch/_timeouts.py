@@ -9,7 +9,7 @@ from datetime import timedelta
 
 import torch.distributed as dist
 
-from graywire._plugin import NAME
+from graywire._pytorch import NAME
 
 _LEFT_OUT = dist.constants.default_pg_timeout + timedelta(milliseconds=125)
 

@@ -17,7 +17,7 @@ from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
 
 from graywire import GraywireError
-from graywire._plugin import NAME
+from graywire._pytorch import NAME
 from graywire.torch._gradients import check_cleared, mark_lost
 
 _wrappers: weakref.WeakSet[Module] = weakref.WeakSet()
