@@ -1869,3 +1869,9 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 | `plugin.sh`, a GPU's memory | It sets `NCCL_PROTO=Simple` | Follows an intended change: without it the plugin refuses GPUDirect, which `test_real_nccl.py` tests |
 | `crates/nccl/src/plugin.rs`, the two tests of choosing interfaces | Moved to `choice.rs` | As strict: no assertion changed |
 | `rendezvous.rs` in `crates/rdma/tests`, the seeds | They also run with standbys | Stricter |
+
+## Since 7b8df9d9: one loop
+
+| Test | Change | Why |
+|---|---|---|
+| `polling.rs`, `sparse_input_earns_little_polling_and_steady_work_earns_the_most` | It is in `event_loop/polling/tests.rs`, and counts the microseconds polled, where it read the poll's end. A worker's figures are the same, 5 and 400, and those of the other threads are added | `Polling` now serves every thread, and has other methods |
