@@ -51,7 +51,11 @@ class Stream:
         blocking: bool,
         then: Callable[[], None] = lambda: None,
     ) -> None:
-        """A blocking call waits here. Whatever else belongs to making the call is done by ``then``."""
+        """A blocking call waits here. Whatever else belongs to making the call is done by ``then``.
+
+        The caller must enter no Python function afterwards. Under a profiler that would use up the
+        watch on its frame, and an exception from there would come before the result had landed.
+        """
         check_free(operations, self)
         unfinished = self._unfinished
 
