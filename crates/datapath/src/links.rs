@@ -81,7 +81,8 @@ impl Config {
                     Uplinks::Unknown | Uplinks::NonBlocking => None,
                 },
                 authenticate_data: policy.authenticate_data,
-                repath: policy.detection == Detection::Host,
+                // Plain switches may have no agent, whoever else judges the links.
+                repath: policy.detection == Detection::Host || network.fabric.is_none(),
                 scale: network.scale,
             };
             carry(index, FrameCarrier::new(transport, monitoring, map, Arc::clone(&heap), now))
