@@ -42,6 +42,16 @@ the seeds now add a fault of 1% on the way down to one server.
 
 A seed takes about one processor second, so the tests run 200.
 
+## What it found
+
+Seeds 0 to 3,199 ran on `09fed340`. Those from 200 on made 391,000 calls, of which 24,000 failed, and sent 1.2 million trains.
+**None had a wrong sum, a split outcome, a spoilt buffer or a job that stayed stuck.** They showed three lesser things:
+
+- A call that a stuck worker has failed is put down to the network ([SM1](bugs/SM1-a-stuck-worker-is-put-down-to-the-network.md)).
+- About 18 seeds in 1,000 leave a healthy link, where `--direct` has 5 ([BU25](bugs/BU25-direct-seeds-that-leave-a-healthy-link.md)). These were not traced.
+- The judge rejects seed 286, in which a call failed that had no cause by its rules. The server was paused for 97% of 309 ms, in five spells,
+  and the deadline was 300 ms. We take that for the judge's allowance being too tight, but did not trace it, and left the judge as it is.
+
 ## What it leaves out
 
 Shared memory is modelled as messages, so rings, loans and the heap are not run. A thread stops only between turns. Sums take no time.

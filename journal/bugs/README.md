@@ -34,6 +34,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [SD3 and SE7: A parent that is rank 0 can have only one job](SD3-a-parent-that-is-rank-0-has-only-one-job.md). Open. Its fix caused SE7, a wrong sum, and was undone.
 - [SD5: `SEED=$((i + RANK))` stops a wrapper's second trial](SD5-a-seed-for-each-rank-stops-the-second-trial.md).
 - [SE8: A later run's backup keeps replacements from a run that was restored after it](SE8-a-later-runs-backup-keeps-replacements-out.md).
+- [SM1: A call that a stuck worker has failed is put down to the network](SM1-a-stuck-worker-is-put-down-to-the-network.md). Open. The call fails on every rank, by its deadline, with its buffers intact. Only the cause is wrong.
 - [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md).
 - [TG4: A stream that packs documents is refused at the fault](TG4-a-packing-stream-is-refused-at-the-fault.md).
 - [TG7: A checkpoint's best score bars a named run](TG7-a-checkpoints-best-score-bars-a-named-run.md).
