@@ -37,3 +37,25 @@ def refuse_if_any(complaints: Sequence[str], step: int | None = None) -> None:
     for rank, complaint in enumerate(complaints):
         if complaint:
             raise Refused(f"{when}rank {rank}: {complaint}")
+
+
+def agree(complaint: str, at: int | None) -> None:
+    """All ranks refuse if one has a complaint, or if they would begin at different steps."""
+    raise_if_failed()
+    catch_up()
+    rows = gather((complaint, at))
+    refuse_if_any([it[0] for it in rows], at)
+    if len(firsts := {it[1] for it in rows}) > 1:
+        raise Refused(f"`start` gave the ranks different first steps: {sorted(firsts)}")
+
+
+def end_calls() -> None:
+    for group in _job._live():
+        group.stream.drain()
+    raise_if_failed()
+
+
+def raise_if_failed() -> None:
+    """A step may have caught the error, and the groups that it did not strike would go on."""
+    if _job.has_failed():
+        raise GraywireError("a collective call has failed, and the step went on without it")

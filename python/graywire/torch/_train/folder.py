@@ -20,6 +20,8 @@ from graywire.torch._train.pieces import Bytes, name_of, size_of
 from graywire.torch._train.records import PREFIX
 
 _MARK, _LOCK, _SPENT = "mark.", "used", "spent."
+#: Begins the names of the files that have the steps' digests.
+HISTORY = "steps."
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.restype = ctypes.c_ssize_t
@@ -108,6 +110,8 @@ class Folder:
                 if "-" in name and name not in self._sound and is_sound(name, read(other / name)):
                     (os.replace if is_free else os.link)(other / name, self.path / name)
                     self._sound.add(name)
+                elif name.startswith(HISTORY) and not (self.path / name).exists():
+                    (os.replace if is_free else os.link)(other / name, self.path / name)
             if is_free and self.exists():
                 shutil.rmtree(other)
 

@@ -10,10 +10,17 @@ from typing import Any
 
 import torch.distributed as dist
 
-from graywire import Fenced, GraywireError, TimedOut, _lease
+from graywire import Fenced, TimedOut, _lease
 from graywire.torch import _job
-from graywire.torch._train import callbacks, chance, compiling, loaders
-from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
+from graywire.torch._train import callbacks, chance, compiling, history, loaders
+from graywire.torch._train.agreement import (
+    Refused,
+    agree,
+    catch_up,
+    end_calls,
+    gather,
+    raise_if_failed,
+)
 from graywire.torch._train.packing import pack, unpack
 from graywire.torch._train.pieces import Stream, name_of
 from graywire.torch._train.seal import Seal
@@ -25,8 +32,8 @@ from graywire.torch._train.twin import Twin, can_be_built_twice, doubt_of, warn_
 
 _log = logging.getLogger("graywire")
 
-#: By default, snapshots take about this share of the steps' time.
-_SHARE = 0.025
+#: By default, snapshots take about this share of the steps' time, and with the steps' digests that.
+_SHARE, _WHOLE_SHARE = 0.025, 0.03
 #: The second snapshot comes after this many steps. By then optimizers have made their state.
 _EARLY = 2
 #: How long, in seconds, a rank that has been fenced may take to read how its call ended.
@@ -100,16 +107,14 @@ class _Training:
         known = snapshots.record
         due = known.due if known else at
         check, first = at + 1 if known else None, known.first if known else at
-        # The seconds that snapshots and steps have taken, and the steps, since the last snapshot.
-        paused = stepped = count = 0.0
+        # Since the last snapshot: the seconds of snapshots, steps and their digests, and the steps.
+        paused = stepped = digested = count = 0.0
         while True:
             _lease.hold()
             _job.label(at)
             if at in (due, check) or at >= self.steps:
                 began, streams, complaint = time.monotonic(), [], ""
-                for group in _job._live():
-                    group.stream.drain()
-                _raise_if_failed()
+                end_calls()
                 try:
                     complaint = (
                         "" if at == check != due and at < self.steps else session.seal.broken()
@@ -122,7 +127,8 @@ class _Training:
                 if at == check:
                     complaint = complaint or twin.compare(streams, at)
                 _lease.hold()
-                table, costs = snapshots.meet(at, streams, complaint, (paused, stepped, count))
+                cost = paused, stepped, digested, count
+                table, costs = snapshots.meet(at, streams, complaint, cost)
                 if at == check:
                     is_replay = known and at == known.step + 1
                     table = session.comparable(table, known.after) if known and is_replay else table
@@ -130,7 +136,7 @@ class _Training:
                 if at == due < self.steps:
                     due, check = self.next_due(at, first, costs), at + 1
                     snapshots.begin(at, first, due)
-                    paused = stepped = count = 0.0
+                    paused = stepped = digested = count = 0.0
                 paused += time.monotonic() - began
             if at >= self.steps:
                 _await_the_others()
@@ -138,19 +144,25 @@ class _Training:
             _lease.hold()
             began, self.is_under_way = time.monotonic(), True
             run.step(at)
-            _raise_if_failed()
-            at, count, stepped = at + 1, count + 1, stepped + time.monotonic() - began
+            raise_if_failed()
+            end_calls()
+            step_s, seal = time.monotonic() - began, session.seal if self.compare else None
+            digested += snapshots.history.check(at, seal, step_s)
+            at, count, stepped = at + 1, count + 1, stepped + step_s
             if at > self.furthest:
                 self.furthest, self.failures = at, 0
 
-    def next_due(self, at: int, first: int, costs: list[tuple[float, float, float]]) -> int:
+    def next_due(self, at: int, first: int, costs: list[tuple[float, ...]]) -> int:
         if at == first:
             return at + _EARLY
         if self.every:
             return at - at % self.every + self.every
         # The other ranks' pauses include their wait for the slowest.
-        paused, stepped, count = min(costs)
-        return at + max(math.ceil(paused * count / max(_SHARE * stepped, 1e-9)), 1)
+        paused, stepped, digested, count = min(costs)
+        allowed = min(
+            _SHARE * stepped, _WHOLE_SHARE * stepped - min(digested, history.SHARE * stepped)
+        )
+        return at + max(math.ceil(paused * count / max(allowed, 1e-9)), 1)
 
     def restore(self) -> tuple[Run, Session, Twin, int]:
         while not (claimed := self.claim()):
@@ -162,14 +174,14 @@ class _Training:
         complaint = complaint or session.adopt(saved.built if saved else twin.built, may_differ)
         if saved and (known := self.snapshots.record):
             # A load makes collective calls, so all ranks must come to it.
-            _agree(complaint, at := known.step)
+            agree(complaint, at := known.step)
             _log.info("replaying from step %d", at)
             complaint = session.load(saved, may_differ) or session.seal.broken()
         elif not isinstance(at := run.start(), int) or at < 0:
             raise TypeError(f"`start` must return the first step's number, and not {at!r}")
         else:
             session.part_from_checkpoint()
-        _agree(complaint, at)
+        agree(complaint, at)
         return run, session, twin, at
 
     def claim(self) -> tuple[Run, Session, Twin, Saved | None] | None:
@@ -194,7 +206,7 @@ class _Training:
                 run, session, other = second, other, session
             else:
                 # The first may have filled a cache, and only it is what a plain loop would train.
-                _agree(_REGISTERS * (session.patches != other.patches), None)
+                agree(_REGISTERS * (session.patches != other.patches), None)
                 chance.set_generators(unpack(drawn))
                 assert self.outer
                 session = Session(run, self.outer, session.survey)
@@ -219,7 +231,7 @@ class _Training:
         # PyTorch names groups by a count, in which survivors would be ahead of a replacement.
         if len(_job._live()) != self.groups:
             complaint = "`build` made a process group. Make groups and meshes before `train`"
-        _agree(complaint, None)
+        agree(complaint, None)
         return made
 
     def rebuild(self, origin: Stream, survey: Survey | None) -> tuple[Run, Session]:
@@ -239,27 +251,12 @@ class _Training:
             session = Session(run, self.outer, survey)
         except Unsaved as error:
             # The other ranks hear this at the end of `fingerprint`, which they come to next.
-            _agree(str(error), None)
+            agree(str(error), None)
             raise
         session.has_kernels = any(
             not is_trusted(by) for by, _ in callbacks.kernels()[len(earlier) :]
         )
         return run, session
-
-
-def _agree(complaint: str, at: int | None) -> None:
-    _raise_if_failed()
-    catch_up()
-    rows = gather((complaint, at))
-    refuse_if_any([it[0] for it in rows], at)
-    if len(firsts := {it[1] for it in rows}) > 1:
-        raise Refused(f"`start` gave the ranks different first steps: {sorted(firsts)}")
-
-
-def _raise_if_failed() -> None:
-    """A step may have caught the error, and the groups that it did not strike would go on."""
-    if _job.has_failed():
-        raise GraywireError("a collective call has failed, and the step went on without it")
 
 
 def _await_the_others() -> None:

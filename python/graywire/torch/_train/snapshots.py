@@ -18,6 +18,7 @@ from graywire.torch._train import identity, runs
 from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
 from graywire.torch._train.directory import Directory, how_to_resume
 from graywire.torch._train.folder import mark
+from graywire.torch._train.history import CAUSES, History
 from graywire.torch._train.identity import Judge, Label
 from graywire.torch._train.keeper import Keeper
 from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, Standing
@@ -39,6 +40,7 @@ class Snapshots:
     #: These exist from the first :meth:`fetch` on.
     directory: Directory
     lineages: Lineages
+    history: History
     keeper: Keeper
 
     def __init__(
@@ -98,6 +100,7 @@ class Snapshots:
         for _ in range(_MOST_SEARCHES):
             found = self.lineages.search()
             self.keeper = Keeper(self.world, self.directory, found.lineage if found else fresh)
+            self.history.recall(self.keeper.lineage)
             if not found:
                 self._begin_afresh()
                 return []
@@ -183,9 +186,7 @@ class Snapshots:
             if compare and (odd := [r for r, it in enumerate(after) if it != self.record.after[r]]):
                 raise Refused(
                     f"step {self.record.step} gave other bits when it was run again, on ranks "
-                    f"{odd[:8]}. It depends on a clock, a file, another process, a library's own "
-                    "state, or a kernel that is not deterministic. For such kernels, "
-                    "`compare=False` drops only this comparison"
+                    f"{odd[:8]}. {CAUSES}"
                 )
             return
         record = self.keeper.pending._replace(after=after)
@@ -196,6 +197,7 @@ class Snapshots:
         if not has_committed:
             return
         self.reached = record.step
+        self.history.forget(before=record.step)
         self._reclaim(up_to=record.step)
         _lease.tell("committed", [self.call, record.step])
         if self.is_draining and self.keeper.is_safe:
@@ -286,6 +288,7 @@ class Snapshots:
         if not self.is_open:
             self.directory = Directory(self.memory, self.job, self.world)
             self.lineages = Lineages(self.directory, scripts[0], members, self.call)
+            self.history = History(self.directory)
             for lineage in self.previous.lineages.own() if self.previous else ():
                 self.lineages.standings[lineage] = Standing.FOREIGN
                 self.lineages.past.add(lineage)
