@@ -93,7 +93,8 @@ def build() -> graywire.torch.Run:
         note("step", step=n, began=began, digest=digest)
 
     note("built", megabytes=sum(12e-6 * local(it).numel() for it in model.parameters()))
-    return graywire.torch.Run(step, {"model": model, "optimizer": optimizer}, start)
+    state = {"model": model, "optimizer": optimizer}
+    return graywire.torch.Run(step, state, start, latest=lambda: 0)
 
 
 logging.getLogger("graywire").addHandler(Notes())

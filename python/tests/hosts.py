@@ -60,7 +60,7 @@ def builder(path):
                 note(path, "start", dist.get_rank())
             return 0
 
-        return Run(step, dict(shared=shared, frozen=frozen, own=own), start)
+        return Run(step, dict(shared=shared, frozen=frozen, own=own), start, latest=lambda: 0)
 
     return build
 

@@ -19,7 +19,7 @@ from conftest import Job
 from training import init
 
 import graywire.torch
-from graywire.torch import Refused, train
+from graywire.torch import Refused, Run, train
 
 
 def bits(it):
@@ -131,7 +131,8 @@ class Trial:
                     Path(f"{folder}/stopped-{stop}-{rank}").touch()
                     time.sleep(300)
 
-            run.step = step
+            # No script's steps write the checkpoint that its `start` reads.
+            run.step, run.latest = step, None if run.start is Run.start else lambda: 0
             return run
 
         if mode == "plain":

@@ -54,7 +54,8 @@ import atexit, os, time
 atexit.register(lambda: open("exited", "w").close())
 import graywire.torch
 graywire.torch.init_process_group()
-run = lambda: graywire.torch.Run(lambda n: None, {}, start=lambda: print("started", flush=True) or 0)
+start = lambda: print("started", flush=True) or 0
+run = lambda: graywire.torch.Run(lambda n: None, {}, start, latest=lambda: 0)
 graywire.torch.train(run, 9, every=2, memory="memory")
 if os.environ["RANK"] == os.environ["TORCHELASTIC_RESTART_COUNT"] == "0":
     while not os.path.exists("exited"):

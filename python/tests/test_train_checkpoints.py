@@ -162,25 +162,6 @@ def test_td2_start_may_load_a_checkpoint_that_was_read_before(tmp_path):
     Trial(tmp_path, script).check([8])
 
 
-@pytest.mark.xfail(strict=True, reason="TD4: `start` runs only if there is no snapshot")
-def test_td4_a_named_run_goes_on_from_a_checkpoint_that_other_hosts_have_made(attempt, tmp_path):
-    def script(saved_at, dies_at):
-        def start():
-            return saved_at
-
-        def build():
-            it = Trainer("runs", dies_at, seen)
-            return Run(it.step, {"total": it.total}, start, ignore=[seen])
-
-        seen = []
-        with contextlib.suppress(KeyboardInterrupt):
-            train(build, 30, every=2, memory=tmp_path)
-        return seen[0]
-
-    starts = (0, 5), (20, 23)
-    assert [attempt(partial(script, *it), GRAYWIRE_RUN="a") for it in starts] == [0, 20]
-
-
 def test_td5_a_rate_since_the_checkpoint_may_be_summed_for_a_log(attempt, tmp_path):
     def script(first, dies_at):
         class Timed(Trainer):

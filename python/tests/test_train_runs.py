@@ -47,7 +47,7 @@ def adding(amount, started, stop_at=None):
             if n == stop_at:
                 raise KeyboardInterrupt
 
-        return Run(step, {"total": total}, start=lambda: started.append(0) or 0, ignore=[started])
+        return Run(step, {"total": total}, lambda: started.append(0) or 0, [started], lambda: 0)
 
     return build
 

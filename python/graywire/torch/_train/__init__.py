@@ -12,7 +12,8 @@ from typing import Any
 from graywire import _lease
 from graywire.torch import _job
 from graywire.torch._train.agreement import Refused
-from graywire.torch._train.loop import Run, _Training
+from graywire.torch._train.loop import _Training
+from graywire.torch._train.script import Run
 from graywire.torch._train.snapshots import Snapshots
 
 __all__ = ["Refused", "Run", "train"]

@@ -4,15 +4,13 @@ import gc
 import logging
 import math
 import time
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from typing import Any
+from collections.abc import Callable
 
 import torch.distributed as dist
 
 from graywire import Fenced, TimedOut, _lease
 from graywire.torch import _job
-from graywire.torch._train import callbacks, chance, compiling, history, loaders
+from graywire.torch._train import callbacks, chance, compiling, history, loaders, precedence
 from graywire.torch._train.agreement import (
     Refused,
     agree,
@@ -23,6 +21,7 @@ from graywire.torch._train.agreement import (
 )
 from graywire.torch._train.packing import pack, unpack
 from graywire.torch._train.pieces import Stream, name_of
+from graywire.torch._train.script import Run, first_step
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.session import Saved, Session, Survey, given
 from graywire.torch._train.snapshots import Snapshots
@@ -44,22 +43,6 @@ _REGISTERS = (
 )
 
 
-@dataclass
-class Run:
-    """What ``build`` returns."""
-
-    #: One whole step: data, both passes, the update, validation, checkpoints. It may run again.
-    step: Callable[[int], object]
-    #: All that steps change, by name: modules, optimizers, tensors, random generators, lists,
-    #: dictionaries, and objects with ``state_dict`` and ``load_state_dict``.
-    state: dict[str, Any]
-    #: Runs only if there is no snapshot. It may read a checkpoint, and returns the first step.
-    start: Callable[[], int] = lambda: 0
-    #: What steps may change although no weight depends on it: objects, or the names of variables,
-    #: of environment variables and of packages.
-    ignore: Sequence[Any] = ()
-
-
 class _Training:
     def __init__(
         self,
@@ -78,6 +61,8 @@ class _Training:
         #: Digests of what the outer seal has found, by which a snapshot is known for this call's.
         self.given: dict[str, str] = {}
         self.furthest, self.failures, self.is_under_way = -1, 0, False
+        #: The step of the run's checkpoint, once `start` has told this recovery.
+        self.checkpoint: int | None = None
 
     def run(self, most_retries: int) -> Run:
         while True:
@@ -165,6 +150,7 @@ class _Training:
         return at + max(math.ceil(paused * count / max(allowed, 1e-9)), 1)
 
     def restore(self) -> tuple[Run, Session, Twin, int]:
+        self.checkpoint = None
         while not (claimed := self.claim()):
             pass
         run, session, twin, saved = claimed
@@ -177,15 +163,14 @@ class _Training:
             agree(complaint, at := known.step)
             _log.info("replaying from step %d", at)
             complaint = session.load(saved, may_differ) or session.seal.broken()
-        elif not isinstance(at := run.start(), int) or at < 0:
-            raise TypeError(f"`start` must return the first step's number, and not {at!r}")
         else:
+            at = first_step("start", run.start)
             session.part_from_checkpoint()
         agree(complaint, at)
         return run, session, twin, at
 
     def claim(self) -> tuple[Run, Session, Twin, Saved | None] | None:
-        """Builds for the furthest snapshot. Returns nothing if that turns out to be another call's."""
+        """Builds for the furthest snapshot. Returns nothing if it must fetch and build again."""
         streams = self.snapshots.fetch()
         saved = Saved(streams) if streams else None
         origin = [it.copy() for it in streams[0]] if saved else self.origin
@@ -195,6 +180,8 @@ class _Training:
             compiling.load(saved.compiled if saved else {})
         run, session = self.rebuild(origin, saved.survey if saved else None)
         made, twin = self.fingerprint(session), Twin(None, "")
+        if saved and not self.outranks_checkpoint(run):
+            return None
         doubt = "" if saved or not self.compare else doubt_of(session)
         if not saved and can_be_built_twice(session):
             drawn = pack(chance.generators())
@@ -222,6 +209,14 @@ class _Training:
         self.origin = origin
         return run, session, twin, saved
 
+    def outranks_checkpoint(self, run: Run) -> bool:
+        """Whether the fetched snapshot does, and this build can still load it."""
+        step, is_started = self.checkpoint, False
+        if step is None:
+            step, is_started = precedence.checkpoint(run, self.snapshots.may_be_outrun())
+            self.checkpoint = step if is_started else None
+        return not (self.snapshots.yield_to(step) or is_started)
+
     def fingerprint(self, session: Session) -> dict[str, str]:
         made, complaint = {}, ""
         try:
@@ -231,7 +226,7 @@ class _Training:
         # PyTorch names groups by a count, in which survivors would be ahead of a replacement.
         if len(_job._live()) != self.groups:
             complaint = "`build` made a process group. Make groups and meshes before `train`"
-        agree(complaint, None)
+        agree(precedence.complaint(session.run) or complaint, None)
         return made
 
     def rebuild(self, origin: Stream, survey: Survey | None) -> tuple[Run, Session]:

@@ -25,8 +25,10 @@ def name() -> str | None:
     return os.environ.get("GRAYWIRE_RUN") or None
 
 
-def is_restart() -> bool:
-    return os.environ.get("TORCHELASTIC_RESTART_COUNT", "0") != "0"
+def restarts() -> int:
+    """How many jobs the launcher has started before this one."""
+    count = os.environ.get("TORCHELASTIC_RESTART_COUNT", "")
+    return int(count) if count.isdecimal() else 0
 
 
 def launch() -> Launch:

@@ -9,7 +9,7 @@ import contextlib
 import functools
 import types
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import Any, NamedTuple
 
 import torch
 
@@ -30,12 +30,10 @@ from graywire.torch._train.identity import is_incidental
 from graywire.torch._train.packing import local, pack, unpack
 from graywire.torch._train.paths import REMEDY, Views, by_path, digest, reach, text_of, values
 from graywire.torch._train.pieces import Stream, name_of
+from graywire.torch._train.script import Run
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.slots import Slots
 from graywire.torch._train.state import State, Unsaved, naming
-
-if TYPE_CHECKING:
-    from graywire.torch._train.loop import Run
 
 _FORM, _ADDED = 3, 4
 
@@ -74,7 +72,7 @@ class Saved:
 
 
 class Session:
-    def __init__(self, run: "Run", outer: Seal, survey: Survey | None) -> None:
+    def __init__(self, run: Run, outer: Seal, survey: Survey | None) -> None:
         survey = survey or Survey(True, callbacks.unseen_operators(), _FORM)
         patches = callbacks.held_by_libraries() if survey.is_patched else []
         #: The form of the snapshot that is loaded.

@@ -14,7 +14,7 @@ import torch.distributed as dist
 
 from graywire import GraywireError, _lease, _native
 from graywire.torch import _job
-from graywire.torch._train import identity, runs
+from graywire.torch._train import identity, precedence, runs
 from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
 from graywire.torch._train.directory import Directory, how_to_resume
 from graywire.torch._train.folder import mark
@@ -66,12 +66,12 @@ class Snapshots:
         self.compared = ""
         #: What holds only during a second ``build`` for that lineage.
         self.second_build = contextlib.ExitStack()
-        #: For each lineage that was found to be another call's, what differed.
-        self.differences: dict[str, str] = {}
+        #: For each lineage that has been passed over, why.
+        self.reasons: dict[str, str] = {}
         #: The furthest step that a living rank knows to have committed.
         self.reached = -1
         #: Until a fault, a host that cannot keep snapshots is refused. After one it may be a spare.
-        self.is_untroubled = not runs.is_restart()
+        self.is_untroubled = not runs.restarts()
         self.is_draining = self.is_short = False
         #: This rank's pieces, and all ranks' names of theirs, when they last met.
         self.live: dict[str, Stream] = {}
@@ -111,6 +111,21 @@ class Snapshots:
                 return streams
         raise GraywireError(f"something keeps damaging the snapshots in {self.memory}")
 
+    def may_be_outrun(self) -> bool:
+        """Whether the run may have got beyond the life of the fetched snapshot."""
+        assert self.record
+        step = self.record.step
+        is_doubted = self.reached > step or self.lineages.may_be_outrun(self.keeper.lineage, step)
+        return any(gather(is_doubted or precedence.is_beyond(self.history.reached, self.record)))
+
+    def yield_to(self, checkpoint: int) -> bool:
+        """Passes the fetched snapshot over, if the checkpoint of that step has left it behind."""
+        assert self.record
+        if is_outrun := precedence.is_beyond(checkpoint, self.record):
+            self.reasons[self.keeper.lineage] = f"there is a checkpoint of step {checkpoint}"
+            self.lineages.give_up(self.keeper.lineage)
+        return is_outrun
+
     def judge(self, session: Session, build: Any) -> Judge:
         return Judge(self.origins, session, build)
 
@@ -142,7 +157,7 @@ class Snapshots:
             rows = gather((min(odd, default=None), is_second))
             if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(rows) if it[0]]:
                 if all(it[1] for it in rows):
-                    self.differences[lineage] = words[0]
+                    self.reasons[lineage] = f"it may be another call's, as {words[0]}"
                     self.lineages.standings[lineage] = Standing.FOREIGN
                 return False
         elif record:
@@ -303,7 +318,7 @@ class Snapshots:
                 self.is_untroubled, why = False, "every copy of some piece of it is lost"
             else:
                 theirs = f"it is of {len(head.members)} ranks in {head.script}"
-                why = f"it is another call's, as {self.differences.get(lineage, theirs)}"
+                why = self.reasons.get(lineage, f"it is another call's, as {theirs}")
                 if runs.name() and lineage in self.lineages.unfinished and self.reached < 0:
                     raise Refused(
                         f"this run has the name of another. Its snapshot of step {head.step} is not "
@@ -315,11 +330,12 @@ class Snapshots:
                 self._warn_once(
                     f"back to `start`, and not to the snapshot of step {head.step}: {why}"
                 )
-        if self.reached >= 0 and not self.lineages.own() & self.lineages.furthest.keys():
+        seen = (self.lineages.own() | self.reasons.keys()) & self.lineages.furthest.keys()
+        if self.reached >= 0 and not seen:
             self._warn_once(
                 f"back to `start`: every copy of step {self.reached}'s snapshot is lost"
             )
-        elif not passed and self.call == 1 and (runs.name() or runs.is_restart()):
+        elif not passed and self.call == 1 and (runs.name() or runs.restarts()):
             self._warn_once(f"no host has a snapshot of this run in {self.memory}: on from `start`")
         troubles = gather(self.directory.trouble)
         if self.is_untroubled:
