@@ -8,6 +8,7 @@ processor gives the same bits.
 import contextlib
 import fcntl
 import hashlib
+import importlib
 import os
 import random
 import shutil
@@ -32,9 +33,11 @@ from graywire.torch._train.packing import pack
 from graywire.torch._train.state import State
 
 STORED, STEPS = Path(__file__).with_name("stored"), 14
+#: Version 2 lists the attributes of PyTorch's objects, which its releases before 2.16 do not all have.
+VERSIONS = [1, 2] if torch.__version__ >= "2.16" else [1]
 
 
-def builder(mesh, seen, stop_at=None):
+def builder(mesh, seen, stops=()):
     def build():
         torch.manual_seed(dist.get_rank()), random.seed(1), np.random.seed(2)
         layers = [torch.nn.Linear(4, 4, bias=False) for _ in range(2)]
@@ -47,7 +50,7 @@ def builder(mesh, seen, stop_at=None):
 
         def step(n):
             seen.append(n)
-            if n == stop_at:
+            if n in stops:
                 dist.barrier()
                 raise KeyboardInterrupt
             for model, optimizer in zip(models, optimizers, strict=True):
@@ -58,7 +61,8 @@ def builder(mesh, seen, stop_at=None):
             notes["draws"].append([random.randrange(99), int(np.random.randint(99))])
 
         state = dict(zip(["ddp", "fsdp", "sgd", "sharded"], [*models, *optimizers], strict=True))
-        return Run(step, dict(state, schedule=schedule, total=total, notes=notes), ignore=[seen])
+        state |= dict(schedule=schedule, total=total, notes=notes)
+        return Run(step, state, ignore=[seen, stops])
 
     return build
 
@@ -71,7 +75,7 @@ def start(folder, stop_at=None, command="script.py"):
         sys.argv, memory, seen = [command], Path(folder, f"host{init()}"), []
         mesh = init_device_mesh("cpu", (2,))
         try:
-            run = train(builder(mesh, seen, stop_at), STEPS, every=4, memory=memory)
+            run = train(builder(mesh, seen, [stop_at]), STEPS, every=4, memory=memory)
         except (KeyboardInterrupt, Refused) as error:
             return str(error)
         plain = builder(mesh, [])()
@@ -95,7 +99,7 @@ def unpack(archive, folder):
 
 
 @pytest.mark.parametrize("lost", [None, "host0"])
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", VERSIONS)
 def test_stored_snapshots_open_whole(tmp_path, version, lost):
     unpack(STORED / f"snapshots-{version}.tar.xz", tmp_path)
     lost and shutil.rmtree(tmp_path / lost)
@@ -156,5 +160,6 @@ def test_td6_neither_release_erases_the_others_running_job(job, tmp_path):
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
-        assert start(scratch, stop_at=10) == [""] * 2
+        # A label names the steps' globals by their module.
+        assert importlib.import_module(Path(__file__).stem).start(scratch, stop_at=10) == [""] * 2
         shutil.make_archive(str(STORED / f"snapshots-{sys.argv[1]}"), "xztar", scratch)

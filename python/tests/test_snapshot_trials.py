@@ -1,7 +1,8 @@
-"""What differs between two starts makes another trial only if the state depends on it."""
+"""A snapshot is a cache: it misses if anything that a step can reach differs between two starts."""
 
 import argparse
 import contextlib
+import fractions
 import operator
 import os
 import pickle
@@ -31,10 +32,11 @@ from graywire.torch._train import records
 # ruff: noqa: F811
 
 
-def fit(memory, dies_at=-1, **changes):
+def fit(memory, dies_at=-1, ignore=(), **changes):
     """Gives the first step that it has run."""
     usual = dict(warmup=2, milestones=[3], frozen=1, schedule="flat", log="", done=0, hidden=0)
     options, seen = argparse.Namespace(**usual | changes), []
+    ignored = [seen, "dies_at", "ignored", *ignore]
 
     def rate(n, length):
         return min(1, n / length)
@@ -56,7 +58,7 @@ def fit(memory, dies_at=-1, **changes):
             if n >= options.frozen and (n > 3 or options.schedule == "flat"):
                 total.add_(gain + (n == 1) * getattr(options, "neddih"[::-1]))
 
-        return Run(step, {"total": total}, lambda: options.done, ignore=[seen])
+        return Run(step, {"total": total}, lambda: options.done, ignored, lambda: 0)
 
     try:
         train(build, STEPS, every=2, memory=memory)
@@ -112,9 +114,14 @@ def test_j1_all_raise_if_a_replacement_has_come_to_another_trial(job, tmp_path):
     job.results()
 
 
-def test_it_is_resumed_with_another_log_and_another_checkpoint(attempt, tmp_path):
-    attempt(lambda: fit(tmp_path, dies_at=7))
-    assert attempt(lambda: fit(tmp_path, log="second", done=4)) == 6
+def test_another_log_or_checkpoint_misses_until_ignore_names_it(attempt, tmp_path):
+    def again(*ignore):
+        return attempt(partial(fit, tmp_path, ignore=ignore, log="b", done=4), GRAYWIRE_RUN="a")
+
+    attempt(lambda: fit(tmp_path, dies_at=7), GRAYWIRE_RUN="a")
+    assert "`options.done` differs" in again()
+    assert "`options.log` differs" in again("options.done")
+    assert again("options.done", "options.log") == 6
 
 
 def test_tb3_a_namespace_tells_a_trial_from_one_that_has_returned(attempt, tmp_path):
@@ -162,14 +169,14 @@ def test_a_later_calls_record_of_version_1_is_left_for_that_call():
     assert not record.is_first and record.script == "call 2 of train()"
 
 
-def test_q5_a_drawn_seed_and_a_drawn_name_do_not(attempt, tmp_path):
+def test_q5_a_drawn_seed_and_an_ignored_name_do_not(attempt, tmp_path):
     def sow(number):
         random.seed(number), torch.manual_seed(number)
 
     def script():
         sow(random.randint(1, 10**9))
         log = secrets.token_hex(4)
-        return fit(tmp_path, log=log)
+        return fit(tmp_path, ignore=["options.log"], log=log)
 
     assert [attempt(script) for _ in range(2)] == [0, 8]
 
@@ -238,7 +245,7 @@ def add_up(memory, term, dies_at=-1):
                 raise KeyboardInterrupt
             total.add_(0 if n else term(n))
 
-        return Run(step, {"total": (total := torch.zeros(1))}, ignore=[seen])
+        return Run(step, {"total": (total := torch.zeros(1))}, ignore=[seen, "dies_at"])
 
     with contextlib.suppress(KeyboardInterrupt):
         train(build, STEPS, every=2, memory=memory)
@@ -281,20 +288,71 @@ def test_tc9_a_setting_is_noticed_though_no_step_names_it(attempt, tmp_path, scr
     assert attempt(partial(script, tmp_path, 2)) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="J1: only a library's code reads this value")
-def test_known_issue_j1_so_is_one_that_only_a_library_reads(attempt, tmp_path):
+def that_only_a_library_reads(memory, number, *end):
+    rates = {"early": number}
+    return add_up(memory, lambda n: operator.itemgetter("early")(rates), *end)
+
+
+def in_a_librarys_object(memory, number, *end):
+    share = fractions.Fraction(number, 3)
+    return add_up(memory, lambda n: float(share), *end)
+
+
+def in_a_member_that_has_gone(memory, number, *end):
+    rates = {"early": 1} if number == 1 else {}
+    return add_up(memory, lambda n: sum(rates.values()), *end)
+
+
+def in_the_length_of_a_list(memory, number, *end):
+    stages = [object() for _ in range(number)]
+    return add_up(memory, lambda n: len(stages), *end)
+
+
+def in_code_with_no_source(memory, number, *end):
+    return add_up(memory, eval(f"lambda n: {number}", globals()), *end)
+
+
+def in_the_environment(memory, number, *end):
+    os.environ.update({"GAIN": "5"} if number == 1 else {})
+    return add_up(memory, lambda n: int(os.getenv("GAIN", "1")), *end)
+
+
+def in_a_chosen_path(memory, number, *end):
+    (data := memory / f"data{number}.{dist.get_rank()}").write_text(str(number))
+    return add_up(memory, lambda n: int(data.read_text()), *end)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        that_only_a_library_reads,
+        in_a_librarys_object,
+        in_a_member_that_has_gone,
+        in_the_length_of_a_list,
+        in_code_with_no_source,
+        in_the_environment,
+        in_a_chosen_path,
+    ],
+)
+def test_j1_whatever_a_step_can_reach_must_be_as_it_was(attempt, tmp_path, script):
+    for number, first in (2, 0), (1, 6):
+        (memory := tmp_path / str(number)).mkdir()
+        attempt(partial(script, memory, 1, 7))
+        assert attempt(partial(script, memory, number)) == first
+
+
+def test_a_files_contents_are_the_callers_to_keep(attempt, tmp_path):
     def script(number, *end):
-        rates = {"early": number}
-        return add_up(tmp_path, lambda n: operator.itemgetter("early")(rates), *end)
+        (data := tmp_path / f"data{dist.get_rank()}").write_text(str(number))
+        return add_up(tmp_path, lambda n: int(data.read_text()), *end)
 
-    attempt(partial(script, 1, 7))
-    assert attempt(partial(script, 2)) == 0
+    assert [attempt(partial(script, *it)) for it in ((1, 7), (2, -1))] == [None, 6]
 
 
-def test_tc5_a_printed_step_a_deadline_and_a_folder_are_no_settings(attempt, tmp_path):
+def test_tc5_a_deadline_a_dated_folder_and_an_ignored_step_are_no_settings(attempt, tmp_path):
     def script(done, dies_at):
         meta, deadline, seen = {"step": done}, time.time() + 3600, []
-        folder = f"run-{done}"
+        folder = f"runs/{time.time_ns()}"
 
         def build():
             def step(n):
@@ -307,7 +365,7 @@ def test_tc5_a_printed_step_a_deadline_and_a_folder_are_no_settings(attempt, tmp
                     model.eval(), print(folder), model.train()
 
             optimizer = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters())
-            return Run(step, dict(model=model, optimizer=optimizer), ignore=[seen])
+            return Run(step, dict(model=model, optimizer=optimizer), ignore=[seen, meta, "dies_at"])
 
         with contextlib.suppress(KeyboardInterrupt):
             train(build, STEPS, every=2, memory=tmp_path)
@@ -328,9 +386,7 @@ def test_tc6_a_word_that_a_seeded_generator_has_picked_is_one(attempt, tmp_path)
     assert [attempt(partial(script, it)) for it in (1, 2, 2)] == [0, 0, 8]
 
 
-def test_bu6_a_step_that_is_doubted_and_sound_leaves_the_living_run_alone(job, tmp_path):
-    """Its log is in memory, since no step that may use files is run twice."""
-
+def test_with_no_fault_a_step_that_reads_a_clock_runs_once(job, tmp_path):
     def main():
         rank, log = init(), []
 
@@ -349,7 +405,7 @@ def test_bu6_a_step_that_is_doubted_and_sound_leaves_the_living_run_alone(job, t
 
     job.size = 2
     for plain, calm in job.run(main):
-        assert calm == plain[:3] + plain[2:]
+        assert calm == plain
 
 
 def test_tc3_a_doubted_step_that_writes_a_file_runs_once(tmp_path):

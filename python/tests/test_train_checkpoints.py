@@ -24,14 +24,17 @@ from graywire.torch._train import twin
 # ruff: noqa: F811
 
 
+FAULTS = []
+
+
 class Trainer:
     def __init__(self, folder, dies_at, seen, gain=1):
         self.folder, self.total, self.seen, self.gain = folder, torch.zeros(1), seen, gain
-        self.dies_at = dies_at
+        FAULTS[:] = [dies_at]
 
     def step(self, n):
         self.seen.append(n), print(f"{self.folder}/{n}.pt"), dist.barrier()
-        if n == self.dies_at:
+        if n in FAULTS:
             raise KeyboardInterrupt
         self.total.add_(self.gain * (n == 0))
 
@@ -44,13 +47,14 @@ class Saving(Trainer):
         self.total.copy_(saved)
 
 
-def fit(memory, make):
+def fit(memory, make, *ignore):
     """Gives the first step that it has run."""
     seen = []
 
     def build():
         it = make(seen)
-        return Run(it.step, {"it": it if isinstance(it, Saving) else it.total}, ignore=[seen])
+        state = {"it": it if isinstance(it, Saving) else it.total}
+        return Run(it.step, state, ignore=[seen, FAULTS, *ignore])
 
     with contextlib.suppress(KeyboardInterrupt):
         train(build, STEPS, every=2, memory=memory)
@@ -115,7 +119,7 @@ def assert_resumes(tmp_path, program):
 def test_tg6_a_later_snapshot_waits_no_longer_for_a_twins_sake(attempt, tmp_path):
     def script():
         def build():
-            return Run(seen.append, {"it": Saving("runs", -1, None)}, ignore=[seen, waits])
+            return Run(seen.append, {"it": Saving("runs", -1, None)}, ignore=[seen, waits, FAULTS])
 
         waits, seen = [], []
         twin.catch_up = lambda wait=twin.catch_up: (waits.append(len(seen)), wait())
@@ -162,16 +166,17 @@ def test_td2_start_may_load_a_checkpoint_that_was_read_before(tmp_path):
     Trial(tmp_path, script).check([8])
 
 
-def test_td5_a_rate_since_the_checkpoint_may_be_summed_for_a_log(attempt, tmp_path):
+@pytest.mark.parametrize(("ignore", "resumed"), [((), 0), (["first"], 6)])
+def test_td5_a_step_from_the_checkpoint_must_be_ignored(attempt, tmp_path, ignore, resumed):
     def script(first, dies_at):
         class Timed(Trainer):
             def step(self, n):
                 dist.all_reduce(rate := torch.tensor(n + 1 - first))
                 print(f"{rate} steps"), super().step(n)
 
-        return fit(tmp_path, lambda seen: Timed("runs", dies_at, seen))
+        return fit(tmp_path, lambda seen: Timed("runs", dies_at, seen), *ignore)
 
-    assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, 6]
+    assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, resumed]
 
 
 @pytest.mark.xfail(strict=True, reason="TG7: it looks like a trial with another first state")
@@ -179,7 +184,7 @@ def test_known_issue_build_may_take_a_declared_value_from_a_checkpoint(attempt, 
     def script(best, dies_at):
         def build():
             it = Trainer("runs", dies_at, seen)
-            return Run(it.step, {"total": it.total, "notes": {"best": best}}, ignore=[seen])
+            return Run(it.step, {"total": it.total, "notes": {"best": best}}, ignore=[seen, FAULTS])
 
         seen = []
         with contextlib.suppress(KeyboardInterrupt):
@@ -189,10 +194,11 @@ def test_known_issue_build_may_take_a_declared_value_from_a_checkpoint(attempt, 
     assert [attempt(partial(script, *it)) for it in ((9.5, 7), (0.5, -1))] == [0, 6]
 
 
-def test_te3_a_step_that_only_a_helper_of_start_reads_is_no_setting(attempt, tmp_path):
+@pytest.mark.parametrize(("is_shared", "first"), [(False, 6), (True, 4)])
+def test_te3_starts_step_counts_only_if_the_steps_can_reach_it(attempt, tmp_path, is_shared, first):
     def script(saved_at, dies_at):
         def resume():
-            return options.resume_step
+            return saved.resume_step
 
         def build():
             def step(n):
@@ -200,14 +206,15 @@ def test_te3_a_step_that_only_a_helper_of_start_reads_is_no_setting(attempt, tmp
                 it.total.add_(getattr(options, f"{'ab'[n % 2]}_weight"))
 
             it = Trainer("runs", dies_at, seen)
-            return Run(step, {"total": it.total}, lambda: resume(), ignore=[seen])
+            return Run(step, {"total": it.total}, lambda: resume(), ignore=[seen, FAULTS])
 
-        options, seen = argparse.Namespace(a_weight=1, b_weight=2, resume_step=saved_at), []
+        options, seen = argparse.Namespace(a_weight=1, b_weight=2), []
+        (saved := options if is_shared else argparse.Namespace()).resume_step = saved_at
         with contextlib.suppress(KeyboardInterrupt):
             train(build, STEPS, every=2, memory=tmp_path)
         return seen[0]
 
-    assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, 6]
+    assert [attempt(partial(script, *it)) for it in ((0, 7), (4, -1))] == [0, first]
 
 
 def test_td9_a_worker_that_dies_during_a_snapshot_is_no_refusal(job, tmp_path):

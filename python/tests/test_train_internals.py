@@ -283,8 +283,3 @@ def kn2_steps_count_in_a_file_and_in_a_librarys_global(_):
 
 def test_kn2_with_no_fault_state_that_cannot_be_seen_does_no_harm(tmp_path):
     Trial(tmp_path, kn2_steps_count_in_a_file_and_in_a_librarys_global).check_calm()
-
-
-@pytest.mark.xfail(strict=True, reason="no recovery can roll back a file")
-def test_known_issue_a_recovery_brings_back_a_file(tmp_path):
-    Trial(tmp_path, kn2_steps_count_in_a_file_and_in_a_librarys_global).check([8])

@@ -256,12 +256,3 @@ def in_a_lasting_thread(n):
         threading.Thread(target=count, args=[far], name="counter", daemon=True).start()
     os.write(700, b".")
     return os.read(700, 1)[0]
-
-
-@pytest.mark.xfail(strict=True, reason="KN2: it cannot be told from a log, which may repeat")
-@pytest.mark.parametrize("count", [in_another_process, in_a_librarys_global, in_a_lasting_thread])
-def test_known_issue_a_recovery_brings_back_a_count(tmp_path, count):
-    def script(_):
-        return fitting(layers(), lambda n: torch.ones(8) * count(n) ** (n == 11))
-
-    Trial(tmp_path, script).check([8])

@@ -577,7 +577,7 @@ def a_stream_reads_ahead_after_a_load(_):
     return fitting(layers(), lambda _: next(batches), loader=loader)
 
 
-@pytest.mark.xfail(strict=True, reason="TG4, TG5, TH1: a load does not bring a stream's frame back")
+@pytest.mark.xfail(strict=True, reason="TG4, TH1: a load does not bring a stream's frame back")
 @pytest.mark.parametrize(
     "script",
     [
@@ -585,25 +585,9 @@ def a_stream_reads_ahead_after_a_load(_):
         a_sampler_seeds_its_local_generator_for_each_order,
         a_stream_seeds_a_local_generator_of_pythons_anew,
         a_stream_reads_ahead_after_a_load,
-        no_replayed_step_reads_a_stream_with_a_local_generator,
     ],
 )
 def test_known_issue_a_stream_goes_on_as_it_would_have(tmp_path, script):
-    Trial(tmp_path, script, size=1).check([8])
-
-
-@pytest.mark.xfail(
-    strict=True, reason="TC7, TE4, TH3: a new worker cannot start as the old one did"
-)
-@pytest.mark.parametrize(
-    "script",
-    [
-        two_sources_of_one_class_have_local_generators,
-        a_value_is_too_large_to_note,
-        an_order_that_was_drawn_again_gives_the_last_batch_alike,
-    ],
-)
-def test_known_issue_a_worker_gives_the_same_batches(tmp_path, script):
     Trial(tmp_path, script, size=1).check([8])
 
 

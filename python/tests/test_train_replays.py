@@ -197,4 +197,4 @@ def test_a_large_state_is_sliced_only_if_its_digest_takes_too_long(tmp_path, ste
     seal = Seal({}, (), State({"table": torch.zeros(2**23)}))
     for step in range(6):
         past.check(step, seal, step_s)
-    assert [it[2] for step in (4, 5) for it in past.rows[step]] == [slices] * 2
+    assert [it.slices for it in past.rows if it.step > 3] == [slices] * 2

@@ -47,7 +47,8 @@ def adding(amount, started, stop_at=None):
             if n == stop_at:
                 raise KeyboardInterrupt
 
-        return Run(step, {"total": total}, lambda: started.append(0) or 0, [started], lambda: 0)
+        ignore = [started, "stop_at"]
+        return Run(step, {"total": total}, lambda: started.append(0) or 0, ignore, lambda: 0)
 
     return build
 

@@ -285,11 +285,6 @@ def build_draws_an_unseeded_constant_that_is_read_only_much_later(run, model):
     return lambda n: n > 10 and order[0]
 
 
-@refused("gave other bits", "`compare=False`")
-def a_clock(run, model):
-    return lambda n: 1 + time.time() % 1
-
-
 class Forgetful:
     count = 0
 
@@ -657,6 +652,7 @@ def z3201_a_type_variable_holds_a_count(run, model):
 def ends(tmp_path_factory):
     scripts = {name: (script_of(case), FAULTS) for name, case in KEPT.items()}
     late_clock = script_of(lambda *_: lambda n: 1 + (n > 2) * time.time() % 1)
+    scripts["a_clock"] = script_of(lambda *_: lambda n: 1 + time.time() % 1), FAULTS[:1]
     scripts["a_late_clock"] = late_clock, FAULTS[:1]
     scripts |= {name: (script_of(case), []) for name, (case, _) in REFUSED.items()}
     return Drill(tmp_path_factory.mktemp("scripts"), scripts).run()
@@ -672,5 +668,6 @@ def test_through_faults_it_keeps_its_bits(ends, name):
     assert_same_bits(ends[name])
 
 
-def test_a_replay_that_gives_other_bits_is_refused(ends):
-    assert_refused(ends["a_late_clock"], "gave other bits", "`compare=False`")
+@pytest.mark.parametrize("name", ["a_clock", "a_late_clock"])
+def test_a_replay_that_gives_other_bits_is_refused(ends, name):
+    assert_refused(ends[name], "gave other bits", "`compare=False`")

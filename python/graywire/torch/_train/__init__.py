@@ -1,7 +1,8 @@
 """Training that outlives lost ranks and hosts: every rank rebuilds, loads a snapshot and replays.
 
-A snapshot is taken before one step and commits after that step, together with the digests of the
-state then. A recovery loads the snapshot, runs that step again, and must reach the same digests.
+A snapshot is taken before one step, and commits after it. Three rules govern a recovery from one:
+it misses on any doubt (judge.py), yields to a later checkpoint (precedence.py), and never
+contradicts a step that has ended (history.py).
 """
 
 import os
@@ -13,7 +14,7 @@ from graywire import _lease
 from graywire.torch import _job
 from graywire.torch._train.agreement import Refused
 from graywire.torch._train.loop import _Training
-from graywire.torch._train.script import Run
+from graywire.torch._train.session import Run
 from graywire.torch._train.snapshots import Snapshots
 
 __all__ = ["Refused", "Run", "train"]

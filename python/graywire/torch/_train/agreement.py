@@ -39,9 +39,9 @@ def refuse_if_any(complaints: Sequence[str], step: int | None = None) -> None:
             raise Refused(f"{when}rank {rank}: {complaint}")
 
 
-def agree(complaint: str, at: int | None) -> None:
+def agree(complaint: str, at: int | None = None) -> None:
     """All ranks refuse if one has a complaint, or if they would begin at different steps."""
-    raise_if_failed()
+    end_calls()
     catch_up()
     rows = gather((complaint, at))
     refuse_if_any([it[0] for it in rows], at)
@@ -50,12 +50,8 @@ def agree(complaint: str, at: int | None) -> None:
 
 
 def end_calls() -> None:
-    for group in _job._live():
+    """A step may have caught a call's error, and the groups that it did not strike would go on."""
+    for group in () if _job.has_failed() else _job._live():
         group.stream.drain()
-    raise_if_failed()
-
-
-def raise_if_failed() -> None:
-    """A step may have caught the error, and the groups that it did not strike would go on."""
     if _job.has_failed():
         raise GraywireError("a collective call has failed, and the step went on without it")

@@ -13,7 +13,7 @@ import sys
 import types
 import typing
 import weakref
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from typing import Any
 
 import torch
@@ -168,6 +168,17 @@ def _sources() -> str:
 def is_foreign(it: Any, ignored: Container[str] = ()) -> bool:
     module = module_of(it)
     return _is_foreign(module) and not (is_trusted(module, ignored) or issubclass(type(it), _ENDS))
+
+
+def is_own_function(it: Any) -> bool:
+    return type(it) is types.FunctionType and is_foreign(it)
+
+
+def variables_of(function: types.FunctionType) -> Iterator[tuple[str, Any]]:
+    """Those of its closure's variables that have a value."""
+    for name, cell in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):
+            yield name, cell.cell_contents
 
 
 @functools.lru_cache(4096)

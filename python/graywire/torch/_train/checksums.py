@@ -17,6 +17,7 @@ from torch.optim import Optimizer
 from graywire._native import Memory, digest
 from graywire.torch._train import containers
 from graywire.torch._train.callbacks import is_foreign
+from graywire.torch._train.conditions import saves_itself
 from graywire.torch._train.packing import local, raw
 from graywire.torch._train.parts import is_value
 from graywire.torch._train.paths import path_of
@@ -48,7 +49,9 @@ def checksum(seal: Seal, step: int, slices: int) -> tuple[str, int]:
     size = sum(it.nbytes for it in chosen)
     chosen += [_slice(it, step, slices * _MOMENT_SLICES) for it in _dense(moments)]
     folded = collections.defaultdict[torch.device, list[torch.Tensor]](list)
-    memories = [Memory(ascii([_brief(it) for it in values if is_value(it)]).encode())]
+    # Python refuses to write a very large number in decimals.
+    plain = [hex(it) if type(it) is int else it for it in values if is_value(it)]
+    memories = [Memory(repr(plain).encode())]
     for it in chosen:
         if isinstance(it, np.ndarray):
             memories.append(Memory(np.ascontiguousarray(it).reshape(-1).view(np.uint8).data))
@@ -69,7 +72,8 @@ def fold(tensor: torch.Tensor) -> list[torch.Tensor]:
     """
     plain = tensor.detach().resolve_conj().resolve_neg()
     plain = torch.view_as_real(plain) if plain.is_complex() else plain
-    words = plain.view(kind := _INTEGERS[plain.element_size()]).contiguous().view(-1)
+    words = plain.view(kind := _INTEGERS[plain.element_size()]).contiguous()
+    words = words.as_strided((words.numel(),), (1,))
     whole = len(words) // _WIDTH * _WIDTH
     rows = words[:whole].view(-1, _WIDTH)
     sums = [rows.sum(axis, dtype=kind) for axis in (0, 1)] if whole else []
@@ -85,11 +89,9 @@ def _dense(found: list[Any]) -> Iterator[Any]:
             it = local(it)
             if it.is_sparse:
                 yield from (it._indices(), it._values())
-            elif it.layout != torch.strided or it.is_meta or it.is_nested or it.is_quantized:
-                continue
             elif type(it) not in _PLAIN and hasattr(it, "__tensor_flatten__"):
                 yield from _dense([getattr(it, name) for name in it.__tensor_flatten__()[0]])
-            elif it.data_ptr():
+            elif it.layout == torch.strided and not it.is_nested and it.data_ptr():
                 yield it
 
 
@@ -103,43 +105,28 @@ def _slice(it: Any, step: int, slices: int) -> Any:
 
 def _values(seal: Seal) -> Iterator[Any]:
     """What declared containers hold, and the tensors in the script's objects that save themselves."""
-    selves = seal.state.selves
-    queue = [
-        (k, v, containers.is_container(v)) for k, v in selves.items() if not isinstance(v, Module)
-    ]
-    seen = {id(it) for it in selves.values()}
+    selves = {k: it for k, it in seal.state.selves.items() if not isinstance(it, Module)}
+    queue = [(name, it, containers.is_container(it)) for name, it in selves.items()]
+    seen = set(map(id, selves.values()))
     for path, it, is_whole in queue:
-        if isinstance(it, torch.Tensor | np.ndarray):
-            yield it
+        yield from [it] if isinstance(it, torch.Tensor | np.ndarray) else ()
         for key, part in _members(it):
             yield from filter(is_value, (key, part)) if is_whole else ()
-            if is_value(part):
-                continue
-            if id(part) not in seen and id(part) not in seal.seen and len(queue) < _MOST_VALUES:
+            is_old = is_value(part) or id(part) in seen or id(part) in seal.seen
+            if not (is_old or len(queue) > _MOST_VALUES or path_of(path, key) in seal.names):
                 seen |= set() if type(part) is tuple else {id(part)}
-                if (its := path_of(path, key)) not in seal.names:
-                    queue.append((its, part, is_whole))
+                queue.append((path_of(path, key), part, is_whole))
 
 
 def _members(it: Any) -> Any:
     if isinstance(it, dict | list | tuple | collections.deque):
-        keys = range(len(it) - 1, -1, -1)
-        pairs = (
-            reversed(it.items()) if isinstance(it, dict) else zip(keys, reversed(it), strict=False)
-        )
+        places = zip(reversed(range(len(it))), reversed(it), strict=False)
+        pairs = reversed(it.items()) if isinstance(it, dict) else places
         return itertools.islice(pairs, _LAST_MEMBERS if len(it) > _MOST_MEMBERS else None)
     if isinstance(it, Module):
         return itertools.chain(it.named_parameters(), it.named_buffers())
-    if containers.is_container(it) and not isinstance(it, type):
+    if isinstance(it, type | Optimizer | torch.utils.data.DataLoader):
+        return ()
+    if containers.is_container(it):
         return _members(containers.state_of(it))
-    is_open = is_foreign(it) and hasattr(it, "load_state_dict") and not isinstance(it, type)
-    if is_open and not isinstance(it, Optimizer | torch.utils.data.DataLoader):
-        return _members(getattr(it, "__dict__", {}))
-    return ()
-
-
-def _brief(value: Any) -> Any:
-    """Python refuses to write a very large number in decimals."""
-    if type(value) in (str, bytes):
-        return len(value), value[-_SMALL:]
-    return hex(value) if type(value) is int else value
+    return _members(getattr(it, "__dict__", ()) if is_foreign(it) and saves_itself(it) else ())

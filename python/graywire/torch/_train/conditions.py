@@ -66,7 +66,6 @@ def note(it: Any) -> Any:
 
 def impose(it: Any, noted: Any) -> None:
     chance.impose(holders(it), noted[0])
-    # Older snapshots have nothing of a stream's.
     for holder, its in zip(holders(it), noted[1], strict=False):
         if its:
             vars(holder).update(its)
@@ -108,7 +107,7 @@ class Inputs:
         values = unpack(noted, self.known)
         for pair in zip(self.objects, values, strict=False):
             containers.put(*pair)
-        if undo and len(values) > len(self.objects):
+        if undo:
             self.images.show(values[-1], undo)
 
 

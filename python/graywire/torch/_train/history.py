@@ -4,13 +4,13 @@ Each step leaves a digest of the state in its rank's folder, and must give it ag
 That needs no knowledge of where a script has hidden the state that did not come back.
 """
 
-import collections
 import contextlib
-import os
 import secrets
 import time
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import torch
 
@@ -27,8 +27,13 @@ CAUSES = (
     "not deterministic. For such kernels, `compare=False` drops only this comparison"
 )
 
-#: A rank, a step, the number of slices, and the digest, which is empty without `compare`.
-Row = tuple[int, int, int, str]
+
+class Row(NamedTuple):
+    rank: int
+    step: int
+    slices: int
+    #: Empty without `compare`.
+    digest: str
 
 
 class History:
@@ -36,99 +41,74 @@ class History:
 
     def __init__(self, directory: Directory) -> None:
         self.directory, self.lineage = directory, ""
-        #: This rank's, by step. A host that returns may bring another digest of a step.
-        self.rows: dict[int, set[Row]] = collections.defaultdict(set)
+        self._slices, self._file = 1, HISTORY + secrets.token_hex(8)
+        #: This rank's. A host that returns may bring a second digest of a step.
+        self.rows: set[Row] = set()
         #: The step after the last one that any rank had ended before this recovery.
         self.reached = 0
-        self._slices, self._file = 1, ""
 
     def recall(self, lineage: str) -> None:
         """All ranks do this together, once they have taken over the lineage's folders."""
-        if lineage != self.lineage:
-            self.lineage = lineage
-            self.rows.clear()
-        rank, folder = self.directory.rank, self.directory.folder(lineage).path
-        rows = {it for name in _files(folder) for it in _read(folder / name)}.union(
-            *self.rows.values()
-        )
-        others = [it for it in rows if it[0] != rank]
-        ends, strays = zip(
-            *gather((max((it[1] + 1 for it in rows), default=0), others)), strict=True
-        )
-        self.reached = max(ends)
-        for it in rows.union(*strays):
-            if it[0] == rank:
-                self.rows[it[1]].add(it)
-        self._file = self._file or self._new_name()
+        rows = self.rows if lineage == self.lineage else set()
+        self.lineage, rank = lineage, self.directory.rank
+        rows = rows.union(*map(_read, self._files()))
+        end = max((it.step + 1 for it in rows), default=0)
+        told = gather((end, [it for it in rows if it.rank != rank]))
+        self.reached = max(it[0] for it in told)
+        self.rows = {it for it in rows.union(*(x[1] for x in told)) if it.rank == rank}
 
     def check(self, step: int, seal: Seal | None, step_s: float) -> float:
         """All ranks do this when a step has ended. With no ``seal``, it notes only that.
 
         Returns the seconds that the digest has taken.
         """
-        if not seal:
-            self._note(step, "")
-            return 0
         began = time.monotonic()
-        for device in {it.device for it in seal.state.tensors if it.is_cuda}:
+        for device in {it.device for it in seal.state.tensors if it.is_cuda} if seal else ():
             torch.cuda.synchronize(device)
         step_s, began = step_s + time.monotonic() - began, time.monotonic()
-        known = {it[2:] for it in self.rows[step] if it[3]}
-        now = {it: checksum(seal, step, it) for it in dict(known) or [self._slices]}
-        took = time.monotonic() - began
-        if step < self.reached:
+        known, is_replay = list[Row](), step < self.reached
+        if seal and is_replay:
+            known = [it for it in self.rows if it.step == step and it.digest]
+            is_odd = any(checksum(seal, step, it.slices)[0] != it.digest for it in known)
             # No later step may write a checkpoint of what has been contradicted.
-            is_odd = any(now[slices][0] != digest for slices, digest in known)
-            agree(f"step {step} gave other bits when it was run again. {CAUSES}" * is_odd, None)
+            agree(f"step {step} gave other bits when it was run again. {CAUSES}" * is_odd)
         if not known:
-            digest, size = now[self._slices]
-            self._note(step, digest)
-            if took > SHARE * step_s and size > _FEW_BYTES:
+            digest, size = checksum(seal, step, self._slices) if seal else ("", 0)
+            self.rows.add(row := Row(self.directory.rank, step, self._slices, digest))
+            self._append({row})
+            if (took := time.monotonic() - began) > SHARE * step_s and size > _FEW_BYTES:
                 self._slices *= 2
             elif self._slices > 1 and (2 * took < SHARE * step_s or 2 * size <= _FEW_BYTES):
                 self._slices //= 2
-        return took
+        return time.monotonic() - began
 
     def forget(self, before: int) -> None:
         """Comes when the snapshot of that step has committed."""
-        for step in [it for it in self.rows if it < before]:
-            del self.rows[step]
-        self._file, folder = self._new_name(), self.directory.folder(self.lineage).path
-        if self._append(set[Row]().union(*self.rows.values())):
-            for name in set(_files(folder)) - {self._file}:
-                with contextlib.suppress(OSError):
-                    os.remove(folder / name)
+        old, self._file = self._files(), HISTORY + secrets.token_hex(8)
+        self.rows = {it for it in self.rows if it.step >= before}
+        for path in old if self._append(self.rows) else ():
+            with contextlib.suppress(OSError):
+                path.unlink()
 
-    def _note(self, step: int, digest: str) -> None:
-        self.rows[step] = {(self.directory.rank, step, self._slices, digest)}
-        self._append(self.rows[step])
-
-    def _new_name(self) -> str:
-        return f"{HISTORY}{secrets.token_hex(8)}"
+    def _files(self) -> list[Path]:
+        folder = self.directory.folder(self.lineage).path
+        return [folder / it for it in entries(folder) if it.startswith(HISTORY)]
 
     def _append(self, rows: set[Row]) -> bool:
         """If the host's memory is full, only this process has the rows."""
         lines = (" ".join(map(str, it)).encode() for it in rows)
         path = self.directory.folder(self.lineage).path / self._file
-        with contextlib.suppress(OSError):
-            with open(path, "ab") as file:
-                # A row that was cut short spoils no other.
-                file.write(b"".join(b"\n%b %08x" % (it, zlib.crc32(it)) for it in lines))
-            return True
+        with contextlib.suppress(OSError), open(path, "ab", buffering=0) as file:
+            # A row that was cut short spoils no other.
+            data = b"".join(b"\n%b %08x" % (it, zlib.crc32(it)) for it in lines)
+            return file.write(data) == len(data)
         return False
 
 
-def _files(folder: Path) -> list[str]:
-    return [it for it in entries(folder) if it.startswith(HISTORY)]
-
-
-def _read(path: Path) -> list[Row]:
+def _read(path: Path) -> Iterator[Row]:
     """The rows that are sound."""
-    rows = []
     with contextlib.suppress(FileNotFoundError, IsADirectoryError, PermissionError):
-        for line in path.read_bytes().split(b"\n"):
-            text, _, check = line.rpartition(b" ")
+        for text, _, check in (it.rpartition(b" ") for it in path.read_bytes().split(b"\n")):
             if text and check == b"%08x" % zlib.crc32(text):
                 rank, step, slices, digest = text.decode().split(" ")
-                rows.append((int(rank), int(step), int(slices), digest))
-    return rows
+                yield Row(int(rank), int(step), int(slices), digest)

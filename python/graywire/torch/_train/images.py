@@ -7,6 +7,7 @@ once. Attributes are read and written directly, and whatever cannot be noted is 
 import collections
 import contextlib
 import enum
+import functools
 import os
 import types
 from collections.abc import Container, Iterable
@@ -178,16 +179,15 @@ def _refill(it: Any, members: Any, undo: contextlib.ExitStack) -> None:
     put(members)
 
 
-def _slots(it: Any) -> dict[str, Any]:
-    items = (
-        x for base in type(it).__mro__ if "__slots__" in vars(base) for x in vars(base).items()
-    )
+@functools.lru_cache(1024)
+def slots_of(kind: Any) -> dict[str, Any]:
+    items = (x for base in kind.__mro__ if "__slots__" in vars(base) for x in vars(base).items())
     return {name: x for name, x in items if isinstance(x, types.MemberDescriptorType)}
 
 
 def _attributes(it: Any) -> dict[str, Any]:
     found = dict(getattr(it, "__dict__", ()))
-    for name, slot in _slots(it).items():
+    for name, slot in slots_of(type(it)).items():  # type: ignore[arg-type]
         with contextlib.suppress(AttributeError):
             found[name] = slot.__get__(it)
     return found
@@ -195,7 +195,7 @@ def _attributes(it: Any) -> dict[str, Any]:
 
 def _set(it: Any, name: str, *value: Any) -> None:
     """With no value it deletes the attribute. None of the script's code runs."""
-    if slot := _slots(it).get(name):
+    if slot := slots_of(type(it)).get(name):  # type: ignore[arg-type]
         slot.__set__(it, *value) if value else slot.__delete__(it)
     elif value:
         vars(it)[name] = value[0]

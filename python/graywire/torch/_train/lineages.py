@@ -109,17 +109,6 @@ class Lineages:
         unmark(path, marks(path) - words)
         self.skipped.discard(lineage)
 
-    def may_be_outrun(self, lineage: str, step: int) -> bool:
-        """Whether some job may have gone on without the snapshot of that step."""
-        heads = (x for it, x in self.furthest.items() if self.standings[it] != Standing.FOREIGN)
-        return lineage in self.skipped or any(it.step > step for it in heads)
-
-    def give_up(self, lineage: str) -> None:
-        if self.standings[lineage] != Standing.DOUBTED:
-            self.spent.add(lineage)
-        self.standings[lineage] = Standing.FOREIGN
-        self.unfinished.discard(lineage)
-
     def own(self) -> set[str]:
         return {it for it, standing in self.standings.items() if standing == Standing.OWN}
 

@@ -95,8 +95,8 @@ def save_order(loader: Any) -> Any:
 @contextlib.contextmanager
 def ordered(loader: Any, order: Any) -> Iterator[None]:
     """The iterator that a load makes in here, be it the script's load, gets the saved one's order."""
-    noted, draw, states, is_unused, *more = order
-    wanted = {_REDRAW: draw and _Draw(**draw), workers.GENERATORS: states} | dict(*more)
+    noted, draw, states, is_unused, more = order
+    wanted = {_REDRAW: draw and _Draw(**draw), workers.GENERATORS: states} | more
     vars(loader).update(wanted)
     yield
     for name in wanted:

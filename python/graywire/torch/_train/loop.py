@@ -11,23 +11,16 @@ import torch.distributed as dist
 from graywire import Fenced, TimedOut, _lease
 from graywire.torch import _job
 from graywire.torch._train import callbacks, chance, compiling, history, loaders, precedence
-from graywire.torch._train.agreement import (
-    Refused,
-    agree,
-    catch_up,
-    end_calls,
-    gather,
-    raise_if_failed,
-)
+from graywire.torch._train.agreement import Refused, agree, catch_up, end_calls, gather
+from graywire.torch._train.judge import Judge
 from graywire.torch._train.packing import pack, unpack
 from graywire.torch._train.pieces import Stream, name_of
-from graywire.torch._train.script import Run, first_step
 from graywire.torch._train.seal import Seal
-from graywire.torch._train.session import Saved, Session, Survey, given
+from graywire.torch._train.session import Run, Saved, Session, Survey, given
 from graywire.torch._train.snapshots import Snapshots
 from graywire.torch._train.state import Unsaved
 from graywire.torch._train.trust import is_trusted
-from graywire.torch._train.twin import Twin, can_be_built_twice, doubt_of, warn_of
+from graywire.torch._train.twin import Twin, can_be_built_twice, warn_of_kernels
 
 _log = logging.getLogger("graywire")
 
@@ -61,8 +54,6 @@ class _Training:
         #: Digests of what the outer seal has found, by which a snapshot is known for this call's.
         self.given: dict[str, str] = {}
         self.furthest, self.failures, self.is_under_way = -1, 0, False
-        #: The step of the run's checkpoint, once `start` has told this recovery.
-        self.checkpoint: int | None = None
 
     def run(self, most_retries: int) -> Run:
         while True:
@@ -101,16 +92,13 @@ class _Training:
                 began, streams, complaint = time.monotonic(), [], ""
                 end_calls()
                 try:
-                    complaint = (
-                        "" if at == check != due and at < self.steps else session.seal.broken()
-                    )
+                    if at == due or at >= self.steps:
+                        complaint = session.seal.broken()
                     streams = [self.origin, *session.save()]
                 except Unsaved as error:
                     complaint = complaint or str(error)
                 if twin.session and first < at == due < self.steps:
-                    complaint = twin.rehearse(session, streams, complaint, at)
-                if at == check:
-                    complaint = complaint or twin.compare(streams, at)
+                    complaint = twin.rehearse(session, streams, complaint)
                 _lease.hold()
                 cost = paused, stepped, digested, count
                 table, costs = snapshots.meet(at, streams, complaint, cost)
@@ -129,10 +117,9 @@ class _Training:
             _lease.hold()
             began, self.is_under_way = time.monotonic(), True
             run.step(at)
-            raise_if_failed()
             end_calls()
             step_s, seal = time.monotonic() - began, session.seal if self.compare else None
-            digested += snapshots.history.check(at, seal, step_s)
+            digested += min(snapshots.history.check(at, seal, step_s), history.SHARE * step_s)
             at, count, stepped = at + 1, count + 1, stepped + step_s
             if at > self.furthest:
                 self.furthest, self.failures = at, 0
@@ -144,19 +131,17 @@ class _Training:
             return at - at % self.every + self.every
         # The other ranks' pauses include their wait for the slowest.
         paused, stepped, digested, count = min(costs)
-        allowed = min(
-            _SHARE * stepped, _WHOLE_SHARE * stepped - min(digested, history.SHARE * stepped)
-        )
+        allowed = min(_SHARE * stepped, _WHOLE_SHARE * stepped - digested)
         return at + max(math.ceil(paused * count / max(allowed, 1e-9)), 1)
 
     def restore(self) -> tuple[Run, Session, Twin, int]:
-        self.checkpoint = None
-        while not (claimed := self.claim()):
+        order = precedence.Precedence(self.snapshots)
+        while not (claimed := self.claim(order)):
             pass
         run, session, twin, saved = claimed
         # Later, a thread may be one that a step has started to write a checkpoint.
         complaint = "" if self.furthest >= 0 else session.seal.shared_with_a_thread()
-        may_differ = self.snapshots.judge(session, self.build).may_differ
+        may_differ = Judge(self.snapshots.origins, session, self.build).may_differ
         complaint = complaint or session.adopt(saved.built if saved else twin.built, may_differ)
         if saved and (known := self.snapshots.record):
             # A load makes collective calls, so all ranks must come to it.
@@ -164,12 +149,12 @@ class _Training:
             _log.info("replaying from step %d", at)
             complaint = session.load(saved, may_differ) or session.seal.broken()
         else:
-            at = first_step("start", run.start)
+            at = precedence.first_step("start", run.start)
             session.part_from_checkpoint()
         agree(complaint, at)
         return run, session, twin, at
 
-    def claim(self) -> tuple[Run, Session, Twin, Saved | None] | None:
+    def claim(self, order: precedence.Precedence) -> tuple[Run, Session, Twin, Saved | None] | None:
         """Builds for the furthest snapshot. Returns nothing if it must fetch and build again."""
         streams = self.snapshots.fetch()
         saved = Saved(streams) if streams else None
@@ -179,10 +164,11 @@ class _Training:
         if self.is_under_way:
             compiling.load(saved.compiled if saved else {})
         run, session = self.rebuild(origin, saved.survey if saved else None)
-        made, twin = self.fingerprint(session), Twin(None, "")
-        if saved and not self.outranks_checkpoint(run):
+        made, twin = self.fingerprint(session), Twin(None)
+        if saved and not order.lets_load(run):
             return None
-        doubt = "" if saved or not self.compare else doubt_of(session)
+        if self.compare and not saved:
+            warn_of_kernels(session)
         if not saved and can_be_built_twice(session):
             drawn = pack(chance.generators())
             second, other = self.rebuild(origin, session.survey)
@@ -193,29 +179,20 @@ class _Training:
                 run, session, other = second, other, session
             else:
                 # The first may have filled a cache, and only it is what a plain loop would train.
-                agree(_REGISTERS * (session.patches != other.patches), None)
+                agree(_REGISTERS * (session.patches != other.patches))
                 chance.set_generators(unpack(drawn))
                 assert self.outer
                 session = Session(run, self.outer, session.survey)
                 made = {path: it for path, it in made.items() if again.get(path) == it}
-            twin = Twin(other, doubt)
+            twin = Twin(other)
             del second, other
             if not twin.session:
                 gc.collect()
-        elif doubt:
-            warn_of(doubt)
-        if not self.snapshots.claim(made, self.given, self.snapshots.judge(session, self.build)):
+        judge = Judge(self.snapshots.origins, session, self.build)
+        if not self.snapshots.claim(made, self.given, judge):
             return None
         self.origin = origin
         return run, session, twin, saved
-
-    def outranks_checkpoint(self, run: Run) -> bool:
-        """Whether the fetched snapshot does, and this build can still load it."""
-        step, is_started = self.checkpoint, False
-        if step is None:
-            step, is_started = precedence.checkpoint(run, self.snapshots.may_be_outrun())
-            self.checkpoint = step if is_started else None
-        return not (self.snapshots.yield_to(step) or is_started)
 
     def fingerprint(self, session: Session) -> dict[str, str]:
         made, complaint = {}, ""
@@ -226,7 +203,7 @@ class _Training:
         # PyTorch names groups by a count, in which survivors would be ahead of a replacement.
         if len(_job._live()) != self.groups:
             complaint = "`build` made a process group. Make groups and meshes before `train`"
-        agree(precedence.complaint(session.run) or complaint, None)
+        agree(precedence.complaint(session.run) or complaint)
         return made
 
     def rebuild(self, origin: Stream, survey: Survey | None) -> tuple[Run, Session]:
@@ -246,11 +223,9 @@ class _Training:
             session = Session(run, self.outer, survey)
         except Unsaved as error:
             # The other ranks hear this at the end of `fingerprint`, which they come to next.
-            agree(str(error), None)
+            agree(str(error))
             raise
-        session.has_kernels = any(
-            not is_trusted(by) for by, _ in callbacks.kernels()[len(earlier) :]
-        )
+        session.has_kernels = not all(is_trusted(x) for x, _ in callbacks.kernels()[len(earlier) :])
         return run, session
 
 

@@ -28,8 +28,9 @@ from torch.optim import Optimizer
 from graywire import Communicator
 from graywire.torch._train import conditions, libraries, loaders, wrappers
 from graywire.torch._train.agreement import is_a_lost_worker
-from graywire.torch._train.callbacks import Operators, is_foreign, kernels, words_in
+from graywire.torch._train.callbacks import Operators, is_foreign, kernels, variables_of, words_in
 from graywire.torch._train.chance import numpys_state
+from graywire.torch._train.images import slots_of
 from graywire.torch._train.packing import local, pack
 from graywire.torch._train.pieces import name_of
 from graywire.torch._train.settings import Settings
@@ -154,7 +155,7 @@ class Inspector:
         if issubclass(kind, _CONTEXTS):
             saved = _PREVIOUS
         attributes = dict(vars(it)) if _shows_attributes(kind) else {}
-        for name, slot in _slots(kind):
+        for name, slot in slots_of(kind).items():
             with contextlib.suppress(AttributeError):
                 attributes[name] = slot.__get__(it)
         if not self.is_inside and libraries.is_notebook(it):
@@ -204,11 +205,7 @@ class Inspector:
     def _variables(self, function: types.FunctionType) -> dict[Any, Any]:
         parts: dict[Any, Any] = {"<code>": function.__code__}
         parts |= {"<defaults>": function.__defaults__, "<keywords>": function.__kwdefaults__}
-        for name, cell in zip(
-            function.__code__.co_freevars, function.__closure__ or (), strict=True
-        ):
-            with contextlib.suppress(ValueError):
-                parts[f"${name}"] = cell.cell_contents
+        parts |= {f"${name}": it for name, it in variables_of(function)}
         if self._is_trusted(function.__globals__.get("__name__")):
             # A library's decorator passes for the function that it wraps.
             own = {} if self._is_trusted(function.__module__) else vars(function)
@@ -302,12 +299,6 @@ def _names_in(code: types.CodeType) -> tuple[frozenset[str] | None, tuple[str, .
 def _shows_attributes(kind: type) -> bool:
     """A native type may have attributes that only the garbage collector can list."""
     return bool(kind.__dictoffset__) and any("__dict__" in vars(it) for it in kind.__mro__)
-
-
-@functools.lru_cache(1024)
-def _slots(kind: type) -> list[tuple[str, Any]]:
-    items = (it for base in kind.__mro__ if "__slots__" in vars(base) for it in vars(base).items())
-    return [it for it in items if isinstance(it[1], types.MemberDescriptorType)]
 
 
 @functools.lru_cache(1024)

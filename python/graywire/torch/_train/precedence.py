@@ -4,18 +4,27 @@ A snapshot lives until its successor commits, and a replay repeats that life bit
 checkpoint from beyond it was made without the snapshot, and the replayed steps would overwrite it.
 """
 
+from collections.abc import Callable
+
 from graywire.torch._train import runs
 from graywire.torch._train.agreement import catch_up, gather
-from graywire.torch._train.records import Record
-from graywire.torch._train.script import Run, first_step, has_start
+from graywire.torch._train.lineages import Standing
+from graywire.torch._train.session import Run
+from graywire.torch._train.snapshots import Snapshots
+
+
+def first_step(name: str, function: Callable[[], int]) -> int:
+    if not isinstance(step := function(), int) or step < 0:
+        raise TypeError(f"`{name}` must return the first step's number, and not {step!r}")
+    return step
 
 
 def complaint(run: Run) -> str:
     """Says why the run's checkpoints could not be kept safe, and so asks ``latest`` once."""
     if run.latest:
         first_step("latest", run.latest)
-        return "" if has_start(run) else "`latest` needs a `start` that reads that checkpoint"
-    if has_start(run) and runs.name():
+        return "`latest` needs a `start` that reads that checkpoint" * (run.start is Run.start)
+    if run.start is not Run.start and runs.name():
         # Any job of that name may have run on other hosts, and has left no trace on these.
         return (
             "a run with GRAYWIRE_RUN and a `start` needs `Run(..., latest=...)`, or an old snapshot "
@@ -25,18 +34,31 @@ def complaint(run: Run) -> str:
     return ""
 
 
-def checkpoint(run: Run, may_be_outrun: bool) -> tuple[int, bool]:
-    """The step of the run's checkpoint, if that can matter, and whether ``start`` has run.
+class Precedence:
+    """For one recovery."""
 
-    All ranks do this together. ``start`` may write files, so it is asked only in doubt.
-    """
-    is_started = not run.latest and has_start(run) and may_be_outrun
-    step = first_step("start", run.start) if is_started else 0
-    step = first_step("latest", run.latest) if run.latest else step
-    catch_up()
-    return max(gather(step)), is_started
+    def __init__(self, snapshots: Snapshots) -> None:
+        self.snapshots = snapshots
+        #: What `start` has returned. It may write files, so it is asked only in doubt, and once.
+        self.started: int | None = None
 
-
-def is_beyond(step: int, record: Record) -> bool:
-    """The successor commits one step after it is due."""
-    return step > record.due + 1
+    def lets_load(self, run: Run) -> bool:
+        """Whether this build may load the fetched snapshot. All ranks ask this together."""
+        snapshots, lineages = self.snapshots, self.snapshots.lineages
+        record, lineage, standings = snapshots.record, snapshots.keeper.lineage, lineages.standings
+        assert record
+        # The successor commits one step after it is due.
+        end, step = record.due + 1, first_step("latest", run.latest) if run.latest else 0
+        seen = [x.step for it, x in lineages.furthest.items() if standings[it] != Standing.FOREIGN]
+        is_doubted = max(snapshots.reached, *seen) > record.step or snapshots.history.reached > end
+        can_ask = run.start is not Run.start and not run.latest and self.started is None
+        catch_up()
+        if must_ask := any(gather(can_ask and (is_doubted or lineage in lineages.skipped))):
+            self.started = first_step("start", run.start)
+            catch_up()
+        if (step := max(gather(max(step, self.started or 0)))) > end:
+            snapshots.reasons[lineage] = f"there is a checkpoint of step {step}"
+            lineages.spent |= set() if standings[lineage] == Standing.DOUBTED else {lineage}
+            lineages.unfinished.discard(lineage)
+            standings[lineage] = Standing.FOREIGN
+        return step <= end and not must_ask

@@ -17,7 +17,7 @@ from typing import Any
 from torch.nn import Module
 
 from graywire.torch._train import chance
-from graywire.torch._train.callbacks import is_foreign, module_of, words_in
+from graywire.torch._train.callbacks import is_foreign, is_own_function, module_of, words_in
 from graywire.torch._train.parts import OPAQUE, Inspector, is_value
 from graywire.torch._train.paths import (
     REMEDY,
@@ -76,7 +76,7 @@ class Seal:
             self.shadowed = self._shadowed()
         self._reach(roots, passed, self.names - self.shadowed)
         reached = list(self.seen.values())
-        codes = (it.__code__ for it in reached if type(it) is types.FunctionType and is_foreign(it))
+        codes = (it.__code__ for it in reached if is_own_function(it))
         if any("__subclasses__" in words_in(it) for it in codes):
             kinds = [it for it in reached if issubclass(type(it), type) and is_foreign(it)]
             for kind in kinds:
@@ -95,13 +95,9 @@ class Seal:
 
     def _ignored_variables(self) -> list[tuple[str, Any, Any]]:
         """Each one's name, a function that has it, and its value."""
-        functions = [it for it in self.made if type(it[1]) is types.FunctionType]
-        return [
-            (name, function, parts[f"${name}"])
-            for name in sorted(self.names)
-            for _, function, parts in functions
-            if f"${name}" in parts and is_foreign(function)
-        ]
+        functions = [it for it in self.made if is_own_function(it[1])]
+        pairs = ((name, *it[1:]) for name in sorted(self.names) for it in functions)
+        return [(name, it, parts[f"${name}"]) for name, it, parts in pairs if f"${name}" in parts]
 
     def unwatched(self) -> set[int]:
         """The ids of the objects that `ignore` gives or names."""

@@ -7,8 +7,8 @@ form, four more follow. They say how to load the others, and a replay need not g
 
 import contextlib
 import functools
-import types
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import torch
@@ -22,20 +22,38 @@ from graywire.torch._train import (
     loaders,
     wrappers,
 )
+from graywire.torch._train.callbacks import is_own_function
 from graywire.torch._train.contents import MEMORIES, Contents, lost
 from graywire.torch._train.feeding import feed_loaders
-from graywire.torch._train.flow import Flow
 from graywire.torch._train.guard import Guard
-from graywire.torch._train.identity import is_incidental
 from graywire.torch._train.packing import local, pack, unpack
-from graywire.torch._train.paths import REMEDY, Views, by_path, digest, reach, text_of, values
+from graywire.torch._train.paths import REMEDY, Views, by_path, digest, reach, text_of
 from graywire.torch._train.pieces import Stream, name_of
-from graywire.torch._train.script import Run
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.slots import Slots
+from graywire.torch._train.sources import Body, iterates
 from graywire.torch._train.state import State, Unsaved, naming
 
 _FORM, _ADDED = 3, 4
+
+
+@dataclass
+class Run:
+    """What ``build`` returns."""
+
+    #: One whole step: data, both passes, the update, validation, checkpoints. It may run again.
+    step: Callable[[int], object]
+    #: All that steps change, by name: modules, optimizers, tensors, random generators, lists,
+    #: dictionaries, and objects with ``state_dict`` and ``load_state_dict``.
+    state: dict[str, Any]
+    #: Runs if no snapshot will do. It may read a checkpoint, and returns the first step.
+    start: Callable[[], int] = lambda: 0
+    #: What steps may change, or a restart find changed, although no weight depends on it: objects,
+    #: or the names of variables, of environment variables and of packages.
+    ignore: Sequence[Any] = ()
+    #: The step that ``start`` would return now. It changes nothing. A snapshot that the checkpoint
+    #: has left behind is passed over. A named run that has a ``start`` needs this.
+    latest: Callable[[], int] | None = None
 
 
 class Survey(NamedTuple):
@@ -83,7 +101,7 @@ class Session:
         roots = {"step": run.step, "": callbacks.Operators(survey.unseen)}
         # The seal comes first, since neither `start` nor a load may change what is not declared.
         self.seal = Seal(roots, run.ignore, self.state, outer, patches)
-        self.contents = Contents(self.seal, functools.cache(lambda it: self.flow.iterates(it)))
+        self.contents = Contents(self.seal, functools.cache(lambda it: iterates(self._bodies, it)))
         #: What is in the objects that save themselves. If that cannot be listed, `fingerprint` says so.
         self.inside: Views = []
         with contextlib.suppress(Unsaved), naming("the state cannot be saved"), chance.undone():
@@ -97,8 +115,7 @@ class Session:
         #: The ids of what `build` has given to the state.
         self._given = {id(it) for _, _, x in self.inside for it in x.values()}
         self._given.update(map(id, self.state.settings()))
-        objects = (it for _, it, _ in self.reached)
-        self.flow = Flow(run.step, objects, self.seal.names, self.seal.unwatched())
+        self._bodies = [Body.of(it) for _, it, _ in self.reached if is_own_function(it)]
         declared = {k: it for k, it in self.state.selves.items() if loaders.is_loader(it)}
         self.slots, self.guard = Slots(self.seal.made, declared), Guard(self.state)
         feed_loaders(self.seal, self.inside, views)
@@ -230,22 +247,11 @@ class Session:
         rows = zip(table, recorded, strict=True)
         if self.form == 1:
             return [[*then[:2], now[2], then[3], *now[4:-_ADDED]] for now, then in rows]
-        if self.form == 2:
-            return [[*a[:2], b[2], a[3], *b[4:-_ADDED], *a[-_ADDED:]] for b, a in rows]
         return [now[:-_ADDED] + then[-_ADDED:] for now, then in rows]
-
-
-def digests(streams: list[Stream]) -> list[str]:
-    """Of those of a session's streams that a step must give alike each time."""
-    return [*map(name_of, streams[1:-_ADDED])]
 
 
 def given(outer: Seal) -> dict[str, str]:
     """Digests of the values and the script's code that were there before `build`."""
-    functions = (it for it in outer.made if type(it[1]) is types.FunctionType)
-    codes = [
-        (f"{k} (code)", text_of(it.__code__)) for k, it, _ in functions if callbacks.is_foreign(it)
-    ]
-    clocks = {path for path, text in values(outer.made) if is_incidental(text)}
+    codes = [(f"{k} (code)", text_of(x.__code__)) for k, x, _ in outer.made if is_own_function(x)]
     found = outer.options() | outer.constants() | by_path(codes, ())
-    return {path: digest(it) for path, it in found.items() if path not in clocks}
+    return {path: digest(it) for path, it in found.items()}

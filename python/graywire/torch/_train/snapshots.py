@@ -14,17 +14,17 @@ import torch.distributed as dist
 
 from graywire import GraywireError, _lease, _native
 from graywire.torch import _job
-from graywire.torch._train import identity, precedence, runs
+from graywire.torch._train import identity, runs
 from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
 from graywire.torch._train.directory import Directory, how_to_resume
 from graywire.torch._train.folder import mark
 from graywire.torch._train.history import CAUSES, History
-from graywire.torch._train.identity import Judge, Label
+from graywire.torch._train.identity import Label
+from graywire.torch._train.judge import Judge
 from graywire.torch._train.keeper import Keeper
 from graywire.torch._train.lineages import ENDED, RAISED, RETURNED, Lineages, Standing
 from graywire.torch._train.pieces import Stream, cut, name_of
 from graywire.torch._train.records import Record, Table
-from graywire.torch._train.session import Session
 from graywire.torch._train.sources import Origins
 from graywire.torch._train.watcher import EXITED
 
@@ -111,24 +111,6 @@ class Snapshots:
                 return streams
         raise GraywireError(f"something keeps damaging the snapshots in {self.memory}")
 
-    def may_be_outrun(self) -> bool:
-        """Whether the run may have got beyond the life of the fetched snapshot."""
-        assert self.record
-        step = self.record.step
-        is_doubted = self.reached > step or self.lineages.may_be_outrun(self.keeper.lineage, step)
-        return any(gather(is_doubted or precedence.is_beyond(self.history.reached, self.record)))
-
-    def yield_to(self, checkpoint: int) -> bool:
-        """Passes the fetched snapshot over, if the checkpoint of that step has left it behind."""
-        assert self.record
-        if is_outrun := precedence.is_beyond(checkpoint, self.record):
-            self.reasons[self.keeper.lineage] = f"there is a checkpoint of step {checkpoint}"
-            self.lineages.give_up(self.keeper.lineage)
-        return is_outrun
-
-    def judge(self, session: Session, build: Any) -> Judge:
-        return Judge(self.origins, session, build)
-
     def claim(self, made: dict[str, str], given: dict[str, str], judge: Judge) -> bool:
         """Whether what was fetched is this call's, by what ``build`` made from its first stream.
 
@@ -136,7 +118,8 @@ class Snapshots:
         """
         self.second_build.close()
         outer = judge.numbered(self.around._replace(given=given | self.around.given), self.earlier)
-        earlier, self.label = self.label, outer._replace(made=made | outer.made)
+        fixed = judge.outline() | outer.made
+        earlier, self.label = self.label, outer._replace(made=made | fixed)
         lineage, record = self.keeper.lineage, self.record
         standing = self.lineages.standings[lineage]
         if record and standing != Standing.OWN:
@@ -150,8 +133,8 @@ class Snapshots:
             moved = gather(self.label.has_moved(theirs))
             is_strict = standing == Standing.DOUBTED and (all(moved) or not moved[self.world.rank])
             odd, others = steady.differences(theirs)
-            odd = {it for it in odd if not judge.may_differ(it, others)}
             is_elsewhere = self.label.has_another_place(theirs)
+            odd = {it for it in odd if not judge.may_differ(it, others, is_elsewhere)}
             odd |= judge.choices(others) if is_strict else judge.settings(others, is_elsewhere)
             catch_up()
             rows = gather((min(odd, default=None), is_second))
@@ -161,7 +144,7 @@ class Snapshots:
                     self.lineages.standings[lineage] = Standing.FOREIGN
                 return False
         elif record:
-            self._check_replacements(judge)
+            self._check_replacements(judge, fixed)
         self.has_claimed = True
         self.lineages.adopt(lineage)
         if record:
@@ -249,13 +232,13 @@ class Snapshots:
         self.directory.close()
         atexit.register(self._exit, has_returned=not error)
 
-    def _check_replacements(self, judge: Judge) -> None:
+    def _check_replacements(self, judge: Judge, fixed: dict[str, str]) -> None:
         """One runs the script from its top, and may have come to another trial than the job is in."""
         odd = set()
         if self.offered and not self.has_claimed:
             made, given = self.label.differences(theirs := identity.decode(self.offered))
             odd = judge.settings(given, self.label.has_another_place(theirs))
-            odd |= made & self.around.made.keys()
+            odd |= {it for it in made & fixed.keys() if not judge.may_differ(it, given)}
         catch_up()
         for rank, path in enumerate(gather(min(odd, default=""))):
             if path:
@@ -347,9 +330,8 @@ class Snapshots:
         was_short, self.is_short = self.is_short, not (has_committed and self.keeper.is_safe)
         if self.is_short:
             last = f"step {self.record.step}'s stays" if self.record else "there is none yet"
-            fate = (
-                "has only one copy of some pieces" if has_committed else f"is skipped, and {last}"
-            )
+            lack = "has only one copy of some pieces"
+            fate = lack if has_committed else f"is skipped, and {last}"
             self._warn_once(
                 f"the snapshot of step {step} {fate}: {self.memory} is full or damaged for ranks "
                 f"{self.keeper.short[:8]}"

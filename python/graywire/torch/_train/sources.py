@@ -10,7 +10,7 @@ from collections import ChainMap
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from graywire.torch._train.callbacks import is_foreign
+from graywire.torch._train.callbacks import is_foreign, variables_of
 from graywire.torch._train.trust import is_trusted
 
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda
@@ -26,6 +26,7 @@ _OWN = {"getpid", "getppid", "gethostname", "uname", "strftime", "mkdtemp", "Tem
 _LISTINGS = {"glob", "listdir", "iterdir", "scandir"}
 _JOB_NUMBERS = {"SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}
 _DRAWS = {"randint", "randrange", "getrandbits", "random"}
+_ORDERLESS = {"len", "sorted", "min", "max", "sum", "bool", "set", "frozenset", "print"}
 
 
 class Body:
@@ -40,11 +41,7 @@ class Body:
 
     @classmethod
     def of(cls, function: types.FunctionType) -> "Body":
-        cells = {}
-        for name, it in zip(function.__code__.co_freevars, function.__closure__ or (), strict=True):
-            with contextlib.suppress(ValueError):
-                cells[name] = it.cell_contents
-        return cls(function.__code__, cells, function.__globals__)
+        return cls(function.__code__, dict(variables_of(function)), function.__globals__)
 
     @functools.cached_property
     def root(self) -> list[Any]:
@@ -83,8 +80,7 @@ class Origins:
             frame = frame.f_back
         queue = [it for code, it in bodies.items() if is_beside(code, own)]
         self._calls: list[ast.Call] = []
-        #: Every name in that code.
-        self.words: set[str] = set()
+        self.code = own
         #: By name, what is assigned to a variable or given for a parameter, and only the latter.
         self._values: dict[str, list[ast.AST]] = {}
         self._arguments: dict[str, list[ast.AST]] = {}
@@ -92,7 +88,6 @@ class Origins:
         self._numbers: dict[ast.AST, int] = {}
         for body in queue:
             for node in body.own_nodes():
-                self.words.add(word(node))
                 if type(number := lookup(node, body.scope)) is int:
                     self._numbers[node] = number
                 for target, value in bindings(node):
@@ -159,11 +154,6 @@ class Origins:
         root = ast.Name(name)
         return self._has(root, _LISTINGS, set()) or self._has(root, _JOB_NUMBERS, set(), False)
 
-    def is_a_time(self, name: str) -> bool:
-        """Whether it is counted from a clock's reading, as a deadline is."""
-        parts = (it for value in self._values.get(name, ()) for it in ast.walk(value))
-        return any(isinstance(it, ast.Call) and word(it.func) in _CLOCKS for it in parts)
-
     def is_a_place(self, name: str) -> bool:
         """Whether it follows from where the rank runs, as its GPU does."""
         return self._has(ast.Name(name), {"LOCAL_RANK", "local_rank"}, set(), are_calls=False)
@@ -190,6 +180,19 @@ class Origins:
                 ):
                     return True
         return False
+
+
+def iterates(bodies: Iterable[Body], name: str) -> bool:
+    """Whether the order of the set that has this name may show in those functions."""
+    stepping = (it for it in bodies if not it.code.co_name.endswith("state_dict"))
+    uses = (it for body in stepping for it in body.parents.items() if word(it[0]) == name)
+    return any(
+        isinstance(it, ast.For | ast.comprehension | ast.Starred)
+        or word(it) == "pop"
+        or (isinstance(it, ast.Call) and word(it.func) not in _ORDERLESS)
+        for use, it in uses
+        if not isinstance(getattr(use, "ctx", None), ast.Store)
+    )
 
 
 def _is_a_seed(name: str) -> bool:

@@ -84,9 +84,7 @@ def _start(prepare: Any, collate: Any, places: Any, states: dict[int, Any], numb
     worker: Any = torch.utils.data.get_worker_info()
     kinds: Any = torch.utils.data._DatasetKind
     describe, place = module._make_state_dict, places and places[number]
-    # Older snapshots have only the generators.
-    place = (Place(place) if isinstance(place, bytes) else Place(*place)) if place else None
-    reader = Reader(worker.dataset, collate, place, states.get(number))
+    reader = Reader(worker.dataset, collate, Place(*place) if place else None, states.get(number))
 
     def tell(number: int, kind: Any, fetcher: Any, dataset: Any) -> Any:
         state = functools.partial(describe, number, kind, fetcher, dataset)
