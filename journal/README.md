@@ -193,6 +193,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [pace-of-settling.md](pace-of-settling.md): why healthy ranks were fenced, and the margins that end that.
 - [hints.md](hints.md): what an error says when every rank answered.
 - [reading-the-script.md](reading-the-script.md): which of a script's values are its settings.
+- [three-rules-of-recovery.md](three-rules-of-recovery.md): every replayed step is compared, a snapshot yields to a checkpoint, and it misses on any doubt.
 - [leaving-last.md](leaving-last.md): when a Python process leaves its jobs.
 - [forks-and-buffers.md](forks-and-buffers.md): how a forked child gets whole outputs.
 - [free-cables.md](free-cables.md): who is asked before a cable is called free.

@@ -1881,3 +1881,17 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 | Test | Change | Why, and how strict |
 |---|---|---|
 | `scale.rs`, `no_rank_is_busy_in_a_recovery` | The limit of 1.3 on growth is held on the sum of seeds 1 to 4, where it was on seed 1. The limit of 1,500 frames is held on each of the four | It failed when ranks with no detection began to steer by source port, but [two of those seeds failed without that too](uplinks.md#hosts). The limits and the workload are the same. Seed 1 alone would now fail, at 1.35 |
+## `train`'s three rules, since 7b8df9d9
+
+Nobody else has read these yet.
+
+| Test | Change | Why, and how strict |
+|---|---|---|
+| The eight expected failures of KN2, KN1, BU39, TC7, TE4, TG5 and TH3 | Their scripts moved to `test_train_replays.py`, with a plainer count in a file. Each must be refused if a changed step had ended, and goes on if none had | Follows the rule. They asked for a plain loop's bits, which no rule promises for hidden state |
+| TD4's and J1's expected failures | They must pass, in `test_snapshot_precedence.py` and as `that_only_a_library_reads`. TD4's script gives `latest` | Stricter |
+| `hosts.py`, `plain_loop.py`, `test_train_runs.py` and `SAVER` | A named run with a `start` gives `latest=lambda: 0` | The upgrade step. No assertion changed |
+| The scripts of `test_snapshot_trials.py`, `test_snapshot_format.py`, `test_train_checkpoints.py` and `test_train_runs.py` | The step at which a script dies is in `ignore` | The upgrade step. Without it, the tests that expect a miss would pass for the wrong reason |
+| `test_it_is_resumed_with_another_log_and_another_checkpoint`, `test_q5_a_drawn_seed_...`, `test_tc5_`, `test_td5_` and `test_te3_` | A log's name or a checkpoint's step that steps can reach is in `ignore`, or out of their reach. The first and the last two also assert the miss without that. TC5's folder is dated | **Looser,** by the rule that a snapshot misses on any doubt |
+| The script of `test_run_spares.py` | Its own name for its host, which its steps log, is in `ignore` | The upgrade step. No assertion changed |
+| `a_clock` in `test_train_scripts.py` | It must be refused at a fault, where it had to be with none | **Looser,** since the twin runs no step |
+| `test_bu6_a_step_that_is_doubted_and_sound_...` | Renamed. Each step must run once, where the third ran twice | Stricter |

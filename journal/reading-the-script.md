@@ -1,5 +1,7 @@
 # Reading the script
 
+The half of this that followed values through the steps has since been [replaced by a rule](three-rules-of-recovery.md#a-snapshot-is-a-cache-and-misses-on-any-doubt).
+
 ## The problem
 
 After a restart, some value from before `build` differs from the snapshot's. If it is a warm-up's length, to resume is [a wrong answer](bugs/J1-a-restarted-sweep-resumes-the-finished-trial.md).

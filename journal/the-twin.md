@@ -24,6 +24,8 @@ To refuse on the source's word alone would refuse sound scripts. So [the source]
 It runs before the living step, so that the living one's files stay. It is left out if a fresh walk from it reaches the living state, or if anything is compiled, since both builds would share Dynamo's few kernels.
 The guess was that hardly any script is both doubted and reads its own files. A tester wrote one at once ([TC3](bugs/TC3-the-twins-step-changes-a-run-with-no-fault.md)), so a step that may use files is left out too.
 
+The twin [no longer runs any step](three-rules-of-recovery.md#what-went-with-the-analysis).
+
 ## Which build trains
 
 The first guess was the second build, since a patch or an operator that `build` registers is the later one's. That was wrong: a build that fills a cache draws other numbers the second time,

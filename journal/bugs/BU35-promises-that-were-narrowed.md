@@ -15,5 +15,5 @@
 | BU36 | A failed call's buffer is overwritten and restored, where it was untouched | [KN9](KN9-a-forked-child-inherits-a-mixture.md), [Z3301](Z3301-close-returns-before-an-input-is-restored.md). `known_issue_a_call_that_does_not_commit_overwrites_its_input_for_a_while` |
 | BU37 | Five silent servers of 512 can stop a shrink | [X2406](X2406-a-minority-cannot-leave-out-the-silent.md). `known_issue_most_of_a_large_job_cannot_shrink_without_most_of_its_deciders` |
 | BU38 | The loss of one host can need the launcher's word | [BU20](BU20-a-lost-quorum-needs-the-launchers-word.md), which is impossible. Its test asserts the refusal, and that without it a step commits twice |
-| BU39 | `train` does not bring back a lasting thread's state | [KN2](KN2-state-that-cannot-be-seen.md). The case `in_a_lasting_thread` of `test_known_issue_a_recovery_brings_back_a_count` |
+| BU39 | `train` does not bring back a lasting thread's state | [KN2](KN2-state-that-cannot-be-seen.md). The case `BU39` in `test_train_replays.py` |
 | KN33 | At 4,096 ranks, 6 gray links of 10 were left in time | It was not run again, since that takes many machines |

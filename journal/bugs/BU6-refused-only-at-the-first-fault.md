@@ -8,8 +8,8 @@
 
 **Cause.** Only one load was rehearsed. Then no step was.
 
-**Fix.** Optimizers are tried on a copy at each snapshot. Other objects are tried on the twin whenever another value has begun to change. The twin also [runs the third step](../the-twin.md#when-the-twin-runs-a-step), if the source or a GPU gives reason to doubt it. Left for the first fault, though `7c2265bb` refused them early: a step that varies by a file or inside a library, and one that has no twin, is compiled, or [may use files](TC3-the-twins-step-changes-a-run-with-no-fault.md). The last three get a warning.
+**Fix.** Optimizers are tried on a copy at each snapshot. Other objects are tried on the twin whenever another value has begun to change. A step that is not deterministic is left for the first fault, with a warning on a GPU. The twin [ran the third step](../the-twin.md#when-the-twin-runs-a-step) for a while, if the source gave reason to doubt it. That [went with the analysis](../three-rules-of-recovery.md#what-went-with-the-analysis) which it needed.
 
-**Test.** The `test_bu6_` tests in `test_train_sound.py` and `test_snapshot_trials.py`, and `a_clock` in `test_train_scripts.py`. `test_known_issue_bu6_a_step_that_varies_by_a_file_is_refused_with_no_fault` and `test_known_issue_a_step_that_is_not_deterministic_is_refused_with_no_fault` are expected to fail. Nothing here has run on a GPU.
+**Test.** The `test_bu6_` tests in `test_train_sound.py` and `test_snapshot_trials.py`. `test_known_issue_bu6_a_step_that_varies_by_a_file_is_refused_with_no_fault` and `test_known_issue_a_step_that_is_not_deterministic_is_refused_with_no_fault` are expected to fail. Nothing here has run on a GPU.
 
-**Cost.** A doubted script's third step writes its logs twice.
+**Cost.** None.

@@ -1,6 +1,6 @@
 # KN2 (and BU1, KN1): State that cannot be seen spoils a run
 
-**State:** partly mended.
+**State:** by design, for a step that had not ended. Any other is refused.
 
 **Found by.** A reading of the known issues and the manual, at `7c2265bb`.
 
@@ -14,6 +14,8 @@ That part cannot be mended from inside a rank. Two scripts may run the same comm
 
 An audit hook could see that a replayed step appends to a file which a later step opens for reading. It was tried by itself on six kinds of step. It found a count that Python writes and reads. It missed one that is read by `getsize`, one that `torch.save` writes, and one in another process. And it flagged both sound steps: one copies its log, and one reads back a file that it has just written. Those would lose their runs at the first fault. A library's globals are no better. A comparison of all modules' plain globals flagged a sound step for the cache of `re`, and the expected failure's count lies deeper than it looks. Nothing marks the one value that a script has begun to read.
 
-**Test.** The `kn2_` tests in `test_train_internals.py`, and `test_bu1_a_count_that_a_step_keeps_in_a_librarys_module_is_sealed`. `test_known_issue_a_recovery_brings_back_a_file` and `test_known_issue_a_recovery_brings_back_a_count`, for another process and a library's global, are expected to fail.
+[Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
+
+**Test.** The `kn2_` tests in `test_train_internals.py`, and `test_bu1_a_count_that_a_step_keeps_in_a_librarys_module_is_sealed`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** See [the twin](../the-twin.md).

@@ -35,11 +35,9 @@ how it was fixed, which test shows it and what the fix cost.
 - [SD5: `SEED=$((i + RANK))` stops a wrapper's second trial](SD5-a-seed-for-each-rank-stops-the-second-trial.md).
 - [SE8: A later run's backup keeps replacements from a run that was restored after it](SE8-a-later-runs-backup-keeps-replacements-out.md).
 - [SM1: A call that a stuck worker has failed is put down to the network](SM1-a-stuck-worker-is-put-down-to-the-network.md). Open. The call fails on every rank, by its deadline, with its buffers intact. Only the cause is wrong.
-- [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md).
 - [TG4: A stream that packs documents is refused at the fault](TG4-a-packing-stream-is-refused-at-the-fault.md).
 - [TG7: A checkpoint's best score bars a named run](TG7-a-checkpoints-best-score-bars-a-named-run.md).
 - [TH1: A sound mixture of streams is refused at the fault](TH1-a-sound-mixture-is-refused.md). Open. Its fix caused wrong bits, and was undone.
-- [TH3: A mixture's local generators are lost](TH3-a-mixtures-local-generators-are-lost.md).
 - [VB10: An exit that only a reset shows waits for the deadline if its host answers no dial](VB10-a-reset-exit-is-unseen-if-the-port-is-silent.md). Open. It is what the second fix of [X7004](X7004-a-destroyed-socket-passes-for-an-exit.md) cost. That bug was worse, since the rules against two jobs trust exits.
 - [VE1: A job that has lost everything repeats a view's number](VE1-a-views-number-is-repeated.md). Open. It has shown only in simulation.
 - [VF4: A crash inside `with` passes for an orderly end](VF4-a-crash-inside-with-passes-for-a-close.md).
@@ -68,9 +66,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [GP2: `torch.cuda.synchronize()` does not cover an asynchronous call](GP2-synchronize-does-not-cover-a-call.md). Partly mended. PyTorch's own functions cover it, and another library's `cudaDeviceSynchronize` does not.
 - [H2 = A7 = K17: A starved rank returns long after its deadline](H2-a-starved-rank-returns-late.md). Partly mended, and the rest is impossible: a wait for a core that is longer than any of the last 15 s, or nearly as long as the deadline, can make a call late.
 - [H17 = K18: A result is copied out after the deadline](H17-a-result-is-copied-out-after-the-deadline.md). Partly mended, and the rest is impossible: a copy that is slower than is usual, and than the last one was, can make a call late.
-- [J1, Q15: A restarted sweep's next trial ends with the last one's weights](J1-a-restarted-sweep-resumes-the-finished-trial.md).
 - [K33: Memory grows for good, with names, failures and an idle communicator's re-plans](K33-memory-grows-for-good.md). Partly mended. Re-plans are, and the engine keeps a fifth of what it did for each failure. A name cannot be forgotten, and the log of failures is still never cut.
-- [KN2 (and BU1, KN1): State that cannot be seen spoils a run](KN2-state-that-cannot-be-seen.md).
 - [KN10: CRC32C alone passes one corrupt frame in four billion](KN10-crc32c-alone.md). Partly mended. What goes by RDMA still has only the NIC's CRC if its user turns the tag off.
 - [KN11: RDMA trusts a NIC not to write after its queue pair is destroyed](KN11-a-nic-that-writes-after-its-fence.md). Partly mended. The library no longer trusts the fence, unless tags are off. NCCL's plugin must.
 - [KN14, BU5: A second host is lost before the first one's copies are made again](KN14-a-second-host-is-lost-before-the-copies-are-remade.md).
@@ -110,10 +106,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
 - [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
-- [TC7, TC10: Workers or a stream start from a later declared value](TC7-workers-start-from-a-later-declared-value.md).
-- [TE4: An endless stream goes back to its first order](TE4-an-endless-stream-goes-back-to-its-first-order.md).
+- [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md). Partly mended. An elastic torchrun with spare agents still needs `latest`.
 - [TG3, TH2: A numbered folder ends the run](TG3-a-numbered-folder-ends-the-run.md).
-- [TG5: A stream's local generator is lost](TG5-a-streams-local-generator-is-lost.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -168,7 +162,14 @@ how it was fixed, which test shows it and what the fix cost.
 
 - [BU21 and SC17: A keyless job cannot be joined again beside a restarted script](BU21-a-keyless-job-is-not-joined-again.md). By design. It is now refused at once, with the reason.
 - [CK3: A rank that is fenced until a resync stops its other communicators, even with `retry_in_place`](CK3-a-lost-place-stops-other-communicators.md). By design. The manual did not say so, and the simulator's judge did not know.
+- [KN2 (and BU1, KN1): State that cannot be seen spoils a run](KN2-state-that-cannot-be-seen.md). By design, for a step that had not ended. Any other is refused.
 - [KN19, KN20, KN22: What a stranger can still do](KN19-what-a-stranger-can-still-do.md).
+- [TC5: A log's value counts as a setting](TC5-a-logs-value-counts-as-a-setting.md). By design. A printed step must be in `ignore`.
+- [TC7, TC10: Workers or a stream start from a later declared value](TC7-workers-start-from-a-later-declared-value.md). By design, for a step that had not ended. Any other is refused.
+- [TD5: A logged rate costs the snapshot](TD5-a-logged-rate-costs-the-snapshot.md). By design. The step must be in `ignore`.
+- [TE4: An endless stream goes back to its first order](TE4-an-endless-stream-goes-back-to-its-first-order.md). By design, for a step that had not ended. Any other is refused.
+- [TG5: A stream's local generator is lost](TG5-a-streams-local-generator-is-lost.md). By design, for a step that had not ended. Any other is refused.
+- [TH3: A mixture's local generators are lost](TH3-a-mixtures-local-generators-are-lost.md). By design, for a step that had not ended. Any other is refused.
 - [X5001: The loss and return of one host bars a job for good](X5001-the-loss-of-one-host-bars-a-job.md). By design. Its fix let one step commit twice, and [was taken out](../one-step-once.md) with its tests. Such a host's replacements need the launcher's word.
 - [X9712: Two kinds of replacement now need `GRAYWIRE_LAUNCH`](X9712-two-starts-need-a-launch.md). By design. It is the cost of [X9707](X9707-a-requeue-whose-tasks-are-not-ranks.md) and [X9708](X9708-two-jobs-share-the-next-attempt.md), which were wrong sums.
 
@@ -290,6 +291,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [I3, BU15, VB5: Survivors that wait in a subgroup keep a replacement out](I3-subgroup-loop-stands-for-a-join-timeout.md).
 - [I4: A healthy rank is fenced because idle deciders keep another call's pace](I4-short-deadline-fences-a-healthy-rank.md).
 - [I5: A small receive ends late behind large ones](I5-small-receive-ends-late.md).
+- [J1, Q15: A restarted sweep's next trial ends with the last one's weights](J1-a-restarted-sweep-resumes-the-finished-trial.md). Mended. Files, and what only `start` reads, are the caller's to keep alike.
 - [J2, Q10: A wrapper's next program resumes the one that failed](J2-a-wrappers-next-program-resumes-the-last.md).
 - [J3, Q9, J15: An old record outranks a whole snapshot](J3-an-old-record-outranks-a-whole-snapshot.md).
 - [J4: A run cannot resume from a `torch.load` checkpoint](J4-a-checkpoint-cannot-be-resumed.md).
@@ -646,7 +648,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [TB21: A second call's snapshot from the last release is refused](TB21-an-old-second-calls-snapshot-is-refused.md).
 - [TC3: The twin's step changes a run with no fault](TC3-the-twins-step-changes-a-run-with-no-fault.md).
 - [TC4: A drawn seed counts as chosen](TC4-a-drawn-seed-counts-as-chosen.md).
-- [TC5: A log's value counts as a setting](TC5-a-logs-value-counts-as-a-setting.md).
 - [TC6: A random search gets the last trial's weights](TC6-a-random-search-gets-the-last-trials-weights.md).
 - [TC8: A worker's generator is lost](TC8-a-workers-generator-is-lost.md).
 - [TC9: A replacement with another setting is taken](TC9-a-replacement-with-another-setting-is-taken.md).
@@ -655,7 +656,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [TD1: A dated folder ends the run](TD1-a-dated-folder-ends-the-run.md).
 - [TD2: A checkpoint that is read before `train` is refused](TD2-a-checkpoint-read-before-train-is-refused.md).
 - [TD3: A stream's last batches end the run](TD3-a-streams-last-batch-ends-the-run.md).
-- [TD5: A logged rate costs the snapshot](TD5-a-logged-rate-costs-the-snapshot.md).
 - [TD6: Two releases erase each other's snapshots](TD6-two-releases-erase-each-others-snapshots.md).
 - [TD7, TD8: A worker draws again as it opens its data](TD7-a-worker-draws-again-as-it-opens.md). Mended, by a refusal where the stream cannot be brought back.
 - [TD9: A worker that is killed during a snapshot ends the run](TD9-a-killed-worker-ends-the-run.md).
@@ -667,6 +667,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [TG1: A recovery waits 5 s for each of a loader's workers](TG1-a-recovery-waits-for-each-worker.md).
 - [TG2: A killed rank's workers never end](TG2-a-killed-ranks-workers-never-end.md).
 - [TG6: With a twin, a pause before a snapshot costs the join timeout](TG6-a-twin-makes-a-pause-cost-the-join-timeout.md).
+- [TW1: The seal's walk never ends](TW1-the-seals-walk-never-ends.md).
 - [U1: `resync` does nothing on a communicator that has not failed](U1-resync-is-no-rendezvous.md).
 - [U2: A join that has timed out still votes](U2-a-timed-out-join-votes.md).
 - [U3 = U4: Both sides of a cut shrink each other away, and a second shrink reopens the first](U3-both-sides-shrink.md).

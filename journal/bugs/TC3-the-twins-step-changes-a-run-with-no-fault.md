@@ -8,8 +8,8 @@
 
 **Cause.** The clock raised a doubt, so the third step ran twice.
 
-**Fix.** The twin runs no step whose source names a call that may use a file, a socket or a process. `train` warns instead. That is a list of names, so a library's call that writes under another name still gets by.
+**Fix.** The twin runs no step. At first it ran none whose source named a call that may use a file, a socket or a process, which a library's call under another name got by.
 
-**Test.** `test_tc3_` in `test_snapshot_trials.py`. `test_bu6_a_step_that_is_doubted_and_sound_` there has a step run on the twin, with its log in memory.
+**Test.** `test_tc3_` and `test_with_no_fault_a_step_that_reads_a_clock_runs_once` in `test_snapshot_trials.py`.
 
-**Cost.** A script that saves checkpoints in its steps, as most do, gets only the warning.
+**Cost.** A step that is not deterministic is refused only at the first fault.

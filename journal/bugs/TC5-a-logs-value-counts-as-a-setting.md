@@ -1,6 +1,6 @@
 # TC5: A log's value counts as a setting
 
-**State:** mended.
+**State:** by design. A printed step must be in `ignore`.
 
 **Found by.** The testing of the mended `train`.
 
@@ -10,6 +10,8 @@
 
 **Fix.** A name that is called stands only for code. A time that is counted from a clock, and a test for `None`, do not count.
 
+[All that a step can reach must now match](../three-rules-of-recovery.md#a-snapshot-is-a-cache-and-misses-on-any-doubt), but for a deadline or a dated folder, so a printed step misses again until `ignore` names it.
+
 **Test.** `test_tc5_` in `python/tests/test_snapshot_trials.py`.
 
-**Cost.** The analysis goes by names, so more such cases are likely.
+**Cost.** None.

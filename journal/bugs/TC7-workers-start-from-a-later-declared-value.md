@@ -1,6 +1,6 @@
 # TC7, TC10: Workers or a stream start from a later declared value
 
-**State:** partly mended.
+**State:** by design, for a step that had not ended. Any other is refused.
 
 **Found by.** The testing of the mended `train`.
 
@@ -16,6 +16,8 @@ Left: a value too large for the image. An object may hold a whole data set, whic
 
 To lift the limits was tried. The expected failure then passed, but a snapshot of a script whose object holds a constant table of 67 MB grew from 0.2 MB to 227 MB. A real data set would not fit, and its run would be refused. To read a worker's last batch again, as streams do, would refuse the commonest such script, which is right today: its steps update the entries of the rows that they have just had.
 
-**Test.** `tc7_` and `tc10_` in `python/tests/test_train_loaders.py`. `test_known_issue_` there is expected to fail.
+[Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
+
+**Test.** `tc7_` and `tc10_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Such a loader's snapshot has up to three more copies of what it can reach, each of at most 16 MiB beyond the declared containers.

@@ -1,6 +1,6 @@
 # TD4: An old snapshot outranks a later checkpoint
 
-**State:** open.
+**State:** partly mended. An elastic torchrun with spare agents still needs `latest`.
 
 **Found by.** The testing of `train` and the launcher, on `f1905124`.
 
@@ -8,12 +8,14 @@
 
 **Cause.** A's memory is the same whether or not B has run. Only `start` can tell, and it was not asked.
 
-**Fix.** One was built and undone. A named run's new launch asked `start` once, on a build that it threw away, and took a checkpoint that was past the next snapshot's commit. The script then held. But a `start` that finds no checkpoint may begin the run's files anew, and one erased its metrics at every resumption (TE1). That is plainer use than this bug, and `7c2265bb` promises that `start` runs only if there is no snapshot.
+**Fix.** [A snapshot yields to a later checkpoint](../three-rules-of-recovery.md#a-snapshot-yields-to-a-later-checkpoint). `Run` has `latest`, which a named run with a `start` must give. Any other run asks `start` when it may have gone on without the snapshot. Left: torchrun does not count the jobs that an agent has sat out, so a run with no `latest` cannot tell that such an agent's snapshot is old.
+
+An earlier fix was built and undone. A named run's new launch asked `start` once, on a build that it threw away, and took a checkpoint that was past the next snapshot's commit. The script then held. But a `start` that finds no checkpoint may begin the run's files anew, and one erased its metrics at every resumption (TE1). That is plainer use than this bug, and `7c2265bb` promises that `start` runs only if there is no snapshot.
 
 A second was tried: `start` ran in a forked child, which an audit hook ended at its first write. The expected failure passed, and the metrics stayed. But `torch.save` raises no audit event, so a `start` that saves its first weights overwrote the run's checkpoint. And a `start` that makes a collective call, as a sharded load does, gave no answer, so the old snapshot won as before.
 
-No fix is possible within the promise. A's memory is the same in both cases, and B has left no trace but what only `start` knows how to read. A note of `train`'s own would need storage that all hosts share, and it is given none.
+No fix was possible with `start` alone. A's memory is the same in both cases, and B has left no trace but what only `start` knows how to read. A note of `train`'s own would need storage that all hosts share, and it is given none.
 
-**Test.** `test_td4_` in `python/tests/test_train_checkpoints.py` is expected to fail.
+**Test.** `python/tests/test_snapshot_precedence.py`.
 
-**Cost.** None.
+**Cost.** A named run with a `start` is refused until it gives `latest`.

@@ -1,6 +1,6 @@
 # TD5: A logged rate costs the snapshot
 
-**State:** mended.
+**State:** by design. The step must be in `ignore`.
 
 **Found by.** The testing of `train` and the launcher, on `f1905124`.
 
@@ -8,7 +8,7 @@
 
 **Cause.** Any call of PyTorch's was taken to put its argument in the state.
 
-**Fix.** A value is followed through `torch.tensor` and a sum or a broadcast.
+**Fix.** For a while a value was followed through `torch.tensor` and a sum or a broadcast. [All that a step can reach must now match](../three-rules-of-recovery.md#a-snapshot-is-a-cache-and-misses-on-any-doubt), so the snapshot misses until `ignore` names that value.
 
 **Test.** `test_td5_` in `python/tests/test_train_checkpoints.py`.
 

@@ -10,6 +10,8 @@
 
 **Fix.** Each now follows those too.
 
+[All that a step can reach must now match](../three-rules-of-recovery.md#a-snapshot-is-a-cache-and-misses-on-any-doubt), so a checkpoint's step counts again if it shares a record with the steps' options.
+
 **Test.** `test_te3_` in `python/tests/test_train_checkpoints.py`, `by_a_tables_default` in `test_snapshot_trials.py`, and `test_a_callbacks_call_is_found_` in `test_torch_operands.py`.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # TE4: An endless stream goes back to its first order
 
-**State:** partly mended.
+**State:** by design, for a step that had not ended. Any other is refused.
 
 **Found by.** The testing of the fixes for `train`.
 
@@ -12,6 +12,8 @@
 
 Left: a wrong order that gives the same last batch, as one in *n* does for *n* shards. Only reading the whole pass again would be exact. That takes as long as the pass has, which is what a stream's `state_dict` is there to avoid.
 
-**Test.** `test_te4_` in `python/tests/test_train_loaders.py`. `test_known_issue_a_worker_gives_the_same_batches` there is expected to fail.
+[Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
+
+**Test.** `test_te4_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Such a stream's workers digest each batch, and its run ends at the fault. So does that of a stream that draws and puts a clock's reading in its rows.

@@ -1,6 +1,6 @@
 # TG5: A stream's local generator is lost
 
-**State:** partly mended.
+**State:** by design, for a step that had not ended. Any other is refused.
 
 **Found by.** The testing of `train` with a fresh batch of scripts, on `9bd2e6a9`.
 
@@ -14,6 +14,8 @@ In the rank's own process no batch can be read for nothing, since that may chang
 
 Left, for samplers and streams with no workers: a snapshot from before that first draw, a replayed step that reads no batch, and local variables of other kinds. With workers too, a generator is missed if it is in a list, or if two running sources of one class each have one.
 
-**Test.** `tg5_` in `python/tests/test_train_loaders.py`. `test_known_issue_a_stream_goes_on_as_it_would_have` there is expected to fail.
+[Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
+
+**Test.** `tg5_` in `python/tests/test_train_loaders.py`. The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** Each batch of such a loader looks through its iterator's frames. A sound stream is refused if it has drawn from a local generator, will not use that state again, and does not bring it back.

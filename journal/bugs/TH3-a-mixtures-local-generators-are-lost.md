@@ -1,6 +1,6 @@
 # TH3: A mixture's local generators are lost
 
-**State:** open.
+**State:** by design, for a step that had not ended. Any other is refused.
 
 **Found by.** The testing of the fixes for `train`, on `982c33f5`.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A local generator is known by its function and its name. Two that share those are left out, since one could be given the other's state.
 
-**Fix.** None was built, for lack of time. They could be numbered in the order in which they are found. That would mend this case, but would spoil a sound stream whose sources change places, and miss a source that the new worker has yet to read.
+**Fix.** The generators are not brought back. They could be numbered in the order in which they are found. That would mend this case, but would spoil a sound stream whose sources change places, and miss a source that the new worker has yet to read.
 
-**Test.** `test_known_issue_a_worker_gives_the_same_batches` in `python/tests/test_train_loaders.py` is expected to fail.
+[Every replayed step is now compared](../three-rules-of-recovery.md#a-recovery-never-contradicts-a-step-that-has-ended), so the recovery is refused if this changes a step that had ended. If it first changes a later one, the run goes on as from a checkpoint. That is the caller's side of the contract.
+
+**Test.** The two tests over `HIDDEN` in `test_train_replays.py` show the refusal, and the caller's side.
 
 **Cost.** None.

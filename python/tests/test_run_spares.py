@@ -26,7 +26,7 @@ def build():
         dist.barrier(), total.add_(1)
         while os.path.exists(f"{folder}/wait{n}"):
             time.sleep(0.01)
-    return graywire.torch.Run(step, {"total": total})
+    return graywire.torch.Run(step, {"total": total}, ignore=["host"])
 
 graywire.torch.train(build, 50, every=4, memory=f"{folder}/{host}/memory")
 """

@@ -1,0 +1,82 @@
+# Three rules of a recovery
+
+## The problem
+
+At `7b8df9d9`, `train` promised the bits of a plain loop, and every new batch of scripts found another way to break that. Each fix read the script more closely, and the next tester found what that reading missed.
+Three of the open cases were real faults. One kill changed a step that had already ended, in silence, in 15 of 28 trials of seven scripts. A checkpoint of step 80 was overwritten by one of step 20.
+And a restarted trial with another setting took the last one's weights. Each now has one rule, in one file.
+
+## A recovery never contradicts a step that has ended
+
+Only the first replayed step was compared. Now each step appends a digest to its rank's folder (`history.py`), and each replayed step must give it again. All 15 are now refused. In the other 13 trials the first step that changed had not ended.
+
+| Option | Outcome |
+|---|---|
+| Save the whole state after each step, as a snapshot does | Not built. It calls every `state_dict`, and costs as much as the snapshots that are spaced to take 2.5% |
+| The first 1,024 elements of 16 tensors | The prototype: 1.2 ms a step for 300 tensors. It misses a buffer, a few rows of an embedding, and all that is in containers |
+| All weights and all of the optimizer's state | 2.5 times the next row's cost. It does not fit 3% at 256 tokens, and nearly fills it at 1,024 |
+| **All weights if that takes 1% of the step, and otherwise slices in turn; a sixteenth as much of the optimizer's state** | Kept (`checksums.py`) |
+
+These are milliseconds of one thread's processor time, for the Llama of `benchmarks/hsdp` with AdamW. They are medians of three steps and five digests, in the `dev` profile, on an AMD EPYC that was very busy.
+
+| Weights | A step of 16, 256 and 1,024 tokens | Weights and all moments | Weights and 1/16 of the moments | A quarter of that |
+|---|---|---|---|---|
+| 1.8 MB | 8.6, 26, 117 | 1.5 | 1.0 | 0.8 |
+| 26 MB | 78, 220, 874 | 13.6 | 5.6 | 2.0 |
+| 130 MB | 294, 1,047, 3,479 | 86 | 34 | 9.2 |
+
+So all the weights fit 1% from about 1,024 tokens a step, and take 11% at 16 tokens. An embedding with sparse updates could cost many steps. Each rank therefore doubles or halves its number of slices by its own timing, and writes that number beside the digest.
+Up to 8 MiB are always digested whole, so that small jobs and tests do not depend on timing. That is over 3% of a step of under 60 ms or so. Snapshots give up as much of their 2.5% as keeps the sum at 3%.
+
+To copy a GPU's weights to the host would take tens of milliseconds for 2 GB. The device sums the rows and the columns of each tensor's bits as integers, and only the sums are copied. That reads the weights twice, which should take about 2 ms.
+The step must also end with a wait for the device. A deferred copy would avoid that, but a kill would then lose the last step's digest. The sums are tested on the CPU, and **nothing here has run on a GPU.**
+
+The prototype had four gaps. It compared only at the end of the replay, by when later steps could have written checkpoints. It held the digests only in memory between taking over a folder and writing its own, so a second kill lost them.
+A damaged line would have refused a sound run. And every rank gathered every rank's digests.
+
+To send each digest to another host was not built. It would add a message to every step, for state that a lost host's ranks alone had, and that had reached no other rank.
+
+### What no comparison can see
+
+The argument was this. Let a step keep a value outside `state`, and first use it at step 11. Lose the host at step 10. The value is gone, and step 11 has no earlier result to compare with.
+
+| Case | Does the argument hold? |
+|---|---|
+| A library's global, or a lasting thread (KN1, BU39) | Yes |
+| A file, or another process (KN2) | Not as stated, since the value may outlive the host. But the replay has advanced it, and a script whose file is only a log looks the same until step 11 |
+| A stream's local generators (TG5, TH3) | Yes, for a local variable in general. These two shapes could be found, but a sound stream that never uses such a generator again looks the same, and a list of shapes has no end |
+| A large value that workers inherit (TC7) | Only for comparisons. The value could be saved, which grew a snapshot from 0.2 MB to 227 MB. To refuse it would refuse sound scripts |
+| An order that a stream draws again (TE4) | Only for comparisons. To read the whole pass again would be exact, and would take as long as the pass has |
+
+So the last two are limits of cost, and not of logic. They were left, since `torch.distributed.checkpoint` gives other bits in silence for all seven scripts too. Each has a test of the refusal, and one of the caller's side.
+
+## A snapshot yields to a later checkpoint
+
+`Run(latest=...)` gives the checkpoint's step without `start`'s effects (`precedence.py`). The question was what a script without it should get.
+
+| Option | Outcome |
+|---|---|
+| Nothing | The prototype. A default would still overwrite a checkpoint |
+| Ask `start` at every resumption | [Tried and undone](bugs/TD4-an-old-snapshot-outranks-a-later-checkpoint.md): a `start` erased its metrics each time |
+| Refuse every `start` with no `latest` | Complete, but it stops the first example of the released documents, in runs that can hardly meet the fault |
+| **Refuse a named run. Have any other ask `start`, but only if it may have gone on without the snapshot** | Kept |
+
+The prototype looked only at an earlier job's snapshot. A living job's own goes stale too, if later ones are skipped for lack of room, or are lost while an old host returns. So the signs are a later record, a later step's digest,
+a survivor's memory, and a gap in the launcher's count of restarts. An elastic torchrun counts no job that an agent has sat out, which leaves one case to `latest`.
+
+To yield to every checkpoint that is later than the snapshot was not built. A checkpoint often lacks the generators, so an ordinary recovery would no longer be exact. Within a snapshot's life the replay writes the same checkpoints again.
+
+## A snapshot is a cache, and misses on any doubt
+
+All that a step can reach must be as it was (`judge.py`). That replaces [the analysis](reading-the-script.md) of where the steps carry a value, and `flow.py` with it.
+
+The prototype let every path differ. But two trials may differ only in their data's folder, which `7b8df9d9` told apart if `build` passed it on. So a path may differ only if the script draws or numbers it, and TH2 stays open.
+Five other trials resumed wrongly at `7b8df9d9` for reasons that the prototype does not touch, and now miss: a member that had gone from a dictionary, a longer list of objects, a `Fraction`, another literal in the step's code, and an environment variable.
+The new entries of a label count only if both labels have them, so the format is still of version 2.
+
+The prototype also took every set of numbers for ordered. That would have refused sound scripts, and changed what a stored snapshot must list. So that one question, of 12 lines, is still put to the source.
+
+### What went with the analysis
+
+The twin ran the third step if the analysis carried a clock into the state, and found no use of files. Without it, every script that times its steps would be doubted, so the twin now runs no step.
+A step that is not deterministic is refused at the first recovery. In return, no step ever runs twice without a fault.
