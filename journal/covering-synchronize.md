@@ -10,7 +10,10 @@ Under NCCL an asynchronous call is a kernel, so code may synchronize the device 
 | **The host waits, inside PyTorch's `synchronize`** | Nothing waits on the device, so nothing can deadlock there. It can raise | Another library's `cudaDeviceSynchronize` does not cover the call |
 
 Neither gate can tell the program that a call has failed: the device would move on, and the program would read its input as a result. NCCL's answer is to end the process.
-So a gate would need the host's part as well. `designs/stream-gate.py` is a trial of the first option's deadlocks.
+So a gate would need the host's part as well. The deadlocks in the table are reasoned, and none was measured: `designs/stream-gate.py` is a trial of the first option's, and has never run.
+
+No GPU could be had, which also spoke for the design that leaves nothing waiting on the device. All of it has met only the stand-in for streams and events in `test_gpu_waits.py`.
+`test_cuda_synchronize.py` has never run. The two functions that are called in CUDA's runtime have been found there by name, and have never succeeded. Every call on a CUDA tensor now needs them, so run `scripts/test-gpu` before a release.
 
 The wrapper is on `torch._C._cuda_synchronize` and `_accelerator_synchronizeDevice`, since a program may have imported `synchronize` by name before the backend was loaded.
 
@@ -29,3 +32,7 @@ DDP raises a future's error from C++, where the backend cannot see it, so an exc
 ## The copy back
 
 A copy into the caller's tensor cannot be called off, so a deadline on the copy itself would let a failed call write its tensor later. Instead an event goes down the same stream first, and the deadline is on that.
+
+## What went wrong
+
+The call was at first noted after the stream had run it. Under a profiler that used up the watch on the caller's frame, and the test of interruptions saw a late write in 4 runs of 12. `d8cd88f5` notes it inside the guard.

@@ -27,4 +27,5 @@ another group's store or a prefix of that, and may list ranks that mean nothing.
 |---|--:|
 | `7b8df9d9`, with timeouts of 5 s | 7 of the first 12 |
 | With the rule, on PyTorch 2.16 | 0 of 600 |
-| With the rule, on PyTorch 2.8 and 2.14 | 0 of 12 each |
+| With the rule, on PyTorch 2.8 | 0 of 130 |
+| With the rule, on PyTorch 2.14 | 0 of 12 |
