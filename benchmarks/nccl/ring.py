@@ -90,9 +90,8 @@ for _ in range(args.runs):
     for plugin in [*args.plugins, None]:
         with Servers(str(plugin.resolve()) if plugin else None) as site:
             name = plugin.name if plugin else "NCCL's sockets"
-            for host in site.hosts if args.mbits else []:
-                for interface in site.interfaces:
-                    host.limit(interface, args.mbits)
+            if args.mbits:
+                site.limit(args.mbits)
             for count in args.bytes:
                 print(f"{name}: {healthy(site, count)}", flush=True)
             for loss in args.loss:

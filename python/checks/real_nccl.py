@@ -130,6 +130,13 @@ class Servers(Network):
     def __enter__(self) -> Self:
         return self
 
+    def limit(self, mbits: int) -> None:
+        """Makes every NIC one of this speed, both in what it sends and in what Linux says of it."""
+        for at, host in enumerate(self.hosts):
+            for nic in self.interfaces:
+                host.limit(nic, mbits)
+                (self.folder / f"sys{at}/class/net/{nic}/speed").write_text(f"{mbits}\n")
+
     def unplug(self, host: int, nic: int) -> None:
         """Takes a NIC's carrier away, after which Linux does not know its speed."""
         self.switch.ip(f"link set h{host}-nic{nic} down")
