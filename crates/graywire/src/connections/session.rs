@@ -396,3 +396,6 @@ pub fn exercise(input: &[u8]) {
         (0..2).for_each(|index| drop(session.poll_outbound(now, index, &mut out)));
     }
 }
+
+#[cfg(test)]
+mod tests;

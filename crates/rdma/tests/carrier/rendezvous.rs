@@ -270,6 +270,15 @@ fn payload_keeps_to_the_nearest_rail_that_works_and_returns_when_a_nearer_is_men
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_near_rail_that_is_slow_but_never_stalls_keeps_its_load() {
+    let mut pair = Pair::with_nearest([0b010, 0b100, 0], 1, true, false);
+    pair.rails[1].weather.delay = 5 * MILLISECOND;
+    pair.pass(200);
+    assert!(pair.rails_used(200)[2], "known issue");
+}
+
+#[test]
 fn with_no_standby_on_its_switch_a_rails_load_is_shared() {
     let mut pair = Pair::with_nearest([0b001, 0, 0b110], 1, true, false);
     pair.pass(20);
