@@ -1850,6 +1850,7 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 
 | Test | Change | Why |
 |---|---|---|
+| `test_silence_ends_only_a_job_under_train` | Its name begins `test_with_no_spare_` | It has no spare. With one, silence now ends any job |
 | `test_identity_turns.py`, SB16's expected failure | It must pass, with a join timeout of 5 s for the starts that must fail, and only rank 1 is started again. With a `GRAYWIRE_ATTEMPT` it is still expected to fail | Rank 0's refusal now ends its process, and its wrapper's retry would then be a sound job with rank 1's |
 | `test_a_second_job_takes_a_replacement_that_skips_the_first`, `test_a_wrapper_that_gives_each_rank_its_own_variables_can_replace_one` | They set a `GRAYWIRE_ATTEMPT` | A wrapper's new process now [needs that word](uninvited.md). No assertion changed |
 | `test_exits.py`, RF3's expected failure | It must pass. Its two waits for a failure last 2 s and 1 s, for 60. It also asserts that no failure came, and that the receives of the open sends name the rank | Those waits ended at once while the bug was there, and would now run out. It still fails without the fix |

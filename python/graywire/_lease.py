@@ -18,7 +18,7 @@ from graywire import _native
 
 #: Leads a program to its launcher's descriptors.
 _VARIABLE = "_GRAYWIRE_LEASE"
-_BYTES = 24
+_BYTES = 32
 
 
 class Lease:
@@ -28,10 +28,16 @@ class Lease:
         os.ftruncate(file, _BYTES)
         self.file, self._numbers = file, memoryview(mmap.mmap(file, _BYTES)).cast("d")
 
-    def grant(self, start: int, until: float, is_draining: bool) -> None:
-        """Lets the ranks of this launcher's ``start`` go on until then, by the monotonic clock."""
+    def grant(self, start: int, until: float, is_draining: bool, is_enforced: bool) -> None:
+        """Lets the ranks of this launcher's ``start`` go on until then, by the monotonic clock.
+
+        Ranks under ``train`` then wait by themselves. If it ``is_enforced``, a signal stops them.
+        """
         self._numbers[0] = start
-        self._numbers[1], self._numbers[2] = until, is_draining
+        self._numbers[1], self._numbers[2], self._numbers[3] = until, is_draining, is_enforced
+
+    def stops(self, start: int) -> bool:
+        return bool(self._numbers[3]) and not self.holds(start)
 
     def holds(self, start: int) -> bool:
         # In this order, the time of a later start is never taken for this one's.

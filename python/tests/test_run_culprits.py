@@ -4,6 +4,8 @@ import pytest
 from test_run import cluster  # noqa: F401
 from virtual_run import started
 
+from graywire.run import agreement, launcher, peers
+
 #: The first host to have rank 2 is sick, whichever rank it has later.
 HANGS = """
 import datetime, os, sys, time, torch, torch.distributed as dist, graywire.torch
@@ -18,14 +20,16 @@ is_sick = os.path.exists(f"{folder}/sick{host}")
 with open(f"{folder}/events", "a") as file:
     file.write(f"{restarts} {host} {is_sick}\\n")
 dist.barrier()
-if is_sick:
-    time.sleep(1000)
 if int(restarts) < 2:
+    time.sleep(1000 * is_sick)
     graywire.torch.communicator().start.within(3).barrier().wait()
 """
 
 
-def test_a_host_that_hangs_gives_way_and_no_other_does(cluster):  # noqa: F811
+def test_a_host_that_hangs_gives_way_and_no_other_does(cluster, monkeypatch):  # noqa: F811
+    # No host is lost here, however long its launcher waits for a core.
+    for module in agreement, launcher, peers:
+        monkeypatch.setattr(module, "LEASE", 15), monkeypatch.setattr(module, "SILENCE", 18)
     flags = "--nnodes=3", "--spares=1", "--max-restarts=2", "--shutdown-timeout=1"
     (run := cluster(HANGS, *flags)).start(4)
     assert run.statuses() == [0] * 4

@@ -7,8 +7,8 @@ from graywire.run.decisions import decide
 from graywire.run.plan import Plan, Report, Rules, View
 
 
-def plain(hosts, spares):
-    network = Network(0, hosts, spares, max_restarts=None)
+def plain(hosts, spares, seed=0, max_restarts=None):
+    network = Network(seed, hosts, spares, max_restarts=max_restarts)
     network.is_training = False
     network.start(*network.indexes)
     network.run(4)
@@ -240,7 +240,7 @@ def planned(*news, silent=(), limit=None, **fields):
     return decide(Plan(job="job", places=("a", "b"), **fields), view, Rules(2, 0, limit, 600, 30))
 
 
-def test_silence_ends_only_a_job_under_train():
+def test_with_no_spare_silence_ends_only_a_job_under_train():
     assert planned({}, {}, silent="b").job == "job"
     assert planned({"is_training": True}, {}, silent="b").job == ""
 

@@ -25,7 +25,7 @@ class Machine:
 
     def __init__(self, network, index):
         self.index, self.id = index, network.chance.randbytes(6).hex()
-        self.lease, self.granted = self, (None, 0, False)
+        self.lease, self.granted = self, (None, 0, False, False)
         self.inbox, self.words, self.exit = [], [], None
         #: The rank's start, job and place; and the snapshot that is here, with its pieces.
         self.rank, self.copies = None, (0, set())
@@ -75,6 +75,11 @@ class Machine:
     @property
     def holds_lease(self):
         return self.rank and self.granted[0] == self.rank[0] and self.granted[1] > self.network.now
+
+    @property
+    def is_running(self):
+        """Whether its rank is there, and has not been stopped for want of a lease."""
+        return self.rank and (self.holds_lease or not self.granted[3])
 
 
 class Network:

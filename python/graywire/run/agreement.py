@@ -293,9 +293,10 @@ class Agreement:
         names = [it for it in {**plan.roster, **self._reports} if it != self.id]
         quiet = {it: peers.ran - max(self._reported.get(it, 0), tenure.began) for it in names}
         fallen, when = self._fallen
-        is_prompt = tenure.began < when + _ELECTION * peers.period
-        if is_prompt and fallen in quiet and fallen not in self._reported:
-            quiet[fallen] += SILENCE
+        if fallen in quiet and fallen not in self._reported:
+            # The longer the election took, the likelier it is that the network was down instead.
+            delay = max(tenure.began - when - _ELECTION * peers.period, 0)
+            quiet[fallen] += max(SILENCE - delay, 0)
         patience = max(self.rules.join_timeout, SILENCE)
         dead = frozenset(it for it in names if peers.is_closed(it) or quiet[it] > patience)
         silent = dead | {it for it in names if quiet[it] > SILENCE}

@@ -13,7 +13,8 @@ from graywire.run.plan import Plan, Report, Rules, View
 
 _log = logging.getLogger("graywire.run")
 
-#: How often a job under ``train`` is started again in a row with no new snapshot, by default.
+#: How often a job is started again in a row with no new snapshot, by default: under ``train``, or
+#: for a lost host if there is a spare.
 _MOST_RESTARTS = 10
 
 
@@ -104,33 +105,34 @@ def _note_keepers(plan: Plan, members: dict[str, Report]) -> Plan:
 def _judge(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:
     """Ends the job, or the run, if the job cannot go on."""
     given = hosts.rules.max_restarts
-    may_swap = bool(hosts.spares) and given != 0
-    is_joining = may_swap and any(it.is_joining for it in members.values())
+    may_swap = bool(hosts.spares) and hosts.rules.may_swap
     is_leaving = any(it.is_leaving and name not in plan.done for name, it in members.items())
-    # Whether or not the script uses `train`, a new job would lose no work while ranks join.
-    is_cheap = plan.is_training or (is_joining and not hosts.view.silent.isdisjoint(plan.places))
-    usual = _MOST_RESTARTS if is_cheap or (is_leaving and may_swap) else 0
+    # Once some host's ranks have ended well, a silent one's may only be saving the result.
+    is_needed = not plan.done or any(it.is_joining for it in members.values())
+    is_swap = may_swap and is_needed and not hosts.view.silent.isdisjoint(plan.places)
+    is_prompt = plan.is_training or is_swap
+    usual = _MOST_RESTARTS if is_prompt or (is_leaving and may_swap) else 0
     limit, verdict = usual if given is None else given, ""
-    cause = _lost_host(plan, members, hosts, is_cheap) or _stall(plan, members, hosts)
+    cause = _lost_host(plan, members, hosts, is_prompt) or _stall(plan, members, hosts)
     # A paused rank may yet go on, so it is no reason to end the run.
     if not (cause := cause or (_pause(members) if plan.failures < limit else "")):
         return None
     if plan.failures >= limit:
         verdict = f"{cause}, and --max-restarts is {limit}"
-        # Ranks that join may fail of a lost host before its silence shows.
-        if given is not None or is_cheap or not is_joining or plan.failures >= _MOST_RESTARTS:
+        # Ranks may fail of a lost host before its silence shows.
+        if given is not None or is_prompt or not may_swap or plan.failures >= _MOST_RESTARTS:
             return plan._replace(end=(1, verdict))
     else:
         _log.warning("%s: starting a new job", cause)
     plan = _blame(plan, members)._replace(failures=plan.failures + 1, verdict=verdict)
     # When one launcher is told to end, the others may be next, and their ranks may want to save.
-    return _stop(plan, members, is_urgent=is_cheap and not is_leaving)
+    return _stop(plan, members, is_urgent=is_prompt and not is_leaving)
 
 
-def _lost_host(plan: Plan, members: dict[str, Report], hosts: Hosts, is_cheap: bool) -> str:
+def _lost_host(plan: Plan, members: dict[str, Report], hosts: Hosts, is_prompt: bool) -> str:
     silent, busy = hosts.view.silent, set(plan.places) - set(plan.done)
-    # Outside `train` a restart costs a reload, so the ranks' own deadline decides, if any is left.
-    is_decisive = is_cheap or busy <= hosts.view.dead
+    # With no spare, a restart outside `train` gains nothing, so the ranks' own deadline decides.
+    is_decisive = is_prompt or busy <= hosts.view.dead
     for place, launcher in enumerate(plan.places):
         report = members.get(launcher)
         if report and report.failure:

@@ -1,6 +1,7 @@
 """A fork server: a process with one thread that has imported PyTorch, and forks ranks on request.
 
-Each rank leads a process group, as under torchrun, and signals go to the whole group.
+Each rank leads a process group, as under torchrun, and signals go to the whole group. The server
+also stops the ranks whose lease has lapsed, since their launcher may itself be paused.
 """
 
 import argparse
@@ -46,7 +47,8 @@ class Forker:
         if not self._pid:
             self._socket.close()
             os.close(self.pipe)
-            start, variables = _Server(theirs, pipe).serve([*options.signals, signal.SIGUSR1])
+            server = _Server(theirs, pipe, self.lease)
+            start, variables = server.serve([*options.signals, signal.SIGUSR1])
             _lease.take(_lease.Seat(self.lease, pipe, start, int(variables["RANK"])), os.getppid())
             _run(options, variables)
         theirs.close()
@@ -90,11 +92,13 @@ class _Group(NamedTuple):
 
 
 class _Server:
-    def __init__(self, launcher: socket.socket, pipe: int) -> None:
-        self.launcher, self.pipe = launcher, pipe
+    def __init__(self, launcher: socket.socket, pipe: int, lease: _lease.Lease) -> None:
+        self.launcher, self.pipe, self.lease = launcher, pipe, lease
         #: The groups that have any process, and those whose rank has not been reaped.
         self.groups: dict[int, _Group] = {}
         self.running: set[int] = set()
+        #: The groups that have been stopped for want of a lease.
+        self.held: set[int] = set()
         #: The start whose ranks have been told to stop.
         self.stopping: int | None = None
 
@@ -107,6 +111,7 @@ class _Server:
             signal.signal(it, signal.SIG_IGN)
         while True:
             self.reap()
+            self.enforce()
             if not select.select([self.launcher], [], [], 0.02)[0]:
                 continue
             if not (message := self.launcher.recv(1 << 16)):
@@ -166,6 +171,17 @@ class _Server:
         if self.stopping is not None and all(it.rank == STORE for it in self.groups.values()):
             self.report("stopped", self.stopping, STORE, 0, None)
             self.stopping = None
+
+    def enforce(self) -> None:
+        """Another job may begin once the lease has lapsed, and these must not write beside it."""
+        ranks = (pid for pid, it in self.groups.items() if it.rank != STORE)
+        held = {pid for pid in ranks if self.lease.stops(self.groups[pid].start)}
+        # Again at each turn, since a scheduler that resumes the run continues all its processes.
+        for pid in held:
+            _signal(pid, signal.SIGSTOP)
+        for pid in (self.held - held) & self.groups.keys():
+            _signal(pid, signal.SIGCONT)
+        self.held = held
 
     def report(self, *fields: Any) -> None:
         # A launcher that is leaving reads no more.

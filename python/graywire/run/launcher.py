@@ -58,9 +58,11 @@ class Launcher:
             self._until = now + LEASE
         else:
             self._until = until if job == host.report.job else -math.inf
-        host.forker.lease.grant(host.start, self._until, plan.draining == agreement.id)
-        # Outside `train`, ranks need no lease for as long as they run.
-        needs_lease = (plan.is_training or host.report.is_training) and not host.is_past_train
+        # A job that a spare may replace at once needs the lease too, though it never asks for it.
+        is_training = plan.is_training or host.report.is_training
+        is_enforced = self.rules.may_swap and not (is_training or plan.done)
+        host.forker.lease.grant(host.start, self._until, plan.draining == agreement.id, is_enforced)
+        needs_lease = is_enforced or (is_training and not host.is_past_train)
         if until > now or (host.has_ranks and not needs_lease):
             self._well = ran
         elif ran > self._well + self.rules.join_timeout:

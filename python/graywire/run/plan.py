@@ -127,6 +127,11 @@ class Rules(NamedTuple):
         return self.hosts + self.spares
 
     @property
+    def may_swap(self) -> bool:
+        """Whether a spare may take a lost host's place."""
+        return self.spares > 0 and self.max_restarts != 0
+
+    @property
     def quorum(self) -> int:
         return max(self.hosts, self.size // 2 + 1)
 
