@@ -14,6 +14,18 @@ tests:
           - exp_labels: { severity: page, rank: "7", server: "0", state: late }
             exp_annotations: { summary: Rank 7 on server 0 is late }
 
+  - name: a straggler is named at once, with its cost
+    interval: 1m
+    input_series:
+      - { series: 'graywire_straggler_cost_ratio{server="2", host="node2"}', values: _ 0.12 stale }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: GraywireStraggler
+        exp_alerts:
+          - exp_labels: { severity: ticket, server: "2", host: node2 }
+            exp_annotations: { summary: Server 2 (node2) makes steps 12% longer }
+      - { eval_time: 2m, alertname: GraywireStraggler }
+
   - name: a rank that is soon replaced is no alert
     interval: 1m
     input_series:

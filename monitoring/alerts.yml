@@ -54,6 +54,13 @@ groups:
         annotations:
           summary: "Switch {{ $labels.switch }} is faulty as a whole"
 
+      - alert: GraywireStraggler
+        # It is already a verdict on forty steps. Removing the host is a repair that can wait.
+        expr: graywire_straggler_cost_ratio
+        labels: { severity: ticket }
+        annotations:
+          summary: "Server {{ $labels.server }}{{ with $labels.host }} ({{ . }}){{ end }} makes steps {{ $value | humanizePercentage }} longer"
+
       - alert: GraywireLinkSick
         # The symptom may change without the link getting any better.
         expr: max without (symptom, direction, drained, part_of) (graywire_link_sick{drained="false", part_of=""})

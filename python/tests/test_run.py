@@ -145,6 +145,14 @@ def cluster(tmp_path):
         process.join()
 
 
+@pytest.fixture
+def patient_launchers(monkeypatch):
+    """For a test in which no host is lost, however long its launcher waits for a core."""
+    for module in "agreement", "launcher", "peers":
+        monkeypatch.setattr(f"graywire.run.{module}.LEASE", 15)
+        monkeypatch.setattr(f"graywire.run.{module}.SILENCE", 18)
+
+
 def test_a_lost_rank_is_forked_again_and_two_at_once_are_a_new_job(cluster):
     (run := cluster(SCRIPT, "--standalone", "--nproc-per-node=3")).start()
     _, pids = run.await_steps(3)

@@ -1,10 +1,8 @@
 """The launcher gives a spare the place of the host that is at fault, and not of its victims."""
 
 import pytest
-from test_run import cluster  # noqa: F401
+from test_run import cluster, patient_launchers  # noqa: F401
 from virtual_run import started
-
-from graywire.run import agreement, launcher, peers
 
 #: The first host to have rank 2 is sick, whichever rank it has later.
 HANGS = """
@@ -26,10 +24,7 @@ if int(restarts) < 2:
 """
 
 
-def test_a_host_that_hangs_gives_way_and_no_other_does(cluster, monkeypatch):  # noqa: F811
-    # No host is lost here, however long its launcher waits for a core.
-    for module in agreement, launcher, peers:
-        monkeypatch.setattr(module, "LEASE", 15), monkeypatch.setattr(module, "SILENCE", 18)
+def test_a_host_that_hangs_gives_way_and_no_other_does(cluster, patient_launchers):  # noqa: F811
     flags = "--nnodes=3", "--spares=1", "--max-restarts=2", "--shutdown-timeout=1"
     (run := cluster(HANGS, *flags)).start(4)
     assert run.statuses() == [0] * 4

@@ -259,3 +259,16 @@ def test_restarts_are_counted_from_the_last_new_snapshot():
     # The run has gone back to `start`.
     assert not planned(failed, saved, **spent, progress=(1, 150)).end
     assert planned(failed, saved, **spent, progress=(2, 4), has_returned=True).end
+
+
+@pytest.mark.parametrize(("spares", "drained"), [(0, 0), (1, 1), (2, 2)])
+def test_any_script_is_drained_onto_spares_and_has_its_time_to_save(spares, drained):
+    network = plain(4, spares)
+    places = network.places()
+    network.machines[places[0]].saving_s = 10
+    network.drain(*places[:2])
+    network.run(30)
+    assert list(network.statuses.values()) == [0] * drained and set(network.statuses) <= {
+        *places[:2]
+    }
+    assert network.places()[2:] == places[2:] and network.plan.restarts == (drained > 0)

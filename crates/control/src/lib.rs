@@ -17,6 +17,7 @@ mod errands;
 mod listener;
 mod nameplate;
 mod needs;
+mod pace;
 mod packet;
 
 use std::collections::BTreeMap;
@@ -36,6 +37,7 @@ pub use listener::JobId;
 #[doc(hidden)]
 pub use listener::{describe_store, stores_here};
 pub use needs::Needs;
+pub use pace::{Pace, PaceMeter, Straggler, stragglers};
 
 /// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
 pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";
@@ -97,6 +99,8 @@ pub enum Question {
     /// Answered with the [`Vitals`] of those of the job's ranks that answer on this rank's machine,
     /// since one's only link may be dead.
     Siblings,
+    /// Has the rank's `graywire.run` give its host's place to a spare. Answered with `()`, or why not.
+    HandOver,
 }
 
 /// Whether the order that was written down is a drain, `None` if the job keeps no orders, or why
@@ -185,7 +189,8 @@ fn device(interface: &str) -> &str {
 impl Question {
     /// Whether it has a rank do something.
     fn is_order(self) -> bool {
-        matches!(self, Self::Drain { .. } | Self::Keep { .. } | Self::Record) || self.is_errand()
+        matches!(self, Self::Drain { .. } | Self::Keep { .. } | Self::Record | Self::HandOver)
+            || self.is_errand()
     }
 
     /// Whether it has a rank ask others.
@@ -254,6 +259,8 @@ pub struct EventCounts {
     pub is_starting: bool,
     /// When the last failure was, and why.
     pub last_failure: Option<(Time, Cause)>,
+    /// How long it has waited in its last steps.
+    pub pace: Option<Pace>,
 }
 
 /// Where a NIC is, and whose.

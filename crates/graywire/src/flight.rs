@@ -11,7 +11,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use graywire_control::EventCounts;
+use graywire_control::{EventCounts, PaceMeter};
 use graywire_engine::{Cause, Event, GroupId, NicId, NicMap};
 use graywire_os::Process;
 use graywire_os::background::Background;
@@ -91,6 +91,7 @@ fn is_recovery(cause: &Cause) -> bool {
 pub(crate) struct Recorder {
     flight: FlightRecord,
     pub tally: EventCounts,
+    pub pace: PaceMeter,
     /// Collectives under way, and since when there have been any.
     open: (u32, Time),
     /// How many collectives each communicator had committed when it last failed.
@@ -118,6 +119,7 @@ impl Recorder {
                 job: key.tag("job name", &[]) as u32,
             },
             tally: EventCounts::default(),
+            pace: PaceMeter::default(),
             open: (0, Time::ZERO),
             failed_after: BTreeMap::new(),
             outage: Outage::default(),
@@ -186,6 +188,7 @@ impl Recorder {
                     self.outage = Outage::default();
                 }
             }
+            Event::Called { bytes, .. } => self.pace.handle_call(at, *bytes, tally.busy),
             Event::Replanned { .. } => tally.replans += 1,
             Event::Fenced { .. } => tally.fencings += 1,
             Event::Excluded { link } if self.links.contains(link) => {

@@ -16,6 +16,7 @@ mod netlink;
 pub mod ports;
 pub mod private_dir;
 mod process;
+pub mod supervisor;
 pub mod tuning;
 
 pub use clock::now;

@@ -46,7 +46,12 @@ def decide(plan: Plan, view: View, rules: Rules) -> Plan:
     if any(it.is_parked for it in members.values()):
         _log.info("a host is being drained: starting a new job")
         return _stop(plan, members, is_urgent=True)
-    return _judge(plan, members, hosts) or _recall(plan, members, hosts) or hosts.drain(plan)
+    if ended := _judge(plan, members, hosts) or _recall(plan, members, hosts):
+        return ended
+    if hosts.hands_over(plan):
+        _log.info("a host is being drained: ending the job, and starting a new one")
+        return _stop(plan, members, is_urgent=False)
+    return hosts.drain(plan)
 
 
 def _recall(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:

@@ -63,11 +63,8 @@ class Hosts:
         wishes = [it for it, report in self.staying.items() if report.wants_drain]
         slack = max(len(self.staying) - self.rules.quorum, 0)
         idle = [it for it in wishes if it not in plan.places and it not in plan.keepers][:slack]
-        spares = self.spares - {*wishes, *plan.benched}
         may_drain = (
-            slack > len(idle)
-            and plan.keepers.keys() == set(plan.places)
-            and not all(map(self.has_no_rail, spares))
+            slack > len(idle) and plan.keepers.keys() == set(plan.places) and self._has_spare(plan)
         )
         due = [it for it in wishes if may_drain and it in plan.keepers and not _needs(plan, it, ())]
         # It is under way until a job has loaded the snapshot without that host.
@@ -76,6 +73,20 @@ class Hosts:
             draining=plan.draining if is_moving or plan.draining in due else next(iter(due), ""),
             released=(*(it for it in plan.released if it in plan.roster), *idle),
         )
+
+    def hands_over(self, plan: Plan) -> bool:
+        """Whether a job outside ``train``, which has no snapshot to stop at, is to end for a drain."""
+        wishes = {it: report for it, report in self.staying.items() if report.wants_drain}
+        # A named run may be about to enter `train`, and to fetch that host's copies.
+        is_due = any(it in plan.places and not report.kept_at for it, report in wishes.items())
+        slack = len(self.staying) - self.rules.quorum - len(wishes.keys() & self.spares)
+        may_end = self.rules.may_swap and not (plan.is_training or plan.done)
+        return is_due and may_end and slack > 0 and self._has_spare(plan)
+
+    def _has_spare(self, plan: Plan) -> bool:
+        """Whether one would be preferred to a host that is being drained."""
+        willing = (it for it in self.spares if not self.staying[it].wants_drain)
+        return any(it not in plan.benched and not self.has_no_rail(it) for it in willing)
 
     def fill(self, plan: Plan, job: str) -> Plan:
         view, rules = self.view, self.rules

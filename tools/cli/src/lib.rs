@@ -45,7 +45,7 @@ enum Command {
     Doctor(doctor::Doctor),
     /// Show a running job, its problems first
     Status(operate::Show),
-    /// Take a link out of service without stopping the job
+    /// Take a link out of service without stopping the job, or hand a host's place to a spare
     Drain(operate::Drain),
     /// Let a drained link return
     Undrain(operate::Drain),

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use graywire::control::{Found, Job, Scope};
-use graywire_console::{Jobs, Status, Survey, drain, live, metrics, trace};
+use graywire_console::{Jobs, Status, Survey, drain, handover, live, metrics, trace};
 
 use crate::options::read_key;
 use crate::{Failure, say};
@@ -45,7 +45,7 @@ pub struct Show {
 
 #[derive(Args)]
 pub struct Drain {
-    /// HOST:INTERFACE, SWITCH:PORT, s5.n3 or rank43, or several with commas
+    /// HOST:INTERFACE, SWITCH:PORT, s5.n3 or rank43, or several with commas. A whole HOST can be drained too, under graywire.run
     link: String,
     #[command(flatten)]
     whose: Whose,
@@ -138,7 +138,9 @@ impl Drain {
             true => self.whose.survey(self.whose.wanted().is_none()),
             false => self.whose.find_one().and_then(|it| Jobs::survey(vec![it])),
         };
-        say(drain::order(&jobs.map_err(blame)?, &self.link, drained).map_err(blame)?);
+        let jobs = jobs.map_err(blame)?;
+        let of_host = drained.then(|| handover::order(&jobs, &self.link)).flatten();
+        say(of_host.unwrap_or_else(|| drain::order(&jobs, &self.link, drained)).map_err(blame)?);
         Ok(0)
     }
 }

@@ -7,6 +7,7 @@
 mod arrivals;
 pub mod drain;
 mod exercise;
+pub mod handover;
 mod jobs;
 pub mod live;
 mod memory;

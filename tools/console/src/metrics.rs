@@ -116,6 +116,13 @@ impl Families {
     }
 
     fn fault(&mut self, status: &Status) {
+        for slow in &status.stragglers {
+            let host = label("host", slow.host.as_deref().unwrap_or_default());
+            let labels = format!(r#"server="{}",{host}"#, slow.server);
+            let help =
+                "Present while a server is late in every step: the share that it adds to one.";
+            self.add("straggler_cost_ratio", help, &labels, slow.cost);
+        }
         for switch in &status.faulty_switches {
             let labels = format!(r#"switch="{}""#, switch.switch);
             self.add("switch_sick", "Present while a whole switch is to blame.", &labels, 1.0);

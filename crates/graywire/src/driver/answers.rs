@@ -111,6 +111,7 @@ impl Driver {
                 });
                 postcard::to_allocvec(&page.ok()?).ok()
             }
+            Question::HandOver => postcard::to_allocvec(&graywire_os::supervisor::hand_over()).ok(),
             Question::Uses => postcard::to_allocvec(&self.uses()?).ok(),
             Question::Switches
             | Question::KeepThrough { .. }

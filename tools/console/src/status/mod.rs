@@ -4,6 +4,7 @@ mod links;
 mod loads;
 mod place;
 mod ranks;
+mod stragglers;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -44,6 +45,7 @@ pub struct Status {
     pub(crate) late: Vec<ranks::Who>,
     /// Those that the job has shrunk away, and does not wait for.
     pub(crate) left_out: Vec<ranks::Who>,
+    pub(crate) stragglers: Vec<stragglers::SlowServer>,
     #[serde(rename = "sick_switches")]
     pub(crate) faulty_switches: Vec<FaultySwitch>,
     #[serde(rename = "sick_links")]
@@ -62,7 +64,7 @@ pub enum Health {
     Starting,
     /// Nothing is wrong.
     Healthy,
-    /// It goes on, with some link or switch out of service, or some rank out of sight.
+    /// It goes on, with some link or switch out of service, or some rank slow or out of sight.
     Degraded,
     /// Some rank holds it up.
     Blocked,
@@ -119,6 +121,7 @@ impl Status {
             missing: roll.missing,
             late: roll.late,
             left_out: roll.left_out,
+            stragglers: stragglers::of(survey),
             links: loads::of(survey, &faulty_links),
             faulty_switches,
             faulty_links,
@@ -140,6 +143,7 @@ impl Status {
             }
             _ if status.missing.len() + status.unreachable.len() > 0 => Health::Degraded,
             _ if status.faulty_links.len() + status.faulty_switches.len() > 0 => Health::Degraded,
+            _ if !status.stragglers.is_empty() => Health::Degraded,
             _ if status.store_trouble.is_some() => Health::Degraded,
             _ => Health::Healthy,
         };

@@ -7,6 +7,7 @@ use graywire_wire::{Direction, Symptom};
 use super::links::LinkProblem;
 use super::loads::{LinkLoad, ShareReason};
 use super::ranks::Who;
+use super::stragglers::SlowServer;
 use super::{FaultyLink, FaultySwitch, Health, LONG_WAIT_MS, Status};
 use crate::words::{count, number, some, span};
 
@@ -56,6 +57,7 @@ impl Status {
             details: vec![("cause", why.clone())],
             is_severe: false,
         }));
+        let ranks = ranks.chain(self.stragglers.iter().map(of_straggler));
         let links = self.faulty_links.iter().filter(|link| link.part_of.is_none());
         let problems =
             ranks.chain(self.faulty_switches.iter().map(of_switch)).chain(links.map(of_link));
@@ -102,6 +104,19 @@ fn of_ranks(ranks: &[Who], what: String) -> Option<Problem> {
         details: Vec::from_iter((!places.is_empty()).then(|| ("where", some(&places, 4)))),
         is_severe: true,
     })
+}
+
+fn of_straggler(slow: &SlowServer) -> Problem {
+    let ranks = Vec::from_iter(slow.ranks.iter().map(ToString::to_string));
+    let (place, percent) = (server(slow.server, &slow.host), 100.0 * slow.cost);
+    Problem {
+        headline: format!("{place} is a straggler: it makes steps about {percent:.0}% longer"),
+        details: vec![
+            ("ranks", some(&ranks, MAX_NAMES)),
+            ("late", format!("by {} in each step, beside most ranks", span(slow.late_ms))),
+        ],
+        is_severe: false,
+    }
 }
 
 fn of_switch(switch: &FaultySwitch) -> Problem {
