@@ -6,6 +6,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 
 - [bugs/](bugs/README.md): every known bug, with its cause, its fix, its test and what the fix cost.
 - [checks.md](checks.md): each independent check of the promises, and what it found.
+- [ci.md](ci.md): simulations run on the cores that timed tests leave idle, so every stage of CI can run at once; and one rig of namespaces.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): the mended code beside `5ce9171`.
 - [detector.md](detector.md): counts at a link's two ends tell a gray wire from a full queue, where a threshold on drops cannot.
 - [loss-rates.md](loss-rates.md): why the switch measures a loss before it acts on it, and what its probes may cost.
@@ -185,6 +186,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [the-twin.md](the-twin.md): rehearsing loads without touching the living run.
 - [launchers-agreement.md](launchers-agreement.md): numbered plans, leases and drains among launchers.
 - [orders-and-devices.md](orders-and-devices.md): how a drain stays with its NIC.
+- [ci.md](ci.md): simulations run on the cores that timed tests leave idle, so every stage of CI can run at once; and one rig of namespaces.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): every run behind the README's figures.
 - [trials-that-look-alike.md](trials-that-look-alike.md): what tells one trial of a sweep from the next, and what cannot.
 - [uninvited.md](uninvited.md): a new process joins old ones only on the word of the user or a launcher, and the survivors are the ones that refuse.

@@ -1896,3 +1896,15 @@ Nobody else has read these yet.
 | The script of `test_run_spares.py` | Its own name for its host, which its steps log, is in `ignore` | The upgrade step. No assertion changed |
 | `a_clock` in `test_train_scripts.py` | It must be refused at a fault, where it had to be with none | **Looser,** since the twin runs no step |
 | `test_bu6_a_step_that_is_doubted_and_sound_...` | Renamed. Each step must run once, where the third ran twice | Stricter |
+
+## Since 7b8df9d9: the parallel CI, and one rig of namespaces
+
+| Test | Change | Why |
+|---|---|---|
+| The campaigns in `lab/sim/tests/campaign.rs` | 6,880 seeds on any machine, for 2,720 to 6,880 by the visible cores | Stricter on small machines, and the same on 16 cores or more |
+| Every Python test that uses `fork.Barrier` or `fork.Event` | They are those of `forking.py`, for those of `multiprocessing`. A waiter leaves up to 0.5 ms later. No test's text changed | [PK5](bugs/PK5-a-test-pauses-a-rank-that-holds-its-barrier.md). As strict |
+| `a_full_switch_fits_under_load_and_faults` | The switch has a niceness of -20. The load, the faults, the limit and the assertions are the same | [TS1](bugs/TS1-a-full-switch-needs-a-core.md). It is a test of memory |
+| Every test, under `scripts/test` | `TMPDIR` is in memory, so a sync is free. Tests in real time have a network namespace with one NIC. Ranks of `crates/graywire/tests` write flight records, as users' do | The tests of slow disks make their own slow syncs, and are as they were |
+| `test_second_jobs.py`, `test_seen_exits.py`, `test_status.py`, `test_gnmi.py`, `rails.py` | Their hosts come from `namespaces.py`, with the same names and addresses. All that runs on a host is killed after the test | As strict |
+| Eight scripts in `audit/repros` | One `rig.py`. All use one loop of `int32` sums, with the bytes that each had. LK10's cables end on the switch's ports, with no namespace between, and the ranks of RB17 and VB10 write flight records | On `7b8df9d9` each still shows its bug, and each control holds |
+| KN9's script | Removed | KN9 is mended, and has tests in `test_forks.py`. The script no longer showed it |

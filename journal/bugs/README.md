@@ -58,7 +58,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [BU3 and SA8: Two jobs with one identity are summed](BU3-two-jobs-with-one-identity.md).
 - [BU6: Some scripts are refused only at their first fault](BU6-refused-only-at-the-first-fault.md).
 - [BU52: Two model checks of views were cut down when they did not end](BU52-model-checks-were-cut-down.md). Partly mended. No model has the five ways in which the engine differs, and three tests of regrowth still promise less.
-- [BU56, BU57, BU59, BU60: Tests that failed now and then, or may](BU56-tests-that-failed-now-and-then.md). Partly mended. BU57's two failures have no proven cause.
+- [BU56, BU57, BU59, BU60: Tests that failed now and then, or may](BU56-tests-that-failed-now-and-then.md). Partly mended. BU57's two failures have a likely cause, which CI now avoids, but no proven one.
 - [BU58: Frames for an earlier predecessor count as forged](BU58-frames-of-earlier-predecessors.md). Partly mended. A frame that is five restarts old still counts as forged.
 - [CB14: Each change of address leaves the old liveness connections open](CB14-each-new-address-leaks-descriptors.md). Partly mended. A connection whose handshake the change interrupts still stays open. It came with the fix of [ST22](ST22-an-exit-after-a-new-address.md).
 - [CB16: Forks with no pause starve an open call](CB16-forks-starve-a-call.md). Partly mended. What is left was in 7c2265bb too.
@@ -668,6 +668,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [TG1: A recovery waits 5 s for each of a loader's workers](TG1-a-recovery-waits-for-each-worker.md).
 - [TG2: A killed rank's workers never end](TG2-a-killed-ranks-workers-never-end.md).
 - [TG6: With a twin, a pause before a snapshot costs the join timeout](TG6-a-twin-makes-a-pause-cost-the-join-timeout.md).
+- [TS1: The test of a full switch times out if the switch shares its core](TS1-a-full-switch-needs-a-core.md). Mended, for root.
+- [TS2: Under a profiler, an interrupted asynchronous call lands after its exception](TS2-a-late-write-under-a-profiler.md). Mended. It came with `b2dca654`, and was never released.
 - [TW1: The seal's walk never ends](TW1-the-seals-walk-never-ends.md).
 - [U1: `resync` does nothing on a communicator that has not failed](U1-resync-is-no-rendezvous.md).
 - [U2: A join that has timed out still votes](U2-a-timed-out-join-votes.md).

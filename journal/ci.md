@@ -1,0 +1,66 @@
+# A CI that runs its stages side by side, and one rig of namespaces
+
+## The problem
+
+CI was reported to take 40 minutes on 32 cores. It was not timed again for this entry. Its stages ran in series, Cargo ran one test binary at a time, and pytest had five processes, a whole file each.
+A test that could not run passed: those of Slurm, of the eBPF object and of Open MPI needed programs that CI never installed. A hung test would have used up the whole limit, and failures had been lost for want of their messages.
+
+## What was chosen
+
+Two phases. The first builds, lints Rust and downloads PyTorch. The second runs every kind of test at once. [CONTRIBUTING.md](../CONTRIBUTING.md#the-whole-suite) has the stages.
+
+| Question | Choice | Why, and what lost |
+|---|---|---|
+| How do timed tests share the machine with simulations? | Simulations run under `SCHED_IDLE`, and nothing is pinned | The first plan was separate cores for each stage. But a rank's threads follow from the cores that it sees, so pinning would change what is tested, and a stage's cores would idle once it had ended |
+| One test binary a crate? | No | It was planned to save linking. The whole build takes 132 s as it is, no longer than the wheel or the download beside it, and moving the files would rename every test |
+| Tests while the build goes on? | No | Builds with other features replace `target/debug/graywire` and the NCCL plugin under a running test. So the wheel and Clippy have folders of their own, and Soft-RoCE takes the programs of the one build. The wheel's own build costs 16 to 20 minutes of processor time |
+| How does pytest deal its tests? | `worksteal` | It keeps a file's tests mostly together and in order, and needs no marks. `loadgroup` would mix the files within a process that later forks. The price is that a module's fixture may be made twice: 130 to 150 s in `test_train_scripts.py` |
+| Ports and files | A network namespace and a `TMPDIR` in memory, for each Rust test and each of pytest's workers | No namespace of process ids, since a job's identity is read from those |
+| Skipped tests | `scripts/test --no-skips` reads the tests' output against `.ci/skips` | One list serves Rust and Python. A panic in `can_run` whenever `CI` is set would also have failed GitHub's runners, which are not root |
+| Debug information | None in CI | The build folder takes 4 GB, for 13. Stacks still name their functions |
+
+## The runs
+
+All were on one machine of 32 cores that other builds and tests kept busy, at loads of 50 to 360, so the seconds on the clock are upper bounds. Each cell has those seconds, and then the processor's.
+The processor's time leaves out daemons, such as the guests and the stores.
+
+| Stage | 1: from nothing, 10 workers | 2: from nothing, with PyTorch's download, 14 workers | 3: dependencies built |
+|---|---|---|---|
+| `libraries` | 5; 3 | 263; 119 | 3; 2 |
+| `build` | 131; 1,756 | 218; 2,187 | 125; 1,289 |
+| `wheel` | 132; 976 | 223; 1,208 | 124; 639 |
+| `rust-lints` | 105; 374 | 180; 448 | 77; 133 |
+| `real-time` | 154; 615 | 187; 645 | 213; 709 |
+| `libfabric` | 24; 96 | 30; 91 | 34; 110 |
+| `rdma` | 92; 22 | 94; 18 | 88; 4 |
+| `python` | 653; 5,863 | 560; 6,630 | 912 |
+| `virtual-time` | 600; 3,550 | 623; 3,424 | Stopped by hand |
+| All | 789 | 894 | Stopped at 1,050, since other work left no core idle |
+| What failed | Two Python cases, and one skip | Two Rust tests | One Python case |
+
+Each failure had a cause, and none was run again to make it pass:
+
+1. The new barrier lacked `abort` and `broken`, which one test uses. One test is skipped on a PyTorch with no tracer, and is now listed.
+2. A new `/sys` for each test's namespace hid the control groups from Slurm. The other was [TS1](bugs/TS1-a-full-switch-needs-a-core.md).
+3. [TS2](bugs/TS2-a-late-write-under-a-profiler.md), a new bug of the product.
+
+Wrong guesses: Rust's tests in real time were expected to be a long stage, because 36 of them take turns. Ten at a time, they are the shortest. The simulator's campaigns were thought to be most of `virtual-time`, and are a fifth of it.
+In the first run each campaign had 32 threads, and tests with one thread waited behind them; they now have six, and the long tests start first. On so busy a machine that gained nothing that could be seen.
+Python is half of all the processor's time, and so is where to look next.
+
+The quick tier ran 1,034 tests in 809 s of processor time. That took 276 s on six cores that were shared with other work.
+
+## The same tests
+
+The first run's tests had the text of `7b8df9d9`, but for the pinned seeds. Its 1,386 Python cases have exactly the names that pytest collects at `7b8df9d9`.
+It ran 711 Rust tests in real time and 1,295 in virtual time, and ignored 33. The two filters are each other's complement.
+On the third run's commit, `cargo test --workspace -- --list`, which is what CI ran before, had 2,048 tests, and the stages had 711, 1,299, 33 ignored and 5 in documents, which is 2,048.
+Libfabric's pass still runs the same five binaries. No Rust test is skipped now, and in Python only those that need a GPU, or PyTorch's tracer.
+
+## One rig of namespaces
+
+Of the 21 files that made veth pairs, six are left. `python/checks/namespaces.py` is Python's rig, and stayed where most of its users already found it. `tools/cli/tests/agent/machine.rs` was already Rust's only one. The outside check keeps its own.
+The other three are in `benchmarks/machines`. They are copied alone to the machines of a cluster, and join those by VXLAN, and a port could not have been tried without one.
+
+The seven rigs of `audit/repros` had 1,927 lines. Three served no script. One `rig.py` and `puppets.py` now serve the eight that are left.
+The ported benchmarks of `direct-links` and `hsdp` were each run once, briefly. `scripts/test-frameworks` and the measurements of `benchmarks/agent` were not, though the tests use the latter's network.
