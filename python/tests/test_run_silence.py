@@ -94,7 +94,7 @@ def test_otherwise_the_ranks_own_deadline_decides_and_none_is_stopped(why):
     assert victim.is_running and network.plan.restarts == 0 and not network.ended
 
 
-#: It traps SIGTERM, has PyTorch's timeout of 30 minutes, and writes whether or not its calls end.
+#: It traps SIGTERM, has PyTorch's timeout of 30 minutes, and writes on whatever befalls its calls.
 WRITER = """
 import os, signal, sys, threading, time, torch, torch.distributed as dist
 
@@ -109,8 +109,11 @@ def write():
 signal.signal(signal.SIGTERM, lambda *_: None)
 dist.init_process_group("graywire")
 threading.Thread(target=write, daemon=True).start()
-while not dist.all_reduce(end := torch.tensor(int(os.path.exists(f"{folder}/end")))) and not end:
-    note("steps"), time.sleep(0.02)
+try:
+    while not dist.all_reduce(end := torch.tensor(int(os.path.exists(f"{folder}/end")))) and not end:
+        note("steps"), time.sleep(0.02)
+except RuntimeError:
+    time.sleep(1000)
 """
 
 
