@@ -333,6 +333,12 @@ impl Communicator {
         self.driver().command(|engine, _| engine.must_resync(self.group))
     }
 
+    /// For bindings: whether it takes calls, as far as this rank knows.
+    #[doc(hidden)]
+    pub fn is_whole(&self) -> Result<bool, Error> {
+        self.driver().command(|engine, _| engine.is_whole(self.group))
+    }
+
     /// Ends this communicator's unfinished calls at once: here as fenced, and elsewhere as failed.
     pub fn abandon(&self) {
         if self.driver().command(|engine, _| engine.has_requests(self.group)) == Ok(true) {

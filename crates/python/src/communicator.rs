@@ -338,8 +338,7 @@ impl Communicator {
     /// Whether it takes calls, as far as this rank knows.
     #[getter]
     fn is_whole(&self, py: Python<'_>) -> PyResult<bool> {
-        let snapshot = py.detach(|| self.0.snapshot()).map_err(raise)?;
-        Ok(snapshot.groups.iter().any(|it| it.group == self.0.group() && it.joined))
+        py.detach(|| self.0.is_whole()).map_err(raise)
     }
 
     fn snapshot(&self, py: Python<'_>) -> PyResult<String> {

@@ -233,6 +233,11 @@ impl Engine {
         self.groups.get(group).is_some_and(|it| it.must_resync() || it.is_adrift())
     }
 
+    /// Whether the communicator takes calls, as far as this rank knows.
+    pub fn is_whole(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::is_whole)
+    }
+
     /// A digest of the processes that took part in its latest join of the communicator.
     pub fn roster(&self, group: GroupId) -> Option<u64> {
         Some(self.groups.get(group)?.latest_start()?.roster)

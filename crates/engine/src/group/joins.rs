@@ -173,6 +173,10 @@ impl Group {
         self.participant.must_resync()
     }
 
+    pub fn is_whole(&self) -> bool {
+        self.participant.member_state() == MemberState::Joined
+    }
+
     /// Whether its caller may have left its place since the latest join, unknown to the others.
     pub fn is_adrift(&self) -> bool {
         self.participant.count().is_adrift && self.has_joined()

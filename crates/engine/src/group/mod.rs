@@ -352,7 +352,7 @@ impl Group {
         GroupSnapshot {
             group: self.membership.id,
             epoch: self.epoch.number,
-            joined: self.participant.member_state() == MemberState::Joined,
+            joined: self.is_whole(),
             voted: self.participant.has_cast_ballot(),
             called: self.epoch.seq(executor.next_number()),
             committed: self.epoch.seq(oldest.map_or(executor.next_number(), |(number, _)| number)),
