@@ -275,6 +275,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [GP1: A group joins the job of another store](GP1-a-group-joins-another-stores-job.md).
 - [GP3: A send blocks, streams are shared, and an open call breaks a capture](GP3-cuda-calls-differ-from-nccls.md).
 - [GP4: A destroyed side group keeps the port of its store](GP4-a-destroyed-group-keeps-its-port.md).
+- [GP5: Groups that have not been used slow the making of the next](GP5-unused-groups-slow-the-next.md).
 - [H1 = H10: A full pipe or a stalled directory holds a rank for ever](H1-a-log-line-blocks-the-engine.md).
 - [H4: A rank paused in `init` hangs every job of that user on the machine](H4-a-paused-rank-holds-the-gate.md).
 - [H5: The store outlives its job, and the next cannot start](H5-the-store-outlives-its-job.md).

@@ -23,12 +23,16 @@ def open_subgroup(
     parent: Communicator,
     name: str,
     members: list[int],
-    idle: Sequence[Communicator],
+    idle: Iterable[Communicator],
     timeout: timedelta | None = None,
 ) -> Communicator:
     """Like ``parent.subgroup``, while keeping the ``idle`` communicators whole."""
     group = Communicator(parent._native.open(name, members))
-    _Rejoiner(idle).wait(group._native.join(timeout)).result()
+    join = group._native.join(timeout)
+    # There may be thousands, and they matter only if a member is held up in one of them.
+    if not join.wait(_REJOIN_PERIOD):
+        _Rejoiner(idle).wait(join)
+    join.result()
     return group
 
 
@@ -167,23 +171,29 @@ def _ends_while_whole(handle: _native.Handle, world: Communicator) -> bool:
 
 
 class _Rejoiner:
-    """Keeps one recovery under way for each of some communicators. A whole one's ends at once.
+    """Keeps one recovery under way for each of some communicators that is not whole.
 
     They have no timeout. One may outlast the wait, and its withdrawal would fail the messages of a
     communicator whose members have only closed in good order.
     """
 
     def __init__(self, communicators: Iterable[Communicator]) -> None:
-        self._joins = {each: each._native.join(timedelta.max) for each in communicators}
+        self._joins: dict[Communicator, _native.Handle | None] = dict.fromkeys(communicators)
+        for communicator in self._joins:
+            self._rejoin(communicator)
 
     def wait(self, handle: _native.Handle) -> _native.Handle:
         while not handle.wait(_REJOIN_PERIOD):
             for communicator, join in self._joins.items():
-                if not join.wait(timedelta()):
+                if join and not join.wait(timedelta()):
                     continue
-                if isinstance(join.error(), LeftOut):
+                if join and isinstance(join.error(), LeftOut):
                     # It cannot be joined until the caller has been told.
                     handle.abandon()
                     join.result()
-                self._joins[communicator] = communicator._native.join(timedelta.max)
+                self._rejoin(communicator)
         return handle
+
+    def _rejoin(self, communicator: Communicator) -> None:
+        native = communicator._native
+        self._joins[communicator] = None if native.is_whole else native.join(timedelta.max)

@@ -251,7 +251,9 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
 
 def _derive(parent: Group, name: str | None, members: list[int], timeout: timedelta) -> Group:
     timeout = given(timeout) or parent.timeout
-    unused = [group.communicator for group in _live() if not group.collectives]
+    unused = (
+        group.communicator for group in list(_groups) if not (group.collectives or group.closed)
+    )
     patience = None if os.environ.get("GRAYWIRE_JOIN_TIMEOUT") else timeout
     with _waiting():
         if name is None:
