@@ -6,12 +6,13 @@ mod data;
 
 use std::time::Instant;
 
+use data::Data::{Binades, Cauchy, Every, Masked, Normal, Scaled, Wide};
 use data::{Data, FLOATS, sum};
 use graywire_sum::{Dtype, Isa, Op, Operand, Packing, Reduction, SumMode};
 
 const PIECE_BYTES: usize = 64 << 10;
 const COLUMNS: &str =
-    "ord4 fin2 fin4 fin8 fin32 avg6 com2 com4 com8 tig4 f2x4 f8x8 c2x4 t2x4 pla4 p2x4";
+    "ord4 fin2 fin4 fin8 fin32 avg6 com2 com4 com8 tig4 f2x4 f8x8 c2x4 t2x4 pla4 p2x4 pla8 8+p 8+q";
 
 /// The median of many short runs, which leaves out those that were interrupted.
 fn speed(operands: usize, mut work: impl FnMut()) -> f64 {
@@ -26,7 +27,8 @@ fn speed(operands: usize, mut work: impl FnMut()) -> f64 {
 
 /// One figure for each of [`COLUMNS`]: `fin4` finishes four raw operands, `com4` combines them and
 /// `tig4` does so tightly. `f2x4` finishes two partials of four, `c2x4` combines them, and `t2x4`
-/// finishes tight ones. `pla4` and `p2x4` write and finish plain ones.
+/// finishes tight ones. `pla4` and `p2x4` write and finish plain ones. On two servers of eight ranks,
+/// one does `pla8` or `com8`, and the other finishes that with eight raw operands: `8+p` or `8+q`.
 fn row(isa: Isa, dtype: Dtype, data: Data) -> Vec<f64> {
     let elements = PIECE_BYTES / dtype.bytes();
     let inputs: Vec<_> = (0..32).map(|rank| data.input(dtype, rank, elements)).collect();
@@ -36,13 +38,15 @@ fn row(isa: Isa, dtype: Dtype, data: Data) -> Vec<f64> {
         (Packing::Quick, 8, 8),
         (Packing::Tight, 2, 4),
         (Packing::Plain, 2, 4),
+        (Packing::Plain, 2, 8),
     ];
     let partials = shapes.map(|(packing, hosts, ranks)| {
         let partial = |host| data.partial(packing, dtype, ranks * host, ranks, elements);
         (0..hosts).map(partial).collect::<Vec<_>>()
     });
-    let [two, eight, tight, plain] =
+    let [two, eight, tight, plain, plain_eight] =
         partials.each_ref().map(|it| it.iter().map(|it| Operand::Partial(it)).collect::<Vec<_>>());
+    let [with_plain, with_quick] = [&plain_eight, &eight].map(|it| [&raw[..8], &it[1..2]].concat());
     let exact = sum(dtype, SumMode::Exact);
     let cases = [
         (sum(dtype, SumMode::Ordered), None, &raw[..4]),
@@ -61,8 +65,11 @@ fn row(isa: Isa, dtype: Dtype, data: Data) -> Vec<f64> {
         (exact, None, &tight),
         (exact, Some(Packing::Plain), &raw[..4]),
         (exact, None, &plain),
+        (exact, Some(Packing::Plain), &raw[..8]),
+        (exact, None, &with_plain),
+        (exact, None, &with_quick),
     ];
-    let mut out = vec![0; 16 * PIECE_BYTES];
+    let mut out = vec![0; 32 * PIECE_BYTES];
     let measure = |(how, packing, operands): (Reduction, _, &[Operand<'_>])| {
         speed(operands.len(), || match packing {
             Some(it) => drop(how.combine_on(isa, it, operands, elements, &mut out).unwrap()),
@@ -77,7 +84,7 @@ fn main() {
     println!("{:20}{}", "", COLUMNS.split(' ').map(|it| format!("{it:>6}")).collect::<String>());
     for isa in Isa::available() {
         for dtype in FLOATS {
-            for data in [Data::Normal, Data::Cauchy, Data::Scaled, Data::Masked, Data::Wide] {
+            for data in [Normal, Cauchy, Scaled, Masked, Binades, Wide, Every] {
                 let name = format!("{} {dtype:?} {data:?}", isa.name());
                 if words.iter().all(|word| name.contains(word)) {
                     let cells = row(isa, dtype, data).into_iter().map(|it| format!("{it:6.1}"));

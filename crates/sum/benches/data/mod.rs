@@ -21,6 +21,10 @@ pub enum Data {
     Masked,
     /// Exponents uniform over sixty binades, or as many as the type has.
     Wide,
+    /// Exponents uniform over sixteen binades, as in `benchmarks/race`.
+    Binades,
+    /// Exponents uniform over all that an `f32` has, or nearly.
+    Every,
 }
 
 impl Data {
@@ -39,6 +43,8 @@ impl Data {
                     Self::Sparse => 0.0,
                     Self::Masked => 0.0 * normal,
                     Self::Wide => normal * own.random_range(-42.0..18.0f64).exp2(),
+                    Self::Binades => normal.signum() * own.random_range(-6.0..10.0f64).exp2(),
+                    Self::Every => normal.signum() * own.random_range(-126.0..126.0f64).exp2(),
                 };
             match dtype {
                 Dtype::Bf16 => bytes.extend(bf16::from_f64(value).to_le_bytes()),
