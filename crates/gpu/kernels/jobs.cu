@@ -168,7 +168,7 @@ KERNEL run_jobs(const Job* jobs, u32* lengths) {
 
   bool is_sound = true;
   ROLLED for (u32 k = warp(); k < job.partials; k += WARPS)
-    is_sound &= find_blocks(job.operands[job.plain + k], job.elements);
+    is_sound &= find_blocks(job.operands[job.plain + k], job.dtype, job.elements);
   u32 length = job.elements;
   if (!__syncthreads_or(!is_sound)) {
     if (job.kind == COPY) copy(job.out, job.operands[0].data, length);

@@ -3,6 +3,7 @@
 // the offset. A layer that runs past the end is then refused.
 #pragma once
 
+#include "element.cuh"
 #include "job.cuh"
 #include "layer.cuh"
 
@@ -24,10 +25,10 @@ struct Reader {
 
   INLINE bool skip(u32 length) { return (at += length) <= bytes; }
 
-  // Takes a block's count of layers, which is 0 only if the block is unsound.
-  INLINE u32 take_depth() {
-    u32 layers = byte(0);
-    return skip(1) ? layers : 0;
+  // Takes a count of layers or of terms, which is 0 beyond the end.
+  INLINE u32 take_count() {
+    u32 count = byte(0);
+    return skip(1) ? count : 0;
   }
 
   // Takes a layer of `count` words, and says whether the layer is sound. Other words become +0.
@@ -43,6 +44,16 @@ struct Reader {
       words[i] = form == LONG ? bits : bits_of(__uint_as_float(bits));
     }
     return skip(1 + count * width) && (form == LONG || take_sparse(count, words));
+  }
+
+  // Takes a term of `count` plain elements, as words. Other words become +0.
+  INLINE bool take_term(Dtype dtype, u32 count, u64* words) {
+    u32 width = dtype == F32 ? 4 : 2, first = 8 * lane();
+    EACH(i) words[i] = 0;
+    with_type(dtype, [&](auto type) {
+      EACH(i) if (first + i < count) words[i] = bits_of(type.widen(eight((first + i) * width)));
+    });
+    return skip(count * width);
   }
 
   INLINE bool take_sparse(u32 count, u64* words) {
@@ -83,12 +94,14 @@ struct Reader {
 };
 
 // Notes where each block of a partial sum starts, and says whether the whole is sound.
-CALLED bool find_blocks(const Operand& partial, u32 elements) {
+CALLED bool find_blocks(const Operand& partial, Dtype dtype, u32 elements) {
   Reader reader(partial, 0);
   ROLLED for (u32 block = 0; block * BLOCK < elements; block++) {
     if (lane() == 0) partial.starts[block] = reader.at;
-    u32 layers = reader.take_depth();
-    if (layers == 0) return false;
+    u32 layers = reader.take_count(), terms = layers ? 0 : reader.take_count();
+    if (layers + terms == 0) return false;
+    ROLLED for (u64 unused[8]; terms > 0; terms--)
+      if (!reader.take_term(dtype, count_of(block, elements), unused)) return false;
     ROLLED for (u64 unused[8]; layers > 0; layers--)
       if (!reader.take_layer(count_of(block, elements), unused)) return false;
   }
@@ -99,11 +112,13 @@ CALLED bool find_blocks(const Operand& partial, u32 elements) {
 template <class Sum> INLINE void add_partials(const Job& job, u32 block, Sum& sum) {
   ROLLED for (u32 k = job.plain; k < job.plain + job.partials; k++) {
     Reader reader(job.operands[k], job.operands[k].starts[block]);
-    ROLLED for (u32 depth = 0, layers = reader.take_depth(); depth < layers; depth++) {
+    u32 layers = reader.take_count(), parts = layers ? layers : reader.take_count();
+    ROLLED for (u32 part = 0, count = count_of(block, job.elements); part < parts; part++) {
       u64 words[8] = {};
-      reader.take_layer(count_of(block, job.elements), words);
-      // Only the top layer's zeros have a sign, and adding -0 changes nothing.
-      EACH(i) sum.add(i, double_of(depth > 0 && words[i] == 0 ? SIGN : words[i]));
+      if (layers) reader.take_layer(count, words);
+      else reader.take_term(job.dtype, count, words);
+      // Of layers, only the top one's zeros have a sign, and adding -0 changes nothing.
+      EACH(i) sum.add(i, double_of(layers && part > 0 && words[i] == 0 ? SIGN : words[i]));
     }
   }
 }

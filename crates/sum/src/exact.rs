@@ -4,13 +4,14 @@
 
 use std::marker::PhantomData;
 
-use crate::block::{BLOCK, ExponentRange, Layer, Short, Word};
+use crate::block::{BLOCK, Layer};
 use crate::element::Float;
 use crate::expansion::Expansion;
 use crate::round::GIANT_SCALE;
 use crate::round::round;
-use crate::short::{self, ShortSums};
-use crate::{Isa, Malformed, Operand, Packing, kernel, layer, unpacked};
+use crate::short::{self, ShortSums, Terms};
+use crate::writer::{self, Writer};
+use crate::{Isa, Malformed, Operand, Packing, doubts, kernel, layer};
 
 /// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
 /// sum overflows on the way to a result that does not.
@@ -28,25 +29,41 @@ pub fn combine<T: Float>(
     // An expansion adds longer lists in groups, and so might have other layers.
     let mut reduce =
         Accumulator::<T>::new(isa, operands, elements, operands.len() <= kernel::GROUP);
-    let mut writer = CountingWriter { out, length: 0, packing };
-    let mut sums = Layer([0.0; BLOCK]);
+    let mut writer = Writer::new(isa, packing, out);
+    let (mut sums, mut long) = (Layer([0.0; BLOCK]), [(0, 0.0); doubts::MOST]);
+    // How many more blocks are taken to be as wide as the last that was shorter as its terms.
+    let mut wide_blocks = 0;
     for start in (0..elements).step_by(BLOCK) {
         let count = BLOCK.min(elements - start);
+        reduce.open_block(count)?;
         let is_written = reduce.try_short(
             count,
             #[inline(always)]
-            |plain, layers| {
-                kernel::sum_short::<T>(isa, plain, layers, &mut sums)
-                    && writer.layer::<u32>(isa, &[1], bytemuck::cast_ref(&sums.0), BLOCK)
+            |terms| {
+                let long = terms.sum::<T>(&mut sums, &mut long)?;
+                writer.short(&sums, long)
             },
         );
         if is_written {
+            wide_blocks = 0;
             continue;
         }
-        reduce.next_block(count)?;
-        writer.expansion(isa, &reduce.sums, count)?;
+        let has_only_terms = reduce.layered == 0 && reduce.plain.len() <= usize::from(u8::MAX);
+        if has_only_terms && wide_blocks > 0 {
+            wide_blocks -= 1;
+            writer.terms(&reduce.plain);
+            continue;
+        }
+        reduce.sum_block(count)?;
+        let before = writer.length;
+        writer.expansion(&reduce.sums, count)?;
         if T::FILLS_WORD {
-            writer.expansion(isa, &reduce.giants, count)?;
+            writer.expansion(&reduce.giants, count)?;
+        }
+        let is_wide = has_only_terms && reduce.sums.layers().len() > 1;
+        if is_wide && writer.length - before > reduce.plain.len() * count * T::BYTES {
+            (writer.length, wide_blocks) = (before, short::PERIOD - 1);
+            writer.terms(&reduce.plain);
         }
     }
     reduce.end()?;
@@ -66,15 +83,17 @@ pub fn finish<T: Float>(
     let may_be_short = divisor <= short::MAX_DIVISOR && operands.len() <= short::MAX_OPERANDS;
     let mut reduce = Accumulator::<T>::new(isa, operands, out.len() / T::BYTES, may_be_short);
     for out in out.chunks_mut(BLOCK * T::BYTES) {
+        let count = out.len() / T::BYTES;
+        reduce.open_block(count)?;
         let is_written = reduce.try_short(
-            out.len() / T::BYTES,
+            count,
             #[inline(always)]
-            |plain, layers| kernel::round_short::<T>(isa, plain, layers, divisor, out),
+            |terms| terms.round::<T>(divisor, out),
         );
         if is_written {
             continue;
         }
-        reduce.next_block(out.len() / T::BYTES)?;
+        reduce.sum_block(count)?;
         isa.run(
             #[inline(always)]
             || round::<T>(reduce.sums.layers(), reduce.giants.layers(), divisor, out),
@@ -86,8 +105,11 @@ pub fn finish<T: Float>(
 struct Accumulator<'a, T> {
     isa: Isa,
     /// What is left to read of each operand.
-    plain: Vec<&'a [u8]>,
+    raw: Vec<&'a [u8]>,
     encoded: Vec<&'a [u8]>,
+    /// The open block's plain elements, and how many of the first `encoded` have layers in it.
+    plain: Vec<&'a [u8]>,
+    layered: usize,
     short: Option<ShortSums<'a>>,
     sums: Expansion,
     giants: Expansion,
@@ -98,28 +120,62 @@ struct Accumulator<'a, T> {
 impl<'a, T: Float> Accumulator<'a, T> {
     fn new(isa: Isa, operands: &[Operand<'a>], elements: usize, may_be_short: bool) -> Self {
         let bytes = operands.iter().map(|operand| operand.bytes());
-        let (plain, encoded): (_, Vec<_>) =
+        let (raw, encoded): (_, Vec<_>) =
             bytes.partition(|bytes| bytes.len() == elements * T::BYTES);
         let (sums, giants) = Default::default();
         let short = (may_be_short && T::BYTES == 2 && elements >= BLOCK)
             .then(|| ShortSums::new(isa, encoded.len()));
-        Self { isa, plain, encoded, short, sums, giants, words: Layer::ZERO, element: PhantomData }
+        let (plain, words) = (Vec::with_capacity(operands.len()), Layer::ZERO);
+        Self {
+            isa,
+            raw,
+            encoded,
+            plain,
+            layered: 0,
+            short,
+            sums,
+            giants,
+            words,
+            element: PhantomData,
+        }
     }
 
-    /// Whether the next `count` elements were summed the quick way, by `sum`.
+    /// Takes the next `count` elements of each raw operand, and of each partial whose block is terms.
     #[inline(always)]
-    fn try_short(&mut self, count: usize, sum: impl FnOnce(&[&[u8]], &[Short]) -> bool) -> bool {
+    fn open_block(&mut self, count: usize) -> Result<(), Malformed> {
+        let bytes = count * T::BYTES;
+        self.plain.clear();
+        self.plain.extend(self.raw.iter_mut().map(|it| it.split_off(..bytes).unwrap_or_default()));
+        self.layered = 0;
+        for at in 0..self.encoded.len() {
+            if let [writer::TERMS, terms @ 1..=u8::MAX, rest @ ..] = self.encoded[at] {
+                let (terms, rest) =
+                    rest.split_at_checked(usize::from(*terms) * bytes).ok_or(Malformed)?;
+                self.plain.extend(terms.chunks_exact(bytes));
+                self.encoded[at] = rest;
+            } else {
+                self.encoded.swap(self.layered, at);
+                self.layered += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the open block was summed the quick way, by `sum`.
+    #[inline(always)]
+    fn try_short(&mut self, count: usize, sum: impl FnOnce(Terms<'_>) -> Option<()>) -> bool {
+        let encoded = &mut self.encoded[..self.layered];
         match &mut self.short {
             Some(short) if T::BYTES == 2 && count == BLOCK => self.isa.run(
                 #[inline(always)]
-                || short.try_block::<T>(&mut self.plain, &mut self.encoded, &mut self.words, sum),
+                || short.try_block(&self.plain, encoded, &mut self.words, sum),
             ),
             _ => false,
         }
     }
 
-    /// Sums the next `count` elements of every operand.
-    fn next_block(&mut self, count: usize) -> Result<(), Malformed> {
+    /// Sums the open block as an expansion.
+    fn sum_block(&mut self, count: usize) -> Result<(), Malformed> {
         self.sums.clear();
         self.giants.clear();
         self.isa.run(
@@ -134,14 +190,14 @@ impl<'a, T: Float> Accumulator<'a, T> {
 
     #[inline(always)]
     fn add_plain(&mut self, count: usize) {
-        for group in self.plain.chunks_mut(kernel::GROUP) {
+        for group in self.plain.chunks(kernel::GROUP) {
             if !T::FILLS_WORD
                 && count == BLOCK
                 && kernel::sum::<T>(self.isa, group, &mut self.words)
             {
                 self.sums.add(self.isa, 0, &mut self.words);
             } else {
-                for input in &*group {
+                for input in group {
                     load::<T>(input, &mut self.words);
                     if T::FILLS_WORD {
                         set_giants_apart(self.isa, &mut self.words, &mut self.giants);
@@ -149,15 +205,15 @@ impl<'a, T: Float> Accumulator<'a, T> {
                     self.sums.add(self.isa, 0, &mut self.words);
                 }
             }
-            for input in group {
-                *input = &input[count * T::BYTES..];
-            }
         }
     }
 
     #[inline(always)]
     fn add_encoded(&mut self, count: usize) -> Result<(), Malformed> {
-        for input in &mut self.encoded {
+        for input in &mut self.encoded[..self.layered] {
+            if input.first() == Some(&writer::TERMS) {
+                return Err(Malformed);
+            }
             let expansions = [&mut self.sums, &mut self.giants];
             for sums in expansions.into_iter().take(1 + usize::from(T::FILLS_WORD)) {
                 for depth in 0..*input.split_off_first().ok_or(Malformed)? {
@@ -167,7 +223,7 @@ impl<'a, T: Float> Accumulator<'a, T> {
                 }
             }
         }
-        (!self.sums.layers().is_empty()).then_some(()).ok_or(Malformed)
+        Ok(())
     }
 
     fn end(&self) -> Result<(), Malformed> {
@@ -198,65 +254,5 @@ fn load<T: Float>(input: &[u8], words: &mut Layer) {
     }
     for (word, bytes) in words.0.iter_mut().zip(input.chunks_exact(T::BYTES)) {
         *word = T::load(bytes).into();
-    }
-}
-
-/// Counts every byte, and keeps those that fit.
-struct CountingWriter<'a> {
-    out: &'a mut [u8],
-    length: usize,
-    packing: Packing,
-}
-
-impl CountingWriter<'_> {
-    fn put(&mut self, bytes: &[u8]) {
-        if let Some(room) = self.out.get_mut(self.length..self.length + bytes.len()) {
-            room.copy_from_slice(bytes);
-        }
-        self.length += bytes.len();
-    }
-
-    fn expansion(&mut self, isa: Isa, sums: &Expansion, count: usize) -> Result<(), Malformed> {
-        self.put(&[u8::try_from(sums.layers().len()).map_err(|_| Malformed)?]);
-        let written = sums.layers().iter().all(|words| self.layer(isa, &[], words.bits(), count));
-        written.then_some(()).ok_or(Malformed)
-    }
-
-    /// Writes `prefix` and a layer, unless the words are to be packed and have no [`ExponentRange`].
-    #[inline(always)]
-    fn layer<W: Word>(
-        &mut self,
-        isa: Isa,
-        prefix: &[u8],
-        words: &[W; BLOCK],
-        count: usize,
-    ) -> bool {
-        let packing = self.packing;
-        let window = isa.run(
-            #[inline(always)]
-            || if packing == Packing::Plain { None } else { ExponentRange::around(words) },
-        );
-        if packing != Packing::Plain && window.is_none() {
-            return false;
-        }
-        self.put(prefix);
-        let encode = |room: &mut _| {
-            isa.run(
-                #[inline(always)]
-                || match window {
-                    Some(window) => layer::encode(isa, packing, words, window, count, room),
-                    None => unpacked::encode(words, count, room),
-                },
-            )
-        };
-        match self.out.get_mut(self.length..).and_then(<[u8]>::first_chunk_mut) {
-            Some(room) => self.length += encode(room),
-            None => {
-                let mut room = [0; layer::MAX_BYTES];
-                let length = encode(&mut room);
-                self.put(&room[..length]);
-            }
-        }
-        true
     }
 }

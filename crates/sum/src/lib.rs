@@ -26,15 +26,16 @@
 //! | `mean` | The average of integers |
 //! | `native` | Every other reduction but the exact sum |
 //! | `exact` | The exact sum, a block at a time. Start here, and go on in this order |
-//! | `short` | Summing 16-bit floats in `f32`, where that is proved to be enough |
+//! | `short`, `doubts` | Summing 16-bit floats in `f32`, and then one by one those for which that is not enough |
 //! | `expansion` | Adding a block with no error |
-//! | `block`, `layer`, `nibble` | A block's partial sums, as words and as bytes |
+//! | `block`, `writer`, `layer`, `nibble`, `unpacked` | A block's partial sums, as words and as bytes |
 //! | `round`, `wide` | Rounding once: the quick ways, and the sure one |
 //! | `cpu`, `kernel` | Choosing an instruction set, and the loops that are written for each |
 //! | `stream` | Copying elements into the cache, or past it |
 
 mod block;
 mod cpu;
+mod doubts;
 mod element;
 mod exact;
 mod expansion;
@@ -50,6 +51,7 @@ mod stream;
 mod types;
 mod unpacked;
 mod wide;
+mod writer;
 
 pub use cpu::{Isa, with_default_floats};
 pub use reduction::Reduction;

@@ -36,7 +36,10 @@ pub fn round<T: Float>(sums: &[Layer], giants: &[Layer], divisor: u32, out: &mut
             quotient
         });
     }
-    for layer in sums.iter().skip(2).chain(giants) {
+    if sums.len() > 2 {
+        doubt_by_crumbs::<T>(sums, &mut doubtful);
+    }
+    for layer in giants {
         for (doubtful, &word) in doubtful.iter_mut().zip(&layer.0) {
             *doubtful |= word != 0.0;
         }
@@ -45,9 +48,50 @@ pub fn round<T: Float>(sums: &[Layer], giants: &[Layer], divisor: u32, out: &mut
         for (at, out) in out.chunks_exact_mut(T::BYTES).enumerate() {
             // A top word that is -0, or not finite, is the answer whatever lies below it.
             if doubtful[at] && top.0[at].is_finite() && top.0[at].to_bits() != (-0f64).to_bits() {
-                round_slowly::<T>(sums, giants, at, divisor, out);
+                let words = sums.iter().map(|layer| (layer.0[at], 0));
+                let giants = giants.iter().map(|layer| (layer.0[at], GIANT_SCALE));
+                round_slowly::<T>(words.chain(giants), divisor, out);
             }
         }
+    }
+}
+
+/// Writes the sum of one element's `terms`, which are `f32`s, over a quick `divisor`.
+#[inline(always)]
+pub fn round_one<T: Float>(terms: impl Iterator<Item = f64> + Clone, divisor: u32, out: &mut [u8]) {
+    let (top, second, crumbs) =
+        terms.clone().fold((-0.0, 0.0, 0.0), |(top, second, crumbs), term| {
+            let (top, error) = two_sum(top, term);
+            let (second, crumb): (f64, f64) = two_sum(second, error);
+            (top, second, crumbs + crumb.abs())
+        });
+    if !top.is_finite() {
+        T::store_rounded(top, out);
+    } else if crumbs == 0.0 || outweighs(top, second, crumbs) {
+        T::store_rounded(add_to_odd(top, second) / f64::from(divisor), out);
+    } else {
+        round_slowly::<T>(terms.map(|term| (term, 0)), divisor, out);
+    }
+}
+
+/// Whether [`add_to_odd`] of two words is right though further words, whose sizes add up to
+/// `crumbs`, are left out. It needs only the sign of what the addition loses.
+#[inline(always)]
+fn outweighs(top: f64, second: f64, crumbs: f64) -> bool {
+    // The margin covers the rounding of `crumbs`.
+    2.0 * crumbs < two_sum(top, second).1.abs()
+}
+
+/// Marks the elements that the layers below the second could round another way.
+#[inline(always)]
+fn doubt_by_crumbs<T: Float>(sums: &[Layer], doubtful: &mut [bool; BLOCK]) {
+    let mut crumbs = Layer::ZERO;
+    for layer in &sums[2..] {
+        crumbs.0.iter_mut().zip(&layer.0).for_each(|(total, word)| *total += word.abs());
+    }
+    for (at, doubtful) in doubtful.iter_mut().enumerate() {
+        let is_outweighed = !T::FILLS_WORD & outweighs(sums[0].0[at], sums[1].0[at], crumbs.0[at]);
+        *doubtful |= (crumbs.0[at] != 0.0) & !is_outweighed;
     }
 }
 
@@ -97,17 +141,11 @@ fn divide(word: f64, error: f64, divisor: f64) -> (f64, bool) {
     }
 }
 
+/// Writes one element's sum over `divisor`, given its finite words and each one's scale.
 #[cold]
-fn round_slowly<T: Float>(
-    sums: &[Layer],
-    giants: &[Layer],
-    at: usize,
-    divisor: u32,
-    out: &mut [u8],
-) {
+fn round_slowly<T: Float>(words: impl Iterator<Item = (f64, usize)>, divisor: u32, out: &mut [u8]) {
     let mut wide = Wide::ZERO;
-    sums.iter().for_each(|layer| wide.add(layer.0[at], 0));
-    giants.iter().for_each(|layer| wide.add(layer.0[at], GIANT_SCALE));
+    words.for_each(|(word, scale)| wide.add(word, scale));
     let rounding = if T::FILLS_WORD { Rounding::NearestEven } else { Rounding::Odd };
     T::store_rounded(wide.quotient(divisor, rounding), out);
 }

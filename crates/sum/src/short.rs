@@ -3,11 +3,16 @@
 //!
 //! A kernel finds two numbers that each true sum lies between. If they are equal the sum is exact,
 //! and is encoded to the bytes that an expansion would give. If they round alike, that is the
-//! result. Any other block is left untouched, for the caller to sum as an expansion.
+//! result. A few other elements are summed again, one at a time, in `f64`. A block that has many is
+//! left untouched, for the caller to sum as an expansion.
 
 use crate::block::{BLOCK, Layer, Short};
+use crate::doubts::{self, Doubts};
 use crate::element::Float;
-use crate::{Isa, layer};
+use crate::expansion::{counts, two_sum};
+use crate::round::round_one;
+use crate::unpacked::{self, Entry};
+use crate::{Isa, kernel, layer};
 
 /// The divisors for which rounding twice does no harm. Any halfway point between two 16-bit floats,
 /// times such a divisor, is an `f32`. So a bound is either exactly that or too far from it for its
@@ -19,7 +24,65 @@ pub const MAX_OPERANDS: usize = 64;
 
 /// While the losses are this far ahead of the gains, only one block in [`PERIOD`] is tried.
 const PATIENCE: usize = 4;
-const PERIOD: usize = 16;
+pub const PERIOD: usize = 16;
+
+/// One whole block's operands.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    isa: Isa,
+    plain: &'a [&'a [u8]],
+    layers: &'a [Short],
+}
+
+impl Terms<'_> {
+    /// Fills `sums`, and returns the words that are too long for it. It fails if one is too long for
+    /// an `f64`.
+    #[inline(always)]
+    pub fn sum<'a, T: Float>(
+        self,
+        sums: &mut Short,
+        long: &'a mut [Entry; doubts::MOST],
+    ) -> Option<&'a [Entry]> {
+        let (mut doubts, mut count) = (Doubts::default(), 0);
+        kernel::sum_short::<T>(self.isa, self.plain, self.layers, sums, &mut doubts);
+        for &at in doubts.places()? {
+            let word = add_exactly(self.of::<T>(at))?;
+            sums.0[usize::from(at)] = word as f32;
+            long[count] = (at, word);
+            count += usize::from(f64::from(word as f32) != word);
+        }
+        Some(&long[..count])
+    }
+
+    /// Writes the true sums over `divisor`, each rounded once.
+    #[inline(always)]
+    pub fn round<T: Float>(self, divisor: u32, out: &mut [u8]) -> Option<()> {
+        let mut doubts = Doubts::default();
+        kernel::round_short::<T>(self.isa, self.plain, self.layers, divisor, out, &mut doubts);
+        for &at in doubts.places()? {
+            let out = &mut out[usize::from(at) * T::BYTES..][..T::BYTES];
+            round_one::<T>(self.of::<T>(at), divisor, out);
+        }
+        Some(())
+    }
+
+    /// One element's terms.
+    #[inline(always)]
+    fn of<T: Float>(self, at: u8) -> impl Iterator<Item = f64> + Clone {
+        let at = usize::from(at);
+        let plain = self.plain.iter().map(move |it| T::load_short(&it[at * T::BYTES..]));
+        plain.chain(self.layers.iter().map(move |it| it.0[at])).map(f64::from)
+    }
+}
+
+/// The sum, unless a finite addition was rounded.
+#[inline(always)]
+fn add_exactly(mut terms: impl Iterator<Item = f64>) -> Option<f64> {
+    terms.try_fold(-0.0, |sum, term| {
+        let (sum, error) = two_sum(sum, term);
+        (!counts(error)).then_some(sum)
+    })
+}
 
 pub struct ShortSums<'a> {
     isa: Isa,
@@ -38,15 +101,15 @@ impl<'a> ShortSums<'a> {
         Self { isa, decoded, rests: vec![&[]; partials], losses: 0, blocks: 0 }
     }
 
-    /// Gives `sum` the next whole block, as plain elements and short layers. If `sum` succeeds,
-    /// moves the operands past the block and returns true.
+    /// Gives `sum` the next whole block. If `sum` succeeds, moves the `encoded` operands past the
+    /// block and returns true.
     #[inline(always)]
-    pub fn try_block<T: Float>(
+    pub fn try_block(
         &mut self,
-        plain: &mut [&'a [u8]],
+        plain: &[&[u8]],
         encoded: &mut [&'a [u8]],
         scratch: &mut Layer,
-        sum: impl FnOnce(&[&[u8]], &[Short]) -> bool,
+        sum: impl FnOnce(Terms<'_>) -> Option<()>,
     ) -> bool {
         self.blocks += 1;
         if self.losses > PATIENCE && !self.blocks.is_multiple_of(PERIOD) {
@@ -54,16 +117,13 @@ impl<'a> ShortSums<'a> {
         }
         let losses = self.losses.min(PATIENCE + 1);
         self.losses = losses + 1;
-        let Some(layers) = self.decode(encoded, scratch) else { return false };
-        if !sum(plain, &self.decoded[..layers]) {
+        let Some((layers, splits)) = self.decode(encoded, scratch) else { return false };
+        if sum(Terms { isa: self.isa, plain, layers: &self.decoded[..layers] }).is_none() {
             return false;
         }
-        // Splitting most of the partials costs more than the rest saves.
-        if 2 * layers <= 3 * encoded.len() {
+        // Splitting most of the operands costs more than the rest saves.
+        if 2 * splits <= plain.len() + encoded.len() {
             self.losses = losses.saturating_sub(1);
-        }
-        for input in plain {
-            *input = &input[BLOCK * T::BYTES..];
         }
         for (input, rest) in encoded.iter_mut().zip(&self.rests) {
             *input = rest;
@@ -71,38 +131,70 @@ impl<'a> ShortSums<'a> {
         true
     }
 
-    /// Reads each partial's block, if that is one sound layer, and counts the short layers made.
+    /// Reads each partial's block, if that is one sound layer. Counts the short layers made, and
+    /// the partials that had to be read as long words and split.
     #[inline(always)]
-    fn decode(&mut self, encoded: &[&'a [u8]], scratch: &mut Layer) -> Option<usize> {
-        let mut layers = 0;
+    fn decode(&mut self, encoded: &[&'a [u8]], scratch: &mut Layer) -> Option<(usize, usize)> {
+        let (mut layers, mut splits) = (0, 0);
         for (input, rest) in encoded.iter().zip(&mut self.rests) {
             let input = input.strip_prefix(&[1])?;
             let [first, second] = self.decoded[layers..].first_chunk_mut()?;
             *rest = input;
-            if layer::decode::<u32>(self.isa, rest, BLOCK, bytemuck::cast_mut(&mut first.0)).is_ok()
-            {
-                layers += 1;
+            if let Some(made) = decode_short(self.isa, rest, first, second) {
+                layers += made;
             } else {
                 *rest = input;
                 layer::decode(self.isa, rest, BLOCK, scratch.bits_mut()).ok()?;
-                split(scratch, first, second).then_some(())?;
-                layers += 2;
+                split_all(scratch, first, second).then_some(())?;
+                (layers, splits) = (layers + 2, splits + 1);
             }
         }
-        Some(layers)
+        Some((layers, splits))
     }
 }
 
-/// Makes each word the sum of two short ones, and returns whether that was exact.
+/// Reads a layer of short words. If it has a few long entries, those spill into `second`. Returns
+/// how many of the two it has filled.
 #[inline(always)]
-fn split(words: &Layer, first: &mut Short, second: &mut Short) -> bool {
-    let mut lost = 0;
-    for ((&word, first), second) in words.0.iter().zip(&mut first.0).zip(&mut second.0) {
-        *first = word as f32;
-        let excess = f64::from(*first) - word;
-        // No excess gives -0, which leaves the sign of a zero as it is.
-        *second = -(excess as f32);
-        lost |= (excess + f64::from(*second)).to_bits();
+fn decode_short(
+    isa: Isa,
+    input: &mut &[u8],
+    first: &mut Short,
+    second: &mut Short,
+) -> Option<usize> {
+    let (first, mut layers) = (bytemuck::cast_mut(&mut first.0), 1);
+    if !unpacked::is_form(*input.first()?) {
+        return layer::decode::<u32>(isa, input, BLOCK, first).is_ok().then_some(1);
     }
-    lost == 0
+    let narrow = |(at, word): Entry| {
+        let (upper, lower, is_exact) = split(word);
+        if layers == 1 && lower != 0.0 {
+            (second.0, layers) = ([-0.0; BLOCK], 2);
+        }
+        second.0[usize::from(at)] = lower;
+        is_exact.then_some(upper.to_bits())
+    };
+    unpacked::decode_by(input, BLOCK, first, narrow).ok()?;
+    Some(layers)
+}
+
+/// Splits each word, and returns whether all were exact.
+#[inline(always)]
+fn split_all(words: &Layer, first: &mut Short, second: &mut Short) -> bool {
+    let mut are_exact = true;
+    for ((&word, first), second) in words.0.iter().zip(&mut first.0).zip(&mut second.0) {
+        let is_exact;
+        (*first, *second, is_exact) = split(word);
+        are_exact &= is_exact;
+    }
+    are_exact
+}
+
+/// Two short words, and whether their sum is exactly `word`.
+#[inline(always)]
+fn split(word: f64) -> (f32, f32, bool) {
+    let excess = f64::from(word as f32) - word;
+    // No excess gives -0, which leaves the sign of a zero as it is.
+    let lower = -(excess as f32);
+    (word as f32, lower, excess + f64::from(lower) == 0.0)
 }

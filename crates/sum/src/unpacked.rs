@@ -10,6 +10,9 @@ const SHORT: u8 = 12;
 const LONG: u8 = 13;
 const ENTRY_BYTES: usize = 9;
 
+/// A word and its place in its block.
+pub type Entry = (u8, f64);
+
 /// Entries are handled one at a time, so more than this would cost more time than their bytes save.
 const MOST_ENTRIES: usize = BLOCK / 8;
 
@@ -28,7 +31,7 @@ pub fn sparse_bytes(words: usize) -> usize {
 #[inline(always)]
 pub fn encode<W: Word>(words: &[W; BLOCK], elements: usize, out: &mut [u8]) -> usize {
     let is_long = |word: W| !W::IS_SHORT && u32::of(word.value()).is_none();
-    if count(words, |word| !word.is_zero()) <= MOST_ENTRIES.min(elements / 4) {
+    if is_sparse(words, elements) {
         return encode_sparse(words, |word| !word.is_zero(), out);
     }
     let long = count(words, is_long);
@@ -39,12 +42,31 @@ pub fn encode<W: Word>(words: &[W; BLOCK], elements: usize, out: &mut [u8]) -> u
         }
         return 1 + 8 * elements;
     }
+    let end = put_short(words, elements, out);
+    end + encode_sparse(if long > 0 { words } else { &[] }, is_long, &mut out[end..])
+}
+
+/// As [`encode`] for a whole block that is not sparse, some of whose short `words` stand in for
+/// `long` ones.
+#[inline(always)]
+pub fn encode_mixed(words: &[u32; BLOCK], long: &[Entry], out: &mut [u8]) -> usize {
+    let end = put_short(words, BLOCK, out);
+    end + put_entries(long.iter().copied(), &mut out[end..])
+}
+
+/// Whether [`encode`] would choose the sparse form.
+#[inline(always)]
+pub fn is_sparse<W: Word>(words: &[W; BLOCK], elements: usize) -> bool {
+    count(words, |word| !word.is_zero()) <= MOST_ENTRIES.min(elements / 4)
+}
+
+#[inline(always)]
+fn put_short<W: Word>(words: &[W; BLOCK], elements: usize, out: &mut [u8]) -> usize {
     out[0] = SHORT;
     for (bytes, word) in out[1..].as_chunks_mut().0.iter_mut().zip(words) {
         *bytes = word.to_short().to_le_bytes();
     }
-    let end = 1 + 4 * elements;
-    end + encode_sparse(if long > 0 { words } else { &[] }, is_long, &mut out[end..])
+    1 + 4 * elements
 }
 
 #[inline(always)]
@@ -56,10 +78,16 @@ fn count<W: Word>(words: &[W; BLOCK], counts: impl Fn(W) -> bool) -> usize {
 /// Writes those of `words` that `is_kept` picks, which must fit, and returns the length.
 #[inline(always)]
 pub fn encode_sparse<W: Word>(words: &[W], is_kept: impl Fn(W) -> bool, out: &mut [u8]) -> usize {
+    let kept = words.iter().enumerate().filter(|&(_, &word)| is_kept(word));
+    put_entries(kept.map(|(index, word)| (index as u8, word.value())), out)
+}
+
+#[inline(always)]
+fn put_entries(entries: impl Iterator<Item = Entry>, out: &mut [u8]) -> usize {
     let mut end = 2;
-    for (index, word) in words.iter().enumerate().filter(|&(_, &word)| is_kept(word)) {
-        out[end] = index as u8;
-        out[end + 1..end + ENTRY_BYTES].copy_from_slice(&word.value().to_le_bytes());
+    for (index, word) in entries {
+        out[end] = index;
+        out[end + 1..end + ENTRY_BYTES].copy_from_slice(&word.to_le_bytes());
         end += ENTRY_BYTES;
     }
     out[..2].copy_from_slice(&[SPARSE, (end / ENTRY_BYTES) as u8]);
@@ -72,6 +100,17 @@ pub fn decode<W: Word>(
     input: &mut &[u8],
     elements: usize,
     words: &mut [W; BLOCK],
+) -> Result<(), Malformed> {
+    decode_by(input, elements, words, |(_, word)| W::of(word))
+}
+
+/// As [`decode`], and `narrow` gives the word for each sparse entry, or refuses the layer.
+#[inline(always)]
+pub fn decode_by<W: Word>(
+    input: &mut &[u8],
+    elements: usize,
+    words: &mut [W; BLOCK],
+    mut narrow: impl FnMut(Entry) -> Option<W>,
 ) -> Result<(), Malformed> {
     let (words, others) = words.split_at_mut(elements);
     others.fill(W::zero());
@@ -95,7 +134,7 @@ pub fn decode<W: Word>(
     let entries = input.split_off(..usize::from(count) * ENTRY_BYTES).ok_or(Malformed)?;
     for &[index, ref word @ ..] in entries.as_chunks::<ENTRY_BYTES>().0 {
         let slot = words.get_mut(usize::from(index));
-        *slot.ok_or(Malformed)? = W::of(f64::from_le_bytes(*word)).ok_or(Malformed)?;
+        *slot.ok_or(Malformed)? = narrow((index, f64::from_le_bytes(*word))).ok_or(Malformed)?;
     }
     Ok(())
 }

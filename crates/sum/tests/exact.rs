@@ -223,6 +223,38 @@ fn an_average_is_rounded_once() {
     }
 }
 
+/// A tie is broken by crumbs that nearly cancel, each too small for the layer of the one before.
+/// So the largest crumb, or the first that is met, may have the wrong sign.
+#[test]
+fn a_tie_is_broken_by_the_sum_of_all_its_crumbs() {
+    let rng = &mut SmallRng::seed_from_u64(4);
+    for format in [FORMATS[1], FORMATS[2]] {
+        let (one, precision) = (1u64 << format.fraction_bits, u64::from(format.fraction_bits) + 1);
+        // Few hard elements in a block are summed one at a time, and many as an expansion.
+        for rarity in [16, 1] {
+            let mut column = |at: usize| {
+                let exponent = rng.random_range(200..250);
+                let mut terms = vec![exponent * one + rng.random_range(0..one)];
+                terms.push((exponent - precision) * one);
+                let large = (exponent - rng.random_range(54..70)) * one;
+                terms.extend([large, large ^ format.sign()]);
+                let small = large - rng.random_range(54..110) * one;
+                for _ in 0..4 {
+                    let crumb = small + rng.random_range(0..3 * one);
+                    terms.push(crumb | (format.sign() * rng.random_range(0..2)));
+                }
+                terms[if at.is_multiple_of(rarity) { 8 } else { 1 }..].fill(0);
+                terms.shuffle(rng);
+                terms
+            };
+            let columns: Vec<_> = (0..8192).map(&mut column).collect();
+            for tree in [&[][..], &[4], &[3, 3, 2]] {
+                check(format, None, &columns, 8, tree);
+            }
+        }
+    }
+}
+
 #[test]
 fn every_half_survives_a_sum_with_zero() {
     for format in &FORMATS[2..] {

@@ -49,3 +49,19 @@ fn quick_packing_takes_no_more_than_it_did() {
         }
     }
 }
+
+#[test]
+fn values_of_every_exponent_take_no_more_than_their_terms() {
+    const ELEMENTS: usize = 8192;
+
+    for dtype in [Dtype::Bf16, Dtype::F32] {
+        for packing in [Packing::Plain, Packing::Quick, Packing::Tight] {
+            for ranks in [2, 4, 8, 16] {
+                let bytes = Data::Every.partial(packing, dtype, 0, ranks, ELEMENTS).len();
+                let headers = 2 * ELEMENTS / 256;
+                let most = ranks * ELEMENTS * dtype.bytes() + headers;
+                assert!(bytes <= most, "{dtype:?} {packing:?} over {ranks}: {bytes}");
+            }
+        }
+    }
+}

@@ -4,56 +4,80 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
+use super::portable::Estimates;
 pub use super::portable::{
     add_while_exact, gather_odd, scatter_odd, significant_bits, spread, squeeze, sum,
 };
-use super::{Bytes, Codes, portable};
+use super::{Bytes, Codes};
 use crate::Dtype;
-use crate::block::{BLOCK, Layer, Short};
+use crate::block::{BLOCK, Short};
+use crate::doubts::Doubts;
 use crate::element::Float;
 
 /// Elements at a time: as many as the registers hold.
-const TILE: usize = 64;
+const TILE: usize = 32;
 type Tile = [__m256; TILE / 8];
 
-/// Taking the larger term from a rounded sum is exact (Dekker, 1971). So a sum is exact if taking
-/// either term from it leaves the other.
 #[inline]
 #[target_feature(enable = "avx2,fma,f16c")]
-pub fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[Short], sums: &mut Short) -> bool {
-    let mut differences = _mm256_setzero_ps();
-    for (index, out) in sums.0.as_chunks_mut::<TILE>().0.iter_mut().enumerate() {
+fn estimate<T: Float>(inputs: &[&[u8]], layers: &[Short], estimates: &mut Estimates) {
+    for index in 0..BLOCK / TILE {
         let of_layer = |layer: &Short| cast::<_, Tile>(layer.0.as_chunks::<TILE>().0[index]);
         let (mut sums, inputs, layers) = match inputs {
             [input, rest @ ..] => (load::<T>(input, index), rest, layers),
             [] => (of_layer(&layers[0]), inputs, &layers[1..]),
         };
+        // That is +0, or NaN for a term that is not finite.
+        let mut slacks = sums.map(|term| _mm256_sub_ps(term, term));
         for input in inputs {
-            add(&mut sums, load::<T>(input, index), &mut differences);
+            add(&mut sums, &mut slacks, load::<T>(input, index));
         }
         for layer in layers {
-            add(&mut sums, of_layer(layer), &mut differences);
+            add(&mut sums, &mut slacks, of_layer(layer));
         }
-        for &[one, other] in sums.as_chunks().0 {
-            differences = _mm256_or_ps(differences, _mm256_cmp_ps::<_CMP_UNORD_Q>(one, other));
-        }
-        *out = cast(sums);
+        estimates.sums.0.as_chunks_mut::<TILE>().0[index] = cast(sums);
+        estimates.slacks.0.as_chunks_mut::<TILE>().0[index] = cast(slacks);
     }
-    // Only a zero can come back with the wrong sign.
-    _mm256_testz_si256(cast(differences), cast([i32::MAX; 8])) == 1
 }
 
-/// Adds `terms`, and notes the bits in which either operand fails to come back.
+/// Adds `terms` by TwoSum, and the size of each error to its slack.
 #[inline]
 #[target_feature(enable = "avx2,fma")]
-fn add(sums: &mut Tile, terms: Tile, differences: &mut __m256) {
-    for (sum, term) in sums.iter_mut().zip(terms) {
+fn add(sums: &mut Tile, slacks: &mut Tile, terms: Tile) {
+    // Multiplying by one moves a subtraction to units that would be idle. The compiler must not
+    // know that it is one.
+    let one = opaque_one();
+    let subtract = |a, b| _mm256_fmsub_ps(a, one, b);
+    for ((sum, slack), term) in sums.iter_mut().zip(slacks).zip(terms) {
         let before = std::mem::replace(sum, _mm256_add_ps(*sum, term));
-        let one = _mm256_xor_ps(_mm256_sub_ps(*sum, term), before);
-        // Multiplying by one moves this subtraction to units that would be idle.
-        let other = _mm256_xor_ps(_mm256_fmsub_ps(*sum, _mm256_set1_ps(1.0), before), term);
-        *differences = _mm256_or_ps(*differences, _mm256_or_ps(one, other));
+        let kept = _mm256_sub_ps(*sum, before);
+        let error = _mm256_add_ps(subtract(before, subtract(*sum, kept)), subtract(term, kept));
+        *slack = _mm256_add_ps(*slack, _mm256_andnot_ps(_mm256_set1_ps(-0.0), error));
     }
+}
+
+#[inline]
+#[target_feature(enable = "avx")]
+fn opaque_one() -> __m256 {
+    let mut one = _mm256_set1_ps(1.0);
+    // SAFETY: there is no instruction.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(ymm_reg) one, options(pure, nomem, nostack, preserves_flags))
+    };
+    one
+}
+
+#[inline]
+#[target_feature(enable = "avx2,fma,f16c")]
+pub fn sum_short<T: Float>(
+    inputs: &[&[u8]],
+    layers: &[Short],
+    sums: &mut Short,
+    doubts: &mut Doubts,
+) {
+    let mut estimates = Estimates::ZERO;
+    estimate::<T>(inputs, layers, &mut estimates);
+    estimates.keep(sums, doubts);
 }
 
 /// The tile of this index, of 16-bit elements.
@@ -85,13 +109,11 @@ pub fn round_short<T: Float>(
     layers: &[Short],
     divisor: u32,
     out: &mut [u8],
-) -> bool {
-    let mut sums = Layer([0.0; BLOCK]);
-    if !sum_short::<T>(inputs, layers, &mut sums) {
-        return portable::round_short::<T>(inputs, layers, divisor, out);
-    }
-    portable::store_quotients::<T>(&mut sums, divisor, out);
-    true
+    doubts: &mut Doubts,
+) {
+    let mut estimates = Estimates::ZERO;
+    estimate::<T>(inputs, layers, &mut estimates);
+    estimates.round::<T>(divisor, out, doubts);
 }
 
 #[inline]

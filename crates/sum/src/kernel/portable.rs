@@ -5,6 +5,7 @@ use num_traits::{Bounded, One, Saturating, WrappingSub, Zero};
 use super::{Body, Bytes, Codes};
 use crate::block::ExponentRange;
 use crate::block::{BLOCK, Layer, Short, Word};
+use crate::doubts::Doubts;
 use crate::element::Float;
 use crate::expansion::two_sum;
 
@@ -35,14 +36,57 @@ pub fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool {
 }
 
 /// Sums that are rounded to nearest, and the total size of each one's errors, which is NaN if the
-/// sum is not finite. Returns whether there were no errors.
+/// sum is not finite.
+pub struct Estimates {
+    pub sums: Short,
+    pub slacks: Short,
+}
+
+impl Estimates {
+    pub const ZERO: Self = Self { sums: Layer([0.0; BLOCK]), slacks: Layer([0.0; BLOCK]) };
+
+    #[inline(always)]
+    fn are_exact(&self) -> bool {
+        self.slacks.0.iter().fold(0, |any, slack| any | slack.to_bits()) == 0
+    }
+
+    /// The rest of [`sum_short`].
+    #[inline(always)]
+    pub fn keep(&self, sums: &mut Short, doubts: &mut Doubts) {
+        sums.0 = self.sums.0;
+        if !self.are_exact() {
+            doubts.add_each(|at| self.slacks.0[at] != 0.0);
+        }
+    }
+
+    /// The rest of [`round_short`].
+    #[inline(always)]
+    pub fn round<T: Float>(&mut self, divisor: u32, out: &mut [u8], doubts: &mut Doubts) {
+        if self.are_exact() {
+            return store_quotients::<T>(&mut self.sums, divisor, out);
+        }
+        let Self { sums: high, slacks: low } = self;
+        for (high, low) in high.0.iter_mut().zip(&mut low.0) {
+            let (sum, slack) = (*high, *low);
+            // The margin covers the rounding of the slack, and of the bounds themselves.
+            let radius = 2.0 * (slack + sum.abs() * f32::EPSILON);
+            (*low, *high) = if slack == 0.0 { (sum, sum) } else { (sum - radius, sum + radius) };
+        }
+        let mut from_low = [[0; 2]; BLOCK];
+        store_quotients::<T>(low, divisor, from_low.as_flattened_mut());
+        store_quotients::<T>(high, divisor, out);
+        let from_high = &out.as_chunks::<2>().0[..BLOCK];
+        let bits = u16::from_ne_bytes;
+        doubts.add_each(|at| low.0[at].is_nan() | (bits(from_low[at]) != bits(from_high[at])));
+    }
+}
+
 #[inline(always)]
-fn sum_with_slack<T: Float>(
+fn estimate<T: Float>(
     inputs: &[&[u8]],
     layers: &[Short],
-    sums: &mut Short,
-    slacks: &mut Short,
-) -> bool {
+    Estimates { sums, slacks }: &mut Estimates,
+) {
     #[inline(always)]
     fn add(sums: &mut Short, slacks: &mut Short, is_first: bool, terms: impl Iterator<Item = f32>) {
         for ((sum, slack), term) in sums.0.iter_mut().zip(&mut slacks.0).zip(terms) {
@@ -59,12 +103,18 @@ fn sum_with_slack<T: Float>(
     for (index, layer) in layers.iter().enumerate() {
         add(sums, slacks, inputs.len() + index == 0, layer.0.iter().copied());
     }
-    slacks.0.iter().fold(0, |any, slack| any | slack.to_bits()) == 0
 }
 
 #[inline(always)]
-pub fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[Short], sums: &mut Short) -> bool {
-    sum_with_slack::<T>(inputs, layers, sums, &mut Layer([0.0; BLOCK]))
+pub fn sum_short<T: Float>(
+    inputs: &[&[u8]],
+    layers: &[Short],
+    sums: &mut Short,
+    doubts: &mut Doubts,
+) {
+    let mut estimates = Estimates::ZERO;
+    estimate::<T>(inputs, layers, &mut estimates);
+    estimates.keep(sums, doubts);
 }
 
 #[inline(always)]
@@ -73,28 +123,15 @@ pub fn round_short<T: Float>(
     layers: &[Short],
     divisor: u32,
     out: &mut [u8],
-) -> bool {
-    let (mut high, mut low) = (Layer([0.0; BLOCK]), Layer([0.0; BLOCK]));
-    if sum_with_slack::<T>(inputs, layers, &mut high, &mut low) {
-        store_quotients::<T>(&mut high, divisor, out);
-        return true;
-    }
-    let mut ordered = true;
-    for (high, low) in high.0.iter_mut().zip(&mut low.0) {
-        let (sum, slack) = (*high, *low);
-        // The margin covers the rounding of the slack, and of the bounds themselves.
-        let radius = 2.0 * (slack + sum.abs() * f32::EPSILON);
-        (*low, *high) = if slack == 0.0 { (sum, sum) } else { (sum - radius, sum + radius) };
-        ordered &= *low <= *high;
-    }
-    let mut from_low = [0; 2 * BLOCK];
-    store_quotients::<T>(&mut low, divisor, &mut from_low);
-    store_quotients::<T>(&mut high, divisor, out);
-    ordered && from_low == *out
+    doubts: &mut Doubts,
+) {
+    let mut estimates = Estimates::ZERO;
+    estimate::<T>(inputs, layers, &mut estimates);
+    estimates.round::<T>(divisor, out, doubts);
 }
 
 #[inline(always)]
-pub fn store_quotients<T: Float>(sums: &mut Short, divisor: u32, out: &mut [u8]) {
+fn store_quotients<T: Float>(sums: &mut Short, divisor: u32, out: &mut [u8]) {
     if divisor > 1 {
         sums.0.iter_mut().for_each(|sum| *sum /= divisor as f32);
     }

@@ -7,6 +7,7 @@ use bytemuck::cast;
 use super::{DOWN, UP, prefetch, read};
 use crate::Dtype;
 use crate::block::{BLOCK, Short};
+use crate::doubts::Doubts;
 use crate::element::Float;
 
 /// Elements at a time: as many as the registers hold.
@@ -84,15 +85,20 @@ fn load<T: Float, const N: usize>(input: &[u8], first: usize) -> [__m512; N] {
 
 #[inline]
 #[target_feature(enable = "avx512bw,avx512dq")]
-pub fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[Short], sums: &mut Short) -> bool {
+pub fn sum_short<T: Float>(
+    inputs: &[&[u8]],
+    layers: &[Short],
+    sums: &mut Short,
+    doubts: &mut Doubts,
+) {
     for (index, sums) in sums.0.as_chunks_mut::<TILE>().0.iter_mut().enumerate() {
         let bounds = Bounds::<VECTORS>::of::<T>(inputs, layers, index * TILE);
-        if !bounds.are_equal() {
-            return false;
-        }
         *sums = cast(bounds.up);
+        if !bounds.are_equal() {
+            let differ = |at: usize| _mm512_cmpneq_ps_mask(bounds.up[at], bounds.down[at]);
+            add_doubts(doubts, index, |pair| both(differ(2 * pair), differ(2 * pair + 1)));
+        }
     }
-    true
 }
 
 #[inline]
@@ -102,29 +108,41 @@ pub fn round_short<T: Float>(
     layers: &[Short],
     divisor: u32,
     out: &mut [u8],
-) -> bool {
+    doubts: &mut Doubts,
+) {
     for (index, out) in out[..2 * BLOCK].as_chunks_mut::<{ 2 * TILE }>().0.iter_mut().enumerate() {
         let mut bounds = Bounds::<VECTORS>::of::<T>(inputs, layers, index * TILE);
-        let rounded = quotients::<T>(bounds.up, divisor);
+        let from_up = quotients::<T>(bounds.up, divisor);
+        *out = cast(from_up);
         if !bounds.are_equal() {
-            let mut sure = true;
             for (down, up) in bounds.down.iter_mut().zip(bounds.up) {
-                sure &= _mm512_cmple_ps_mask(*down, up) == !0;
                 // Rounding down gives an exact zero the wrong sign.
                 *down = _mm512_mask_mov_ps(*down, _mm512_cmpeq_ps_mask(*down, up), up);
             }
-            for (from_down, from_up) in
-                quotients::<T>(bounds.down, divisor).into_iter().zip(rounded)
-            {
-                sure &= _mm512_cmpneq_epi32_mask(from_down, from_up) == 0;
-            }
-            if !sure {
-                return false;
-            }
+            let from_down = quotients::<T>(bounds.down, divisor);
+            let is_nan = |at: usize| _mm512_cmpunord_ps_mask(bounds.up[at], bounds.down[at]);
+            add_doubts(doubts, index, |pair| {
+                let differ = _mm512_cmpneq_epi16_mask(from_down[pair], from_up[pair]);
+                differ | both(is_nan(2 * pair), is_nan(2 * pair + 1))
+            });
         }
-        *out = cast(rounded);
     }
-    true
+}
+
+/// Adds the `bits` of each pair of vectors in a tile.
+#[inline(always)]
+fn add_doubts(doubts: &mut Doubts, tile: usize, bits: impl Fn(usize) -> u32) {
+    let pairs = [bits(0), bits(1), bits(2), bits(3)];
+    if pairs != [0; VECTORS / 2] {
+        for (pair, bits) in pairs.into_iter().enumerate() {
+            doubts.add(tile * TILE + 32 * pair, bits);
+        }
+    }
+}
+
+#[inline(always)]
+fn both(first: __mmask16, second: __mmask16) -> u32 {
+    u32::from(first) | u32::from(second) << 16
 }
 
 /// The elements nearest to `sums` over `divisor`. What a NaN becomes is not defined.
