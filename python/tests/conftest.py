@@ -140,6 +140,12 @@ def job() -> Iterator[Job]:
     job.end()
 
 
+def pytest_collection_finish() -> None:
+    """OpenMP's threads do not survive a fork. If a test started them, a later one's ranks could crash."""
+    if torch := sys.modules.get("torch"):
+        torch.set_num_threads(1)
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(
     item: pytest.Item, call: pytest.CallInfo[None]
