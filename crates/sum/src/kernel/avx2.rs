@@ -12,7 +12,7 @@ use super::{Bytes, Codes};
 use crate::Dtype;
 use crate::block::{BLOCK, Short};
 use crate::doubts::Doubts;
-use crate::element::Float;
+use crate::element::{Bf16, Float};
 
 /// Elements at a time: as many as the registers hold.
 const TILE: usize = 32;
@@ -21,11 +21,17 @@ type Tile = [__m256; TILE / 8];
 #[inline]
 #[target_feature(enable = "avx2,fma,f16c")]
 fn estimate<T: Float>(inputs: &[&[u8]], layers: &[Short], estimates: &mut Estimates) {
+    // Two tiles in a row whose exponents are far apart show that the block's are.
+    let mut misses = 0;
     for index in 0..BLOCK / TILE {
         let of_layer = |layer: &Short| cast::<_, Tile>(layer.0.as_chunks::<TILE>().0[index]);
-        let (mut sums, inputs, layers) = match inputs {
-            [input, rest @ ..] => (load::<T>(input, index), rest, layers),
-            [] => (of_layer(&layers[0]), inputs, &layers[1..]),
+        let may_be_close = T::DTYPE == Dtype::Bf16 && inputs.len() > 1 && misses < 2;
+        let close = if may_be_close { sum_if_close(inputs, index) } else { None };
+        misses = if close.is_some() { 0 } else { misses + 1 };
+        let (mut sums, inputs, layers) = match (close, inputs) {
+            (Some(sums), _) => (sums, &[][..], layers),
+            (None, [input, rest @ ..]) => (load::<T>(input, index), rest, layers),
+            (None, []) => (of_layer(&layers[0]), inputs, &layers[1..]),
         };
         // That is +0, or NaN for a term that is not finite.
         let mut slacks = sums.map(|term| _mm256_sub_ps(term, term));
@@ -38,6 +44,38 @@ fn estimate<T: Float>(inputs: &[&[u8]], layers: &[Short], estimates: &mut Estima
         estimates.sums.0.as_chunks_mut::<TILE>().0[index] = cast(sums);
         estimates.slacks.0.as_chunks_mut::<TILE>().0[index] = cast(slacks);
     }
+}
+
+/// The sums of a tile of `bf16`s, if each one's terms are so close in size that an `f32` holds it or
+/// overflows. Comparing sizes takes a third of the operations that finding the errors does.
+#[inline]
+#[target_feature(enable = "avx2")]
+fn sum_if_close(inputs: &[&[u8]], index: usize) -> Option<Tile> {
+    let zero = _mm256_setzero_si256();
+    let (mut most, mut below_least) = ([zero; 2], [_mm256_set1_epi16(-1); 2]);
+    let mut sums = [[_mm256_set1_ps(-0.0); 2]; 2];
+    for input in inputs {
+        let halves: [__m256i; 2] = cast(*tile_of(input, index));
+        for (at, terms) in halves.into_iter().enumerate() {
+            let sizes = _mm256_and_si256(terms, _mm256_set1_epi16(i16::MAX));
+            most[at] = _mm256_max_epu16(most[at], sizes);
+            // Zero wraps round, and so does not count as the least.
+            let below = _mm256_sub_epi16(sizes, _mm256_set1_epi16(1));
+            below_least[at] = _mm256_min_epu16(below_least[at], below);
+            let widened = [_mm256_unpacklo_epi16(zero, terms), _mm256_unpackhi_epi16(zero, terms)];
+            sums[at] = [0, 1].map(|it| _mm256_add_ps(sums[at][it], cast(widened[it])));
+        }
+    }
+    let carries = inputs.len().next_power_of_two().ilog2();
+    let binades = (f32::MANTISSA_DIGITS - 1 - Bf16::FRACTION_BITS).checked_sub(carries)?;
+    let [one, other] = [0, 1].map(|at| _mm256_subs_epu16(most[at], below_least[at]));
+    let limit = _mm256_set1_epi16((binades << Bf16::FRACTION_BITS) as i16);
+    let excess = _mm256_subs_epu16(_mm256_max_epu16(one, other), limit);
+    // Unpacking keeps to each half of a vector.
+    let in_order = |[low, high]: [__m256; 2]| {
+        [_mm256_permute2f128_ps::<0x20>(low, high), _mm256_permute2f128_ps::<0x31>(low, high)]
+    };
+    (_mm256_testz_si256(excess, excess) == 1).then(|| cast([in_order(sums[0]), in_order(sums[1])]))
 }
 
 /// Adds `terms` by TwoSum, and the size of each error to its slack.
@@ -80,16 +118,20 @@ pub fn sum_short<T: Float>(
     estimates.keep(sums, doubts);
 }
 
-/// The tile of this index, of 16-bit elements.
+/// The bytes of the tile of this index, of 16-bit elements.
+#[inline]
+#[target_feature(enable = "sse")]
+fn tile_of(input: &[u8], index: usize) -> &[u8; 2 * TILE] {
+    // The operand is often in another core's cache.
+    _mm_prefetch::<_MM_HINT_T0>(input.as_ptr().wrapping_add(2 * (2 * BLOCK + TILE * index)).cast());
+    &input.as_chunks().0[index]
+}
+
+/// The same tile, widened.
 #[inline]
 #[target_feature(enable = "avx2,f16c")]
 fn load<T: Float>(input: &[u8], index: usize) -> Tile {
-    let elements = input[2 * TILE * index..][..2 * TILE].as_chunks::<16>().0;
-    // The operand is often in another core's cache.
-    for line in 0..2 * TILE / 64 {
-        let ahead = 2 * (2 * BLOCK + TILE * index) + 64 * line;
-        _mm_prefetch::<_MM_HINT_T0>(input.as_ptr().wrapping_add(ahead).cast());
-    }
+    let elements = tile_of(input, index).as_chunks::<16>().0;
     let to_uppers: [u8; 32] =
         std::array::from_fn(|at| if at % 4 < 2 { 0x80 } else { (at / 4 * 2 + at % 2) as u8 });
     let mut tile = [_mm256_setzero_ps(); TILE / 8];
