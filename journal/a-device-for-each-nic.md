@@ -49,7 +49,9 @@ Devices have their interfaces' names, and not their RDMA devices': NCCL matches 
 | Spill while the transport repairs losses | Needs no standby's measure | Blind to a link that is slow and loses nothing |
 | **A session for each near rail, in which that rail is the only home** | The scheduler already does this for a rank with one NIC among eight: shares, stalls, an even spread of detours, and the return | It judges a path only against other rails, and idle ones have no measure |
 
-So one piece in 128 is also sent by a standby. Healthy, the near NIC sent 99.2% of a server's bytes. A link that is slow from the first byte is not relieved by this, since the scheduler spares a NIC that runs at the best rate that it has seen.
+So one piece in 128 is also sent by a standby. At first that was whichever the scheduler would divert to, which is never one that it has found slow. So on busy cores standbys dropped out one by one and for good, until three of seven had all of a dead NIC's load.
+The test of sharing passed five times, and then failed twice at a load of 1,000. The copy now goes to the path that has gone longest without a message.
+Healthy, the near NIC sent 99.2% of a server's bytes. A link that is slow from the first byte is not relieved by this, since the scheduler spares a NIC that runs at the best rate that it has seen.
 
 Over RDMA the receiver grants, so both ends change rail together with no new message. Rails are in four sets: the near one, its PCIe switch's, its processor's, and the rest. Payload is shared within the first set that has a sound rail, nearer sets are tried again with the old back-off, and the next set is kept connected.
 On a server with a switch for each NIC, a dead NIC's load is so shared among three. In virtual time the standby carried no packet after its check, and no message waited 22 ms when the near rail died or lost 0.5%.

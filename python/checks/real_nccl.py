@@ -102,8 +102,9 @@ class Servers(Network):
 
     def __init__(self, plugin: str | None, hosts: int = 2, nics: int = GPUS) -> None:
         super().__init__(hosts, nics, mtu=9000)
-        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory()))
-        # NCCL leaves files in /dev/shm if it is killed.
+        # NCCL leaves files in /dev/shm if it is killed, so the ranks get another. That would hide
+        # a TMPDIR there.
+        self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/tmp")))
         self._shm = self.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         self.callback(self._kill)
         self.topology = self.folder / "topology.xml"

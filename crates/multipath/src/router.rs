@@ -228,7 +228,7 @@ impl<C: Carrier> Router<C> {
         let Some(id) = self.send_as(now, to, (class, false), contents, health) else { return };
         let Some(entry) = self.outstanding.get(&id) else { return };
         let used = Vec::from_iter(entry.copies.iter().map(|it| it.0));
-        if let Some(path) = self.scheduler.another(&entry.message, &used, health) {
+        if let Some(path) = self.scheduler.least_known(to, &used, health) {
             self.add_copy(now, id, path);
         }
     }

@@ -184,6 +184,14 @@ impl Scheduler {
         self.divert(paths, message.id.to, message.body.len())
     }
 
+    /// Of the paths that answer and are not `used`, the one that has gone longest without a message.
+    /// It may be a slow one, which has no other way to show that it has mended.
+    pub fn least_known(&self, to: Rank, used: &[Path], health: &Health) -> Option<Path> {
+        let paths = self.paths.trusted(to, health).into_iter();
+        let others = paths.filter(|path| !used.contains(path) && !self.is_stalled(*path));
+        others.min_by_key(|path| self.states.get(path).map(|it| (it.in_flight > 0, it.progress_at)))
+    }
+
     /// Forgets past diversions, which would send everything to a NIC that has just returned.
     pub fn reset_diversions(&mut self) {
         self.diverted_bytes.clear();

@@ -13,6 +13,8 @@ struct Pair {
     now: Time,
     ends: [(Session, Arc<Connection>); 2],
     is_dead: [bool; RAILS],
+    /// One that sends only in every 30th millisecond.
+    slow: Option<usize>,
     /// What each rail has carried of the sender's.
     bytes: [usize; RAILS],
     pieces: u64,
@@ -42,8 +44,14 @@ impl Pair {
             session.attach(connection.clone());
             (session, connection)
         });
-        let mut pair =
-            Self { now: Time::ZERO, ends, is_dead: [false; RAILS], bytes: [0; RAILS], pieces: 0 };
+        let mut pair = Self {
+            now: Time::ZERO,
+            ends,
+            is_dead: [false; RAILS],
+            slow: None,
+            bytes: [0; RAILS],
+            pieces: 0,
+        };
         pair.run(10 * MILLISECOND);
         pair
     }
@@ -59,6 +67,9 @@ impl Pair {
             for (end, rail) in
                 [0, 1].into_iter().flat_map(|end| (0..RAILS).map(move |it| (end, it)))
             {
+                if self.slow == Some(rail) && (self.now - Time::ZERO).as_millis() % 30 > 0 {
+                    continue;
+                }
                 while let Some(outbound) =
                     self.ends[end].0.poll_outbound(self.now, rail, &mut frame)
                 {
@@ -111,6 +122,19 @@ fn a_dead_near_rail_is_left_for_all_the_others_and_is_taken_back() {
     pair.is_dead[NEAR] = false;
     pair.run(LINGER);
     assert!(pair.pass(1024).1[NEAR] >= 98);
+}
+
+#[test]
+fn a_standby_that_was_slow_gets_its_share_again() {
+    let mut pair = Pair::new();
+    (pair.is_dead[NEAR], pair.slow) = (true, Some(0));
+    pair.pass(4096);
+    let shares = pair.pass(1024).1;
+    assert!(shares[0] < 5, "{shares:?}");
+    pair.slow = None;
+    pair.pass(4096);
+    let shares = pair.pass(1024).1;
+    assert!(shares[0] >= 30, "{shares:?}");
 }
 
 #[test]
