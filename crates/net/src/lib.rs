@@ -210,6 +210,7 @@ impl UdpNic {
         let (mut more, mut bytes, mut timer) = (false, 0, SendTimer::default());
         if matches!(route, Destination::Direct(_)) {
             engine.carrier(index).allow_trains();
+            engine.carrier(index).handle_departure(graywire_os::now());
         }
         if !self.is_blocked() {
             self.batch.set_receipt(self.cable.gaps.receipt());

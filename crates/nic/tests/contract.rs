@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_multipath::Carrier;
+use graywire_multipath::{Carrier, HEAD_BYTES, Packet};
 use graywire_nic::contract::{self, Rig};
-use graywire_nic::{FrameCarrier, Monitoring};
+use graywire_nic::{FrameCarrier, Monitoring, RailCarrier};
 use graywire_topology::{EndpointId, Layout, NicMap};
 use graywire_transport::{PrivateHeap, Recovery, TrainId, TransportConfig};
 use graywire_wire::{Key, Time};
@@ -94,4 +94,33 @@ fn frames_keep_the_contract() {
             }
         }
     }
+}
+
+/// After the first turns, the sender works for 1.5 ms between reading its clock and sending.
+#[test]
+fn a_long_turn_is_no_queue_on_the_link() {
+    let seems_link_bound = |tells_departures: bool| {
+        let Link { ends: [mut near, mut far], .. } =
+            Link::new(Recovery::Selective, true, 0.0, false);
+        let mut out = [0; 2048];
+        for turn in 0..40 {
+            let began = Time::ZERO + Duration::from_millis(2 * turn);
+            let left = began + Duration::from_micros(if turn < 4 { 0 } else { 1500 });
+            let packet = Packet { head: [0; HEAD_BYTES], body: vec![7; 20_000].into() };
+            near.send(began, 1, turn, packet, false);
+            if tells_departures {
+                near.handle_departure(left);
+            }
+            while let Some(frame) = near.poll_frame(began, &mut out) {
+                let (_, length) = frame.fill(&mut out);
+                far.handle_frame(left + DELAY, &out[..length]);
+            }
+            while let Some(frame) = far.poll_frame(left + 6 * DELAY, &mut out) {
+                let (_, length) = frame.fill(&mut out);
+                near.handle_frame(left + 7 * DELAY, &out[..length]);
+            }
+        }
+        near.is_link_bound()
+    };
+    assert_eq!([false, true].map(seems_link_bound), [true, false]);
 }
