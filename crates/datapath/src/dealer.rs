@@ -29,6 +29,8 @@ use crate::shared_buffer::SharedBuffer;
 const PLANNED_AHEAD_TASKS: usize = 1000;
 /// A call with less than this for each owner is not cut into channels, and so uses one rail.
 const SMALL_CALL_BYTES: usize = 8 << 10;
+/// A call with this much for each rank of a server sends at least eight pieces by each link.
+const LONG_CALL_BYTES: usize = 1 << 20;
 /// A smaller result may well stay in the cache until it has committed.
 const LEAST_OVERWRITTEN_BYTES: usize = 1 << 20;
 /// In a larger job than this, a channel has two levels, and so fewer owners than servers.
@@ -256,6 +258,7 @@ impl Dealer {
             reduction,
             input: has_input.then(|| buffers.claim().clone()),
             is_small: scale.grow(input_bytes.max(output_bytes)) < owners * SMALL_CALL_BYTES,
+            is_long: input_bytes.max(output_bytes) / members.local().len() >= LONG_CALL_BYTES,
             device,
         };
         let mut run = Box::new(Run::new(tasks, terms));

@@ -34,15 +34,19 @@ pub(crate) struct Load {
     pub totals: Counters,
     /// Whether so much is on its way that a slow link would have a queue.
     pub is_loaded: bool,
+    /// Whether the turn has added to a call that would load a slow link. A fast link may never be
+    /// loaded, since it takes each piece before the next has been made.
+    pub feeds_long_call: bool,
     pub has_queue: bool,
 }
 
-/// Judges each [`SAMPLE_BYTES`] that are sent under load.
+/// Judges each [`SAMPLE_BYTES`] that are sent under load, or for long calls.
 #[derive(Default)]
 pub(crate) struct DemandMeter {
     /// The last turn, and the totals then.
     last: (Time, Counters),
     was_loaded: bool,
+    was_feeding: bool,
     sample: Sample,
     /// How many samples in a row have shown that the links are the limit, and that they are not.
     slow_samples: u32,
@@ -51,6 +55,7 @@ pub(crate) struct DemandMeter {
 
 #[derive(Default)]
 struct Sample {
+    /// For how long the links were loaded.
     time: Duration,
     bytes: u64,
     /// Those that were sent into a standing queue.
@@ -64,10 +69,13 @@ impl DemandMeter {
     pub fn measure(&mut self, now: Time, times: u32, load: Load) -> Option<Demand> {
         let (then, before) = std::mem::replace(&mut self.last, (now, load.totals));
         let was_loaded = std::mem::replace(&mut self.was_loaded, load.is_loaded);
+        let was_feeding = std::mem::replace(&mut self.was_feeding, load.feeds_long_call);
         let (sample, bytes) =
             (&mut self.sample, load.totals.bytes_sent.saturating_sub(before.bytes_sent));
         if was_loaded {
             sample.time += now - then;
+        }
+        if was_loaded || was_feeding {
             sample.bytes += bytes;
             sample.queued_bytes += bytes * u64::from(load.has_queue);
             sample.has_repeats |= load.totals.frames_resent > before.frames_resent;
@@ -95,7 +103,13 @@ mod tests {
         (0..1000).fold(None, |last, ms| {
             let (bytes_sent, frames_resent) = (ms * mbits * 125, ms * repeats);
             let totals = Counters { bytes_sent, frames_resent, ..Counters::default() };
-            meter.measure(Time(ms * 1_000_000), 1, Load { totals, is_loaded, has_queue }).or(last)
+            meter
+                .measure(
+                    Time(ms * 1_000_000),
+                    1,
+                    Load { totals, is_loaded, feeds_long_call: false, has_queue },
+                )
+                .or(last)
         })
     }
 
@@ -109,7 +123,8 @@ mod tests {
         let mut meter = DemandMeter::default();
         for ms in 0..1000 {
             let totals = Counters { bytes_sent: ms * 250_000, ..Counters::default() };
-            let load = Load { totals, is_loaded: true, has_queue: ms % 200 > 50 };
+            let load =
+                Load { totals, is_loaded: true, feeds_long_call: false, has_queue: ms % 200 > 50 };
             assert_ne!(meter.measure(Time(ms * 1_000_000), 1, load), Some(Demand::Proven));
         }
     }
@@ -117,6 +132,20 @@ mod tests {
     #[test]
     fn a_trickle_of_small_calls_proves_nothing() {
         assert_eq!(finding(200, false, false, 0), None);
+    }
+
+    #[test]
+    fn a_long_call_needs_workers_if_it_never_loads_its_links_but_not_if_they_queue() {
+        let found = [false, true].map(|is_slow| {
+            let mut meter = DemandMeter::default();
+            (0..1000).fold(None, |last, ms| {
+                let totals = Counters { bytes_sent: ms * 25_000, ..Counters::default() };
+                let (is_loaded, has_queue) = (is_slow, is_slow);
+                let load = Load { totals, is_loaded, feeds_long_call: true, has_queue };
+                meter.measure(Time(ms * 1_000_000), 1, load).or(last)
+            })
+        });
+        assert_eq!(found, [Some(Demand::Proven), Some(Demand::Unproven)]);
     }
 
     #[test]

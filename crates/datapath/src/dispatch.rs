@@ -11,6 +11,7 @@ use crate::counters::Totals;
 use crate::demand::{Demand, DemandMeter, Load};
 use crate::links::Links;
 use crate::orders::{Command, News, Order, Report};
+use crate::output::Output;
 use crate::worker::Worker;
 
 /// The most workers that an engine can have.
@@ -112,7 +113,13 @@ impl Orders {
     }
 
     /// Follows a turn's sending on the engine's `links`.
-    pub fn measure_demand(&mut self, now: Time, config: &Config, links: &Links) {
+    pub fn measure_demand(
+        &mut self,
+        now: Time,
+        config: &Config,
+        links: &Links,
+        output: &mut Output,
+    ) {
         let threads = match self.demand {
             Demand::Presumed => return,
             Demand::Unproven => 1,
@@ -122,6 +129,7 @@ impl Orders {
         let load = Load {
             totals: links.multipath.carriers().iter().map(|it| it.counters()).sum(),
             is_loaded: links.multipath.exceeds(3 * config.network.piece_bytes()),
+            feeds_long_call: std::mem::take(&mut output.has_fed_long_call),
             has_queue: links.is_link_bound(),
         };
         let found = self.meter.measure(now, (ranks * threads) as u32, load);

@@ -24,6 +24,8 @@ pub struct Output {
     pub garbage: Garbage,
     /// How many messages were duplicates, or of an epoch that had ended.
     pub stale_messages: u64,
+    /// Whether a long call has had a piece for the network since the demand was last measured.
+    pub(crate) has_fed_long_call: bool,
 }
 
 /// One epoch of a communicator, in one turn.

@@ -363,7 +363,7 @@ impl Engine {
         groups.compact();
         self.processes.report(effects);
         effects.flush(links);
-        effects.orders.measure_demand(now, &self.config, links);
+        effects.orders.measure_demand(now, &self.config, links, &mut effects.output);
     }
 
     /// The next packet for a rank of this server. Its body may lie outside this rank's heap.

@@ -345,6 +345,7 @@ impl Dataflow {
         let class = if is_small { Class::Small } else { self.deferred.class() };
         for &to in task.to.iter().filter(|&&to| to != me) {
             if !staged && !context.members.is_local(to) {
+                context.output.has_fed_long_call |= run.terms.is_long;
                 if task.pace == FlowClass::Free && !product.partial && !is_small {
                     self.deferred.push(to, label, product.bytes.clone(), context.members);
                     continue;

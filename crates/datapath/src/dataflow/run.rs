@@ -31,6 +31,8 @@ pub(crate) struct Terms {
     pub device: Option<Arc<dyn DeviceMemory>>,
     /// Whether the call is so small that it may leave rails idle.
     pub is_small: bool,
+    /// Whether it has so much for each link that a slow one would have a queue.
+    pub is_long: bool,
     /// Whether results may [overwrite](Claim::overwrite) the input as they come.
     pub overwrites: bool,
 }
