@@ -56,6 +56,14 @@ pub trait Buffers: Any + Send {
     /// A driver calls this once the engine has let go, and before the request is seen to end.
     fn release(&mut self) {}
 
+    /// The input as bytes of the rank's heap, if the other ranks of its server may read it there.
+    ///
+    /// Nobody reads them once the call has committed. After any other end a paused rank still may,
+    /// so they must then stay as they are for as long as a clone lives.
+    fn lend_input(&mut self) -> Option<Bytes> {
+        None
+    }
+
     /// The buffer that is both the input and the output, if they are all of a shared one.
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         None

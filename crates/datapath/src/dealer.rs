@@ -1,7 +1,7 @@
 //! The first thread's part in one epoch's calls. It gives them their plans, deals the tasks to the
 //! workers, and runs the first share of each as a worker would.
 //!
-//! Only that share can be planned in parts, offer its input to local peers, or use a shared buffer.
+//! Only that share can be planned in parts, offer its input to local peers, or gather its result as it comes.
 
 use std::collections::BTreeSet;
 
@@ -150,7 +150,7 @@ impl Dealer {
     }
 
     /// Ends a call that has its outcome, and returns as much of this thread's part of the result as
-    /// there is. A shared buffer's comes as one block.
+    /// there is. For a shared buffer that is the block which takes the input's place.
     pub fn end(&mut self, number: u64, garbage: &mut Garbage) -> (Pieces, Option<Box<dyn Block>>) {
         let draft = self.draft.take_if(|_| number == self.dataflow.planned()).map(|it| it.run);
         let Some(mut run) = self.dataflow.remove(number).or(draft) else {
@@ -196,10 +196,7 @@ impl Dealer {
                 run.extend(tasks);
                 run
             }
-            None => {
-                let is_only_share = dealt.is_empty() && (rest.is_none() || workers == 0);
-                self.begin_run(&call, tasks, is_only_share, context)
-            }
+            None => self.begin_run(&call, tasks, context),
         };
         let bandwidths = Bandwidths::of(planner, me);
         if let Some(cursor) = rest {
@@ -225,15 +222,21 @@ impl Dealer {
         &self,
         call: &OpenCall<'_>,
         mut tasks: Vec<Task>,
-        is_only_share: bool,
         context: &mut Context<'_>,
     ) -> Box<Run> {
         let OpenCall { reduction, signature, buffers, has_input, .. } = *call;
         let (resources, members) = (&self.resources, context.members);
         let ([input_bytes, output_bytes], scale) = (buffers.lengths(), resources.network.scale);
         let is_all_reduce = call.shape.collective == Collective::AllReduce;
-        let lend = || buffers.alone(|it| it.as_shared().map(SharedBuffer::lend)).flatten();
-        let lent = (is_only_share && has_input && is_all_reduce).then(lend).flatten();
+        let swap = || buffers.alone(|it| it.as_shared().map(SharedBuffer::lend)).flatten();
+        let swapped = (has_input && is_all_reduce).then(swap).flatten();
+        let is_swapped = swapped.is_some();
+        // Only neighbours get pieces of these calls' inputs, and they sum them before they vote.
+        let is_summed_here = has_input
+            && (is_all_reduce || call.shape.collective == Collective::ReduceScatter)
+            && members.local().len() > 1;
+        let lent =
+            swapped.or_else(|| buffers.alone(|it| is_summed_here.then(|| it.lend_input()))??);
         let device = buffers.alone(|it| it.device()).flatten().filter(|_| has_input);
         let may_offer = lent.is_none()
             && device.is_none()
@@ -257,15 +260,17 @@ impl Dealer {
             signature,
             reduction,
             input: has_input.then(|| buffers.claim().clone()),
+            lent,
             is_small: scale.grow(input_bytes.max(output_bytes)) < owners * SMALL_CALL_BYTES,
             is_long: input_bytes.max(output_bytes) / members.local().len() >= LONG_CALL_BYTES,
             device,
         };
         let mut run = Box::new(Run::new(tasks, terms));
-        if lent.is_some() {
+        if is_swapped {
+            // The workers' parts of the result are written there after the commit.
             run.results = ResultBuffer::gathered_in(resources.heap.allocate(output_bytes));
         }
-        (run.lease, run.lent) = (lease, lent);
+        run.lease = lease;
         run
     }
 

@@ -9,7 +9,7 @@
 //! | Time, in rounds | `world`, with its `setup`; `inject` applies events, and `crew` shares out threads |
 //! | The fabric | `switch`, `store`; `exchange` moves each `batch` of frames over its link |
 //! | A rank | `server` with its `kernel` and `ports`, `host`, `process` with its data `threads`, their `threading` and their `sockets`, and its `view` of its peers |
-//! | What it runs | `worker`, `workload`, `prelude`, and an unruly `caller` |
+//! | What it runs | `worker`, `workload`, `prelude`, the `lending` of its inputs, and an unruly `caller` |
 //! | Scale models | `room` chooses one, `processor` charges for computing, and inputs are `deferred` |
 //! | Large runs | `twin` and `landmarks` spare them time and memory |
 //! | Checks | [`campaign`] draws faults at random, `losses` compares counters with the wire, and `traffic` counts the `load` |
@@ -26,6 +26,7 @@ mod host;
 mod inject;
 mod kernel;
 mod landmarks;
+mod lending;
 mod load;
 mod losses;
 mod memory;

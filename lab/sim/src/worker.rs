@@ -18,6 +18,7 @@ use graywire_wire::Time;
 
 use crate::attempts::Attempts;
 use crate::deferred::{Deferred, SharedInputs};
+use crate::lending;
 use crate::memory::{Memory, Returned};
 use crate::prelude::Place;
 use crate::rng;
@@ -67,6 +68,8 @@ pub(crate) struct Worker {
     /// A mark on each of the `operands` that a call has handed back.
     returned: Vec<Option<Returned>>,
     pub memory: Option<Arc<Memory>>,
+    /// Whether its inputs may lie where its neighbours can read them.
+    pub lends: bool,
     /// Empty while the engine has them.
     operands: Vec<Operands>,
     in_flight: Vec<(Ticket, usize)>,
@@ -89,6 +92,7 @@ impl Worker {
         let mut worker = Self {
             returned: workload.calls.iter().map(|_| None).collect(),
             memory: None,
+            lends: false,
             operands: workload.calls.iter().map(|_| Operands::default()).collect(),
             workload,
             group,
@@ -221,7 +225,7 @@ impl Worker {
             };
         }
         let outcome = Outcome::of(&completion.result);
-        let operands = completion.buffers.and_then(reclaim);
+        let operands = completion.buffers.and_then(|it| reclaim(it, outcome == Outcome::Ok));
         match (self.phase, completion.result) {
             (Phase::Joining(_), Ok(Done::Joined { epoch, .. })) => {
                 let roster = context.engine.roster(self.group).unwrap_or_default();
@@ -345,6 +349,14 @@ impl Worker {
         self.record(context.now, Act::Called { problem, deadline });
         let operands: Box<dyn Buffers> = match &self.shelf {
             Some(shelf) => Box::new(Deferred::new(problem, self.member, shelf.clone())),
+            None if self.lends => {
+                let names = [self.group.0, self.member.into(), index as u64];
+                lending::place(
+                    std::mem::take(&mut self.operands[index]),
+                    self.workload.seed,
+                    &names,
+                )
+            }
             None => Box::new(std::mem::take(&mut self.operands[index])),
         };
         let request = Request::Collective(self.workload.call(id, self.member), operands);
@@ -376,10 +388,10 @@ impl Worker {
     }
 }
 
-fn reclaim(buffers: Box<dyn Buffers>) -> Option<Operands> {
+fn reclaim(buffers: Box<dyn Buffers>, committed: bool) -> Option<Operands> {
     let any: Box<dyn Any> = buffers;
     match any.downcast::<Deferred>() {
         Ok(deferred) => Some(Operands { input: deferred.into_bytes(), output: None }),
-        Err(any) => any.downcast().ok().map(|operands| *operands),
+        Err(any) => lending::take_back(any, committed),
     }
 }

@@ -216,7 +216,7 @@ impl Dataflow {
             self.deferred.send_excess(&mut budget.network_bytes, context);
             let ready = |pace| Some((self.find_ready(pace, budget)?, pace));
             // To stage a lent input costs nothing, and lets the peers go on while this rank is not running.
-            let is_lent = |&(index, _): &(usize, _)| self.runs[index].1.lent.is_some();
+            let is_lent = |&(index, _): &(usize, _)| self.runs[index].1.terms.lent.is_some();
             let first = ready(FlowClass::Stage).filter(|it| budget.has_fast_links || is_lent(it));
             let Some((index, pace)) = first.or_else(|| PRIORITY.into_iter().find_map(ready)) else {
                 self.deferred.send_any(&mut budget.network_bytes, context);
@@ -328,7 +328,7 @@ impl Dataflow {
                 return;
             }
         };
-        let (is_copied, is_lent) = (run.results.is_copied(), run.lent.is_some());
+        let (is_copied, is_lent) = (run.results.is_copied(), run.terms.lent.is_some());
         let (staged, task, length) = (run.is_staged(task), run.task(task), product.bytes.len());
         let is_own = matches!(task.inputs[0], Input::Own(_));
         let is_new = task.action != Action::Copy || is_own && !is_lent;

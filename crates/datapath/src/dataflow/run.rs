@@ -28,6 +28,8 @@ pub(crate) struct Terms {
     pub reduction: Reduction,
     /// `None` for a rendezvous, whose input is one byte of zero.
     pub input: Option<Claim>,
+    /// The same input, if pieces of it need not be copies.
+    pub lent: Option<Bytes>,
     pub device: Option<Arc<dyn DeviceMemory>>,
     /// Whether the call is so small that it may leave rails idle.
     pub is_small: bool,
@@ -101,8 +103,6 @@ pub(crate) struct Run {
     begun_bytes: usize,
     /// Held for as long as peers may read the input.
     pub lease: Option<InputLease>,
-    /// The input, if pieces of it need not be copies.
-    pub lent: Option<Bytes>,
     pub results: ResultBuffer,
 }
 
@@ -125,7 +125,6 @@ impl Run {
             awaited_finals: finals,
             begun_bytes: 0,
             lease: None,
-            lent: None,
             results,
         };
         run.results.expect(tasks.iter().filter(|task| task.keep.is_some()).count());
@@ -319,7 +318,7 @@ impl Run {
 
     /// Whether a task's piece is a copy for a local peer, which gives credit back for it.
     pub fn is_staged(&self, index: usize) -> bool {
-        self.task(index).pace == FlowClass::Stage && self.lent.is_none()
+        self.task(index).pace == FlowClass::Stage && self.terms.lent.is_none()
     }
 
     /// What must be computed for a task that has begun. `None` if its piece is there already.
@@ -330,7 +329,7 @@ impl Run {
             // The rank that brings a result to its server puts that result on the device.
             _ if keep.is_some() && self.terms.device.is_some() => {}
             (Action::Copy, [Input::Piece { .. }], [PieceSlot::Filled(_), ..]) => return None,
-            (Action::Copy, [Input::Own(_)], _) if self.lent.is_some() => return None,
+            (Action::Copy, [Input::Own(_)], _) if self.terms.lent.is_some() => return None,
             _ => {}
         }
         let source = |input: &Input| match (*input, &self.terms.input) {
@@ -378,7 +377,9 @@ impl Run {
                 product = product.or(Some(piece.product));
             }
         }
-        if let (None, &[Input::Own(first)], Some(lent)) = (&product, &task.inputs[..], &self.lent) {
+        if let (None, &[Input::Own(first)], Some(lent)) =
+            (&product, &task.inputs[..], &self.terms.lent)
+        {
             let bytes = lent.slice(self.range_of(first, task.elements));
             product = Some(Product { bytes, partial: false });
         }

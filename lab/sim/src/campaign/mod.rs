@@ -3,6 +3,8 @@
 //! Misses of P3's 200 ms are counted apart from those violations. The jobs have no twin, and are too
 //! small for their links to set the pace, so the 15% is not judged here.
 
+#[cfg(test)]
+mod demand;
 mod direct;
 #[cfg(test)]
 mod doctored;
