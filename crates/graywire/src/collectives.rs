@@ -10,7 +10,7 @@ use graywire_sum::Op;
 
 use crate::borrowed::block_on;
 use crate::buffers::Owned;
-use crate::{Communicator, Element, Error, GpuMemory, Pending, SharedVec};
+use crate::{Bucket, Communicator, Element, Error, GpuMemory, Pending, SharedVec};
 
 impl Communicator {
     /// Returns once every member has called it.
@@ -27,6 +27,14 @@ impl Communicator {
     /// memory could hold so many.
     pub fn allocate<T: Element>(&self, elements: usize) -> SharedVec<T> {
         SharedVec::new(Arc::clone(&self.driver().identity().heap), elements)
+    }
+
+    /// For bindings: memory that keeps its address, and that the server's other ranks read where it
+    /// lies if it is the input of an all-reduce or a reduce-scatter. A forked child does not have it.
+    /// `None` if ordinary memory would do as well.
+    #[doc(hidden)]
+    pub fn allocate_bucket(&self, bytes: usize) -> Option<Bucket> {
+        self.driver().identity().buckets.allocate(bytes)
     }
 
     /// For bindings: the memory of [`Settings::gpu_mib`](crate::Settings::gpu_mib), if there is any.

@@ -36,6 +36,8 @@ pub use communicator::Communicator;
 pub use feed::Feed;
 pub use flight::FlightRecord;
 pub use graywire_os::{Error, now};
+#[doc(hidden)]
+pub use graywire_shm::bucket::Bucket;
 pub use handle::{Handle, Pending};
 pub use {graywire_control as control, graywire_doctor as doctor};
 

@@ -12,14 +12,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use graywire_engine::{Block, Heap};
-use graywire_os::fork::ProcessLocal;
+use graywire_os::fork::{ProcessLocal, Unshared};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 
@@ -52,6 +52,8 @@ pub struct WeakHeap(ProcessLocal<Weak<Inner>>);
 /// What the heaps of a rank's threads have in common.
 struct Space {
     mapping: Mapping,
+    /// `None` for a rank that is alone.
+    file: Option<Unshared<OwnedFd>>,
     window_bytes: usize,
     /// Address space that is held for neighbours' heaps, since under `ulimit -v` the allocator would take it.
     windows: Mutex<Vec<Mapping>>,
@@ -111,6 +113,7 @@ impl SharedHeap {
         }
         let space = Space {
             mapping,
+            file: (ranks > 1).then(|| file.try_clone()).transpose()?.map(Unshared::new),
             window_bytes: bytes as usize,
             windows: Mutex::default(),
             frontier: HEADER_BYTES.into(),
@@ -135,6 +138,11 @@ impl SharedHeap {
 
     pub fn mapping(&self) -> &Mapping {
         &self.0.space.mapping
+    }
+
+    /// The file that neighbours read, if there are any.
+    pub(crate) fn file(&self) -> Option<BorrowedFd<'_>> {
+        self.0.space.file.as_ref().map(AsFd::as_fd)
     }
 
     /// How much of each neighbour's heap this process has the address space for.
@@ -230,10 +238,16 @@ impl Heap for SharedHeap {
     }
 }
 
+impl WeakHeap {
+    pub(crate) fn upgrade(&self) -> Option<SharedHeap> {
+        (!self.0.is_inherited()).then(|| self.0.upgrade())?.map(SharedHeap)
+    }
+}
+
 impl Heap for WeakHeap {
     fn allocate(&self, bytes: usize) -> Box<dyn Block> {
-        match (!self.0.is_inherited()).then(|| self.0.upgrade()).flatten() {
-            Some(heap) => SharedHeap(heap).allocate(bytes),
+        match self.upgrade() {
+            Some(heap) => heap.allocate(bytes),
             None => Box::new(PrivateBlock::new(bytes)),
         }
     }

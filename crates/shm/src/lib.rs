@@ -9,6 +9,7 @@
 
 #![allow(missing_docs, reason = "only the library's other crates use these names")]
 
+pub mod bucket;
 pub mod gpu;
 pub mod halves;
 pub mod heap;

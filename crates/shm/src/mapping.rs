@@ -111,6 +111,10 @@ impl Mapping {
         Ok(Self::at(base, bytes, protection, MmapAdvise::MADV_DONTNEED))
     }
 
+    pub(crate) fn base(&self) -> NonNull<u8> {
+        self.base
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

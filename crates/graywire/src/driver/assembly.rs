@@ -18,6 +18,7 @@ use graywire_os::Process;
 use graywire_os::error::During;
 use graywire_os::fork::{ProcessLocal, Unshared};
 use graywire_os::inbox::new_eventfd;
+use graywire_shm::bucket::Buckets;
 use graywire_shm::gpu::GpuMemory;
 use graywire_shm::heap::SharedHeap;
 use graywire_shm::peers::Peers;
@@ -346,6 +347,7 @@ impl Basis {
             cross_rail: self.network.cross_rail,
             incarnation: own.incarnation,
             heap: Arc::new(self.heap.downgrade()),
+            buckets: Buckets::new(&self.heap),
             gpu: self.gpu.as_ref().map(Arc::downgrade).unwrap_or_default(),
         }
     }

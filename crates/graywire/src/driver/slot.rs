@@ -13,8 +13,10 @@ use std::sync::atomic::{
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use graywire_engine::compute::DeviceMemory;
 use graywire_engine::{Buffers, Delivery, Done, Lookout, Request, SharedBuffer, Ticket};
+use graywire_shm::bucket::{Buckets, LentInput};
 use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
 
@@ -56,6 +58,8 @@ pub struct Promise {
 /// The caller's buffers while the engine has them.
 struct LentBuffers {
     buffers: Option<Box<dyn Buffers>>,
+    /// `None` unless the input lies in a bucket.
+    lent_input: Option<LentInput>,
     promise: Arc<Promise>,
 }
 
@@ -198,6 +202,9 @@ impl Buffers for LentBuffers {
     fn meaning(&self) -> &str {
         self.buffers.as_ref().map_or("", |buffers| buffers.meaning())
     }
+    fn lend_input(&mut self) -> Option<Bytes> {
+        self.lent_input.as_ref().map(LentInput::bytes)
+    }
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         self.buffers.as_mut()?.as_shared()
     }
@@ -205,6 +212,9 @@ impl Buffers for LentBuffers {
 
 impl Drop for LentBuffers {
     fn drop(&mut self) {
+        if !matches!(self.promise.result.get(), Some(Ok(_))) {
+            self.lent_input.take().into_iter().for_each(LentInput::withdraw);
+        }
         self.buffers.iter_mut().for_each(|buffers| buffers.release());
         if let Some(slot) = &self.promise.slot {
             slot.held.lock().buffers = self.buffers.take();
@@ -224,6 +234,7 @@ impl Completions {
     pub fn accept(
         self: &Arc<Self>,
         mut request: Request,
+        buckets: &Buckets,
     ) -> (Arc<CompletionSlot>, Arc<Promise>, Request) {
         let slot = Arc::<CompletionSlot>::default();
         let promise = Arc::new(Promise {
@@ -232,8 +243,8 @@ impl Completions {
             completions: self.clone(),
         });
         if let Some(buffers) = request.buffers_mut() {
-            *buffers =
-                Box::new(LentBuffers { buffers: Some(take(buffers)), promise: promise.clone() });
+            let (lent_input, promise) = (buckets.lend(buffers.input()), promise.clone());
+            *buffers = Box::new(LentBuffers { buffers: Some(take(buffers)), lent_input, promise });
         }
         (slot, promise, request)
     }
