@@ -71,6 +71,7 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [many-machines.md](many-machines.md): on 64 small machines six things grew with the job, from flows on a NIC to the store's answers; 512 are still untried.
 - [direct-simulation.md](direct-simulation.md): with plain switches the simulator shows direct mode taking out most links under light loss, but misses two real problems.
 - [regret.md](regret.md): against ignoring links or unplugging them, Graywire was over 25% worse in 21% of draws, and still is in 7%.
+- [server-as-a-unit.md](server-as-a-unit.md): servers of eight ranks took their own work for slow links; what a fixed schedule could gain, buckets, and the work that is left.
 - [simulating-large-calls.md](simulating-large-calls.md): no campaign ran workers or trains, so a family of seeds now does, on servers of 8 ranks and 8 NICs.
 - [simulator-speed.md](simulator-speed.md): keeping each thread on its own servers, and awake, took a model of 4,096 ranks from 38.5 s to 21.6.
 - [model-costs.md](model-costs.md): charging each wake-up for its work brings a model within about 10% of real runs, but only in the hour it was calibrated.
