@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use graywire_engine::{EndpointId, Engine, FrameCarrier, Outbound, TrainId, Worker};
+use graywire_engine::{EndpointId, FrameCarrier, TrainId};
+use graywire_net::Carriers;
 use graywire_wire::frame::{MAX_OVERHEAD_BYTES, path_of};
 use graywire_wire::{Frame, Rank, Time};
 
@@ -16,32 +17,6 @@ use crate::setup::Setup;
 /// What begins cargo in a socket. No frame begins so, even with a bit flipped.
 const CARGO_MARK: u8 = 0xff;
 const CARGO_HEADER_BYTES: usize = 6;
-
-/// Whatever has a carrier for each of a rank's interfaces.
-pub(crate) trait Carriers {
-    fn carrier(&mut self, index: usize) -> &mut FrameCarrier;
-    fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound>;
-}
-
-impl Carriers for Engine {
-    fn carrier(&mut self, index: usize) -> &mut FrameCarrier {
-        self.carrier(index)
-    }
-
-    fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound> {
-        self.poll_outbound(now, index, out)
-    }
-}
-
-impl Carriers for Worker {
-    fn carrier(&mut self, index: usize) -> &mut FrameCarrier {
-        self.carrier(index)
-    }
-
-    fn poll_outbound(&mut self, now: Time, index: usize, out: &mut [u8]) -> Option<Outbound> {
-        self.poll_outbound(now, index, out)
-    }
-}
 
 /// One datagram of a train's cargo, with what stands for its UDP header.
 pub(crate) struct Cargo<'a> {
