@@ -203,3 +203,4 @@ The older entries use names that the code has since exchanged for the field's ow
 - [forks-and-buffers.md](forks-and-buffers.md): how a forked child gets whole outputs.
 - [free-cables.md](free-cables.md): who is asked before a cable is called free.
 - [racing-servers.md](racing-servers.md): a seeming regression on servers of eight ranks was a lottery over whether a rank uses its second core.
+- [hard-elements.md](hard-elements.md): one hard element cost its whole block, and values of every exponent 300 times; now such elements are summed singly, or travel as their terms.

@@ -54,7 +54,7 @@ Masked data with -0, and data whose scale varies, ran like normal data in an ear
 
 Finishing four takes 1.5 times the ordered sum's time, where the roofline says 1.4. Combining and reading partials
 are still about 2 to 2.5 times their rooflines. The 16-bit losses come from blocks that are tried and then summed
-again. Summing only their doubtful tiles again is the next thing to build. The portable loss is not explained.
+again. Summing only the doubtful elements again [came later](hard-elements.md). The portable loss is not explained.
 
 We accepted the losses in bold, of up to about a sixth, for the gains on `bf16` with AVX-512, which is the usual case.
 

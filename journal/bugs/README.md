@@ -103,6 +103,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [SC5 and SC7: A child's number refuses healthy jobs](SC5-a-childs-number-refuses-healthy-jobs.md).
 - [SD1, SE2, SE4, SG1 and SG3: A static torchrun's next trial is summed with the last](SD1-a-static-torchruns-next-trial-is-summed.md).
 - [SD2: A wrapper's second job is refused if it is given `--rank`](SD2-a-rank-option-is-refused-by-page-faults.md).
+- [SS1: Values of every exponent sum so slowly that a step misses its deadline, and the error blames the network](SS1-every-exponent-misses-the-deadline.md). Partly mended. The arithmetic is mended. An error still cannot name it as the cause.
 - [ST7, SB16 and SC16: A restarted sweep meets the next trial](ST7-a-restarted-sweep-meets-the-next-trial.md).
 - [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
