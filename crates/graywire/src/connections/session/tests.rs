@@ -67,7 +67,9 @@ impl Pair {
             for (end, rail) in
                 [0, 1].into_iter().flat_map(|end| (0..RAILS).map(move |it| (end, it)))
             {
-                if self.slow == Some(rail) && (self.now - Time::ZERO).as_millis() % 30 > 0 {
+                if self.slow == Some(rail)
+                    && !(self.now - Time::ZERO).as_millis().is_multiple_of(30)
+                {
                     continue;
                 }
                 while let Some(outbound) =
