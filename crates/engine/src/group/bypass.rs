@@ -54,6 +54,11 @@ pub(super) struct Bypass {
 }
 
 impl Bypass {
+    /// Whether it holds any close that may yet take effect.
+    pub fn has_close(&self) -> bool {
+        self.carried.is_some() || !self.rivals.is_empty()
+    }
+
     /// Notes that nothing is left to settle.
     pub fn rest(&mut self) {
         (self.questions, self.unanswered_questions, self.first_answered_at) = (0, 0, None);
@@ -188,6 +193,9 @@ impl Group {
     /// Asks again, or nominates or proposes a close, if it is time to.
     pub(super) fn bypass(&mut self, effects: &mut Effects) {
         let now = effects.now;
+        if now < self.calm_until() {
+            return;
+        }
         if let Some((_, close)) = self.epoch.bypass.carried.take_if(|it| it.0 <= now) {
             return self.spread(close, effects);
         }

@@ -313,7 +313,10 @@ impl Group {
         }
         let Epoch { diagnosis, executor, .. } = &self.epoch;
         let diagnose = diagnosis.next_wake(executor, self.slots(), &self.membership);
-        let settle = self.terminate_at().min(self.bypass_at()).min(diagnose);
+        let settle = match self.calm_until() < diagnose {
+            true => self.terminate_at().min(self.bypass_at()).min(diagnose),
+            false => diagnose,
+        };
         self.joiners
             .iter()
             .map(Joiner::next_wake)

@@ -8,9 +8,9 @@ use std::time::Duration;
 use graywire_plan::Member;
 use graywire_wire::Time;
 
-use super::Group;
 use super::context::SendContext;
 use super::timing::{CROWD, LATE_VOTES, Slots, Timetable, store_patience};
+use super::{Epoch, Group};
 use crate::effects::Effects;
 use crate::entry::{Close, FaultReport, LogRecord};
 use crate::outcome::{Evidence, Start};
@@ -68,6 +68,9 @@ impl Group {
         let now = effects.now;
         self.epoch.termination.others.take_if(|it| it.fence_at <= now);
         self.observe(now);
+        if now < self.calm_until() {
+            return;
+        }
         let Deadlines { freeze, refuse, write, close, fence } = self.deadlines();
         if freeze.min(refuse).min(write).min(close).min(fence) > now {
             return;
@@ -100,6 +103,21 @@ impl Group {
             }
             self.participant.fence();
         }
+    }
+
+    /// Until when no step of settling falls due, here or [past the store](super::bypass), unless
+    /// something is heard. In a healthy epoch it spares each turn the working out of their times.
+    pub(super) fn calm_until(&self) -> Time {
+        let Epoch { termination, bypass, executor, .. } = &self.epoch;
+        if termination.unsettled_at.or(termination.troubled_at).is_some()
+            || bypass.has_close()
+            || !self.participant.evidence().is_settled()
+        {
+            return Time::ZERO;
+        }
+        let until = executor.pressing().map_or(Time::NEVER, |call| call.calm_until());
+        debug_assert!(until <= self.terminate_at().min(self.bypass_at()));
+        until
     }
 
     /// Offers the store for an arbiter, unless it has stopped answering.

@@ -79,6 +79,12 @@ impl PendingCall {
         self.called_at + self.span()
     }
 
+    /// A time that is quick to find, and before which nothing is done about its being late. The
+    /// alarm comes after half of its span at the soonest, and reports begin a quarter before that.
+    pub fn calm_until(&self) -> Time {
+        self.called_at + part(self.span(), 8)
+    }
+
     pub fn alarm_at(&self) -> Time {
         let delay = self.settling_delay.saturating_add(self.relaying_time);
         self.called_at + alarm_after(self.deadline, self.shortening, delay)

@@ -213,10 +213,11 @@ impl Diagnosis {
 
     pub fn next_wake(&self, calls: &Executor, slots: Slots, membership: &Membership) -> Time {
         let review_at = self.review_at.map_or(Time::NEVER, |at| at + slots.stagger(membership.me));
-        self.probe
-            .next_wake(calls, membership)
-            .min(self.opens_at(calls, slots, membership))
-            .min(review_at)
+        let wake = self.probe.next_wake(calls, membership).min(review_at);
+        match calls.pressing().is_some_and(|it| it.calm_until() < wake) {
+            true => wake.min(self.opens_at(calls, slots, membership)),
+            false => wake,
+        }
     }
 
     /// When this member is to begin a round, unless one has begun lately.
@@ -273,7 +274,8 @@ impl Diagnosis {
             let holdup = self.explain(since, least, calls, context);
             self.probe.answer(idle, stall, holdup, calls, context);
         }
-        let opens = self.opens_at(calls, slots, membership) <= now;
+        let opens = calls.pressing().is_some_and(|it| it.calm_until() <= now)
+            && self.opens_at(calls, slots, membership) <= now;
         let turn = self.review_at.take_if(|at| *at + slots.stagger(membership.me) <= now);
         if turn.is_some() && turn == self.round_at && self.reports.is_empty() {
             // Whoever saw the stall may have been lost since, and not have been silent for long enough yet.
