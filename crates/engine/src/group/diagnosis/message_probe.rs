@@ -166,10 +166,14 @@ impl MessageProbe {
 
     /// Keeps the peers of those `waits` that have been long, and says whether there is any wait.
     fn follow(&mut self, now: Time, waits: impl Iterator<Item = Wait>) -> bool {
-        let (mut oldest, mut is_waiting) = (BTreeMap::<Rank, Wait>::new(), false);
+        let mut waits = waits.peekable();
+        let is_waiting = waits.peek().is_some();
         self.next_wake = Time::NEVER;
+        if !is_waiting && self.peers.is_empty() {
+            return false;
+        }
+        let mut oldest = BTreeMap::<Rank, Wait>::new();
         for wait in waits {
-            is_waiting = true;
             let Some(peer) = wait.peer.filter(|&it| it != self.rank) else { continue };
             let due = wait.since + question_interval(wait.deadline);
             if due > now {

@@ -110,6 +110,9 @@ impl Outbox {
         departures: &Departures,
         context: &mut SendContext<'_>,
     ) {
+        if self.is_empty() {
+            return;
+        }
         self.copy(bytes, streams, departures, context);
         let overdue = self.senders().filter(|it| it.expires_at() <= context.effects.now);
         self.break_streams(
