@@ -93,7 +93,7 @@ impl Polling {
         self.counted_to = now;
     }
 
-    /// Counts a turn that read its input `at` that time, with any poll before it.
+    /// Counts a turn that had read its input by `at`, with any poll before it.
     pub(super) fn handle_turn(&mut self, at: Time, ended: Time, had_input: bool, has_work: bool) {
         let took = ended - std::mem::replace(&mut self.counted_to, ended);
         if !had_input && !has_work {
@@ -103,7 +103,7 @@ impl Polling {
         (self.input_at, self.idle_since) = (at, ended);
         if !self.call.as_ref().is_some_and(|it| it.is_link_bound) {
             let least = if had_input { self.least } else { Duration::ZERO };
-            let credit = self.credit + (ended - at) * self.earned_percent / 100;
+            let credit = self.credit + took * self.earned_percent / 100;
             self.credit = credit.clamp(least, SAVED_POLLS * self.longest);
         }
     }

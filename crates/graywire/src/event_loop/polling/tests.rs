@@ -8,7 +8,8 @@ const fn us(micros: u64) -> Duration {
 fn work_and_poll(polling: &mut Polling, now: &mut Time, work: u64, gap: u64) -> u64 {
     polling.handle_waking(*now);
     let ended = *now + us(work);
-    polling.handle_turn(*now, ended, true, false);
+    // All of the work is reading.
+    polling.handle_turn(ended, ended, true, false);
     let mut polled = 0;
     while polled < gap && polling.may_poll(ended + us(polled)) {
         polled += 1;
