@@ -48,3 +48,15 @@ Cells are the median (range) of four alternating runs, in ms.
 | The plugin, 25 MiB | 72 (67 to 134) | 61 (53 to 65) |
 
 **These show no change, and could not have shown one under a fifth.** The host took cores away, for between 0.4 and 431 core-seconds in a run, and the times follow that and not the commit.
+
+The rows of 4x1 looked worst, so two of them were run again on a calm host, ten times in turn.
+
+| Rust, 4x1 | Before | After |
+|---|--:|--:|
+| 4 KiB | 0.226 (0.208 to 0.274) | 0.230 (0.211 to 0.259) |
+| 25 MiB | 15.9 (15.2 to 18.3) | 16.5 (15.5 to 19.6) |
+
+Both medians lie within the old range, but 25 MiB was slower in seven pairs of ten, so a loss of 4% is possible. A search for a cause found one slip: the new rule counted
+a turn's work from when its input had been read, and the old rules from its start. So reading earned no polling. That is mended, and has not been timed since.
+
+The move by itself adds 0.2% to [the instructions of a small call](calm-turns.md): 590,165 against 589,175.
