@@ -65,6 +65,7 @@ The prototype looked only at an earlier job's snapshot. A living job's own goes 
 a survivor's memory, and a gap in the launcher's count of restarts. An elastic torchrun counts no job that an agent has sat out, which leaves one case to `latest`.
 
 To yield to every checkpoint that is later than the snapshot was not built. A checkpoint often lacks the generators, so an ordinary recovery would no longer be exact. Within a snapshot's life the replay writes the same checkpoints again.
+That life was at first counted to the next snapshot's due step, which [left the bug in place](bugs/TD4-an-old-snapshot-outranks-a-later-checkpoint.md) under the default `every`.
 
 ## A snapshot is a cache, and misses on any doubt
 

@@ -18,7 +18,7 @@ from graywire.torch._train.keeper import Keeper
 # ruff: noqa: F811
 
 
-def fit(folder, host, stop=lambda n: False, *, has_latest=True, has_start=True):
+def fit(folder, host, stop=lambda n: False, *, has_latest=True, has_start=True, every=4):
     """Writes a checkpoint every ten steps. Gives each step that it has run, and each `start`."""
     seen, file = [], folder / f"checkpoint{dist.get_rank()}"
 
@@ -45,14 +45,14 @@ def fit(folder, host, stop=lambda n: False, *, has_latest=True, has_start=True):
         return Run(step, {"total": total}, ignore=[seen, stop], **options)
 
     with contextlib.suppress(KeyboardInterrupt):
-        train(build, 60, every=4, memory=folder / host)
+        train(build, 60, every=every, memory=folder / host)
     return seen
 
 
-def starts(attempt, folder, visits, has_latest, **variables):
+def starts(attempt, folder, visits, has_latest, every=4, **variables):
     """Each job of a launcher's is on a host, and ends after a step. Gives how each has begun."""
     for count, (host, last) in enumerate(visits):
-        script = partial(fit, folder, host, last.__eq__, has_latest=has_latest)
+        script = partial(fit, folder, host, last.__eq__, has_latest=has_latest, every=every)
         seen = attempt(script, TORCHELASTIC_RESTART_COUNT=str(count), **variables)
         yield seen[: seen.count("start") + 1]
 
@@ -108,3 +108,25 @@ def test_so_does_a_living_jobs_if_later_ones_are_skipped_or_lost(job, tmp_path, 
 
     job.size, commit = 2, Keeper.commit
     assert job.run(main) == [[*range(43), *range(40, 60)]] * 2
+
+
+def test_td4_so_does_one_whose_next_snapshot_was_not_yet_due(attempt, tmp_path):
+    """By default, snapshots may be many checkpoints apart."""
+    visits = ("A", 13), ("B", 42), ("A", 47), ("A", 49)
+    found = starts(attempt, tmp_path, visits, True, every=50, GRAYWIRE_RUN="a")
+    assert [*found] == [["start", 0], ["start", 10], ["start", 40], [42]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TD4: the replay writes them again")
+def test_known_issue_a_replay_that_is_cut_short_leaves_the_latest_checkpoint(attempt, tmp_path):
+    visits = ("A", 42), ("A", 22), ("B", 45)
+    *_, last = starts(attempt, tmp_path, visits, True, every=50, GRAYWIRE_RUN="a")
+    assert last == ["start", 40]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TD4: each agent counts for itself")
+def test_known_issue_an_agent_that_has_sat_out_a_job_asks_start(attempt, tmp_path):
+    for host, count, last in ("A", "0", 13), ("B", "0", 42), ("A", "1", 47):
+        script = partial(fit, tmp_path, host, last.__eq__, has_latest=False)
+        seen = attempt(script, TORCHELASTIC_RESTART_COUNT=count)
+    assert seen[seen.count("start")] == 40

@@ -1,7 +1,7 @@
 """A snapshot yields to a later checkpoint.
 
-A snapshot lives until its successor commits, and a replay repeats that life bit for bit. A
-checkpoint from beyond it was made without the snapshot, and the replayed steps would overwrite it.
+A snapshot's life is the steps that have followed it, until its successor commits. A replay repeats
+those bit for bit. A checkpoint from beyond them was made without it, and would be overwritten.
 """
 
 from collections.abc import Callable
@@ -35,11 +35,9 @@ def complaint(run: Run) -> str:
 
 
 class Precedence:
-    """For one recovery."""
-
     def __init__(self, snapshots: Snapshots) -> None:
         self.snapshots = snapshots
-        #: What `start` has returned. It may write files, so it is asked only in doubt, and once.
+        #: What `start` has returned. It may write files, so a recovery asks it once, in doubt.
         self.started: int | None = None
 
     def lets_load(self, run: Run) -> bool:
@@ -47,8 +45,9 @@ class Precedence:
         snapshots, lineages = self.snapshots, self.snapshots.lineages
         record, lineage, standings = snapshots.record, snapshots.keeper.lineage, lineages.standings
         assert record
-        # The successor commits one step after it is due.
-        end, step = record.due + 1, first_step("latest", run.latest) if run.latest else 0
+        # One more step was under way, and the successor commits one step after it is due.
+        end = min(max(snapshots.history.reached, record.step + 1), record.due) + 1
+        step = first_step("latest", run.latest) if run.latest else 0
         seen = [x.step for it, x in lineages.furthest.items() if standings[it] != Standing.FOREIGN]
         is_doubted = max(snapshots.reached, *seen) > record.step or snapshots.history.reached > end
         can_ask = run.start is not Run.start and not run.latest and self.started is None
