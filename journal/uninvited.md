@@ -38,6 +38,7 @@ but scripts read that, and would then differ between the ranks of one job.
 - An elastic torchrun takes no replacements, so at first its newcomer did not knock. The survivors then waited out their timeout.
 - A survivor that closed after the error and called `init` again was a fresh engine, which had never joined. Its turn shows the job that
   ended in an error, and an uninvited process no longer fits such a turn. The first version let it through as a replacement that had skipped a job.
+- Every test had a store of PyTorch's that outlived rank 0. With rank 0's own, the newcomer's trial ended with that store, and [the next two trials were summed](bugs/BK1-a-kill-puts-a-sweep-out-of-step.md).
 
 ## Which cases no library can see
 

@@ -55,6 +55,7 @@ from graywire._card import TWO_RUNS, Card, problem_among
 from graywire._communicator import worlds
 from graywire._errors import TimedOut
 from graywire._launch import is_torchruns, readable, seated, shared_launch
+from graywire._old_store import OldStore
 from graywire._records import Records
 from graywire._site import Site, address_towards
 from graywire._stores import Ask, has_callers_prefix, layers, place_of
@@ -122,6 +123,7 @@ class Rendezvous:
         self._reservation: _native.Reservation | None = None
         self._slots = [f"knock/{slot}" for slot in range(min(size, _KNOCK_SLOTS))]
         self._knocks: list[Any] = []
+        self._is_kept_out = False
         #: By the calendar, if rank 0 has made a second offer.
         self._asked_again_at = 0.0
         key = env.get("GRAYWIRE_KEY")
@@ -134,7 +136,9 @@ class Rendezvous:
         is_users = not (env.get("GRAYWIRE_FABRIC") or env.get("GRAYWIRE_SUPERVISOR"))
         launch, attempt = (env.get(f"GRAYWIRE_{it}", "") * is_users for it in ("LAUNCH", "ATTEMPT"))
         is_restarted = scope.is_launchers and is_torchruns(env)
-        if scope.is_launchers and not is_restarted and (whole := shared_launch(env, rank, size)):
+        #: Whether the store may be one that rank 0 serves, and so end with its process.
+        self._is_rank_0s = scope.is_launchers and not is_restarted
+        if self._is_rank_0s and (whole := shared_launch(env, rank, size)):
             self._launch, launch, attempt = whole, whole, ""
         names = [env.get("GRAYWIRE_JOB") or "", launch, attempt]
         if scope.is_launchers:
@@ -152,8 +156,10 @@ class Rendezvous:
         with self._records.within(began + timeout.total_seconds() - time.monotonic()):
             try:
                 self._job = self._meet(timeout.total_seconds(), began)
-            except dist.DistError:
+            except dist.DistError as error:
                 _native.lose_count_of_tries(self.venue or "")
+                if self._is_kept_out and self._server and self._is_rank_0s:
+                    raise OldStore(self._server, size, timeout) from error
                 raise
             self._confirm_round()
         _joined.add(self._job.name)
@@ -288,6 +294,7 @@ class Rendezvous:
             if waiting and waiting != seen and waiting[1] not in _joined:
                 seen, told = waiting, obstacle
                 obstacle, is_uninvited = self._obstacle(waiting[1])
+                self._is_kept_out = bool(obstacle)
                 if is_uninvited or not obstacle:
                     knock = [*waiting[:2], rank, "" if obstacle else nonce, site.echo(waiting[2])]
                     records.write(f"knock/{rank % _KNOCK_SLOTS}", *knock)
@@ -305,6 +312,8 @@ class Rendezvous:
                     "GRAYWIRE_KEY is set on another rank, and so must be set on every rank"
                 )
             if rank == 0:
+                if self._server and self._is_rank_0s:
+                    OldStore.check(self._server, records.ask)
                 # While one of the first few is still missing, the rest need not be read.
                 missing, answers = self._gather(nonce, missing[:64])
                 if not missing:

@@ -3,6 +3,7 @@
 import pytest
 from launchers import NAMING, Site
 from test_launches import needs_mpirun
+from test_rendezvous import free_port
 
 #: Each process has a value from a file. With 1, rank 1 is killed after its second step.
 PROGRAM = """
@@ -66,6 +67,26 @@ def test_a_wrappers_next_trial_does_not_take_a_killed_ranks_place(site, launcher
 def test_nor_does_it_at_a_store_that_outlives_both(site):
     site.launch("srun", SWEEP, GRAYWIRE_STORE=site.serve_store(), **PATIENT)
     assert_apart(site)
+
+
+def sweep_at_rank_0s_store(site, sweep):
+    own = f"unset TORCHELASTIC_USE_AGENT_STORE; export MASTER_PORT={free_port()}"
+    site.launch("srun", f"{own}; {sweep}", **PATIENT)
+
+
+def test_bk1_the_next_trial_outlives_a_store_that_ends_with_rank_0(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        inits = 'dist.init_process_group("graywire", ', "graywire.torch.init_process_group("
+        site.program("script.py", PROGRAM.replace(*inits))
+        sweep_at_rank_0s_store(site, SWEEP)
+        assert_apart(site)
+
+
+def test_bk1_with_pytorchs_own_init_it_fails_on_all_ranks_and_the_third_runs(tmp_path):
+    with Site(tmp_path, "backend") as site:
+        site.program("script.py", PROGRAM)
+        sweep_at_rank_0s_store(site, SWEEP.replace("1000", "1000 1000000"))
+        assert site.hear("1000000-1") == [str([2000000] * 4)]
 
 
 def test_nor_under_graywires_launcher(site):

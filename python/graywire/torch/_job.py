@@ -15,6 +15,7 @@ from graywire import _lease, _native
 from graywire._communicator import start_world
 from graywire._exit import at_exit, has_raised
 from graywire._launch import identity, is_torchruns, join_timeout, readable, seated
+from graywire._old_store import OldStore
 from graywire._pytorch import NAME, torch_version
 from graywire._recovery import open_subgroup, recover_all, recover_each, shrink_to
 from graywire._rendezvous import Rendezvous, Scope
@@ -41,6 +42,8 @@ _groups: list[Group] = []
 _destroyed: list[tuple[graywire.Communicator, float]] = []
 #: The store at ``MASTER_ADDR``, while a default group is being made that has been given another.
 _meeting_place: dist.Store | None = None
+#: Whether the present start is :func:`init_process_group`'s, which can make its store anew.
+_can_start_again = False
 #: The latest job's join timeout, for which the exit waits for callbacks.
 _patience = timedelta()
 
@@ -51,7 +54,26 @@ def init_process_group(**options: Any) -> None:
     PyTorch's own store lives in rank 0, and a new rank 0 would wait there for ranks that never come
     again. When ``GRAYWIRE_STORE`` names the job's store, this leaves PyTorch's out. If nothing else
     identifies the start, the ranks meet there, and need it for nothing more.
+
+    A wrapper's next trial may find the last trial's rank 0 there. It then waits for the next one.
     """
+    global _can_start_again
+    groups = dist.distributed_c10d._world
+    count = groups.group_count
+    while True:
+        _can_start_again = not options.get("store")
+        try:
+            return _init_process_group(options)
+        except OldStore:
+            if not _can_start_again:
+                raise
+        finally:
+            _can_start_again = False
+        # PyTorch names a group by this count, which a failed start has raised.
+        groups.group_count = count
+
+
+def _init_process_group(options: dict[str, Any]) -> None:
     global _meeting_place
     if os.environ.get("GRAYWIRE_STORE") and not (
         options.get("store") or options.get("init_method")
@@ -297,7 +319,12 @@ def start_job(
     else:
         store = dist.PrefixStore("graywire", _meeting_place or store)
         patience = max(timeout, join_timeout({**os.environ, **variables}))
-        rendezvous = Rendezvous(store, rank, size, patience, scope, has_store=has_store)
+        try:
+            rendezvous = Rendezvous(store, rank, size, patience, scope, has_store=has_store)
+        except OldStore as error:
+            if not _can_start_again:
+                error.fail_next_start()
+            raise
         variables |= rendezvous.variables()
     lineage = None if is_apart else f"PyTorch {os.environ.get('GRAYWIRE_LAUNCH', '')}"
     with rendezvous.waiting() if rendezvous else contextlib.nullcontext():
