@@ -803,3 +803,5 @@ The check keeps the words of twelve findings for each rule and trial. The record
 | The Rust tests on those cores, stopped in the simulator's | `4745b510` | One failure ([LF2](bugs/LF2-a-new-family-needs-another-nic.md)) |
 
 The fuzzers' earlier results, on `973f5d79` and `961441d0`: `insider` forged no segment that was accepted, a holder of the key could panic a rank and make `status` use 1.7 GB, and the target for trains stopped early.
+
+## The five rules against wrong answers

@@ -7,6 +7,7 @@ how it was fixed, which test shows it and what the fix cost.
 
 ## Open
 
+- [BK2: A replay can change what no digest has](BK2-a-replay-changes-what-no-digest-has.md).
 - [BU13: Three jobs on a loaded machine did not go on](BU13-jobs-on-a-loaded-machine-did-not-go-on.md). Open. A later stall of `groups-etcd` was put down to [CE3](CE3-a-damaged-entry-stops-a-client-for-good.md), which is mended, and may have been this one too.
 - [BU24: A GPU's message has no way but a queue pair](BU24-a-gpus-message-needs-a-queue-pair.md). Open. No fix has been tried, since it needs a GPU to test.
 - [BU25: About 5 direct seeds in 1,000 leave a healthy link](BU25-direct-seeds-that-leave-a-healthy-link.md). Open. It is traced, and no fix was tried.
@@ -108,7 +109,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
 - [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
-- [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md). Partly mended. An elastic torchrun with spare agents still needs `latest`.
+- [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md). Partly mended. An elastic torchrun with spare agents still needs `latest`, and a replay that is cut short can leave an earlier checkpoint.
 - [TG3, TH2: A numbered folder ends the run](TG3-a-numbered-folder-ends-the-run.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
@@ -189,6 +190,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [AE1: gNMI never names a link whose errors come in repeated bursts](AE1-gnmi-misses-bursts-that-recur.md).
 - [AE3: A bad cable that is moved to another port is muted by its old LLDP entry](AE3-a-moved-cable-is-muted.md).
 - [AE4: A link's revival hides a submitted verdict from its other end](AE4-a-revival-hides-a-submission.md).
+- [BK1: One kill puts a sweep out of step, if rank 0 serves PyTorch's store](BK1-a-kill-puts-a-sweep-out-of-step.md).
+- [BK3: The upgrade step said that clocks, dated folders and drawn seeds need nothing](BK3-the-upgrade-step-excuses-too-much.md).
 - [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
 - [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
 - [BU10, BU40, BU41: The README overstated, and fuzz targets lay in a patch](BU40-the-readme-overstated.md).

@@ -198,3 +198,24 @@ def test_a_large_state_is_sliced_only_if_its_digest_takes_too_long(tmp_path, ste
     for step in range(6):
         past.check(step, seal, step_s)
     assert [it.slices for it in past.rows if it.step > 3] == [slices] * 2
+
+
+def in_a_rate(_):
+    run = fitting(layers())
+    step, (group,) = run.step, run.state["optimizer"].param_groups
+    run.step = lambda n: (step(n), group.update(lr=group["lr"] / in_a_file(n) ** (n == 11)))
+    return run
+
+
+def on_a_lost_host_alone(_):
+    own = torch.zeros(1)
+    return Run(lambda n: own.add_(in_a_file(n) * (n == 11 and dist.get_rank() == 3)), {"own": own})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="BK2: no digest that is left has it")
+@pytest.mark.parametrize("script", [in_a_rate, on_a_lost_host_alone])
+def test_known_issue_any_change_to_a_step_that_had_ended_is_refused(tmp_path, script):
+    trial = Trial(tmp_path, script, size=4)
+    trial.run("harmed", stop=12)
+    shutil.rmtree(tmp_path / "memory1")
+    assert all(trial.run("harmed"))
