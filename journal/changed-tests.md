@@ -1903,6 +1903,7 @@ Nobody else has read these yet.
 |---|---|---|
 | The campaigns in `lab/sim/tests/campaign.rs` | 6,880 seeds on any machine, for 2,720 to 6,880 by the visible cores | Stricter on small machines, and the same on 16 cores or more |
 | Every Python test that uses `fork.Barrier` or `fork.Event` | They are those of `forking.py`, for those of `multiprocessing`. A waiter leaves up to 0.5 ms later. No test's text changed | [PK5](bugs/PK5-a-test-pauses-a-rank-that-holds-its-barrier.md). As strict |
+| Python tests whose forked ranks do not set PyTorch's threads | They have one, for one a core | [TS3](bugs/TS3-ranks-forked-after-openmp.md). Most already set one, as torchrun does. Programs that tests start are as they were |
 | `a_full_switch_fits_under_load_and_faults` | The switch has a niceness of -20. The load, the faults, the limit and the assertions are the same | [TS1](bugs/TS1-a-full-switch-needs-a-core.md). It is a test of memory |
 | Every test, under `scripts/test` | `TMPDIR` is in memory, so a sync is free. Tests in real time have a network namespace with one NIC. Ranks of `crates/graywire/tests` write flight records, as users' do | The tests of slow disks make their own slow syncs, and are as they were |
 | `test_second_jobs.py`, `test_seen_exits.py`, `test_status.py`, `test_gnmi.py`, `rails.py` | Their hosts come from `namespaces.py`, with the same names and addresses. All that runs on a host is killed after the test | As strict |

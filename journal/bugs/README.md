@@ -675,6 +675,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [TG6: With a twin, a pause before a snapshot costs the join timeout](TG6-a-twin-makes-a-pause-cost-the-join-timeout.md).
 - [TS1: The test of a full switch times out if the switch shares its core](TS1-a-full-switch-needs-a-core.md). Mended, for root.
 - [TS2: Under a profiler, an interrupted asynchronous call lands after its exception](TS2-a-late-write-under-a-profiler.md). Mended. It came with `b2dca654`, and was never released.
+- [TS3: Ranks crash if an earlier test has started OpenMP in pytest's process](TS3-ranks-forked-after-openmp.md). Mended. It was a fault of the tests alone.
 - [TW1: The seal's walk never ends](TW1-the-seals-walk-never-ends.md).
 - [U1: `resync` does nothing on a communicator that has not failed](U1-resync-is-no-rendezvous.md).
 - [U2: A join that has timed out still votes](U2-a-timed-out-join-votes.md).
