@@ -7,15 +7,16 @@ A test that could not run passed: those of Slurm, of the eBPF object and of Open
 
 ## What was chosen
 
-Two phases. The first builds, lints Rust and downloads PyTorch. The second runs every kind of test at once. [CONTRIBUTING.md](../CONTRIBUTING.md#the-whole-suite) has the stages.
+Two phases. The first builds, lints Rust and downloads PyTorch. The second runs the simulations beside Rust's timed tests, and then beside Python's. [CONTRIBUTING.md](../CONTRIBUTING.md#the-whole-suite) has the stages.
 
 | Question | Choice | Why, and what lost |
 |---|---|---|
 | How do timed tests share the machine with simulations? | Simulations run under `SCHED_IDLE`, and nothing is pinned | The first plan was separate cores for each stage. But a rank's threads follow from the cores that it sees, so pinning would change what is tested, and a stage's cores would idle once it had ended |
 | One test binary a crate? | No | It was planned to save linking. The whole build takes 132 s as it is, no longer than the wheel or the download beside it, and moving the files would rename every test |
 | Tests while the build goes on? | No | Builds with other features replace `target/debug/graywire` and the NCCL plugin under a running test. So the wheel and Clippy have folders of their own, and Soft-RoCE takes the programs of the one build. The wheel's own build costs 16 to 20 minutes of processor time |
-| How does pytest deal its tests? | `worksteal` | It keeps a file's tests mostly together and in order, and needs no marks. `loadgroup` would mix the files within a process that later forks. The price is that a module's fixture may be made twice: 130 to 150 s in `test_train_scripts.py` |
-| Ports and files | A network namespace and a `TMPDIR` in memory, for each Rust test and each of pytest's workers | No namespace of process ids, since a job's identity is read from those |
+| How are Python's tests dealt? | A new process for each file, 14 at a time | The first four runs used pytest-xdist's `worksteal`. It made some module fixtures twice, at 130 to 150 s each, and it gave each worker another history in each run, which caused [TS3](bugs/TS3-ranks-forked-after-openmp.md). Now a file runs as it does for a contributor. The price is an import of PyTorch for most files, and the longest file, 452 s on busy cores, is a floor |
+| Rust's timed tests beside Python's? | No, before them | The first five runs had both at once. But the emulated fabric's ranks have a niceness of 10, so Python's ranks outweigh them ninefold. The simulations can use the other cores meanwhile, so little should be lost |
+| Ports and files | A network namespace and a `TMPDIR` in memory, for each Rust test and each file of Python's | No namespace of process ids, since a job's identity is read from those |
 | Skipped tests | `scripts/test --no-skips` reads the tests' output against `.ci/skips` | One list serves Rust and Python. A panic in `can_run` whenever `CI` is set would also have failed GitHub's runners, which are not root |
 | Debug information | None in CI | The build folder takes 4 GB, for 13. Stacks still name their functions |
 
@@ -38,11 +39,26 @@ The processor's time leaves out daemons, such as the guests and the stores.
 | All | 789 | 894 | Stopped at 1,050, since other work left no core idle |
 | What failed | Two Python cases, and one skip | Two Rust tests | One Python case |
 
-Each failure had a cause, and none was run again to make it pass:
+Two more followed, as the suite grew:
+
+| Stage | 4: from nothing, with the download, at `7dfb8236` | 5: dependencies built, a process for each file of Python's |
+|---|---|---|
+| `libraries`, `build`, `wheel` | 282; 136, 229; 2,319, 230; 1,265 | 9; 4, 197; 1,645, 206; 837 |
+| `real-time` | 160; 727 | 226; 738 |
+| `python` | 743; 8,594 | 724; 7,501 |
+| `virtual-time` | 833; 3,900 | Stopped by hand |
+| All | 1,124 | About 930 |
+| What failed | 22 Python cases | One Rust test, and a lint that was already mended |
+
+**None of these five passed as a whole, and none had the machine to itself.** So neither 15 minutes nor five passes in a row has been shown here. The fourth needed 292 minutes of processor time, which is 9.1 minutes of 32 cores.
+
+Each failure was traced, and none was run again to make it pass:
 
 1. The new barrier lacked `abort` and `broken`, which one test uses. One test is skipped on a PyTorch with no tracer, and is now listed.
 2. A new `/sys` for each test's namespace hid the control groups from Slurm. The other was [TS1](bugs/TS1-a-full-switch-needs-a-core.md).
 3. [TS2](bugs/TS2-a-late-write-under-a-profiler.md), a new bug of the product.
+4. The tests under the real NCCL cover `/dev/shm`, where `TMPDIR` was, so root now mounts one under `/tmp`. The others were [TS3](bugs/TS3-ranks-forked-after-openmp.md).
+5. In `the_job_outlives_every_kind_of_process_event` a healthy rank was fenced, and the report said that the machine had fallen behind. The load was near 300, and other work had priority. Starvation is likely (X2903), but was not proved. Python's tests no longer run beside it.
 
 Wrong guesses: Rust's tests in real time were expected to be a long stage, because 36 of them take turns. Ten at a time, they are the shortest. The simulator's campaigns were thought to be most of `virtual-time`, and are a fifth of it.
 In the first run each campaign had 32 threads, and tests with one thread waited behind them; they now have six, and the long tests start first. On so busy a machine that gained nothing that could be seen.

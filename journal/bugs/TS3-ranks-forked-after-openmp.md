@@ -10,6 +10,7 @@
 With one `batch_norm` and one large sum in the parent first, the same four faults came. Which test had done the like was not traced.
 
 **Fix.** `conftest.py` gives PyTorch one thread in pytest's process. With the same work in the parent, the file's 72 cases then passed.
+`scripts/test` also gives each file a process of its own, so that no file can leave anything for another.
 
 **Test.** That file.
 
