@@ -11,7 +11,7 @@ descriptor and acknowledgement for each piece. That was an inference, and the pl
 
 ## Where the time went
 
-[`server-as-a-unit-timing.patch`](server-as-a-unit-timing.patch), for `deb16e4f`, times each phase and has a switch for each option. All figures here are of the
+[`server-as-a-unit-timing.patch`](server-as-a-unit-timing.patch), for `deb16e4f`, times each phase and has a switch for each option. Unless they say otherwise, figures are of the
 Rust library, `bf16`, 2 x 8 at MTU 9,000, on 32 idle cores of an EPYC with no AVX-512. Results were not checked in these runs. The throw-away needs AVX-512, and so could not run beside them.
 
 | A rank's ms in a call of 128 MiB, as medians of three jobs | One thread, before | One thread, mended | Two threads, mended |
@@ -42,8 +42,20 @@ Rust library, `bf16`, 2 x 8 at MTU 9,000, on 32 idle cores of an EPYC with no AV
 | Counting long calls alone | 33, 31, 35 | |
 | **Both** | 29, 32, 33 | 130, 134, 142 |
 
-In virtual time, 2 x 4 still gets no workers on links of 200 Mbit/s or 1 Gbit/s. Real links of 200 Mbit/s were tried only on a crowded machine, where no difference could be seen.
-Fairness to TCP was not measured again.
+**That overstates the usual gain.** Those jobs made only seven calls of 128 MiB, and none had left the slow state by then. The unpatched library was then timed on another idle EPYC, by
+`graywire perf` with its defaults and every element checked. That runs its calls out of place first, so a job has longer to find its workers.
+
+| ms, in three alternating jobs | `81c2d464` | `b33e54b0` |
+|---|---|---|
+| 2 x 8, 25 MiB | **66.5**, 37.0, 37.4 | 34.9, 35.3, 37.7 |
+| 2 x 8, 256 MiB | **655**, 301, 326 | 267, 301, 282 |
+| 4 x 1, 25 MiB | 16.8, 18.2, 15.9 | 16.8, 15.9, 17.2 |
+| 2 x 4, 25 MiB, links of 1 Gbit/s | 86.9, 88.6, 88.9 | 88.2, 88.7, 97.9 |
+
+So the fixes end the slow jobs, which took twice as long, and gain a fast job a tenth at most. Open MPI took 39 to 49 ms and 429 to 478 in [another race](racing-servers.md), so the aim of twice its speed is still missed.
+No race through PyTorch has been run on this code.
+
+In virtual time, 2 x 4 still gets no workers on links of 200 Mbit/s or 1 Gbit/s. The one slower job on real links of 1 Gbit/s was not traced, and fairness to TCP was not measured again.
 
 ## Each further option by itself
 
@@ -103,7 +115,7 @@ So any input of 256 KiB or more that lies in a bucket is lent, whatever type hol
 | And then? | The bucket is staged like other memory, until a call has all of it and the readers have gone. That call's thread copies it back |
 | The owner is killed | Its file outlives it, unchanged |
 
-`campaign --large` puts inputs in all three kinds of memory, side by side, and checks that nobody holds a lent input past its commit. `crates/graywire/tests/buckets.rs` has real
+`campaign --large` puts inputs in all three kinds of memory, side by side, and checks that nobody holds a lent input past its commit. Its first 1,200 seeds showed nothing new. `crates/graywire/tests/buckets.rs` has real
 processes, with a paused reader. Buckets were not timed. They should gain the staging in the first table, and no more.
 
 ## What is left
