@@ -17,6 +17,7 @@
 //! - On a router, it takes faulty uplinks out of ECMP.
 //! - For switches that run no agent, it drives `graywire_gnmi`, and tells their hosts' agents the verdicts.
 
+mod budget;
 mod daemon;
 mod far_ends;
 mod hook;

@@ -47,6 +47,16 @@ pub struct Meter {
 }
 
 impl Meter {
+    /// The frames that the last reading missed, and that are not yet believed to be lost.
+    pub fn missing(&self) -> u32 {
+        self.missing[0].into()
+    }
+
+    /// Lets the last reading count as two, because its frames had twice as long to arrive.
+    pub fn repeat(&mut self) {
+        self.missing[1] = self.missing[0];
+    }
+
     pub fn add(&mut self, reading: Reading) -> Change {
         let Reading { sent_before, received, sent_after, is_excused } = reading;
         let frames = sent_before.wrapping_sub(std::mem::replace(&mut self.sent, sent_before));

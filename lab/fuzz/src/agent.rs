@@ -33,7 +33,7 @@ pub fn agent(input: &[u8]) {
 struct AnyNic(Counts);
 
 impl Device for AnyNic {
-    fn sent(&mut self) -> Option<Sent> {
+    fn sent(&mut self, _: bool) -> Option<Sent> {
         let Counts { colours, frames, .. } = self.0;
         Some(Sent { colours, frames, ..Sent::default() })
     }

@@ -16,8 +16,10 @@ use std::time::Instant;
 use graywire_wire::Key;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::time::ClockId;
 
 use self::reports::Route;
+use crate::budget::Budget;
 use crate::far_ends::FarEnds;
 use crate::hook::Hook;
 use crate::kept::Kept;
@@ -77,6 +79,7 @@ pub struct Config {
 struct Daemon {
     config: Config,
     port_config: PortConfig,
+    budget: Budget,
     id: u32,
     /// This machine's card, less the interface.
     card: Card,
@@ -187,6 +190,7 @@ impl Daemon {
         };
         let mut daemon = Self {
             port_config,
+            budget: Budget::default(),
             id: fresh()? as u32,
             card: Card::default(),
             kept: Kept::open(&config.state, namespace_cookie(&udp))?,
@@ -222,6 +226,11 @@ impl Daemon {
 
     fn tick(&mut self) {
         self.ticks += 1;
+        if let (Ok(now), Ok(used)) =
+            (ClockId::CLOCK_MONOTONIC.now(), ClockId::CLOCK_THREAD_CPUTIME_ID.now())
+        {
+            self.port_config.routine_share = self.budget.tick(now.into(), used.into());
+        }
         self.review_interfaces();
         if self.inbox.as_ref().is_some_and(Inbox::has_overrun) {
             self.machine.overruns = self.machine.overruns.wrapping_add(1);

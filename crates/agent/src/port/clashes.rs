@@ -3,6 +3,8 @@
 //! The neighbour erases them for a moment after each clash, so the wait grows with each relapse. It must end, though:
 //! another link's colours look just the same, and they leak for a moment when its agent is killed.
 
+use super::probing::SECOND_TICKS;
+
 /// The wait is four times as long each time, from 4 s up to 4.6 hours.
 const MOST_RELAPSES: u8 = 7;
 /// A relapse is forgiven after an hour without one.
@@ -17,6 +19,7 @@ pub struct Clashes {
     relapses: i8,
     /// Until it tries again, or until a relapse is forgiven.
     seconds_left: u16,
+    ticks: u8,
 }
 
 impl Clashes {
@@ -35,7 +38,11 @@ impl Clashes {
         }
     }
 
-    pub fn handle_second(&mut self) {
+    pub fn tick(&mut self) {
+        self.ticks = (self.ticks + 1) % SECOND_TICKS;
+        if self.ticks > 0 {
+            return;
+        }
         self.seconds_left = self.seconds_left.saturating_sub(1);
         if self.seconds_left == 0 {
             self.relapses =

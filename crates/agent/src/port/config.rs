@@ -14,6 +14,8 @@ pub struct PortConfig {
     pub tuning: DetectorTuning,
     /// The frames a second that a link should carry each way, if need be as probes.
     pub probes_per_s: u32,
+    /// The share of those that the agent has time for. A doubt gets its probes regardless.
+    pub routine_share: f32,
 }
 
 impl PortConfig {
@@ -28,6 +30,7 @@ impl PortConfig {
         Self {
             tuning: DetectorTuning::new(&fabric, TICK, rate, Duration::ZERO, 1500, 0),
             probes_per_s,
+            routine_share: 1.0,
         }
     }
 }

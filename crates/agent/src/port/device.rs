@@ -28,8 +28,8 @@ pub struct Colouring {
 
 /// One network interface. Probes and queries pass its queue by.
 pub trait Device {
-    /// Reads the counts of frames sent, if it can.
-    fn sent(&mut self) -> Option<Sent>;
+    /// Reads the counts of frames sent, if it can. The interface's own may be left out unless it is wanted.
+    fn sent(&mut self, wants_frames: bool) -> Option<Sent>;
     /// Reads the counts of frames received, if it can.
     fn received(&mut self) -> Option<Counts>;
     /// Sends probes, of which one in `full_every` fills `mtu`. Returns how many the driver took.

@@ -24,6 +24,14 @@ const CORROBORATION: u16 = 3 * PROBES_PER_LOSS;
 const PERSISTENT_ROUNDS: u8 = 80;
 const LONGEST_GAP_ROUNDS: u8 = 3;
 
+/// One loss among more frames of traffic than this is a twentieth of a fault, and no reason for probes.
+const FRAMES_PER_DOUBT: u64 = 4000;
+
+/// Whether so many frames are too large a share of that round's traffic to be a healthy link's loss.
+pub fn is_much(frames: u32, round: &Round) -> bool {
+    u64::from(frames) * FRAMES_PER_DOUBT > round.traffic.frames.into()
+}
+
 /// What a verdict rests on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -99,7 +107,7 @@ impl Meters {
             (colours.is_some(), colours.unwrap_or([sent.frames, 0]));
     }
 
-    pub fn end(&mut self, received: &Counts, sent: &Sent) -> Round {
+    pub fn end(&mut self, received: &Counts, sent: &Sent, has_rested: bool) -> Round {
         let (discards, by_colour) =
             (received.discards.wrapping_add(sent.discards) as u16, self.by_colour);
         let is_excused =
@@ -114,6 +122,9 @@ impl Meters {
         }
         if by_colour {
             self.read_colours(received, sent, &mut round);
+            if has_rested {
+                self.traffic.repeat();
+            }
         } else if !self.counters_disagree {
             let (sent_before, received, sent_after) =
                 (self.sent_before[0], received.frames, sent.frames);
@@ -204,6 +215,17 @@ impl Meters {
     /// Whether enough probes are lost, and a verdict only waits for any that are late.
     pub fn is_settling(&self) -> bool {
         self.probe_score.height() > PortConfig::PROBE_THRESHOLD.into()
+    }
+
+    /// Whether the open round counts traffic by the interfaces' counters.
+    pub fn wants_frames(&self) -> bool {
+        !self.by_colour
+    }
+
+    /// Whether that round leaves a loss to be looked into. A fast link loses a frame in most.
+    pub fn has_doubt(&self, round: &Round) -> bool {
+        round.probes.lost > 0
+            || is_much(round.traffic.lost.saturating_add(self.traffic.missing()), round)
     }
 
     /// Whether no loss is waiting to be explained.

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 /// How often [`Port::tick`](super::Port::tick) must be called.
 pub const TICK: Duration = Duration::from_millis(8);
+pub const SECOND_TICKS: u8 = 125;
 
 /// How many times the steady rate is sent after a loss.
 const BOOST: u32 = 8;
 /// At the default rate that is 4,000 probes, among which 0.5% loses 20.
 const BOOSTED_ROUNDS: u8 = 5;
-/// A boosted round takes this many tokens, and every round adds one, up to 255.
+/// A boosted round takes this many tokens, and every tick adds one, up to 255.
 const TOKENS_A_BOOST: u8 = 8;
 /// Kept for losses of probes, so that counts which merely disagree cannot use all the tokens.
 const RESERVE: u8 = 128;
@@ -42,13 +43,24 @@ impl Probing {
         }
     }
 
+    pub fn is_boosted(&self) -> bool {
+        self.boosted_rounds > 0
+    }
+
     pub fn end_boost(&mut self) {
         self.boosted_rounds = 0;
     }
 
-    /// How many to send in a round that follows one of `ticks`, and one in how many is full-size.
-    pub fn next(&mut self, per_s: u32, ticks: u8, speed: Option<u64>, mtu: u16) -> (u32, u32) {
-        let spent = self.tokens_spent.saturating_sub(1);
+    /// How many to send in a round that follows one of `ticks`, and one in how many is full-size. The
+    /// round stands for `span` ticks.
+    pub fn next(
+        &mut self,
+        (per_s, routine_share): (u32, f32),
+        (ticks, span): (u8, u8),
+        speed: Option<u64>,
+        mtu: u16,
+    ) -> (u32, u32) {
+        let spent = self.tokens_spent.saturating_sub(span);
         let charged = spent.checked_add(TOKENS_A_BOOST).filter(|_| self.boosted_rounds > 0);
         self.tokens_spent = charged.unwrap_or(spent);
         self.boosted_rounds = self.boosted_rounds.saturating_sub(1);
@@ -71,9 +83,13 @@ impl Probing {
             charged.and_then(|_| (1..full_every).find(is_earned)).unwrap_or(full_every);
         // A late response means a queue, as in a tunnel's underlay, which probes must not overflow.
         let count = if ticks > 1 && charged.is_some() { count / 2 } else { count };
+        if charged.is_some() {
+            return (count, full_every);
+        }
         // Traffic shows a first loss a little later than probes do, and cannot settle the case.
-        let stands_in = charged.is_none() && self.heeds_traffic();
-        (count.saturating_sub(if stands_in { u32::from(self.traffic / 2) } else { 0 }), full_every)
+        let stands_in = if self.heeds_traffic() { u32::from(self.traffic / 2) } else { 0 };
+        let count = (count * u32::from(span)).saturating_sub(stands_in);
+        ((count as f32 * routine_share) as u32, full_every)
     }
 
     /// Whether a loss of traffic would raise the rate.

@@ -260,6 +260,31 @@ fn probes_stay_within_twice_their_rate_and_yield_to_traffic() {
     }
 }
 
+/// At 400 Gbit/s that loss takes 330 frames a second.
+#[test]
+fn a_busy_link_with_a_healthy_loss_gets_few_probes_and_rounds() {
+    for (load, most_per_s) in [(GIGABIT, 5000), (FOUR_HUNDRED_GIGABIT, 100)] {
+        let mut link = settled(23, true, load);
+        link.ends[0].nic.loss = 1e-5;
+        let before = (link.ends[0].nic.probes_sent, link.ends[0].port.sequence());
+        link.stays_fit(30_000);
+        let probes_per_s = (link.ends[0].nic.probes_sent - before.0) / 30;
+        let rounds_per_s = (link.ends[0].port.sequence() - before.1) / 30;
+        println!("{probes_per_s} probes, {rounds_per_s} rounds");
+        assert!(probes_per_s <= most_per_s && rounds_per_s <= 70, "{probes_per_s} {rounds_per_s}");
+    }
+}
+
+#[test]
+fn an_agent_with_no_time_for_routine_probes_still_settles_a_doubt_in_time() {
+    let times = onsets(100, |seed| {
+        let mut link = settled(seed, true, 24);
+        link.config.routine_share = 0.0;
+        link
+    });
+    assert!(times[99] <= 190, "{times:?}");
+}
+
 #[test]
 fn a_dead_link_is_found_if_the_neighbour_can_be_heard_at_all() {
     for (dead, can_route) in [(&[0][..], true), (&[0, 1], true), (&[0], false)] {
@@ -314,6 +339,18 @@ fn a_machine_that_stalls_one_way_has_no_dead_link() {
         assert_eq!(Link::run_pair(&mut links, 150), [true, false]);
         links[1].ends[0].nic.loss = 1.0;
         assert_eq!(Link::run_pair(&mut links, 150), [true; 2]);
+    }
+}
+
+#[test]
+fn nor_if_its_ports_rest_in_different_ticks() {
+    for seed in 0..32 {
+        let mut links = Link::pair(seed);
+        Link::run_pair(&mut links, 400 + seed);
+        links[1].stays_fit(8);
+        Link::run_pair(&mut links, 100);
+        links.iter_mut().for_each(|it| it.stall(0, 800));
+        assert_eq!(Link::run_pair(&mut links, 1300), [false; 2], "seed {seed}");
     }
 }
 

@@ -261,9 +261,9 @@ impl Link {
 }
 
 impl Device for Nic {
-    fn sent(&mut self) -> Option<Sent> {
+    fn sent(&mut self, wants_frames: bool) -> Option<Sent> {
         let colours = self.has_colours.then(|| self.sent.colours.unwrap_or_default());
-        Some(Sent { colours, ..self.sent })
+        Some(Sent { colours, frames: if wants_frames { self.sent.frames } else { 0 }, ..self.sent })
     }
 
     fn received(&mut self) -> Option<Counts> {
