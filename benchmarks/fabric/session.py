@@ -69,7 +69,8 @@ class Session(contextlib.ExitStack):
     def time_healthy_steps(self) -> None:
         """If this is called after the faults as well, the quicker time counts."""
         began = time.monotonic()
-        time.sleep(max(1.5, 5 * self.job.steps()[-1].seconds))
+        time.sleep(1.5)
+        wait_for("the job makes steps", lambda: self.is_idle or len(self.job.steps(began)) >= 5)
         self.step_s = min(self.step_s, self.job.step_s(began, time.monotonic()))
 
     def carries(self, way: str) -> bool:
