@@ -37,7 +37,7 @@ In the model, over 2,000 onsets: the median and the 99th percentile in ms. None 
 | An idle link | 50, 114 | 51, 126 | 51, 126 |
 | 1 Gbit/s, with colours | 69, 108 | 81, 115 | 73, 111 |
 
-The rig's cores were overloaded in all but the last row, and then neither version keeps the promise. These are the onsets that were left within 200 ms.
+The rig's cores were overloaded in all but the last two rows, and then neither version keeps the promise. These are the onsets that were left within 200 ms.
 
 | | `7b8df9d9` | Now |
 |---|---|---|
@@ -46,6 +46,7 @@ The rig's cores were overloaded in all but the last row, and then neither versio
 | Gray and idle, likewise | 15 of 16; 200 | **12 of 16;** one had no verdict in 1 s, in the turn with the most load |
 | Gray and idle, both at once on the same four cores | 40 of 48; 373 | 41 of 48; 623 |
 | Gray and idle, on cores that were 29% busy | Not run | **40 of 40;** median 44, worst 104 |
+| Gray, on cores that were 71% busy | Not run | 8 of 8; median 55, worst 80 |
 
 The newer code's worst cases are worse, and were not traced. **Repeat these on idle cores.** The table of onsets in `docs/agent.md` is from before the rest.
 
