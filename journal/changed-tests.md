@@ -1884,8 +1884,6 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 | `scale.rs`, `no_rank_is_busy_in_a_recovery` | The limit of 1.3 on growth is held on the sum of seeds 1 to 4, where it was on seed 1. The limit of 1,500 frames is held on each of the four | It failed when ranks with no detection began to steer by source port, but [two of those seeds failed without that too](uplinks.md#hosts). The limits and the workload are the same. Seed 1 alone would now fail, at 1.35 |
 ## `train`'s three rules, since 7b8df9d9
 
-Nobody else has read these yet.
-
 | Test | Change | Why, and how strict |
 |---|---|---|
 | The eight expected failures of KN2, KN1, BU39, TC7, TE4, TG5 and TH3 | Their scripts moved to `test_train_replays.py`, with a plainer count in a file. Each must be refused if a changed step had ended, and goes on if none had | Follows the rule. They asked for a plain loop's bits, which no rule promises for hidden state |
@@ -1909,3 +1907,20 @@ Nobody else has read these yet.
 | `test_second_jobs.py`, `test_seen_exits.py`, `test_status.py`, `test_gnmi.py`, `rails.py` | Their hosts come from `namespaces.py`, with the same names and addresses. All that runs on a host is killed after the test | As strict |
 | Eight scripts in `audit/repros` | One `rig.py`. All use one loop of `int32` sums, with the bytes that each had. LK10's cables end on the switch's ports, with no namespace between, and the ranks of RB17 and VB10 write flight records | On `7b8df9d9` each still shows its bug, and each control holds |
 | KN9's script | Removed | KN9 is mended, and has tests in `test_forks.py`. The script no longer showed it |
+
+## The second reading of the changes since 7b8df9d9
+
+Someone who made none of these changes read the difference of every file in `python/tests` and the `tests` folders, up to `994ebeb2`. Unit tests inside `src`, and the scripts in `audit/repros`, were not read. No test was run with its fix taken out.
+
+| Test | Ruling |
+|---|---|
+| The test of another log and checkpoint, Q5, TC5, TD5 and TE3 | **Looser, and forced.** In each, a step can reach a value that differs, so the rule demands a miss. All still assert the resumption once the value is ignored or out of reach, and three assert the miss too. TC5's `run-4` cannot be told from a chosen folder |
+| `a_clock` | **Looser, and forced only indirectly.** No rule forbids the twin to run a step, but the analysis that chose the step had to go. The script is still refused before a wrong result, and the changelog has the step. What is lost is the early warning |
+| The eight expected failures of hidden state | Forced. They never passed, and each script now has a test of the refusal and one of the caller's side |
+| `dies_at`, `stop_at` and `host` in `ignore`; `latest=lambda: 0`; the two wrappers' `GRAYWIRE_ATTEMPT` | As strict, and each is an upgrade step. The stored snapshot of version 2 is opened only from PyTorch 2.16 on |
+| TD4 and J1; the step that must run once; RF3; LF2; the campaigns' seeds | Stricter. TD4's tests all had `every=4`, which hid that the default still failed. RF3's shorter waits could only hide the bug on a starved machine, and never fail a sound build |
+| SB16 | Stricter than an expected failure. Only rank 1 is now restarted, which is the case that the record describes. It asserts only that 1,001 is absent, so any error passes |
+| `test_tc3_a_doubted_step_that_writes_a_file_runs_once`, `test_bu6_a_clock_that_is_only_logged_raises_no_doubt` | Unchanged, but no step is doubted any more, so they now check only a run with no fault |
+| `no_rank_is_busy_in_a_recovery` | **Looser on growth, and forced by no rule.** Seed 1 passed before the product changed and would now fail, at 1.35 against 1.3. It is accepted as a wrong test, by [its author's figures](uplinks.md#hosts): two of four seeds failed before too, and the sums grew no worse. The limit on frames is stricter. What adds 200 frames to some seeds should still be traced |
+| The shrink's message; the renamed test of silence; the rings' channels and `NCCL_PROTO`; the switch's niceness; the barriers, the rig, the stand-in for a GPU and PyTorch's one thread | As strict. No assertion, fault or limit changed |
+| The writer in `test_run_silence.py`; the NIC in the agent's `link/model.rs` | These were not listed above. Both are stricter: stale ranks now outlive their errors, and the NIC gives no count of frames unless asked |

@@ -805,3 +805,25 @@ The check keeps the words of twelve findings for each rule and trial. The record
 The fuzzers' earlier results, on `973f5d79` and `961441d0`: `insider` forged no segment that was accepted, a holder of the key could panic a rank and make `status` use 1.7 GB, and the target for trains stopped early.
 
 ## The five rules against wrong answers
+
+Someone who wrote none of the rules tried to break each with new scripts, on `a60cc0b2`, in the `dev` profile on one busy machine. Two wrong answers were mended, in `9a60a0dc` and `bd7f0ad6`. Nobody else has read those two fixes.
+
+| Rule | What was tried | Outcome |
+|---|---|---|
+| A group belongs to its store | 16 programs of four processes, each on Gloo too: side groups made first, in a thread, with listed ranks, at a prefix of the default store, or again under one name; meshes; default groups made again with other members; Gloo as the default; a side group put in the default's place | **Held.** Every result was Gloo's, and again on `d3f34e6e` |
+| A new process joins only on someone's word | 18 sweeps of two trials with one kill, under `mpirun`, torchrun, `graywire.run` and a shell: by `resync`, `train`, a retry and children, with rank 0 or 1 as the victim, and with a `GRAYWIRE_JOB`, a `GRAYWIRE_RUN` or an empty attempt | No newcomer joined a survivor. 14 went on to the second trial, and one was refused for lack of a launch. Three lost that trial on one rank, and with a third trial **two were summed, where Gloo is right** ([BK1](bugs/BK1-a-kill-puts-a-sweep-out-of-step.md), mended) |
+| A recovery contradicts no step that has ended | 12 scripts in which a count in a file changes step 11, with a kill in step 14 | Seven were refused, among them a single replacement, a second kill in the replay, 64 MiB in slices, and a lost host whose change had reached its peer. **Five went on in silence,** with changes that no digest has ([BK2](bugs/BK2-a-replay-changes-what-no-digest-has.md), open) |
+| A snapshot yields to a later checkpoint | TD4's script with the default `every`; a replay that is cut short; two real agents of an elastic torchrun, with no `latest` | **Each took the checkpoint from step 80 to 20.** The first is mended. In the other two the loss is for good, and they are [open](bugs/TD4-an-old-snapshot-outranks-a-later-checkpoint.md). The replay loses at most one snapshot's life, and the agent that sat out loses all that was done without it |
+| A snapshot misses on any doubt | 17 scripts with argparse, killed once, on `7b8df9d9` too: clocks, dated folders, logs, containers, schedulers, and a Llama of Transformers' that saves itself. Seven also with one rank replaced. `examples/resilient.py` | 11 resumed, and both releases refuse two before any step. Four now miss, with a warning, though the changelog excused them ([BK3](bugs/BK3-the-upgrade-step-excuses-too-much.md), mended in the documents). The example kept its bits |
+
+No new script tried to make a snapshot resume wrongly. The judge was only read for that: a chosen path may pass for a drawn one if the call that makes its record also reads a clock. That was not run.
+Nor were a GPU, Slurm itself, several machines, or a return to `start`, which is documented to compare nothing. Of the rules for `train`, only the older scripts were run beside `torch.distributed.checkpoint`.
+
+The scripts that first showed these bugs were run again, with the two fixes in place. All eight exit with 0.
+
+| Script | What it showed |
+|---|---|
+| A side group that is made first; a tuple that refers to itself; TD4; BU3's kill in mid-trial; three calls beside Gloo | The bugs are gone, and no call is wrong where Gloo's is right |
+| Seven scripts with hidden state, killed at four steps each | 15 were refused, and in 13 no changed step had ended. A checkpoint gave other bits in silence for all seven |
+| Eleven sweeps beside Gloo | Gloo sums all, and Graywire eight |
+| A host whose loader hangs | That host gave way to the spare, after two restarts |

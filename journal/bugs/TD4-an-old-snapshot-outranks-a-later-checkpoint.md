@@ -8,7 +8,7 @@
 
 **Cause.** A's memory is the same whether or not B has run. Only `start` can tell, and it was not asked.
 
-**Fix.** [A snapshot yields to a later checkpoint](../three-rules-of-recovery.md#a-snapshot-yields-to-a-later-checkpoint). `Run` has `latest`, which a named run with a `start` must give. Any other run asks `start` when it may have gone on without the snapshot. Left: torchrun does not count the jobs that an agent has sat out, so a run with no `latest` cannot tell that such an agent's snapshot is old.
+**Fix.** [A snapshot yields to a later checkpoint](../three-rules-of-recovery.md#a-snapshot-yields-to-a-later-checkpoint). `Run` has `latest`, which a named run with a `start` must give. Any other run asks `start` when it may have gone on without the snapshot. Left: torchrun does not count the jobs that an agent has sat out, so a run with no `latest` cannot tell that such an agent's snapshot is old. With two real agents for one place, the one that had been paused took the checkpoint from 80 to 20.
 
 That fix at first took a snapshot's life to last until its successor was due. With the default `every` and short steps that is many checkpoints later, and the same script, with `latest`, still went from 80 to 20. The life now ends one step after the last one whose digest the snapshot's hosts have. If those digests are missing, as in a folder of `7b8df9d9`'s, a checkpoint more than two steps past the snapshot displaces it.
 
