@@ -90,7 +90,6 @@ are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 - [quiet-agent.md](quiet-agent.md): what a port's processor time goes on, and what a rest, fewer reads and one budget save.
 - [link-health-next.md](link-health-next.md): the design that is still to be built, piece by piece.
 - [agent-protocol.md](agent-protocol.md): how agents find and believe each other, and how jobs follow them.
-
 ## Old words
 
 The older entries use names that the code has since exchanged for the field's own. The laboratory's crates were then in
@@ -190,7 +189,6 @@ The older entries use names that the code has since exchanged for the field's ow
 - [the-twin.md](the-twin.md): rehearsing loads without touching the living run.
 - [launchers-agreement.md](launchers-agreement.md): numbered plans, leases and drains among launchers.
 - [orders-and-devices.md](orders-and-devices.md): how a drain stays with its NIC.
-- [ci.md](ci.md): simulations run on the cores that timed tests leave idle, so every stage of CI can run at once; and one rig of namespaces.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): every run behind the README's figures.
 - [trials-that-look-alike.md](trials-that-look-alike.md): what tells one trial of a sweep from the next, and what cannot.
 - [uninvited.md](uninvited.md): a new process joins old ones only on the word of the user or a launcher, and the survivors are the ones that refuse.

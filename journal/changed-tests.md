@@ -1924,3 +1924,5 @@ Someone who made none of these changes read the difference of every file in `pyt
 | `no_rank_is_busy_in_a_recovery` | **Looser on growth, and forced by no rule.** Seed 1 passed before the product changed and would now fail, at 1.35 against 1.3. It is accepted as a wrong test, by [its author's figures](uplinks.md#hosts): two of four seeds failed before too, and the sums grew no worse. The limit on frames is stricter. What adds 200 frames to some seeds should still be traced |
 | The shrink's message; the renamed test of silence; the rings' channels and `NCCL_PROTO`; the switch's niceness; the barriers, the rig, the stand-in for a GPU and PyTorch's one thread | As strict. No assertion, fault or limit changed |
 | The writer in `test_run_silence.py`; the NIC in the agent's `link/model.rs` | These were not listed above. Both are stricter: stale ranks now outlive their errors, and the NIC gives no count of frames unless asked |
+
+The change of `no_rank_is_busy_in_a_recovery` was then undone, with the product's change that had made it fail ([uplinks.md](uplinks.md#hosts)). That test is as at `7b8df9d9`.

@@ -26,3 +26,5 @@ Nothing below has been built. The pieces touch different files, so they can be d
 Not looked at: LK10, which is the planner's, and OE6 and OF5, which need rails to be found from the routes. NCCL's plugin follows the agent through `Session::handle_agent`, and has no source ports.
 
 **The rig needs cores.** Give each rank one, and each 8 idle ports another, or a step's cost means nothing. All agents on one kernel run each other's tracepoints, so a leaf of 32 hosts is better measured on separate machines.
+
+Hosts with `GRAYWIRE_DETECTION=off` do not yet steer by source port: [that change was undone](uplinks.md#hosts).

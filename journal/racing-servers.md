@@ -23,7 +23,7 @@ Two limits of the method:
 ## No fix made it slower
 
 Seven builds of the wheel ran in a random order, four times each, on 32 idle cores of an EPYC:
-`race.py bf16:25Mx15 bf16:256Mx7 --shape 2x8 --cores 16 --nics 8 --baseline ...`. Each figure is a job's median, in ms.
+`race.py bf16:25Mx15 bf16:256Mx7 --shape 2x8 --cores 16 --nics 8 --baseline VENV ...`. Each figure is a job's median, in ms.
 
 | Oldest first | 25 MiB | 256 MiB |
 |---|---|---|

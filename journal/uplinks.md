@@ -39,7 +39,7 @@ They are a state machine, `uplinks/choice.rs`.
 
 ## Hosts
 
-A flow changed its source port only with `GRAYWIRE_DETECTION=host`, though a site with agents on its hosts sets `off`, and may have none on its spines. It now does so behind any plain switch.
+A flow changed its source port only with `GRAYWIRE_DETECTION=host`, though a site with agents on its hosts sets `off`, and may have none on its spines. `7f7fec3b` made it do so behind any plain switch.
 
 That made `no_rank_is_busy_in_a_recovery` fail, and I first blamed flows that try every port of a dead server. But the test failed on two seeds of four without the change, too. These are the busiest rank's frames
 among 36, 72 and 144 servers, where each may be 1.3 times the one before:
@@ -52,4 +52,5 @@ among 36, 72 and 144 servers, where each may be 1.3 times the one before:
 | 4 | 529, 546, 592 | 489, 541, 592 |
 | Their sum | 2,189, 2,150, 2,749 | 2,382, 2,207, 2,712 |
 
-The test now holds the sums to the same limit. They grow by 1.28 and 1.23, so it has little room, and what sometimes adds 200 frames was not traced.
+That commit held the four seeds' sums to the same limit, and they grow by 1.28 and 1.23. But a second reader found that looser, and a failing fault test calls for a fix of the system. So the test is as it was, and
+**the change is undone.** [source-ports-always.patch](source-ports-always.patch), which is that commit's code, has both. What sometimes adds 200 frames must be traced and mended first. The change also needs a test of its own.

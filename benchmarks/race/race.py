@@ -51,7 +51,7 @@ def options() -> argparse.ArgumentParser:
     add("--data", default="binades", choices=inputs.KINDS)
     tensors = ["ordinary", "fresh", "unaligned", "backend"]
     add("--tensors", default="ordinary", choices=tensors, help="`backend` allocates as DDP does")
-    add("--baseline", metavar="VENV", type=Path, nargs="+", default=[], help="with other builds")
+    add("--baseline", metavar="VENV", type=Path, action="append", default=[], help="another build")
     add("--only", nargs="+", default=[""], help="entrants whose names have one of these")
     return parser
 

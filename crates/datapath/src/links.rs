@@ -81,8 +81,7 @@ impl Config {
                     Uplinks::Unknown | Uplinks::NonBlocking => None,
                 },
                 authenticate_data: policy.authenticate_data,
-                // Plain switches may have no agent, whoever else judges the links.
-                repath: policy.detection == Detection::Host || network.fabric.is_none(),
+                repath: policy.detection == Detection::Host,
                 scale: network.scale,
             };
             carry(index, FrameCarrier::new(transport, monitoring, map, Arc::clone(&heap), now))

@@ -75,14 +75,9 @@ fn no_rank_is_busy_in_a_failure() {
     assert_no_rank_is_busy(WITH_THE_STORE.each_ref().map(|[failure, _]| failure));
 }
 
-/// One run's count varies by more than the growth that is allowed, so four seeds are added up.
 #[test]
 fn no_rank_is_busy_in_a_recovery() {
-    let others = ["seed=2", "seed=3", "seed=4"].map(|seed| replace_a_server(&[seed]));
-    let runs = Vec::from_iter(others.iter().chain([&*WITH_THE_STORE]));
-    let frames = [0, 1, 2].map(|size| runs.iter().map(move |it| it[size][1].busiest_rank().1));
-    assert!(frames.iter().cloned().flatten().all(|it| it <= MOST_FRAMES));
-    assert_grows_slowly(frames.map(Iterator::sum));
+    assert_no_rank_is_busy(WITH_THE_STORE.each_ref().map(|[_, recovery]| recovery));
 }
 
 #[test]
