@@ -827,3 +827,74 @@ The scripts that first showed these bugs were run again, with the two fixes in p
 | Seven scripts with hidden state, killed at four steps each | 15 were refused, and in 13 no changed step had ended. A checkpoint gave other bits in silence for all seven |
 | Eleven sweeps beside Gloo | Gloo sums all, and Graywire eight |
 | A host whose loader hangs | That host gave way to the spare, after two restarts |
+
+## After the data path's move and the new kernels
+
+Someone who wrote none of the code ran these, on dev builds. They had four cores, which other work also used, of a machine at a load of 20 to 300. So the timing is weak evidence.
+**No result was wrong, no call had two outcomes, no buffer was damaged, no message was lost and nothing hung. The check did not pass.** No limit or rule was changed, and `known.py` is as it was.
+The new promises are D300 to D334 in [the list](../audit/promises.md#promised-since-7b8df9d9).
+
+### Servers of many ranks
+
+This load is not yet in the tree. Two or three servers have 3 to 8 ranks and 8 NICs each, and call through NumPy or PyTorch. A step opens up to 40 MiB of calls at once, in buckets of up to 25 MiB, on the job and on subgroups.
+The data is `bf16` and `f32`, with heavy tails, ties and every exponent. Ranks and servers are killed, paused, replaced while paused and cut off, links turn gray or die, and the store is lost.
+Six of the eleven jobs ran on loopback. Workers had about a quarter of the processor time there, and 3 to 23% over veth.
+
+| Judged, and in brackets broken | `567786b2` | `994ebeb2` | `d48c39c7` | `b0857437` |
+|---|--:|--:|--:|--:|
+| Seeds | 93101 to 93105 | 93106 | 93102, and 93107 to 93109 | 93110 |
+| Faults | 101 | 15 | 72 | 14 |
+| B1: an exact result | 35,414 | 2,495 | 22,796 | 5,259 |
+| B2: one outcome | 5,896 | 412 | 3,571 | 868 |
+| D10: one step and one cause | 96 | 24 | 69 | 13 |
+| D11: buffers intact after an error | 847 | 253 | 506 | 125 |
+| D26: no late write | 1,321 | 326 | 861 | 208 |
+| D13: the deadline, with 0.1 s of slack | 36,314 **(7)** | 2,758 | 23,328 | 5,405 |
+| B9: the job goes on | 79 | 14 | 63 | 12 |
+| D15: no needless failure | 30 **(2)** | 8 | 18 | 5 |
+| Groups without the faulty rank go on | 226 **(1)** | 4 | 43 | 22 |
+| D12: no needless fence | 6 | 8 | 14 | 0 |
+| B3: a verdict within 200 ms | 2 | 0 | 3 **(3)** | 0 |
+
+- The late calls and needless failures are all from seed 93102, and are [CK6](bugs/CK6-calls-stall-for-seconds-on-a-crowded-machine.md). The group's error said that a rank had waited 3 s for a core.
+- The late verdicts are all from seed 93109, with 16 ranks. Two took 220 and 246 ms. **A link that lost 20% on the way in had none in 4.3 s.** That is like [X6703](bugs/X6703-a-loss-both-ways-passes-for-a-full-queue.md), but was not traced, or tried on `7b8df9d9`.
+- 25 MiB of `bf16` with every exponent used to take 15 to 25 times as long as gradients. On two servers of four it now took 2.9 and 1.2 times as long, on `567786b2` and `d48c39c7`. With three NICs of four dead, it took 1.2 and 1.4 times.
+
+### The check
+
+| Judged, and in brackets new findings | `3e45cf87`, seed 930417 | `d48c39c7`, seed 930528 |
+|---|--:|--:|
+| Trials; faults | 29; 880 | 17; 483 |
+| Planted lies that were caught | 32 of 32 | 43 of 43 |
+| B1: an exact result | 37,526 | 20,860 |
+| B1: a restarted script's weights; a whole step's sums | 12,010; 0 | 2,362; 3,485 |
+| D11: buffers intact after an error | 7,194 | 6,079 |
+| D26: no late write | 10,156 | 15,261 |
+| B2: one outcome | 12,236 | 7,946 |
+| D10: one step and one cause | 1,844 | 1,461 |
+| D22: messages whole, once and in order | 12,992 | 7,547 |
+| B9: the job goes on | 380 | 181 |
+| D13: the deadline | 76,770 **(6)** | 46,078 **(7)** |
+| D15: no needless failure | 6,379 **(32)** | 5,711 |
+| D12: no needless fence | 718 | 425 **(2)** |
+| D35: agents leave a link within 200 ms | 0 | 11 **(4)** |
+| D94: workers carry payload | 8 **(1)** | 4 |
+
+The first ran `workers-*`, `loans-*`, `lent-*`, `rust-*`, `types-*`, `post-*` and `script-*`. The second repeated ten of those, and added `direct-chaos`, `direct-signals`, `tempest-skippers`, `waits-tempest`, `steps-chaos`, `torch-recovers` and `agent-onsets`.
+
+- The late calls that were read were 10 to 26 ms late, in `workers-default`, `workers-unruly` and `waits-tempest`.
+- The needless failures are in `post-chaos`. In the twelve whose words were kept, a thread had waited 0.84 deadlines for a core.
+- The fences are in `steps-chaos`, and look like [CK5](bugs/CK5-a-healthy-rank-is-fenced-while-it-waits-for-a-replacement.md). The agents' lateness is [CK7](bugs/CK7-agents-were-late-in-one-run.md).
+- `workers-default` wants six cores. With four, the default probably gives its ranks no worker.
+
+### The new promises
+
+| Promise | What ran | Result |
+|---|---|---|
+| D2, D312 | [`hard_sums.py`](../audit/hard_sums.py), with no fault. On `567786b2`: servers of 4+4, 8+8 and 8+5+3 ranks, the last at 300 Mbit/s, and eight servers of one. On `d48c39c7`: 4+4, and six servers of two | All of 13.8 million distinct elements of `f16`, `bf16`, `f32` and `f64` were right. It holds on `7b8df9d9` too, and fails at once with `GRAYWIRE_SUM=ordered` |
+| D300, D301 | A wrapper under torchrun runs four trials, and a rank is killed in every other one. Three seeds on `3e45cf87`, and two on `d48c39c7` | The survivors got `TimedOut`, and the next trial ran. On `7b8df9d9` the same script summed different trials |
+| D303 | A rank raises with sends open, beside a link that loses 2%. 24 rounds on `3e45cf87` | All 93 messages whose sends had returned arrived. That is weak evidence, since `7b8df9d9` lost none in 12 rounds either |
+
+**Not run:** a release build; idle cores; 117 of the 153 trials, among them `run-*`, `trees-*`, `views-*`, the shrinks, the stores that forget, and all that time hosts' or switches' verdicts; and the kernels for AVX2 or a GPU, since this processor has AVX-512.
+Nor were the launcher's restart after a silent host, buckets, or the other promises from D302 on, but for what the trials above happen to meet of D306 and D323.
+One more run of `hard_sums.py`, on six servers of two at 300 Mbit/s and low priority, was stopped after seven minutes with no verdict.

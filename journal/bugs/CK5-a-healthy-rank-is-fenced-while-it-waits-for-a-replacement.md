@@ -2,7 +2,7 @@
 
 **State:** open. No sum or outcome was wrong, and the job went on.
 
-**Found by.** The outside check's `steps-chaos`, with seed 810417, on `4745b510`. Two other seeds did not show it.
+**Found by.** The outside check's `steps-chaos`, with seed 810417, on `4745b510`. Two other seeds did not show it. With seed 930528, on `d48c39c7`, that trial had two such fences while a step was owed. They were not traced either.
 
 **How it showed.** A rank was killed beside a dead link and a cut host, and its replacement's first `init` timed out. Meanwhile a healthy rank's `recover` raised `ResyncNeeded` once a second. Three times its next sum, in a subgroup, was `Fenced` at once. [The check's journal](../checks.md) has the times.
 

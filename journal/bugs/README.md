@@ -20,6 +20,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [CK1: The margin is longer than was promised, and the judge followed it](CK1-the-margin-has-grown.md). Open. The judge is strict again. The margin is a cost of the fixes of [I4](I4-short-deadline-fences-a-healthy-rank.md) and [Z4202](Z4202-two-needless-fences.md).
 - [CK4: A link is left for a loss that ended while its server was paused](CK4-a-loss-is-judged-after-a-pause.md). Open. No sum or outcome is wrong, and the link returns after its hold-down.
 - [CK5: A healthy rank is fenced while it waits for a replacement](CK5-a-healthy-rank-is-fenced-while-it-waits-for-a-replacement.md). Open. No sum or outcome was wrong, and the job went on.
+- [CK6: Calls stall for seconds on a crowded machine](CK6-calls-stall-for-seconds-on-a-crowded-machine.md). Open. It was seen in one run. No sum or outcome was wrong, and the job went on.
+- [CK7: Agents were late for a steady loss in one run](CK7-agents-were-late-in-one-run.md). Open. It may be only the busy cores.
 - [DL1: An exit after a failure in a subgroup is given two causes](DL1-an-exit-after-a-failure-elsewhere-has-two-causes.md).
 - [DL2: When most servers have been silent, each survivor puts an exit down to itself](DL2-survivors-of-most-servers-name-themselves.md).
 - [KN25: In the outside check, a few calls end 50 to 345 ms late](KN25-calls-end-a-little-late.md). Open. Those that were traced are waits for a core, and impossible to mend, as in [H2](H2-a-starved-rank-returns-late.md). Those of `fabric-chaos` did not come again, and are not traced.
