@@ -838,7 +838,7 @@ The new promises are D300 to D334 in [the list](../audit/promises.md#promised-si
 
 This load is not yet in the tree. Two or three servers have 3 to 8 ranks and 8 NICs each, and call through NumPy or PyTorch. A step opens up to 40 MiB of calls at once, in buckets of up to 25 MiB, on the job and on subgroups.
 The data is `bf16` and `f32`, with heavy tails, ties and every exponent. Ranks and servers are killed, paused, replaced while paused and cut off, links turn gray or die, and the store is lost.
-Six of the eleven jobs ran on loopback. Workers had about a quarter of the processor time there, and 3 to 23% over veth.
+Its judge caught all 12 errors that were planted in one record. Six of the eleven jobs ran on loopback. Workers had about a quarter of the processor time there, and 3 to 23% over veth.
 
 | Judged, and in brackets broken | `567786b2` | `994ebeb2` | `d48c39c7` | `b0857437` |
 |---|--:|--:|--:|--:|
