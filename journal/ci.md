@@ -66,6 +66,18 @@ Python is half of all the processor's time, and so is where to look next.
 
 The quick tier ran 1,034 tests in 809 s of processor time. That took 276 s on six cores that were shared with other work.
 
+## Three passes in a row
+
+With Python's tests after Rust's timed ones, three runs from fresh clones then passed. PyTorch and Debian's packages were already installed; downloading PyTorch had taken 282 s, beside a build of 230.
+
+| Commit | Seconds | Beside |
+|---|--:|---|
+| `350713ad` | 806 | Other builds and tests |
+| `d48c39c7` | 773 | A load on four cores |
+| `b0857437` | 707 | Next to nothing |
+
+In the last, building took 127 s, Rust's timed tests 121 and Python's 438. Five in a row have yet to be shown.
+
 ## The same tests
 
 The first run's tests had the text of `7b8df9d9`, but for the pinned seeds. Its 1,386 Python cases have exactly the names that pytest collects at `7b8df9d9`.

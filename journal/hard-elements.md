@@ -52,6 +52,8 @@ With AVX-512 there is only one run of each, on a very busy Zen 4, before part 2 
 
 Parts 1 to 3 were measured only together, though each row shows mostly one: part 1 in Cauchy's and 16 binades, part 2 in `f32`'s finishing, and part 3 in `pla8` on every exponent.
 
+In a whole job on 2 x 8, every exponent now takes [1.4 to 1.6 times as long](racing-servers.md#after-the-first-changes) as ordinary data. It took 16 to 17 times.
+
 ## What failed, and what was not built
 
 - **Part 4 without the sizes** (`567786b2`) took normal `bf16` from 12.6 to 9.5 for `pla8`. Finding an error takes nine operations, and we had guessed that the units for multiplying would hide them.

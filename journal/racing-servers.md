@@ -45,3 +45,29 @@ inference from the processor times: the jobs' re-plans were not recorded. Three 
 
 Two things follow for a new data path. Whether a rank uses its cores must not rest on a measurement that can go either way. And Open MPI uses one core a rank
 in this shape, so half of Graywire's lead at 256 MiB is its second core: its 1.8 processor seconds a GB are above Open MPI's 1.6 to 1.7.
+
+## After the first changes
+
+The wheel of `350713ad` (`b0857437` for the buckets) beside `7b8df9d9`'s, through PyTorch, on 32 cores of an EPYC with no AVX-512. Each cell has three runs, in ms, taken in turn and always in the same order.
+The changes are [hard elements](hard-elements.md), [the end of the lottery](server-as-a-unit.md), the one loop, and calmer turns. Open MPI ran Rabenseifner's algorithm, and on 4 x 1 its ring too, of which the better is given.
+
+| `bf16` | New | `7b8df9d9` | Open MPI |
+|---|---|---|---|
+| 2 x 8, 25 MiB | 34.7, 34.1, 35.3 | 49.5, 52.3, 51.3 | 47.8, 54.3, 47.9 |
+| 256 MiB | 286, 285, 269 | 444, 279, 529 | 459, 496, 469 |
+| 2 GiB in buckets | 3,435, 2,672, 2,355 | 5,914, 5,204, 5,064 | 3,449, 3,258, 3,176 |
+| Every exponent, 25 MiB | 45, 47, 54 | 835, 809, 784 | |
+| Every exponent, 256 MiB | 452, 449, 509 | 7,687, 7,647, 7,776 | |
+| 4 KiB of `f32` | **0.58, 0.61, 0.57** | 0.56, 0.59, 0.50 | 0.079, 0.074, 0.071 |
+| 4 x 1, 25 MiB | 16.1, 16.9, 16.7 | 15.7, 16.9, 18.2 | 22.2, 21.4, 20.7 |
+| 256 MiB | 158, 168, 146 | 154, 162, 148 | 240, 256, 224 |
+| 4 KiB of `f32` | 0.43, 0.41, 0.48 | 0.46, 0.46, 0.47 | 0.071, 0.087, 0.066 |
+
+- The first two runs of the buckets were short of processors: their cores waited 134 and 66 s for the host's, against 8.
+- 4 KiB on 2 x 8 was slower in all three pairs, by 4 to 14%. It was not traced.
+- A rank takes 1.7 to 2.0 processor seconds for each GB on 2 x 8, and Open MPI 1.5 to 1.8.
+- A host held about 430 MiB after 256 MiB, and 670 to 750 after the buckets, where the old code held 320 to 390.
+- Every exponent sent 4.6 times the least bytes, where it sent 6.5 and ordinary data sends 1.5.
+- `--baseline` at first took many folders, and swallowed the cases that followed it. So the first of these races ran the default cases, and the buckets needed a second.
+
+The other rows of `benchmarks/race/all` have not run on idle cores.
