@@ -132,8 +132,7 @@ fn tile_of(input: &[u8], index: usize) -> &[u8; 2 * TILE] {
 #[target_feature(enable = "avx2,f16c")]
 fn load<T: Float>(input: &[u8], index: usize) -> Tile {
     let elements = tile_of(input, index).as_chunks::<16>().0;
-    let to_uppers: [u8; 32] =
-        std::array::from_fn(|at| if at % 4 < 2 { 0x80 } else { (at / 4 * 2 + at % 2) as u8 });
+    let to_uppers = table!([u8; 32], |at| if at % 4 < 2 { 0x80 } else { at / 4 * 2 + at % 2 });
     let mut tile = [_mm256_setzero_ps(); TILE / 8];
     for (vector, &elements) in tile.iter_mut().zip(elements) {
         *vector = match T::DTYPE {

@@ -5,6 +5,22 @@
 
 #![allow(unsafe_code)]
 
+/// An array whose entry `at` is worked out by the compiler. `array::from_fn` would be left to the
+/// optimiser, which without LTO runs it in the innermost loop.
+#[cfg(target_arch = "x86_64")]
+macro_rules! table {
+    ([$type:ty; $length:expr], |$at:ident| $entry:expr) => {
+        const {
+            let (mut table, mut $at) = ([0; $length], 0);
+            while $at < $length {
+                table[$at] = $entry as $type;
+                $at += 1;
+            }
+            table
+        }
+    };
+}
+
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]

@@ -28,8 +28,8 @@ pub fn significant_bits<W: Word>(words: &[W; BLOCK]) -> Bytes {
         }
     };
     // The counts of several vectors are pushed into the bytes of one, and then put in order.
-    let (size, lanes) = (size_of::<W>(), 64 / size_of::<W>());
-    let order: [u8; 64] = std::array::from_fn(|at| (at % lanes * size + at / lanes) as u8);
+    let size = size_of::<W>();
+    let order = table!([u8; 64], |at| at * size_of::<W>() % 64 + at * size_of::<W>() / 64);
     let mut counts = [_mm512_setzero_si512(); BLOCK / 64];
     for (counts, words) in counts.iter_mut().zip(words.as_chunks::<64>().0) {
         for at in (0..size).rev() {
@@ -69,8 +69,7 @@ pub fn look_up(codes: &Codes, table: [u8; 4], stride: usize) -> Bytes {
 #[inline]
 #[target_feature(enable = "avx512bw")]
 fn kept_bytes<W: Word>(lengths: &Bytes) -> [u64; BLOCK / 8] {
-    let leading: [u8; 16] =
-        std::array::from_fn(|length| ((0xff00u16 >> length) as u8) >> (8 - size_of::<W>()));
+    let leading = table!([u8; 16], |length| ((0xff00u16 >> length) as u8) >> (8 - size_of::<W>()));
     let mut masks: [__m512i; BLOCK / 64] = cast(*lengths);
     for mask in &mut masks {
         *mask = _mm512_shuffle_epi8(cast([leading; 4]), *mask);

@@ -71,7 +71,7 @@ fn load<T: Float, const N: usize>(input: &[u8], first: usize) -> [__m512; N] {
             *value = if T::DTYPE == Dtype::F16 {
                 _mm512_cvtph_ps(read(bytes, 64 * line + 32 * half))
             } else {
-                let places: [u16; 32] = std::array::from_fn(|at| (16 * half + at / 2) as u16);
+                let places = table!([u16; 64], |at| at / 2).as_chunks::<32>().0[half];
                 cast(_mm512_maskz_permutexvar_epi16(
                     0xaaaa_aaaa,
                     cast(places),
@@ -163,7 +163,7 @@ fn quotients<T: Float>(mut sums: [__m512; VECTORS], divisor: u32) -> [__m512i; V
         let half_down = _mm512_add_epi32(cast(value), cast([0x7fffu32; 16]));
         _mm512_mask_add_epi32(half_down, odd, cast(value), cast([0x8000u32; 16]))
     };
-    let uppers: [u16; 32] = std::array::from_fn(|at| 2 * at as u16 + 1);
+    let uppers = table!([u16; 32], |at| 2 * at + 1);
     let mut elements = [_mm512_setzero_si512(); VECTORS / 2];
     for (elements, &[a, b]) in elements.iter_mut().zip(sums.as_chunks::<2>().0) {
         *elements = if T::DTYPE == Dtype::F16 {
