@@ -2,14 +2,14 @@
 
 use std::sync::{Arc, Mutex};
 
-use graywire_transport::{Endpoint, Losses};
+use graywire_transport::Endpoint;
 
 /// What has been seen since the monitor last looked.
 #[derive(Default)]
 pub(crate) struct Seen {
     /// Of payload, sent and received.
     pub bytes: [u64; 2],
-    pub losses: Losses,
+    pub counts: graywire_transport::Tally,
 }
 
 /// Nobody waits for its lock, so a thread that is stuck holds up no other.
@@ -34,8 +34,10 @@ impl Tally {
         for (way, total) in [counters.bytes_sent, counters.bytes_received].into_iter().enumerate() {
             seen.bytes[way] += total - std::mem::replace(&mut told[way], total);
         }
-        while let Some(loss) = transport.poll_loss() {
-            seen.losses.add(loss);
+        while transport.tally().has_losses()
+            && let Some(counts) = transport.tally().poll()
+        {
+            seen.counts.add(counts);
         }
     }
 

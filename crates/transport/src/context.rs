@@ -15,7 +15,7 @@ use crate::path::Firewall;
 use crate::queue_target::QueueTarget;
 use crate::shares::CreditAllocator;
 use crate::signer::{Salted, Signer, StreamId};
-use crate::{Counters, Digests, Heap, Losses, TransportConfig, TransportEvent};
+use crate::{Counters, Digests, Heap, Tally, TransportConfig, TransportEvent};
 
 /// What all flows use.
 pub(crate) struct FlowContext {
@@ -27,7 +27,7 @@ pub(crate) struct FlowContext {
     pub events: VecDeque<TransportEvent>,
     pub counters: Counters,
     pub link_free_at: Time,
-    pub losses: Losses,
+    pub tally: Tally,
     pub streams: u32,
     pub backoff: Backoff,
     /// The paths that have lost large frames.

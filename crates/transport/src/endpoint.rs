@@ -20,7 +20,6 @@ use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
 use crate::detour::{AckCopy, is_ack_copy};
 use crate::held::DelayedAcks;
-use crate::losses::{Loss, Losses};
 use crate::outbox::{BULK, QueuedMessage, UNCOUPLED};
 use crate::receiver::{AckUrgency, Receiver};
 use crate::segment::Segment;
@@ -29,7 +28,7 @@ use crate::shares::CreditAllocator;
 use crate::signer::{Signer, StreamId};
 use crate::train::{Manifest, TrainId};
 use crate::{
-    Counters, Digests, FlowId, Heap, MAX_BODY_BYTES, Outbound, Queue, TransportConfig,
+    Counters, Digests, FlowId, Heap, MAX_BODY_BYTES, Outbound, Queue, Tally, TransportConfig,
     TransportEvent, TransportMessage,
 };
 
@@ -117,7 +116,7 @@ impl Endpoint {
                 events: VecDeque::new(),
                 counters: Counters::default(),
                 link_free_at: Time::ZERO,
-                losses: Losses::default(),
+                tally: Tally::default(),
                 streams: 0,
                 backoff: Backoff::new(&config),
                 mtus: BTreeMap::new(),
@@ -534,10 +533,10 @@ impl Endpoint {
         matches!(self.context.events.back(), Some(TransportEvent::AckCopy(..)))
     }
 
-    /// The next loss that came with no sign of congestion.
+    /// What has become of its frames, since a detector last took that.
     #[inline]
-    pub fn poll_loss(&mut self) -> Option<Loss> {
-        self.context.losses.poll()
+    pub fn tally(&mut self) -> &mut Tally {
+        &mut self.context.tally
     }
 
     /// When `poll_frame` next has something to do with this `data`; in the past if it has now.

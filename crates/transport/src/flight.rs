@@ -34,6 +34,7 @@ struct SentSegment {
     /// What it counts for against the window.
     weight_bytes: u32,
     state: State,
+    was_lost: bool,
 }
 
 struct Transmission {
@@ -58,6 +59,11 @@ pub(crate) struct AckSummary {
     pub lost_in_runs: u32,
     /// Transmissions whose fate is now known, the lost ones included.
     pub retired: u32,
+    /// The runs of several losses, and the losses that only followed from the first of a train.
+    pub long_runs: u32,
+    pub lost_with_trains: u32,
+    /// Segments that were taken for lost, and have arrived before their repair could.
+    pub late: u32,
 }
 
 /// A sender's record of one stream. A segment's *place* counts from the start of the stream.
@@ -72,6 +78,8 @@ pub(crate) struct Scoreboard {
     flying_bytes: usize,
     /// How often the oldest unacknowledged segment has been lost.
     setbacks: u32,
+    /// The serial that follows the last train.
+    trains_end: u64,
 }
 
 impl Scoreboard {
@@ -112,6 +120,7 @@ impl Scoreboard {
             cut,
             weight_bytes: weight_bytes as u32,
             state: State::Due,
+            was_lost: false,
         });
         self.places().1 - 1
     }
@@ -124,6 +133,11 @@ impl Scoreboard {
         self.set_state(index, State::Flying(serial));
         self.prune_repairs();
         (self.entries[index].cut, serial as u16)
+    }
+
+    /// Learns that the transmissions so far end in a train.
+    pub fn end_train(&mut self) {
+        self.trains_end = self.first_serial + self.log.len() as u64;
     }
 
     /// The serial of the latest transmission.
@@ -146,23 +160,27 @@ impl Scoreboard {
     /// [`places`](Self::places).
     pub fn acknowledge(&mut self, expected: u64, ack: &Ack<'_>, recovery: Recovery) -> AckSummary {
         let mut news = AckSummary::default();
+        let echoed = usize::from(ack.echo.wrapping_sub(self.first_serial as u16));
+        let echoed_end = self.first_serial + self.log.get(echoed).map_or(0, |_| echoed as u64 + 1);
         while self.first_place < expected {
-            self.set_state(0, State::Held);
+            news.late += self.hold(0, echoed_end);
             news.delivered += self.entries.take_next().map_or(0, |entry| entry.cut.last.into());
             (self.first_place, self.setbacks) = (self.first_place + 1, 0);
         }
         let count = self.entries.len();
         for index in ack.held_offsets().take_while(|&index| index < count) {
-            self.set_state(index, State::Held);
+            news.late += self.hold(index, echoed_end);
         }
-        let echoed = usize::from(ack.echo.wrapping_sub(self.first_serial as u16));
         if let Some(transmission) = self.log.get(echoed) {
             (news.echoed, news.departed) = (Some(transmission.at), transmission.departs);
-            let mut was_lost = false;
+            let mut run = 0;
             for _ in 0..=echoed {
                 let lost_bytes = self.retire_transmission(recovery);
-                news.lost_in_runs += u32::from(was_lost && lost_bytes.is_some());
-                was_lost = lost_bytes.is_some();
+                let is_in_train = self.first_serial <= self.trains_end;
+                run = if lost_bytes.is_some() { run + 1 } else { 0 };
+                news.lost_in_runs += u32::from(run > 1);
+                news.lost_with_trains += u32::from(run > 1 && is_in_train);
+                news.long_runs += u32::from(run == 2 && !is_in_train);
                 news.retired += 1;
                 news.lost += u32::from(lost_bytes.is_some());
                 news.lost_bytes += lost_bytes.unwrap_or(0);
@@ -170,6 +188,19 @@ impl Scoreboard {
         }
         self.prune_repairs();
         news
+    }
+
+    /// Notes that the receiver has a segment, and counts it if it was wrongly taken for lost: no
+    /// repair was among the serials before `echoed_end` (the Eifel detection of RFC 3522).
+    fn hold(&mut self, index: usize, echoed_end: u64) -> u32 {
+        let SentSegment { state, was_lost, .. } = self.entries[index];
+        self.set_state(index, State::Held);
+        let is_unrepaired = match state {
+            State::Flying(serial) => serial >= echoed_end,
+            State::Due => true,
+            State::Held => false,
+        };
+        u32::from(was_lost && is_unrepaired)
     }
 
     /// Forgets the oldest transmission, which has had its chance, and returns its payload's size if it was lost.
@@ -193,7 +224,9 @@ impl Scoreboard {
             self.set_state((place - first) as usize, State::Due);
             self.repairs.push_back(place);
         }
-        Some(self.entries[(place - first) as usize].cut.bytes as usize)
+        let entry = &mut self.entries[(place - first) as usize];
+        entry.was_lost = true;
+        Some(entry.cut.bytes as usize)
     }
 
     fn prune_repairs(&mut self) {

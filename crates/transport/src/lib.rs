@@ -26,6 +26,7 @@
 //! | `pace` | Spreads a window over its round trip |
 //! | `held` | Lets acknowledgements share a datagram with payload |
 //! | `mtu` | Finds the largest frame that a path carries |
+//! | `tally` | What a detector is told of each path's frames |
 //! | `tuning` | Sizes, times and first guesses |
 //! | `path` | Leaving a faulty spine |
 //! | `detour` | Acknowledgements that return by other NICs |
@@ -49,7 +50,6 @@ mod flight;
 mod heap;
 mod heavy_loss;
 mod held;
-mod losses;
 mod message;
 mod mtu;
 mod outage;
@@ -65,6 +65,7 @@ mod segment;
 mod sender;
 mod shares;
 mod signer;
+mod tally;
 mod throttle;
 mod train;
 mod tuning;
@@ -76,11 +77,11 @@ pub use detour::is_ack_copy;
 pub use digests::Digests;
 pub use endpoint::Endpoint;
 pub use heap::{Block, Heap, PrivateHeap};
-pub use losses::{Loss, Losses};
 use message::FlowId;
 pub use message::{HEAD_BYTES, MAX_BODY_BYTES, TransportEvent, TransportMessage};
 pub use outbound::Outbound;
 pub use path::reverse as reverse_path;
 pub use queue::Queue;
 pub use segment::{MAX_SEGMENT_OVERHEAD_BYTES, original_bytes};
+pub use tally::{FrameCounts, PathCounts, Tally};
 pub use train::TrainId;

@@ -7,16 +7,16 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use graywire_wire::{Direction, Frame, Rank, Time};
+use graywire_wire::{Direction, Frame, FrameKind, Rank, Time};
 
 use crate::ack::Grant;
 use crate::ack::{Ack, MAX_HELD_BYTES, span_segments};
 use crate::arrival::Arrival;
 use crate::context::FlowContext;
-use crate::losses::Loss;
 use crate::segment::{MessageHeader, Segment};
 use crate::shares::Claim;
 use crate::signer::StreamId;
+use crate::tally::{FrameCounts, PathCounts};
 use crate::train::{Manifest, TrainId};
 use crate::tuning::PRESUMED_SENDERS;
 use crate::{
@@ -63,6 +63,8 @@ pub(crate) struct Receiver {
     path: u8,
     /// The highest serial, which a frame that was overtaken does not set back.
     newest: u16,
+    /// Whether the latest frame came in a train.
+    was_train: bool,
     arrived_at: Time,
     /// Frames since the last acknowledgement, and how many of them were marked.
     arrivals: u32,
@@ -89,6 +91,7 @@ impl Receiver {
             echo: u16::MAX,
             path: 0,
             newest: u16::MAX,
+            was_train: false,
             arrived_at: Time::ZERO,
             arrivals: 0,
             marked: 0,
@@ -198,13 +201,24 @@ impl Receiver {
         let marked = frame.congested;
         let skipped = segment.serial.wrapping_sub(self.echo).wrapping_sub(1) as i16;
         let missing = segment.serial.wrapping_sub(self.newest).wrapping_sub(1) as i16;
-        if missing > 0 && !marked && self.marked == 0 {
+        let is_train = frame.kind == FrameKind::Train;
+        let was_train = std::mem::replace(&mut self.was_train, is_train);
+        if missing != 0 {
+            let lost = if is_train || was_train { missing.min(1) } else { missing }.max(0) as u32;
+            let mut counts = FrameCounts { frames: lost, ..Default::default() };
             // Within a message, the frame before was full. Else it was likely much like this one.
             let each =
                 segment.opening.map_or(context.config.frame_bytes, |_| segment.payload.len());
-            let (peer, frames, bytes) =
-                (self.stream.source, missing as u32, missing as usize * each);
-            context.losses.add(Loss { peer, direction: Direction::Down, frames, bytes });
+            if missing < 0 {
+                // A probe of the path's MTU repeats a serial.
+                counts.late = u32::from(!segment.bare);
+            } else if marked || self.marked > 0 {
+                counts.marked = lost;
+            } else {
+                (counts.lost, counts.lost_bytes) = (lost, lost * each as u32);
+                (counts.runs, counts.long_runs) = (1, u32::from(lost > 1));
+            }
+            self.count(context, counts);
         }
         self.echo = segment.serial.wrapping_add(frames).wrapping_sub(1);
         self.newest = if missing < 0 { self.newest } else { self.echo };
@@ -217,6 +231,11 @@ impl Receiver {
             context.shares.count(now, &mut self.claim, bytes, segment.backlogged);
         }
         skipped
+    }
+
+    fn count(&self, context: &mut FlowContext, counts: FrameCounts) {
+        let (peer, direction) = (self.stream.source, Direction::Down);
+        context.tally.add(PathCounts { peer, direction, counts });
     }
 
     /// When to acknowledge `segment`, which `is_next` if it was new and followed no gap.
@@ -319,10 +338,11 @@ impl Receiver {
     /// Writes the acknowledgement that is due, for its usual path unless `path` is given.
     pub fn write_ack(
         &mut self,
-        context: &FlowContext,
+        context: &mut FlowContext,
         path: Option<u8>,
         out: &mut [u8],
     ) -> (Rank, usize) {
+        self.count(context, FrameCounts { frames: self.arrivals, ..Default::default() });
         let mut held = [0; MAX_HELD_BYTES];
         for (index, early) in self.early.iter().enumerate() {
             held[index / 8] |= u8::from(early.is_some()) << (index % 8);

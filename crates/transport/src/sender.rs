@@ -10,13 +10,13 @@ use graywire_wire::{Direction, FrameKind, Rank, Time};
 use crate::ack::{Ack, span_segments};
 use crate::context::FlowContext;
 use crate::flight::Scoreboard;
-use crate::losses::Loss;
 use crate::mtu::MAX_PROBES;
 use crate::outbox::{BULK, Outbox, QueuedMessage, SegmentRef, UNCOUPLED};
 use crate::path::PathSelector;
 use crate::rtt::RttEstimator;
 use crate::segment::{MessageHeader, Segment};
 use crate::signer::StreamId;
+use crate::tally::{FrameCounts, PathCounts};
 use crate::train::{self, Manifest};
 use crate::window::CongestionWindow;
 use crate::{FlowId, HEAD_BYTES, Outbound, Recovery, TransportConfig, TransportEvent};
@@ -386,6 +386,7 @@ impl Sender {
                 break;
             }
         }
+        flight.end_train();
         let ((place, serial), weight_bytes) = (first?, flight.flying_bytes() - flying_bytes);
         *unasked_train_bytes = flying_bytes.min(*unasked_train_bytes) + weight_bytes;
         let ask = *unasked_train_bytes > train::MOST_UNASKED_BYTES
@@ -535,7 +536,12 @@ impl Sender {
         let is_set_back = flight.setbacks() > MAX_PROBES && flight.awaits_opening();
         let arrived_bytes = if is_set_back { 0 } else { ack.largest_bytes.into() };
         context.note_sizes(self.id.peer, arrived_bytes, news.lost_bytes);
-        let Some(sent) = news.echoed else { return };
+        let (peer, direction) = (self.id.peer, Direction::Up);
+        let mut counts =
+            FrameCounts { frames: news.retired, late: news.late, ..Default::default() };
+        let Some(sent) = news.echoed else {
+            return context.tally.add(PathCounts { peer, direction, counts });
+        };
         self.rtt.sample(now - sent);
         context.backoff.sample(now, now - sent);
         (self.delay_wait, self.was_hurried) = (context.backoff.wait_after(now - sent), false);
@@ -551,11 +557,16 @@ impl Sender {
         if let Some(feedback) = feedback.filter(|_| self.is_coupled) {
             context.coupled.update(now, &context.config, feedback, self.window.period);
         }
-        if news.lost > 0 && !self.window.is_congested(now, &self.rtt) {
+        if news.lost > 0 && self.window.is_congested(now, &self.rtt) {
+            counts.marked = news.lost;
+        } else if news.lost > 0 {
             self.path.handle_loss(now, self.rtt.smoothed(), &context.firewall);
-            let (peer, frames, bytes) = (self.id.peer, news.lost, news.lost_bytes);
-            context.losses.add(Loss { peer, direction: Direction::Up, frames, bytes });
+            counts.lost = news.lost - news.lost_with_trains;
+            counts.lost_bytes = (news.lost_bytes / news.lost as usize) as u32 * counts.lost;
+            (counts.runs, counts.long_runs) = (news.lost - news.lost_in_runs, news.long_runs);
+            counts.queueing = feedback.map_or(Duration::ZERO, |it| it.queueing * counts.runs);
         }
+        context.tally.add(PathCounts { peer, direction, counts });
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use graywire_transport::{Endpoint, Loss};
+use graywire_transport::{Endpoint, FrameCounts, PathCounts};
 use graywire_wire::{Direction, Time};
 
 use super::Prober;
@@ -10,7 +10,7 @@ use super::duty::Clue;
 use crate::signal::{Size, WAYS};
 
 /// A loss of less payload is no reason for full-size probes.
-const LEAST_LARGE_BYTES: usize = 256;
+const LEAST_LARGE_BYTES: u32 = 256;
 
 impl Prober {
     /// Takes what the transport has seen since the last call.
@@ -20,8 +20,10 @@ impl Prober {
             self.note_frames(Direction::Up, sent);
             self.note_work(now);
         }
-        while let Some(loss) = transport.poll_loss() {
-            self.handle_loss(now, loss);
+        while transport.tally().has_losses()
+            && let Some(counts) = transport.tally().poll()
+        {
+            self.handle_counts(now, counts);
         }
     }
 
@@ -35,10 +37,11 @@ impl Prober {
         }
     }
 
-    /// Learns that any of the rank's threads has lost payload.
-    pub fn handle_loss(&mut self, now: Time, loss: Loss) {
-        let (Loss { direction, frames, bytes, .. }, nic) = (loss, self.map.nic_of(loss.peer));
-        if self.excluded.contains(&nic) {
+    /// Learns what has become of the payload of any of the rank's threads.
+    pub fn handle_counts(&mut self, now: Time, PathCounts { peer, direction, counts }: PathCounts) {
+        let FrameCounts { lost: frames, lost_bytes: bytes, .. } = counts;
+        let nic = self.map.nic_of(peer);
+        if frames == 0 || self.excluded.contains(&nic) {
             return;
         }
         let size = if bytes < LEAST_LARGE_BYTES { Size::Small } else { Size::Full };
