@@ -1,0 +1,138 @@
+"""Races DDP, FSDP2 and HSDP steps against Gloo, between network namespaces.
+
+    steps.py --shapes 4x1 2x8 --work computing ddp-llama fsdp-llama hsdp-llama
+    steps.py --shapes 4x1/2 --baseline ../old-venv --also quiet:GRAYWIRE_DETECTION=off
+
+It needs root, and times the Graywire that is installed in the Python that runs it. A shape is
+HOSTSxRANKS, with one core a rank unless /CORES gives a host's cores. The entrants take turns of
+about a second, and each one's losses must agree with Gloo's.
+
+  median, p99   of the steps, each on its slowest rank. With under 100 steps, p99 is the slowest
+  over Gloo's   the median of the ratios of paired turns, and their quartiles; under 1 is faster
+  others        the percent of a core that a rank's threads use, but for the main one
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import json
+import math
+import os
+import re
+import signal
+import statistics
+import sys
+from pathlib import Path
+
+from catalog import BACKGROUND, CALLS, TRAININGS
+from turns import Entrant, Hosts, Job, Turn
+
+#: For each work, each entrant's turns.
+Runs = dict[str, dict[str, list[Turn]]]
+
+
+def options() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add, usual = parser.add_argument, [*BACKGROUND, *TRAININGS]
+    add("--shapes", nargs="+", default=["4x1", "2x2", "2x8"])
+    add("--work", nargs="+", default=usual, choices=[*usual, *CALLS])
+    add("--launches", type=int, default=2)
+    add("--turns", type=int, default=3, help="of each entrant at each work, in a launch")
+    add("--nics", type=int, default=2)
+    add("--mtu", type=int, default=9000)
+    add("--mbits", type=int, nargs="+", default=[], help="each rail's rate; by default no limit")
+    add("--baseline", metavar="VENV", type=Path, action="append", default=[], help="another build")
+    add("--also", nargs="+", default=[], metavar="NAME:VARIABLE=VALUE,...", help="more entrants")
+    add("--threads", action="store_true", help="show each thread's share of a core")
+    add("--json", type=Path, help="where to keep every figure")
+    return parser
+
+
+def entrants(args: argparse.Namespace) -> dict[str, Entrant]:
+    chosen = {"gloo": Entrant("gloo"), "graywire": Entrant()}
+    for venv in args.baseline:
+        chosen[venv.name] = Entrant(python=str(venv / "bin" / "python"))
+    for name, _, words in (it.partition(":") for it in args.also):
+        pairs = (it.partition("=") for it in words.split(",") if it)
+        chosen[name] = Entrant(variables={key: value for key, _, value in pairs})
+    return chosen
+
+
+def race(args: argparse.Namespace, shape: str) -> Runs:
+    """The order is reversed in every other turn. Each entrant's first at a work is not counted."""
+    if not (parts := re.fullmatch(r"(\d+)x(\d+)(?:/(\d+))?", shape)):
+        raise ValueError(f"{shape} is no shape: write 2x8, or 4x1/2 for hosts of two cores")
+    count, ranks, cores = int(parts[1]), int(parts[2]), int(parts[3] or parts[2])
+    everyone = entrants(args)
+    runs: Runs = {work: {name: [] for name in everyone} for work in args.work}
+    with Hosts(count, cores, args.nics, args.mtu, args.mbits) as hosts:
+        for launch in range(args.launches):
+            with contextlib.ExitStack() as stack:
+                jobs: dict[str, Job] = {}
+                for work in args.work:
+                    for turn in range(args.turns + 1):
+                        for name in list(everyone)[:: -1 if (launch + turn) % 2 else 1]:
+                            if name not in jobs:
+                                jobs[name] = stack.enter_context(Job(hosts, ranks, everyone[name]))
+                            taken = jobs[name].take_turn(work)
+                            runs[work][name] += [taken] if turn else []
+                for job in jobs.values():
+                    job.end()
+    return runs
+
+
+def percentile(turns: list[Turn], percent: int) -> float:
+    steps = sorted(ms for it in turns for ms in it.steps_ms)
+    return steps[math.ceil(len(steps) * percent / 100) - 1]
+
+
+def describe(turns: list[Turn], gloos: list[Turn], shows_threads: bool) -> str:
+    def rate(key: str) -> float:
+        return statistics.median(it.rates.get(key, 0) for it in turns)
+
+    ratios = [it.ms / other.ms for it, other in zip(turns, gloos, strict=True)]
+    low, ratio, high = statistics.quantiles(2 * ratios, method="inclusive")
+    keys = sorted({key for it in turns for key in it.rates if key.startswith("cpu ")})
+    shares = {key.removeprefix("cpu "): 100 * rate(key) for key in keys}
+    threads = ", ".join(f"{key} {it:.1f}" for key, it in shares.items() if it >= 0.1)
+    return (
+        f"{percentile(turns, 50):10.4g}{percentile(turns, 99):8.4g}"
+        f"{ratio:7.2f} ({low:.2f}, {high:.2f}){percentile(turns, 99) / percentile(gloos, 99):7.2f}"
+        f"{sum(shares.values()) - shares['main']:8.1f}{rate('slices'):9.0f}{rate('packets'):11.0f}"
+        + f"  {threads}"
+        * shows_threads
+    )
+
+
+def report(shape: str, runs: Runs, shows_threads: bool) -> None:
+    print(f"\n{shape:24} median ms  p99 ms  over Gloo's        at p99  others  wakes/s  packets/s")
+    for work, table in runs.items():
+        gloos = table["gloo"]
+        for name, turns in table.items():
+            print(f"{work:14}{name:10}{describe(turns, gloos, shows_threads)}", flush=True)
+            pairs = zip(turns, gloos, strict=True)
+            if not all(math.isclose(it.loss, other.loss, rel_tol=1e-3) for it, other in pairs):
+                raise SystemExit(f"{name} has other losses than Gloo in {work}")
+
+
+def main() -> None:
+    parser = options()
+    args = parser.parse_args()
+    if os.geteuid():
+        parser.error("network namespaces need root")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+    results = {}
+    for shape in args.shapes:
+        try:
+            results[shape] = race(args, shape)
+        except ValueError as error:
+            parser.error(str(error))
+        if args.json:
+            args.json.write_text(json.dumps(results, default=dataclasses.asdict))
+        report(shape, results[shape], args.threads)
+
+
+if __name__ == "__main__":
+    main()

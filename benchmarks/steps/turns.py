@@ -1,0 +1,104 @@
+"""Jobs that stay alive and take turns, since a machine's speed drifts by more than they differ."""
+
+import contextlib
+import itertools
+import json
+import os
+import secrets
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass, field
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "race"))
+
+from hosts import Hosts as Hosts
+
+_RANK = Path(__file__).with_name("step_rank.py")
+_ports = itertools.count(20_000, 10)
+
+
+@dataclass(frozen=True)
+class Entrant:
+    backend: str = "graywire"
+    python: str = sys.executable
+    variables: dict[str, str] = field(default_factory=dict)
+
+
+@dataclass(frozen=True)
+class Turn:
+    #: Each step's time on its slowest rank.
+    steps_ms: list[float]
+    #: The mean step of the rank that was slowest over the whole turn.
+    ms: float
+    loss: float
+    #: What `step_rank.counters` counts, each second, as a mean of the ranks.
+    rates: dict[str, float]
+
+
+class Job(contextlib.ExitStack):
+    """One entrant's ranks. They are stopped between turns, so that they cost the others nothing."""
+
+    def __init__(self, hosts: Hosts, ranks_a_host: int, entrant: Entrant) -> None:
+        super().__init__()
+        size, interfaces = len(hosts.hosts) * ranks_a_host, ",".join(hosts.interfaces)
+        shared = {
+            "MASTER_ADDR": hosts.master,
+            "MASTER_PORT": next(_ports),
+            "WORLD_SIZE": size,
+            "LOCAL_WORLD_SIZE": ranks_a_host,
+            # A machine keeps its verdicts there, and no job should inherit another's.
+            "TMPDIR": tempfile.mkdtemp(dir=hosts.folder),
+            "GRAYWIRE_KEY": secrets.token_hex(16),
+            "GRAYWIRE_LAUNCH": secrets.token_hex(8),
+            "GRAYWIRE_INTERFACES": interfaces,
+            "GLOO_SOCKET_IFNAME": interfaces,
+            "OMP_NUM_THREADS": 1,
+            "TORCH_CPP_LOG_LEVEL": "ERROR",
+            "PYTHONWARNINGS": "ignore",
+            **entrant.variables,
+        }
+        self._ranks: list[subprocess.Popen[str]] = []
+        for rank in range(size):
+            host, local = divmod(rank, ranks_a_host)
+            own = {**shared, "RANK": rank, "LOCAL_RANK": local}
+            process = subprocess.Popen(
+                [*hosts.on(host), entrant.python, str(_RANK), entrant.backend],
+                env=os.environ | {key: str(it) for key, it in own.items()},
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                text=True,
+            )
+            self._ranks.append(self.enter_context(process))
+            self.callback(process.kill)
+
+    def take_turn(self, work: str) -> Turn:
+        self._signal(signal.SIGCONT)
+        for it in self._ranks:
+            print(work, file=it.stdin, flush=True)
+        lines = [it.stdout.readline() for it in self._ranks if it.stdout]
+        if not all(lines):
+            raise SystemExit(f"a rank has failed in {work}: {[it.poll() for it in self._ranks]}")
+        self._signal(signal.SIGSTOP)
+        rows = list(map(json.loads, lines))
+        rates = [it["rates"] for it in rows]
+        return Turn(
+            [max(times) for times in zip(*(it["ms"] for it in rows), strict=True)],
+            max(statistics.fmean(it["ms"]) for it in rows),
+            rows[0]["loss"],
+            {key: statistics.fmean(it.get(key, 0) for it in rates) for key in set().union(*rates)},
+        )
+
+    def end(self) -> None:
+        self._signal(signal.SIGCONT)
+        for pipe in filter(None, (it.stdin for it in self._ranks)):
+            pipe.close()
+        if any(codes := [it.wait(60) for it in self._ranks]):
+            print(f"ranks ended with {codes} after their last turn", file=sys.stderr)
+
+    def _signal(self, number: int) -> None:
+        for it in self._ranks:
+            it.send_signal(number)
