@@ -1926,3 +1926,16 @@ Someone who made none of these changes read the difference of every file in `pyt
 | The writer in `test_run_silence.py`; the NIC in the agent's `link/model.rs` | These were not listed above. Both are stricter: stale ranks now outlive their errors, and the NIC gives no count of frames unless asked |
 
 The change of `no_rank_is_busy_in_a_recovery` was then undone, with the product's change that had made it fail ([uplinks.md](uplinks.md#hosts)). That test is as at `7b8df9d9`.
+
+## With `latest` for every `start`
+
+Not yet read by another.
+
+| Test | Change | Why |
+|---|---|---|
+| Seven scripts with a `start`, in `test_train.py`, `test_run.py`, `test_train_checkpoints.py`, `test_train_scripts.py` and `test_snapshot_calls.py` | They give `latest` | It is the upgrade step |
+| `test_snapshot_precedence.py`: the cases with no `latest`, which asked `start` | One test of the refusal, with a name and without. The others run with `latest`, and now with `every=50` and with no name too | That path is deleted |
+| Its two expected failures | They pass. The second kill of the replay comes in step 41 and not 22, and the agent gives `latest` | The replay now starts at 40, so it has no step 22. The script's step now fails if it would write any earlier checkpoint |
+| Its test that the snapshot stays | With `every=50` the replay is from step 2, for a kill in the step that writes the checkpoint and in the next | Stricter: it was from step 8, for the second only |
+| `test_a_kill_in_the_replay_and_a_move_to_another_host_lose_no_digest` | The refusal need not name rank 0 | Digests are summed, so none names a rank |
+| The tests of a damaged digest and of slices | They follow the rows' new form | |

@@ -34,7 +34,7 @@ The step must also end with a wait for the device. A deferred copy would avoid t
 The prototype had four gaps. It compared only at the end of the replay, by when later steps could have written checkpoints. It held the digests only in memory between taking over a folder and writing its own, so a second kill lost them.
 A damaged line would have refused a sound run. And every rank gathered every rank's digests.
 
-To send each digest to another host was not built. It would add a message to every step, for state that a lost host's ranks alone had, and that had reached no other rank.
+Each digest at first stayed on its own host, and was lost with it. The ranks now sum theirs in the all-reduce that ends each step, so any one host can check all ranks' state. They share one number of slices for that, and a refusal no longer names a rank.
 
 ### What no comparison can see
 
@@ -58,14 +58,21 @@ So the last two are limits of cost, and not of logic. They were left, since `tor
 |---|---|
 | Nothing | The prototype. A default would still overwrite a checkpoint |
 | Ask `start` at every resumption | [Tried and undone](bugs/TD4-an-old-snapshot-outranks-a-later-checkpoint.md): a `start` erased its metrics each time |
-| Refuse every `start` with no `latest` | Complete, but it stops the first example of the released documents, in runs that can hardly meet the fault |
-| **Refuse a named run. Have any other ask `start`, but only if it may have gone on without the snapshot** | Kept |
+| Refuse a named run. Have any other ask `start`, but only if it may have gone on without the snapshot | Kept at first, up to `9fe4f9d0`. Its signs were a later record, a later step's digest, a survivor's memory, and a gap in the launcher's count of restarts. An elastic torchrun counts no job that an agent has sat out, so that agent still lost a checkpoint |
+| Ask `start` whenever the launcher cannot show that the host was in the last job | Not built. It mends that agent, but not a replay that is cut short, and under every elastic torchrun it brings back the erased metrics |
+| **Refuse every `start` with no `latest`** | Kept. It stops the first example of the released documents until one argument is added. Nothing less is whole: only `start` can see a checkpoint, and it may not be asked after each step |
 
-The prototype looked only at an earlier job's snapshot. A living job's own goes stale too, if later ones are skipped for lack of room, or are lost while an old host returns. So the signs are a later record, a later step's digest,
-a survivor's memory, and a gap in the launcher's count of restarts. An elastic torchrun counts no job that an agent has sat out, which leaves one case to `latest`.
+The second question was how far a checkpoint may be past a snapshot. A replay writes its checkpoints again. If it writes two, is cut short between them, and the snapshot is then lost, a shared file has gone back.
 
-To yield to every checkpoint that is later than the snapshot was not built. A checkpoint often lacks the generators, so an ordinary recovery would no longer be exact. Within a snapshot's life the replay writes the same checkpoints again.
-That life was at first counted to the next snapshot's due step, which [left the bug in place](bugs/TD4-an-old-snapshot-outranks-a-later-checkpoint.md) under the default `every`.
+| Option | Outcome |
+|---|---|
+| As far as the next snapshot's due step, and then as far as the last step with a digest | Both [left the bug in place](bugs/TD4-an-old-snapshot-outranks-a-later-checkpoint.md) under the default `every` |
+| Not at all | Not built. A checkpoint often lacks the generators, so an ordinary recovery would no longer be exact |
+| Ask `latest` only now and then | Not built. Two checkpoints between two questions look like one |
+| **As far as the first step that is not known to have written none. Each new checkpoint brings on a snapshot** | Kept. One rule covers other hosts, skipped and lost snapshots, damaged digests and a replay that is cut short. It needs no count of restarts and never asks `start` |
+
+All ranks must agree that a snapshot is due, so each step ends with an all-reduce of six integers. That carries the steps' digests too.
+A recovery is inexact, with a warning, in one new case: two steps in a row write checkpoints, and the fault comes in the second. The replay would have taken the file back by one step.
 
 ## A snapshot is a cache, and misses on any doubt
 

@@ -111,7 +111,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
 - [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
-- [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md). Partly mended. An elastic torchrun with spare agents still needs `latest`, and a replay that is cut short can leave an earlier checkpoint.
 - [TG3, TH2: A numbered folder ends the run](TG3-a-numbered-folder-ends-the-run.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
@@ -664,6 +663,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [TD1: A dated folder ends the run](TD1-a-dated-folder-ends-the-run.md).
 - [TD2: A checkpoint that is read before `train` is refused](TD2-a-checkpoint-read-before-train-is-refused.md).
 - [TD3: A stream's last batches end the run](TD3-a-streams-last-batch-ends-the-run.md).
+- [TD4: An old snapshot outranks a later checkpoint](TD4-an-old-snapshot-outranks-a-later-checkpoint.md).
 - [TD6: Two releases erase each other's snapshots](TD6-two-releases-erase-each-others-snapshots.md).
 - [TD7, TD8: A worker draws again as it opens its data](TD7-a-worker-draws-again-as-it-opens.md). Mended, by a refusal where the stream cannot be brought back.
 - [TD9: A worker that is killed during a snapshot ends the run](TD9-a-killed-worker-ends-the-run.md).

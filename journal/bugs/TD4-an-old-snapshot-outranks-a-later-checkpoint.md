@@ -1,6 +1,6 @@
 # TD4: An old snapshot outranks a later checkpoint
 
-**State:** partly mended. An elastic torchrun with spare agents still needs `latest`, and a replay that is cut short can leave an earlier checkpoint.
+**State:** mended.
 
 **Found by.** The testing of `train` and the launcher, on `f1905124`.
 
@@ -8,11 +8,13 @@
 
 **Cause.** A's memory is the same whether or not B has run. Only `start` can tell, and it was not asked.
 
-**Fix.** [A snapshot yields to a later checkpoint](../three-rules-of-recovery.md#a-snapshot-yields-to-a-later-checkpoint). `Run` has `latest`, which a named run with a `start` must give. Any other run asks `start` when it may have gone on without the snapshot. Left: torchrun does not count the jobs that an agent has sat out, so a run with no `latest` cannot tell that such an agent's snapshot is old. With two real agents for one place, the one that had been paused took the checkpoint from 80 to 20.
+**Fix.** [A replay writes no checkpoint again but the latest](../three-rules-of-recovery.md#a-snapshot-yields-to-a-later-checkpoint). Every run with a `start` gives `latest`, which is asked after each step. A new checkpoint brings on a snapshot, and ends the last one's life.
 
-That fix at first took a snapshot's life to last until its successor was due. With the default `every` and short steps that is many checkpoints later, and the same script, with `latest`, still went from 80 to 20. The life now ends one step after the last one whose digest the snapshot's hosts have. If those digests are missing, as in a folder of `7b8df9d9`'s, a checkpoint more than two steps past the snapshot displaces it.
+The first fix required `latest` only of a named run. Any other asked `start` when it might have gone on without the snapshot. But torchrun does not count the jobs that an agent has sat out. With two real agents for one place, the one that had been paused took the checkpoint from 80 to 20.
 
-Also left: a run is killed at step 82 with a snapshot of step 2, is killed again at step 22 of the replay, and goes on to other hosts. Its one checkpoint file then has step 20, where a restart from checkpoints keeps 80. That takes two checkpoints within one snapshot's life, and costs at most that life. To yield to every later checkpoint would end it, but would make ordinary recoveries inexact. To take a snapshot whenever `latest` changes would end it too, but would ask `latest` in every step. Neither was built.
+That fix at first took a snapshot's life to last until its successor was due. With the default `every` and short steps that is many checkpoints later, and the same script, with `latest`, still went from 80 to 20. The life was then made to end one step after the last one whose digest the snapshot's hosts had.
+
+That left a third case. A run is killed at step 82 with a snapshot of step 2, is killed again at step 22 of the replay, and goes on to other hosts. Its one checkpoint file then has step 20, where a restart from checkpoints keeps 80. A fourth was found in mending it: with snapshots far apart, a living job whose later ones were lost replayed an old one across several checkpoints, since only the furthest digest counted.
 
 An earlier fix was built and undone. A named run's new launch asked `start` once, on a build that it threw away, and took a checkpoint that was past the next snapshot's commit. The script then held. But a `start` that finds no checkpoint may begin the run's files anew, and one erased its metrics at every resumption (TE1). That is plainer use than this bug, and `7c2265bb` promises that `start` runs only if there is no snapshot.
 
@@ -20,6 +22,6 @@ A second was tried: `start` ran in a forked child, which an audit hook ended at 
 
 No fix was possible with `start` alone. A's memory is the same in both cases, and B has left no trace but what only `start` knows how to read. A note of `train`'s own would need storage that all hosts share, and it is given none.
 
-**Test.** `python/tests/test_snapshot_precedence.py`. Its two expected failures are the cases that are left.
+**Test.** `python/tests/test_snapshot_precedence.py`. Its step fails if it would write an earlier checkpoint, and one test draws hosts, kills and checkpoints from seeds.
 
-**Cost.** A named run with a `start` is refused until it gives `latest`.
+**Cost.** A run with a `start` is refused until it gives `latest`. Each step asks that and ends with a small all-reduce, and each checkpoint costs a snapshot.

@@ -51,7 +51,7 @@ def build():
         time.sleep(0.1)
         while n == 150 and not os.path.exists(f"{folder}/end"):
             time.sleep(0.01)
-    return graywire.torch.Run(step, state, start=lambda: note("start") or 0)
+    return graywire.torch.Run(step, state, start=lambda: note("start") or 0, latest=lambda: 0)
 
 trained = graywire.torch.train(build, 152, every=2, memory=f"{folder}/memory").state["model"]
 learn, state = make()

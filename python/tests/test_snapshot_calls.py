@@ -372,7 +372,7 @@ def test_memory_that_build_leaves_unwritten_does_not_make_a_restart_another_call
                     it.zero_()
                 return 0
 
-            return Run(lambda n: seen.append(n), {"tensors": tensors}, start, ignore=[seen])
+            return Run(lambda n: seen.append(n), {"tensors": tensors}, start, [seen], lambda: 0)
 
         seen = []
         train(build, STEPS, every=2, memory=tmp_path)

@@ -184,7 +184,7 @@ def counting(folder, trip=lambda *_: None):
             trip("end", n)
             note(n)
 
-        return Run(step, {"total": total}, start=lambda: note("start") or 0)
+        return Run(step, {"total": total}, start=lambda: note("start") or 0, latest=lambda: 0)
 
     return build
 

@@ -206,7 +206,7 @@ def test_te3_starts_step_counts_only_if_the_steps_can_reach_it(attempt, tmp_path
                 it.total.add_(getattr(options, f"{'ab'[n % 2]}_weight"))
 
             it = Trainer("runs", dies_at, seen)
-            return Run(step, {"total": it.total}, lambda: resume(), ignore=[seen, FAULTS])
+            return Run(step, {"total": it.total}, lambda: resume(), [seen, FAULTS], lambda: 0)
 
         options, seen = argparse.Namespace(a_weight=1, b_weight=2), []
         (saved := options if is_shared else argparse.Namespace()).resume_step = saved_at

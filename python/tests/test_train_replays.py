@@ -94,14 +94,14 @@ def test_a_kill_in_the_replay_and_a_move_to_another_host_lose_no_digest(tmp_path
     trial.run("harmed", stop=12), trial.run("harmed", stop=10)
     for old, new in ("0", "2"), ("1", "0"), ("2", "1"):
         (tmp_path / f"memory{old}").rename(tmp_path / f"memory{new}")
-    assert all("rank 0: step 11 gave other bits" in str(it) for it in trial.run("harmed"))
+    assert all("step 11 gave other bits" in str(it) for it in trial.run("harmed"))
 
 
 def test_a_damaged_digest_refuses_nothing(tmp_path):
     trial = Trial(tmp_path, lambda _: fitting(layers()), size=1)
     trial.run("harmed", stop=12)
     (file,) = tmp_path.glob("memory0/*/*/steps.*")
-    file.write_bytes(file.read_bytes().replace(b" 10 1 ", b" 11 1 ")[:-3])
+    file.write_bytes(file.read_bytes().replace(b"\n10 1 ", b"\n11 1 ")[:-3])
     assert trial.run("harmed") == [None]
 
 
@@ -191,13 +191,16 @@ def test_the_sums_for_a_gpu_show_a_change_and_an_exchange_of_rows_or_columns(kin
 
 
 @pytest.mark.parametrize(("step_s", "slices"), [(1e9, 1), (0, 4)])
-def test_a_large_state_is_sliced_only_if_its_digest_takes_too_long(tmp_path, step_s, slices):
+def test_a_large_state_is_sliced_only_if_its_digest_takes_too_long(
+    tmp_path, monkeypatch, step_s, slices
+):
+    monkeypatch.setattr(history, "total", lambda *numbers: [*map(int, numbers)])
     folder = types.SimpleNamespace(path=tmp_path)
     past = history.History(types.SimpleNamespace(rank=0, folder=lambda _: folder))
     seal = Seal({}, (), State({"table": torch.zeros(2**23)}))
     for step in range(6):
-        past.check(step, seal, step_s)
-    assert [it.slices for it in past.rows if it.step > 3] == [slices] * 2
+        past.check(step, seal, step_s, False)
+    assert [it.slices for step in (4, 5) for it in past.rows[step]] == [slices] * 2
 
 
 def in_a_rate(_):
@@ -212,8 +215,10 @@ def on_a_lost_host_alone(_):
     return Run(lambda n: own.add_(in_a_file(n) * (n == 11 and dist.get_rank() == 3)), {"own": own})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="BK2: no digest that is left has it")
-@pytest.mark.parametrize("script", [in_a_rate, on_a_lost_host_alone])
+RATE = pytest.param(in_a_rate, marks=pytest.mark.xfail(strict=True, reason="BK2: no digest has it"))
+
+
+@pytest.mark.parametrize("script", [RATE, on_a_lost_host_alone])
 def test_known_issue_any_change_to_a_step_that_had_ended_is_refused(tmp_path, script):
     trial = Trial(tmp_path, script, size=4)
     trial.run("harmed", stop=12)

@@ -269,13 +269,13 @@ def a_value_in_a_functions_cache(run, model):
 @refused("`box.count` has changed")
 def start_sets_a_variable(run, model):
     box = SimpleNamespace(count=0)
-    run.start = lambda: setattr(box, "count", 1) or 0
+    run.start, run.latest = lambda: setattr(box, "count", 1) or 0, lambda: 0
     return lambda n: 1 + box.count * (n > 10)
 
 
 @refused("`start` gave the ranks different first steps")
 def ranks_start_from_different_checkpoints(run, model):
-    run.start = dist.get_rank
+    run.start = run.latest = dist.get_rank
     return lambda n: None
 
 
@@ -631,7 +631,7 @@ def an_optimizers_setting_is_a_list_from_a_configuration(run, model):
 
 @kept
 def start_reads_a_checkpoint(run, model):
-    run.start = lambda: (nn.init.ones_(model[0].bias), 3)[1]
+    run.start, run.latest = lambda: (nn.init.ones_(model[0].bias), 3)[1], lambda: 3
     return lambda n: None
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
+import torch
 import torch.distributed as dist
 
 from graywire import GraywireError
@@ -22,6 +23,12 @@ def gather(value: Any) -> list[Any]:
     rows = [None] * dist.get_world_size()
     dist.all_gather_object(rows, value)
     return rows
+
+
+def total(*numbers: float) -> list[int]:
+    """Each one's sum over all ranks, in whole numbers."""
+    dist.all_reduce(sums := torch.tensor([*map(int, numbers)], device="cpu"))
+    return sums.tolist()
 
 
 def catch_up() -> None:

@@ -34,11 +34,13 @@ _MOST_MEMBERS, _LAST_MEMBERS = 2**10, 2**5
 _MOST_VALUES = 2**13
 #: On a GPU a tensor is folded into rows of this many elements.
 _WIDTH = 2**12
+#: Of a digest. Those of half a million ranks can be summed in 64.
+_BITS = 44
 _INTEGERS = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 _PLAIN = torch.Tensor, torch.nn.Parameter
 
 
-def checksum(seal: Seal, step: int, slices: int) -> tuple[str, int]:
+def checksum(seal: Seal, step: int, slices: int) -> tuple[int, int]:
     """Returns the digest, and the bytes of the weights' and declared arrays' slices in it."""
     state, values = seal.state, list(itertools.islice(_values(seal), _MOST_VALUES))
     arrays = [it for it in values if not is_value(it)]
@@ -62,7 +64,7 @@ def checksum(seal: Seal, step: int, slices: int) -> tuple[str, int]:
         else:
             memories.append(Memory(raw(it).data))
     memories += [Memory(raw(torch.cat(it)).data) for it in folded.values()]
-    return f"{digest(memories):032x}", size
+    return digest(memories) >> 128 - _BITS, size
 
 
 def fold(tensor: torch.Tensor) -> list[torch.Tensor]:

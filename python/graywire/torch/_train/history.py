@@ -1,9 +1,10 @@
 """A recovery never contradicts a step that has ended.
 
-Each step leaves a digest of the state in its rank's folder, and must give it again in a replay.
+Each step leaves a digest of all ranks' state on every host, and must give it again in a replay.
 That needs no knowledge of where a script has hidden the state that did not come back.
 """
 
+import collections
 import contextlib
 import secrets
 import time
@@ -14,7 +15,7 @@ from typing import NamedTuple
 
 import torch
 
-from graywire.torch._train.agreement import agree, gather
+from graywire.torch._train.agreement import Refused, gather, total
 from graywire.torch._train.checksums import checksum
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import HISTORY, entries
@@ -22,6 +23,8 @@ from graywire.torch._train.seal import Seal
 
 #: Digests take at most about this share of the steps' time, unless they have few bytes.
 SHARE, _FEW_BYTES = 0.01, 2**23
+#: Each row's CRC starts from this. Raise it when digests change, so that no old row is believed.
+_FORM = 1
 CAUSES = (
     "It depends on a clock, a file, another process, a library's own state, or a kernel that is "
     "not deterministic. For such kernels, `compare=False` drops only this comparison"
@@ -29,11 +32,15 @@ CAUSES = (
 
 
 class Row(NamedTuple):
-    rank: int
+    """Of a step that all ranks have ended. Every rank keeps the same."""
+
     step: int
+    #: Zero without `compare`.
     slices: int
-    #: Empty without `compare`.
-    digest: str
+    #: The sum of the ranks' digests.
+    digest: int
+    #: Whether some rank has seen a new checkpoint.
+    has_saved: int
 
 
 class History:
@@ -42,51 +49,58 @@ class History:
     def __init__(self, directory: Directory) -> None:
         self.directory, self.lineage = directory, ""
         self._slices, self._file = 1, HISTORY + secrets.token_hex(8)
-        #: This rank's. A host that returns may bring a second digest of a step.
-        self.rows: set[Row] = set()
-        #: The step after the last one that any rank had ended before this recovery.
-        self.reached = 0
+        #: By step. A host that returns may bring a second digest of one.
+        self.rows = collections.defaultdict[int, set[Row]](set)
 
     def recall(self, lineage: str) -> None:
         """All ranks do this together, once they have taken over the lineage's folders."""
-        rows = self.rows if lineage == self.lineage else set()
+        rows = self.rows.values() if lineage == self.lineage else ()
         self.lineage, rank = lineage, self.directory.rank
-        rows = rows.union(*map(_read, self._files()))
-        end = max((it.step + 1 for it in rows), default=0)
-        told = gather((end, [it for it in rows if it.rank != rank]))
-        self.reached = max(it[0] for it in told)
-        self.rows = {it for it in rows.union(*(x[1] for x in told)) if it.rank == rank}
+        kept = set[Row]().union(*map(_read, self._files()))
+        kinds = gather(hash(own := frozenset(kept.union(*rows))))
+        told = gather(own if kinds.index(kinds[rank]) == rank else ())
+        self.rows.clear()
+        for it in (found := set[Row]().union(*told)):
+            self.rows[it.step].add(it)
+        if found - kept:
+            self._append(found - kept)
 
-    def check(self, step: int, seal: Seal | None, step_s: float) -> float:
-        """All ranks do this when a step has ended. With no ``seal``, it notes only that.
+    def first_that_may_have_saved(self, step: int) -> int:
+        while (rows := self.rows.get(step)) and not any(it.has_saved for it in rows):
+            step += 1
+        return step
 
-        Returns the seconds that the digest has taken.
-        """
+    def check(self, step: int, seal: Seal | None, step_s: float, has_saved: bool) -> bool:
+        """All ranks do this to end a step. Returns whether any of them ``has_saved``."""
         began = time.monotonic()
         for device in {it.device for it in seal.state.tensors if it.is_cuda} if seal else ():
             torch.cuda.synchronize(device)
-        step_s, began = step_s + time.monotonic() - began, time.monotonic()
-        known, is_replay = list[Row](), step < self.reached
-        if seal and is_replay:
-            known = [it for it in self.rows if it.step == step and it.digest]
-            is_odd = any(checksum(seal, step, it.slices)[0] != it.digest for it in known)
+        step_s += time.monotonic() - began
+        known = {it.slices for it in self.rows[step] if it.slices} or {self._slices}
+        for slices in sorted(known) if seal else [0]:
+            began = time.monotonic()
+            digest, size = checksum(seal, step, slices) if seal else (0, 0)
+            own = digest, has_saved, size - _FEW_BYTES, size - _FEW_BYTES // 2
+            took, allowed = time.monotonic() - began, SHARE * step_s
+            digest, saves, excess, half, took, allowed = total(*own, 1e6 * took, 1e6 * allowed)
             # No later step may write a checkpoint of what has been contradicted.
-            agree(f"step {step} gave other bits when it was run again. {CAUSES}" * is_odd)
-        if not known:
-            digest, size = checksum(seal, step, self._slices) if seal else ("", 0)
-            self.rows.add(row := Row(self.directory.rank, step, self._slices, digest))
+            if any(it.slices == slices and it.digest != digest for it in self.rows[step]):
+                raise Refused(f"step {step} gave other bits when it was run again. {CAUSES}")
+        if (row := Row(step, slices, digest, min(saves, 1))) not in self.rows[step]:
+            self.rows[step].add(row)
             self._append({row})
-            if (took := time.monotonic() - began) > SHARE * step_s and size > _FEW_BYTES:
-                self._slices *= 2
-            elif self._slices > 1 and (2 * took < SHARE * step_s or 2 * size <= _FEW_BYTES):
-                self._slices //= 2
-        return time.monotonic() - began
+        if took > allowed and excess > 0:
+            self._slices = 2 * slices
+        elif slices > 1 and (2 * took < allowed or half <= 0):
+            self._slices = slices // 2
+        return saves > 0
 
     def forget(self, before: int) -> None:
         """Comes when the snapshot of that step has committed."""
         old, self._file = self._files(), HISTORY + secrets.token_hex(8)
-        self.rows = {it for it in self.rows if it.step >= before}
-        for path in old if self._append(self.rows) else ():
+        for step in [it for it in self.rows if it < before]:
+            del self.rows[step]
+        for path in old if self._append(set[Row]().union(*self.rows.values())) else ():
             with contextlib.suppress(OSError):
                 path.unlink()
 
@@ -100,7 +114,7 @@ class History:
         path = self.directory.folder(self.lineage).path / self._file
         with contextlib.suppress(OSError), open(path, "ab", buffering=0) as file:
             # A row that was cut short spoils no other.
-            data = b"".join(b"\n%b %08x" % (it, zlib.crc32(it)) for it in lines)
+            data = b"".join(b"\n%b %08x" % (it, zlib.crc32(it, _FORM)) for it in lines)
             return file.write(data) == len(data)
         return False
 
@@ -109,6 +123,5 @@ def _read(path: Path) -> Iterator[Row]:
     """The rows that are sound."""
     with contextlib.suppress(FileNotFoundError, IsADirectoryError, PermissionError):
         for text, _, check in (it.rpartition(b" ") for it in path.read_bytes().split(b"\n")):
-            if text and check == b"%08x" % zlib.crc32(text):
-                rank, step, slices, digest = text.decode().split(" ")
-                yield Row(int(rank), int(step), int(slices), digest)
+            if text and check == b"%08x" % zlib.crc32(text, _FORM):
+                yield Row(*map(int, text.split()))

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import torch.distributed as dist
 
-from graywire.torch._train import records, runs, watcher
+from graywire.torch._train import records, watcher
 from graywire.torch._train.agreement import catch_up, gather
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import entries, is_sound, mark, marks, read, unmark
@@ -22,8 +22,6 @@ from graywire.torch._train.records import Ranks, Record, ranks_by_name
 #: A folder's marks: its call has returned; it has raised, and the process has yet to exit; the
 #: script or its wrapper is known to have gone on to something else.
 RETURNED, RAISED, ENDED = "returned", "raised", "ended"
-#: With the launcher's count of restarts, the mark of the last job that went on in a lineage.
-_JOB = "job."
 
 
 class Standing(enum.IntEnum):
@@ -71,8 +69,6 @@ class Lineages:
         self.unfinished: set[str] = set()
         #: Those of this attempt's earlier calls, which nobody expects this one to resume.
         self.past: set[str] = set()
-        #: Those that the launcher's last job is not known to have gone on in.
-        self.skipped: set[str] = set()
 
     def search(self) -> Found | None:
         """The furthest snapshot that may be this call's, and all of whose pieces exist."""
@@ -105,9 +101,8 @@ class Lineages:
         idle = self.furthest.keys() - self.passed_over().keys()
         self.spent = (self.spent | self.own() | (self.unfinished & (alike | idle))) - {lineage}
         path = self.directory.folder(lineage).path
-        mark(path, words := {self.attempt, f"{_JOB}{runs.restarts()}"})
-        unmark(path, marks(path) - words)
-        self.skipped.discard(lineage)
+        mark(path, [self.attempt])
+        unmark(path, marks(path) - {self.attempt})
 
     def own(self) -> set[str]:
         return {it for it, standing in self.standings.items() if standing == Standing.OWN}
@@ -176,9 +171,6 @@ class Lineages:
         for lineage in new:
             head, seen = self.furthest[lineage], folders[lineage]
             words = set().union(*(it.marks for it in seen))
-            jobs = (int(it.removeprefix(_JOB)) for it in words if it.startswith(_JOB))
-            if max(jobs, default=0) + 1 < runs.restarts():
-                self.skipped.add(lineage)
             if lineage in earlier or words & {RETURNED, ENDED}:
                 for path in self._folders_of({lineage}):
                     mark(path, [ENDED])

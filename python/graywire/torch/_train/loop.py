@@ -81,7 +81,7 @@ class _Training:
         run, session, twin, at = self.restore()
         _lease.has_loaded()
         known = snapshots.record
-        due = known.due if known else at
+        due, saved_at = known.due if known else at, at
         check, first = at + 1 if known else None, known.first if known else at
         # Since the last snapshot: the seconds of snapshots, steps and their digests, and the steps.
         paused = stepped = digested = count = 0.0
@@ -119,7 +119,10 @@ class _Training:
             run.step(at)
             end_calls()
             step_s, seal = time.monotonic() - began, session.seal if self.compare else None
-            digested += min(snapshots.history.check(at, seal, step_s), history.SHARE * step_s)
+            has_saved = precedence.has_saved(run, saved_at, at + 1)
+            if snapshots.history.check(at, seal, step_s, has_saved):
+                due = saved_at = at + 1
+            digested += min(time.monotonic() - began - step_s, history.SHARE * step_s)
             at, count, stepped = at + 1, count + 1, stepped + step_s
             if at > self.furthest:
                 self.furthest, self.failures = at, 0
@@ -135,8 +138,7 @@ class _Training:
         return at + max(math.ceil(paused * count / max(allowed, 1e-9)), 1)
 
     def restore(self) -> tuple[Run, Session, Twin, int]:
-        order = precedence.Precedence(self.snapshots)
-        while not (claimed := self.claim(order)):
+        while not (claimed := self.claim()):
             pass
         run, session, twin, saved = claimed
         # Later, a thread may be one that a step has started to write a checkpoint.
@@ -154,7 +156,7 @@ class _Training:
         agree(complaint, at)
         return run, session, twin, at
 
-    def claim(self, order: precedence.Precedence) -> tuple[Run, Session, Twin, Saved | None] | None:
+    def claim(self) -> tuple[Run, Session, Twin, Saved | None] | None:
         """Builds for the furthest snapshot. Returns nothing if it must fetch and build again."""
         streams = self.snapshots.fetch()
         saved = Saved(streams) if streams else None
@@ -165,7 +167,7 @@ class _Training:
             compiling.load(saved.compiled if saved else {})
         run, session = self.rebuild(origin, saved.survey if saved else None)
         made, twin = self.fingerprint(session), Twin(None)
-        if saved and not order.lets_load(run):
+        if saved and not precedence.lets_load(self.snapshots, run):
             return None
         if self.compare and not saved:
             warn_of_kernels(session)

@@ -51,8 +51,8 @@ class Run:
     #: What steps may change, or a restart find changed, although no weight depends on it: objects,
     #: or the names of variables, of environment variables and of packages.
     ignore: Sequence[Any] = ()
-    #: The step that ``start`` would return now. It changes nothing. A snapshot that the checkpoint
-    #: has left behind is passed over. A named run that has a ``start`` needs this.
+    #: The step that ``start`` would return now, which a run with a ``start`` must give. It is asked
+    #: after every step, so it should be quick, and it changes nothing.
     latest: Callable[[], int] | None = None
 
 
