@@ -73,7 +73,7 @@ class NumPy:
         self.rank, self.size = self._comm.rank, self._comm.size
 
     def allocate(self, elements: int, dtype: torch.dtype) -> Tensor:
-        return torch.empty(elements, dtype=dtype)
+        return torch.from_numpy(self._comm.empty(elements * dtype.itemsize, "u1")).view(dtype)
 
     def operand(self, tensor: Tensor) -> Any:
         if tensor.dtype == torch.bfloat16:

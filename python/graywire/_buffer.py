@@ -1,12 +1,22 @@
 """Arrays, as the engine sees them."""
 
+import ctypes
 import sys
 from typing import Any, NamedTuple
 
-from graywire._native import Memory
+from graywire._native import Communicator, Memory
 
 _NATIVE_ORDER = "@=" + ("<" if sys.byteorder == "little" else ">")
 _FLOATS = {"d": "f64", "f": "f32", "e": "f16", "?": "bool"}
+
+
+def bucket_of(communicator: Communicator, size: int) -> Any | None:
+    """So many bytes that the server's other ranks read where they lie, unless any would do as well."""
+    if not (bucket := communicator.bucket(size)):
+        return None
+    memory: Any = (ctypes.c_char * size).from_address(bucket.address)
+    memory.owner = bucket
+    return memory
 
 
 class Buffer(NamedTuple):

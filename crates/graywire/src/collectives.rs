@@ -30,11 +30,14 @@ impl Communicator {
     }
 
     /// For bindings: memory that keeps its address, and that the server's other ranks read where it
-    /// lies if it is the input of an all-reduce or a reduce-scatter. A forked child does not have it.
-    /// `None` if ordinary memory would do as well.
+    /// lies if it is the input of an all-reduce or a reduce-scatter. `None` if ordinary memory would do as well.
     #[doc(hidden)]
     pub fn allocate_bucket(&self, bytes: usize) -> Option<Bucket> {
-        self.driver().identity().buckets.allocate(bytes)
+        let identity = self.driver().identity();
+        let server = |&rank| self.layout().server_of(rank);
+        let own = server(&self.members()[self.rank() as usize]);
+        self.members().iter().filter(|it| server(it) == own).nth(1)?;
+        identity.buckets.allocate(bytes)
     }
 
     /// For bindings: the memory of [`Settings::gpu_mib`](crate::Settings::gpu_mib), if there is any.

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 
 mod buffers;
 
-pub use buffers::keep_whole;
+pub use buffers::{keep_whole, run_first};
 
 static DESCRIPTORS: Marks = Marks::new();
 static DEPTH: AtomicU32 = AtomicU32::new(0);

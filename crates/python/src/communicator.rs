@@ -9,6 +9,7 @@ use graywire::{Call, Collective, Error, FencedCall, Member, Rank, Request, Setti
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 
+use crate::bucket::Bucket;
 use crate::error::{in_range, parse, raise};
 use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
@@ -248,6 +249,11 @@ impl Communicator {
             step,
         };
         self.checked(Request::Collective(call, buffers), deadline)
+    }
+
+    /// `None` if ordinary memory would do as well.
+    fn bucket(&self, py: Python<'_>, bytes: usize) -> Option<Bucket> {
+        py.detach(|| self.0.allocate_bucket(bytes)).map(Bucket)
     }
 
     /// Memory for one all-reduce of so many `bytes`, if this rank has room on the GPU of that `index`.

@@ -3,6 +3,7 @@
 //! It is kept thin: it pins memory, lets go of the interpreter's lock whenever it may block, and turns
 //! errors into exceptions. What a user sees is in `python/graywire`.
 
+mod bucket;
 mod claims;
 mod communicator;
 mod error;
@@ -41,7 +42,7 @@ mod native {
     use crate::{exit_status::create_at_success, memory::digest, walk::Walk};
 
     #[pymodule_export]
-    use crate::keys::read_key;
+    use crate::{bucket::Bucket, keys::read_key};
 
     #[pymodule_export]
     use crate::launch::{

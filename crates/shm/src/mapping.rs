@@ -18,8 +18,11 @@ use nix::sys::mman::{
     MapFlags, MmapAdvise, ProtFlags, madvise, mmap, mmap_anonymous, mprotect, munlock, munmap,
 };
 
-/// How much more of a mapping is made accessible at a time, and how much is let go of at a time.
-const STEP_BYTES: usize = 16 << 20;
+/// How much of a mapping is made accessible, filled or let go of at a time.
+pub(crate) const STEP_BYTES: usize = 16 << 20;
+
+/// Every mapping begins on such a boundary, so that a file's huge pages can be mapped as such.
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// A file in memory. Only the pages that have been written cost anything.
 ///
@@ -50,7 +53,8 @@ impl Mapping {
         file.set_len(bytes as u64)?;
         // A file that shrank would turn a neighbour's next read into SIGBUS.
         fcntl(&file, FcntlArg::F_ADD_SEALS(SealFlag::F_SEAL_SHRINK))?;
-        let mapping = Self::map(&file, bytes, ProtFlags::PROT_READ | ProtFlags::PROT_WRITE)?;
+        let mut mapping = Self::private(bytes)?.show(&file)?;
+        mapping.protection |= ProtFlags::PROT_WRITE;
         let read_only = File::open(format!("/proc/self/fd/{}", file.as_raw_fd()));
         Ok((mapping, read_only.unwrap_or(file).into()))
     }
@@ -66,14 +70,6 @@ impl Mapping {
         let mut shown = Self::at(base, bytes, ProtFlags::PROT_READ, MmapAdvise::MADV_REMOVE);
         shown.held_bytes = std::mem::ManuallyDrop::new(self).held_bytes;
         Ok(shown)
-    }
-
-    fn map(file: &File, bytes: usize, protection: ProtFlags) -> io::Result<Self> {
-        let length = NonZeroUsize::new(bytes).ok_or(io::ErrorKind::InvalidData)?;
-        let flags = MapFlags::MAP_SHARED | MapFlags::MAP_NORESERVE;
-        // SAFETY: the kernel picks an unused address.
-        let base = unsafe { mmap(None, length, ProtFlags::PROT_NONE, flags, file, 0)? };
-        Ok(Self::at(base, bytes, protection, MmapAdvise::MADV_REMOVE))
     }
 
     fn at(
@@ -99,12 +95,19 @@ impl Mapping {
 
     /// Memory that no neighbour can map. Unlike a file's, most kernels will give it huge pages.
     pub fn private(bytes: usize) -> io::Result<Self> {
-        let length = NonZeroUsize::new(bytes).ok_or(io::ErrorKind::InvalidData)?;
+        let padded = bytes.checked_add(HUGE_PAGE_BYTES).filter(|_| bytes > 0);
+        let length = padded.and_then(NonZeroUsize::new).ok_or(io::ErrorKind::InvalidData)?;
         let protection = ProtFlags::PROT_READ | ProtFlags::PROT_WRITE;
         let flags = MapFlags::MAP_PRIVATE | MapFlags::MAP_NORESERVE;
-        // SAFETY: the kernel picks an unused address, and the advice changes no contents.
+        // SAFETY: the kernel picks an unused address, only the padding is unmapped, and the advice
+        // changes no contents.
         let base = unsafe {
-            let base = mmap_anonymous(None, length, ProtFlags::PROT_NONE, flags)?;
+            let start = mmap_anonymous(None, length, ProtFlags::PROT_NONE, flags)?.cast::<u8>();
+            let before = start.align_offset(HUGE_PAGE_BYTES);
+            let whole_bytes = bytes.next_multiple_of(libc::sysconf(libc::_SC_PAGESIZE) as usize);
+            let _ = munmap(start.cast(), before);
+            let _ = munmap(start.add(before + whole_bytes).cast(), HUGE_PAGE_BYTES - before);
+            let base = start.add(before).cast();
             let _ = madvise(base, bytes, MmapAdvise::MADV_HUGEPAGE);
             base
         };

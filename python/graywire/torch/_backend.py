@@ -9,6 +9,7 @@ import torch.distributed as dist
 from torch._C._distributed_c10d import Backend
 
 from graywire._pytorch import NAME
+from graywire.torch._buckets import allocate
 from graywire.torch._group import Group
 from graywire.torch._untraced import untraced
 
@@ -37,6 +38,13 @@ class GraywireBackend(Backend):
     @property
     def options(self) -> Any:
         return Backend.Options(NAME, self.group.timeout)
+
+    def supports_tensor_alloc(self, device: torch.device | int) -> bool:
+        """DDP gives only the device's index, which for the CPU is -1."""
+        return device < 0 if isinstance(device, int) else device.type == "cpu"
+
+    def allocate_tensor(self, size: int, dtype: torch.dtype, device: torch.device) -> torch.Tensor:
+        return allocate(self.communicator, size, dtype, device)
 
     def split(self, _store: dist.Store, ranks: list[int], opts: Any) -> "GraywireBackend | None":
         if self.rank() not in ranks:

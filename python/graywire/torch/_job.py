@@ -21,6 +21,7 @@ from graywire._recovery import open_subgroup, recover_all, recover_each, shrink_
 from graywire._rendezvous import Rendezvous, Scope
 from graywire._stores import must_meet
 from graywire.torch._backend import GraywireBackend, label_shrunk_groups, leave_unwrapped
+from graywire.torch._buckets import serve_ddp, serve_fsdp2
 from graywire.torch._callbacks import await_callbacks, has_callbacks
 from graywire.torch._completer import all_threads, join
 from graywire.torch._detours import reroute_fp16_hook, reroute_gather_out, reroute_monitored_barrier
@@ -344,7 +345,9 @@ mark_default_timeout()
 reroute_fp16_hook()
 order_hooks_calls()
 cover_synchronize()
+serve_fsdp2()
 if _HAS_BACKENDS:
+    serve_ddp()
     reveal_failures()
     label_shrunk_groups()
     leave_unwrapped()

@@ -27,6 +27,7 @@ struct Fork {
     repairs: Repairs,
 }
 
+type Handler = extern "C" fn();
 type Repairs = Vec<(Repair, File, Vec<u8>)>;
 
 /// Holds a copy in a file in memory, which needs no address space, as far as `ulimit -f` allows.
@@ -78,13 +79,27 @@ fn copy_repairs(halted: &[Halted]) -> io::Result<Repairs> {
     Ok(repairs)
 }
 
-/// Covers this loan's output for as long as it lasts.
-pub fn keep_whole(lookout: Lookout) {
+fn register_handlers() {
     static HANDLERS: Once = Once::new();
     // SAFETY: the child's handler only reads files and frees memory, and releases a lock that its thread holds.
     HANDLERS.call_once(|| unsafe {
         libc::pthread_atfork(Some(prepare), Some(in_parent), Some(in_child));
     });
+}
+
+/// Registers handlers of forks that may change how outputs are mapped, and so must `prepare` first.
+///
+/// # Safety
+/// `in_child` must be safe in the child of a process that has other threads.
+pub unsafe fn run_first(prepare: Handler, in_parent: Handler, in_child: Handler) {
+    register_handlers();
+    // SAFETY: the caller vouches for it. The latest to be registered prepares first.
+    unsafe { libc::pthread_atfork(Some(prepare), Some(in_parent), Some(in_child)) };
+}
+
+/// Covers this loan's output for as long as it lasts.
+pub fn keep_whole(lookout: Lookout) {
+    register_handlers();
     let mut loans = LOANS.lock().unwrap_or_else(PoisonError::into_inner);
     if loans.len() == loans.capacity() {
         loans.retain(Lookout::is_live);
