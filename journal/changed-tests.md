@@ -1908,6 +1908,14 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 | Eight scripts in `audit/repros` | One `rig.py`. All use one loop of `int32` sums, with the bytes that each had. LK10's cables end on the switch's ports, with no namespace between, and the ranks of RB17 and VB10 write flight records | On `7b8df9d9` each still shows its bug, and each control holds |
 | KN9's script | Removed | KN9 is mended, and has tests in `test_forks.py`. The script no longer showed it |
 
+## Since 7b8df9d9: plain calls through PyTorch
+
+Not yet read by another.
+
+| Test | Old and new | Why |
+|---|---|---|
+| The stand-ins for a GPU, in `test_gpu_waits.py` (which `test_gpu_synchronize.py` uses) and `test_arena.py` | They pass CPU tensors off as a GPU's, by replacing functions that the extension module does not call. They now also turn `Group._run_plain` off: in the first for every call, and in the second for asynchronous ones | Asynchronous calls on CPU tensors no longer reach those functions. A real GPU's tensors never take that path. No assertion, fault or limit changed |
+
 ## The second reading of the changes since 7b8df9d9
 
 Someone who made none of these changes read the difference of every file in `python/tests` and the `tests` folders, up to `994ebeb2`. Unit tests inside `src`, and the scripts in `audit/repros`, were not read. No test was run with its fix taken out.

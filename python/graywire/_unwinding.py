@@ -6,10 +6,7 @@ exception before the call, and might make it twice. No ``try`` of ours can cover
 that the caller entered is watched until it ends.
 """
 
-import inspect
 import opcode
-import sys
-import threading
 from collections.abc import Callable
 from types import FrameType
 from typing import TypeVar
@@ -18,29 +15,14 @@ from graywire import _native
 
 T = TypeVar("T")
 
-#: The modules whose functions make calls.
-_ENTRIES = {
-    f"torch.distributed.{name}"
-    for name in ("distributed_c10d", "c10d_logger", "_functional_collectives")
-}
-
-#: The modules whose frames can lie between a caller and a stream.
-_BETWEEN = {
-    *(f"graywire.torch.{name}" for name in ("_stream", "_group", "_process_group", "_completer")),
-    *("graywire._communicator", "graywire._calls", "graywire._unwinding"),
-    *_ENTRIES,
-    *("torch._ops", "torch.overrides", "torch.utils._device"),
-    # Those of `@deprecated`.
-    *("typing_extensions", "warnings", "_py_warnings"),
-}
-
 
 class Watcher:
-    def __init__(self, frame: FrameType) -> None:
-        self.frame = frame
-        self.fences: list[Callable[[], None]] = []
-        #: The latest error that a call has raised under the frame.
-        self.error: Exception | None = None
+    """The extension module makes one of a frame, in ``on_unwinding``."""
+
+    frame: FrameType
+    fences: list[Callable[[], None]]
+    #: The latest error that a call has raised under the frame.
+    error: Exception | None = None
 
     def __call__(self, is_interrupted: bool = False) -> None:
         if is_interrupted or not self._has_told_caller():
@@ -61,20 +43,6 @@ class Watcher:
         return False
 
 
-def on_unwinding(fence: Callable[[], None], error: Exception | None = None) -> None:
-    """Runs ``fence`` unless the function that the caller called returns, or raises a call's own error."""
-    # No other thread runs handlers.
-    if threading.get_ident() != threading.main_thread().ident:
-        return
-    frame = _entered(sys._getframe(1))
-    watcher = _native.watcher()
-    if watcher is None or watcher.frame is not frame:
-        watcher = Watcher(frame)
-    watcher.fences.append(fence)
-    watcher.error = error or watcher.error
-    _native.watch(frame, watcher)
-
-
 def undo_if_raises(action: Callable[[], T], undo: Callable[[], None]) -> T:
     """Runs ``action``, and ``undo`` if the function that the caller called then raises.
 
@@ -82,31 +50,12 @@ def undo_if_raises(action: Callable[[], T], undo: Callable[[], None]) -> T:
     """
     try:
         # Otherwise the interpreter runs no handler on the way to the `except`, or on the way out.
-        if sys.version_info < (3, 11) or _native.is_hooked():
-            on_unwinding(undo)
+        if _native.needs_watch():
+            _native.on_unwinding(undo)
         return action()
     except BaseException:
         undo()
         raise
-
-
-def _entered(frame: FrameType) -> FrameType:
-    """A tensor's class, a mode or autograd may put frames of its own between an entry and the backend."""
-    entered, is_foreign = frame, False
-    while caller := frame.f_back:
-        module = str(caller.f_globals.get("__name__"))
-        if is_foreign and module in _BETWEEN:
-            break  # A signal handler has interrupted that frame.
-        # A generator is a context manager, whose exit the caller called.
-        is_between = module in _BETWEEN or frame.f_code.co_flags & inspect.CO_GENERATOR
-        if module in _ENTRIES or (is_between and frame is entered):
-            entered = caller
-        elif caller.f_code.co_name in ("__torch_function__", "__torch_dispatch__"):
-            is_foreign = False
-        elif not module.startswith("torch."):
-            is_foreign = True
-        frame = caller
-    return entered
 
 
 def note_raised(error: Exception) -> None:

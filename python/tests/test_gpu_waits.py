@@ -16,7 +16,7 @@ from test_signals import interrupt
 from test_torch_extras import init
 
 import graywire.torch
-from graywire.torch import _cuda, _tensors
+from graywire.torch import _cuda, _group, _tensors
 
 
 class Stream:
@@ -61,6 +61,8 @@ class Gpu:
         """For the rest of the process's life."""
         _cuda.torch, _cuda._runtime = self.torch, lambda: self
         _tensors._staging_for = lambda tensor: _cuda.Staging(tensor.device)
+        # The extension module would see that the tensors are the CPU's.
+        _group.Group._run_plain = lambda *_: None
         return self
 
     def current_stream(self, _):

@@ -14,7 +14,7 @@ use crate::error::{in_range, parse, raise};
 use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
 use crate::standing::Standing;
-use crate::{suspects, tensors, watch};
+use crate::{suspects, tensors, unwinding, watch};
 
 /// One rank's end of a group of ranks.
 #[pyclass(frozen)]
@@ -50,6 +50,8 @@ impl Communicator {
         variables: BTreeMap<String, String>,
         share: Option<(Duration, Duration)>,
     ) -> PyResult<Self> {
+        // Only the first time does this run Python, in which a handler could raise.
+        unwinding::runs_handlers(py)?;
         let settings = Settings::from_variables(&variables).map_err(raise)?;
         let settings = Settings { caller: Some(crate::launch::caller(py)?), ..settings };
         let (whole, (timeout, spent)) = (settings.join_timeout, share.unwrap_or_default());
@@ -173,7 +175,7 @@ impl Communicator {
     /// Fences this rank, whose caller was interrupted in these calls and cannot tell how they ended. If it
     /// `counts` them, the collectives that had not started do so now, and are refused. No list tells of a send or a
     /// receive that took effect, so that breaks its stream.
-    fn interrupt(&self, py: Python<'_>, calls: Vec<Py<Handle>>, counts: bool) {
+    pub fn interrupt(&self, py: Python<'_>, calls: Vec<Py<Handle>>, counts: bool) {
         self.0.note_error();
         self.abandon(py);
         if counts {
@@ -256,6 +258,13 @@ impl Communicator {
         py.detach(|| self.0.allocate_bucket(bytes)).map(Bucket)
     }
 
+    /// Runs a collective, unless a recovery or a watch on the caller's frame may be needed first. It
+    /// says whether the call has succeeded.
+    fn succeeds_unwatched(&self, py: Python<'_>, call: &Handle) -> PyResult<bool> {
+        let is_usual = self.1.failure().is_none() && !unwinding::needs_watch(py)?;
+        Ok(is_usual && call.wait(py, None)? && call.has_succeeded())
+    }
+
     /// Memory for one all-reduce of so many `bytes`, if this rank has room on the GPU of that `index`.
     fn gpu_memory(&self, py: Python<'_>, index: i32, bytes: usize) -> Option<Memory> {
         let gpu = self.0.gpu().filter(|gpu| gpu.arena().device().index == index)?;
@@ -263,18 +272,20 @@ impl Communicator {
     }
 
     /// A collective of PyTorch's, from its input and its output, if it is valid and needs no copy.
+    ///
+    /// The `deadline` is the group's, and gives way to a timeout in the `options`.
     fn of_tensors(
         &self,
         kind: &str,
         tensors: [Bound<'_, PyAny>; 2],
         options: &Bound<'_, PyAny>,
         #[pyo3(from_py_with = in_range)] step: Option<u64>,
-        deadline: Option<Duration>,
+        deadline: &Bound<'_, PyAny>,
     ) -> PyResult<Option<Handle>> {
         let collective = collective(kind, 0, Default::default())?;
-        let mut request = tensors::request(collective, &tensors, options, (self.0.sum(), step))?;
-        let valid = request.take_if(|it| self.0.check(it).is_ok());
-        valid.map(|it| self.prepare(it, deadline)).transpose()
+        let mut request = tensors::request(&self.0, collective, &tensors, options, step)?;
+        let Some(request) = request.take_if(|it| self.0.check(it).is_ok()) else { return Ok(None) };
+        self.prepare(request, tensors::deadline(options, deadline)?).map(Some)
     }
 
     /// One that `confirms` ends only once its message has reached the other process.

@@ -1,6 +1,7 @@
 //! Waiting, in a way that other threads and Ctrl-C can live with.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
@@ -79,10 +80,8 @@ impl Handle {
 
     /// Starts a request that counts, and says whether it succeeds before signal handlers are due.
     fn succeeds_soon(&self, py: Python<'_>) -> bool {
-        let handle = self.started(py, true, true);
-        // The arrays are unpinned only if it has ended.
-        drop(handle.take_buffers());
-        handle.is_done() && handle.peek().is_ok()
+        self.started(py, true, true);
+        self.has_succeeded()
     }
 
     /// The error of a request that has been refused as it started.
@@ -129,7 +128,7 @@ impl Handle {
 
     /// Whether the request ends within `timeout`. If a signal handler raises, the communicator's calls
     /// are abandoned first, so that no array changes behind the back of the code that catches it.
-    fn wait(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<bool> {
+    pub fn wait(&self, py: Python<'_>, timeout: Option<Duration>) -> PyResult<bool> {
         let start = Instant::now();
         let handle = self.started(py, timeout.is_none(), false);
         while !handle.is_done() {
@@ -209,9 +208,32 @@ impl Handle {
         self.started.get()
     }
 
-    /// If the caller is about to wait, it does the engine's work itself for a while, which saves waking
-    /// the engine's thread and being woken in turn.
+    /// Whether it has ended, and well. If it has ended, its arrays are unpinned.
+    pub fn has_succeeded(&self) -> bool {
+        self.under_way().is_some_and(|handle| {
+            drop(handle.take_buffers());
+            handle.is_done() && handle.peek().is_ok()
+        })
+    }
+
+    /// The addresses that a request which has not started will read, and those that it will write.
+    pub fn ranges(&self) -> [Range<usize>; 2] {
+        let mut request = self.request.lock().unwrap_or_else(PoisonError::into_inner);
+        request.buffers_mut().map(|it| PinnedBuffers::ranges(&**it)).unwrap_or_default()
+    }
+
     fn started(&self, py: Python<'_>, is_awaited: bool, counts: bool) -> &graywire::Handle {
+        self.start_for(py, is_awaited.then_some(SIGNAL_PERIOD), counts)
+    }
+
+    /// If the caller is about to wait, it does the engine's work itself for as long as it has
+    /// `patience`, which saves waking the engine's thread and being woken in turn.
+    pub fn start_for(
+        &self,
+        py: Python<'_>,
+        patience: Option<Duration>,
+        counts: bool,
+    ) -> &graywire::Handle {
         if let Some(handle) = self.started.get() {
             return handle;
         }
@@ -221,11 +243,11 @@ impl Handle {
             // This runs once, so what is left in the request's place is never used.
             let request = std::mem::replace(&mut *request(), Request::Join);
             let allowed = *self.allowed.lock().unwrap_or_else(PoisonError::into_inner);
-            match allowed {
+            match (allowed, patience) {
                 _ if !is_free => self.refuse(request, counts),
-                Some(time) => self.communicator.submit_within(request, time),
-                None if is_awaited => self.communicator.run_for(request, SIGNAL_PERIOD),
-                None => self.communicator.submit(request),
+                (Some(time), _) => self.communicator.submit_within(request, time),
+                (None, Some(patience)) => self.communicator.run_for(request, patience),
+                (None, None) => self.communicator.submit(request),
             }
         };
         self.recoveries.get_or_init(|| self.standing.recoveries());

@@ -68,7 +68,6 @@ fn follow<'py>(
 }
 
 /// Whether there is any such function for the thread.
-#[pyfunction]
 pub fn is_hooked(py: Python<'_>) -> PyResult<bool> {
     Ok(!sys(py)?.call_method0(intern!(py, "gettrace"))?.is_none() || !places(py)?.is_empty())
 }

@@ -1,7 +1,7 @@
 //! `graywire._native`, the extension module behind the Python package.
 //!
-//! It is kept thin: it pins memory, lets go of the interpreter's lock whenever it may block, and turns
-//! errors into exceptions. What a user sees is in `python/graywire`.
+//! It pins memory, lets go of the interpreter's lock whenever it may block, turns errors into
+//! exceptions, and runs PyTorch's plain calls. What a user sees is in `python/graywire`.
 
 mod bucket;
 mod claims;
@@ -14,12 +14,14 @@ mod keys;
 mod launch;
 mod memory;
 mod pending;
+mod plain;
 mod queue;
 mod shelter;
 mod spans;
 mod standing;
 mod suspects;
 mod tensors;
+mod unwinding;
 mod walk;
 mod watch;
 
@@ -45,6 +47,12 @@ mod native {
     use crate::{bucket::Bucket, keys::read_key};
 
     #[pymodule_export]
+    use crate::{
+        plain::{PlainCall, find_verdict},
+        unwinding::{needs_watch, on_unwinding, runs_handlers},
+    };
+
+    #[pymodule_export]
     use crate::launch::{
         Reservation, are_alike, are_one_program, compare_turns, finished_jobs, identity,
         is_late_to_replace, is_uninvited, latecomers, lose_count_of_tries, may_replace,
@@ -54,7 +62,6 @@ mod native {
     #[pymodule_export]
     use crate::{
         handle::wait_soundly,
-        hooks::is_hooked,
         shelter::run_locked,
         shelter::shelter,
         watch::{watch, watcher},

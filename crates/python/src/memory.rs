@@ -144,6 +144,12 @@ impl PinnedBuffers {
         self.input.as_ref()?.get().gpu.as_ref()
     }
 
+    /// The addresses that a request's `buffers` read, and those that they write.
+    pub fn ranges(buffers: &dyn Any) -> [Range<usize>; 2] {
+        let ends = buffers.downcast_ref().map(|it: &Self| [it.input.as_ref(), it.output.as_ref()]);
+        ends.unwrap_or_default().map(range_of)
+    }
+
     /// Claims these `buffers` for a request that is starting, and says whether they were free.
     pub fn claim(py: Python<'_>, buffers: &mut dyn Any) -> bool {
         buffers.downcast_mut().is_none_or(|Self { input, output, claims, .. }| {

@@ -4,6 +4,7 @@
 
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::c_int;
 use std::mem::MaybeUninit;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,10 +16,17 @@ use pyo3::types::PyTuple;
 
 use crate::pending::{raise_soon, soon, take_kept};
 
+thread_local! {
+    /// Whether the stand-ins are in place.
+    static IS_UP: Cell<bool> = const { Cell::new(false) };
+}
+
 /// Gives `value` back. No handler raises until the interpreter next runs.
 #[pyfunction]
 pub fn shelter(py: Python<'_>, value: Py<PyAny>) -> PyResult<Py<PyAny>> {
-    stand_in(py, take_kept())?;
+    if !IS_UP.get() {
+        stand_in(py, take_kept())?;
+    }
     Ok(value)
 }
 
@@ -76,6 +84,7 @@ fn stand_in(py: Python<'_>, mut raised: Vec<PyErr>) -> PyResult<()> {
         stand_ins.push((signal, stand_in.unbind()));
     }
     if !stand_ins.is_empty() {
+        IS_UP.set(true);
         soon(|py| relieve(py, stand_ins)).or_else(|relieve| relieve(py))?;
     }
     raise_soon(py, raised)
@@ -83,6 +92,7 @@ fn stand_in(py: Python<'_>, mut raised: Vec<PyErr>) -> PyResult<()> {
 
 fn relieve(py: Python<'_>, stand_ins: Vec<(c_int, Py<StandIn>)>) -> PyResult<()> {
     let mut raised = Vec::new();
+    IS_UP.set(false);
     for (signal, stand_in) in stand_ins {
         let handler = stand_in.get().handler.bind(py);
         stand_in.get().is_relieved.store(true, Relaxed);

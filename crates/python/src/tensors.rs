@@ -3,42 +3,73 @@
 //! In Python that takes as long as a small call itself. Whatever is not understood here is left to
 //! `graywire.torch`, which also has all the errors.
 
-use graywire::{Call, Collective, Op, Request, SumMode};
+use std::time::Duration;
+
+use graywire::{Call, Collective, Communicator, Op, Request};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::PyDict;
+use pyo3::types::{PyDelta, PyDict};
 
 use crate::error::parse;
 use crate::memory::{Memory, PinnedBuffers};
 
 const TABLES: &str = "graywire.torch._tensors";
 
-/// `options` are PyTorch's. An all-reduce has one tensor as both its input and its output.
+/// `options` are PyTorch's, and name any root. An all-reduce or a broadcast has one tensor as both
+/// its input and its output, and a barrier has none.
 pub fn request(
-    collective: Collective,
+    communicator: &Communicator,
+    mut collective: Collective,
     [input, output]: &[Bound<'_, PyAny>; 2],
     options: &Bound<'_, PyAny>,
-    (sum, step): (SumMode, Option<u64>),
+    step: Option<u64>,
 ) -> PyResult<Option<Request>> {
     static DTYPES: PyOnceLock<Py<PyDict>> = PyOnceLock::new();
-    let py = input.py();
+    let (py, sum) = (input.py(), communicator.sum());
+    if collective == Collective::Barrier {
+        let call = Call { collective, elements: 0, dtype: parse("u8")?, op: Op::Sum, sum, step };
+        return Ok(Some(Request::Collective(call, PinnedBuffers::new(None, None)?)));
+    }
+    let Some(given) = memory_of(input)? else { return Ok(None) };
     let dtype = input.getattr(intern!(py, "dtype"))?;
-    let op = if collective == Collective::AllGather { Some(Op::Sum) } else { op_of(options)? };
+    let op = match collective {
+        Collective::AllReduce | Collective::ReduceScatter => op_of(options)?,
+        _ => Some(Op::Sum),
+    };
     let Some((name, op)) = DTYPES.import(py, TABLES, "_DTYPES")?.get_item(&dtype)?.zip(op) else {
         return Ok(None);
     };
-    let Some(given) = memory_of(input)? else { return Ok(None) };
     let taken = match output.is(input) {
         true => Some(given.clone_ref(py)),
         false if output.getattr(intern!(py, "dtype"))?.is(dtype) => memory_of(output)?,
         false => None,
     };
     let Some(taken) = taken else { return Ok(None) };
+    let (mut given, mut taken) = (Some(given), Some(taken));
+    if let Collective::Broadcast(root) = &mut collective {
+        let Ok(named) = options.getattr(intern!(py, "rootRank"))?.extract() else {
+            return Ok(None);
+        };
+        *root = named;
+        *(if named == communicator.rank() { &mut taken } else { &mut given }) = None;
+    }
     let block = if collective == Collective::ReduceScatter { output } else { input };
     let elements = block.call_method0(intern!(py, "numel"))?.extract()?;
     let call = Call { collective, elements, dtype: parse(name.extract()?)?, op, sum, step };
-    Ok(Some(Request::Collective(call, PinnedBuffers::new(Some(given), Some(taken))?)))
+    Ok(Some(Request::Collective(call, PinnedBuffers::new(given, taken)?)))
+}
+
+/// The timeout in PyTorch's `options`, or else the `usual` one, which may be `None`.
+pub fn deadline(
+    options: &Bound<'_, PyAny>,
+    usual: &Bound<'_, PyAny>,
+) -> PyResult<Option<Duration>> {
+    static ZERO: PyOnceLock<Py<PyDelta>> = PyOnceLock::new();
+    let py = options.py();
+    let zero = ZERO.get_or_try_init(py, || Duration::ZERO.into_pyobject(py).map(Bound::unbind))?;
+    let own = options.getattr(intern!(py, "timeout"))?;
+    if own.gt(zero)? { own.extract() } else { usual.extract() }
 }
 
 fn op_of(options: &Bound<'_, PyAny>) -> PyResult<Option<Op>> {

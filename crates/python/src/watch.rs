@@ -57,6 +57,13 @@ pub fn watcher(py: Python<'_>) -> Option<Py<PyAny>> {
     WATCHES.with_borrow(|watches| watches.last().map(|(_, watcher)| watcher.clone_ref(py)))
 }
 
+/// The same, if that frame is `frame`.
+pub fn watcher_of<'py>(frame: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    WATCHES.with_borrow(|watches| {
+        watches.last().filter(|it| it.0.is(frame)).map(|it| it.1.bind(frame.py()).clone())
+    })
+}
+
 /// Ends the watches of the frames that have ended.
 pub fn settle(py: Python<'_>) -> PyResult<()> {
     let mut done = Ok(());

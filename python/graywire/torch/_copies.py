@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from graywire._native import IN_USE, Spans
+from graywire._native import IN_USE, Queue, Spans
 from graywire.torch._operation import Operation
 from graywire.torch._tensors import View
 
@@ -57,14 +57,20 @@ def has_copies() -> bool:
     return bool(_copies)
 
 
-def check_free(operations: Sequence[Operation], stream: object) -> None:
-    """Raises ``ValueError`` if they would disturb an open call that is not of this ``stream``."""
+def check_free(operations: Sequence[Operation], stream: object, queue: "Queue[Operation]") -> None:
+    """Raises ``ValueError`` if they would disturb an open call that is not of this ``stream``.
+
+    Plain calls make no claims here. The stream's ``queue`` finds them in the others.
+    """
     if not _copies and not any(map(Operation.has_copy, operations)):
         return
     for use in (use for it in operations for use in _uses_of(it, stream)):
         for other in use.rivals():
             is_beside = other.stream_id != use.stream_id and other.is_open()
             if is_beside and _share_memory(use.view, other.view):
+                raise ValueError(IN_USE)
+        for start, end in queue.spans_beside(use.view.span, use.writes) if use.is_hidden else ():
+            if _share_memory(use.view, View((start, end), (end - start,), (1,))):
                 raise ValueError(IN_USE)
 
 

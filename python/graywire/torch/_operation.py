@@ -38,6 +38,10 @@ class _Steps(threading.local):
 _steps = _Steps()
 
 
+def time_until(until: float) -> timedelta | None:
+    return None if until == NEVER else timedelta(seconds=max(until - time.monotonic(), 0))
+
+
 def is_in_step() -> bool:
     return bool(_steps.open)
 
@@ -133,8 +137,7 @@ class Operation:
         """Whether the call ends in time. If it has succeeded, its result is then in its tensors."""
         if not self.has_started and not (self.waits_for_gpu and until == AT_ONCE):
             self.start(is_awaited=until == NEVER, until=until)
-        left = None if until == NEVER else timedelta(seconds=max(until - time.monotonic(), 0))
-        if not self.has_started or not self.handle._native.wait(left):
+        if not self.has_started or not self.handle._native.wait(time_until(until)):
             return False
         target = self.target
         is_on_gpu = target is not None and target.gpu is not None

@@ -13,14 +13,13 @@ import functools
 import time
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from datetime import timedelta
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from graywire import Communicator
-from graywire._native import Handle, Queue
-from graywire._unwinding import Watcher, on_unwinding
+from graywire._native import PlainCall, Queue, on_unwinding
+from graywire._unwinding import Watcher
 from graywire.torch._completer import Completer, Thread, await_calls, run_apart
-from graywire.torch._copies import check_free, claim, has_copies
+from graywire.torch._copies import check_free, claim
 from graywire.torch._operation import AT_ONCE, NEVER, Operation, is_interrupted
 from graywire.torch._outbox import Outbox, Send
 from graywire.torch._untraced import untraced
@@ -28,6 +27,9 @@ from graywire.torch._untraced import untraced
 T = TypeVar("T")
 
 untraced(Watcher)
+
+#: How late the flight recorder may learn that a plain call has ended, if nobody waits for the call.
+_TENDING_S = 0.05
 
 
 class Stream:
@@ -38,8 +40,6 @@ class Stream:
         self._unfinished: Queue[Operation] = Queue()
         #: The latest call whose deadline did not begin as it was made.
         self._untimed: Operation | None = None
-        #: The latest call that was run with no operation.
-        self._bare: Handle | None = None
         self._completer, self._stager = Completer(), Completer()
         #: The group's sends that wait for the GPU, by peer. They are drained and abandoned with it.
         self.outboxes: dict[int, Outbox] = defaultdict(Outbox)
@@ -56,7 +56,7 @@ class Stream:
         The caller must enter no Python function afterwards. Under a profiler that would use up the
         watch on its frame, and an exception from there would come before the result had landed.
         """
-        check_free(operations, self)
+        check_free(operations, self, self._unfinished)
         unfinished = self._unfinished
 
         def run() -> None:
@@ -78,7 +78,7 @@ class Stream:
                 elif not is_alone and not operation.is_held():
                     operation.start()
             if waits:
-                self._finish(operations, NEVER, Operation.finish)
+                self._finish(operations, NEVER)
             elif any(map(_needs_attention, operations)):
                 self._attend(operations)
             then()
@@ -86,18 +86,24 @@ class Stream:
 
         self._guard(run, operations)
 
-    def is_free(self) -> bool:
-        """Whether a call that needs no copy has no earlier call to mind but those that the engine has."""
-        return self._unfinished.oldest() is None and not has_copies()
+    def run_bare(self, call: PlainCall, *, blocking: bool, is_recorded: bool) -> bool:
+        """The same for a plain call. It says no, and does nothing, if the call has to be held back."""
+        tend = self._tend if is_recorded else None
+        return await_calls(self._unfinished.run, call, blocking, tend)
 
-    def run_bare(self, call: Handle) -> bool:
-        """Starts such a call. Unless it succeeds soon, the caller must go on to :meth:`run` it.
-
-        The watch on the caller's frame begins first, and so does the work of a guard too.
-        """
-        self._bare = call
-        on_unwinding(functools.partial(self._communicator._native.interrupt, [call], True))
-        return await_calls(call.succeeds_soon)
+    def wait_bare(self, operations: Sequence[Any]) -> bool:
+        """Waits for the one plain call in ``operations``, and says whether it has succeeded."""
+        self._unfinished.note_wait(call := operations[0])
+        if call.has_finished or self._communicator._native.is_inherited:
+            return bool(call.has_succeeded)
+        try:
+            return await_calls(self._unfinished.wait, call)
+        except BaseException:
+            try:
+                call.fence()
+            finally:
+                self._settle(operations)
+            raise
 
     def wait(self, operations: Sequence[Operation], timeout: float | None) -> bool:
         """Whether these calls finish in time."""
@@ -108,7 +114,7 @@ class Stream:
             until = NEVER
         else:
             until = time.monotonic() + timeout if timeout > 0 else AT_ONCE
-        return self._guard(lambda: self._finish(operations, until, Operation.finish), operations)
+        return self._guard(lambda: self._finish(operations, until), operations)
 
     def await_tensors(self, operations: Sequence[Operation]) -> None:
         """Waits until a call's tensors are its caller's again, and raises none of its errors."""
@@ -120,7 +126,7 @@ class Stream:
 
     def see_through(self, operations: Sequence[Operation]) -> None:
         """Waits for these calls, on a thread that runs no signal handlers and has nobody to raise to."""
-        await_calls(self._finish, operations, NEVER, Operation.finish_or_fail)
+        await_calls(self._finish, operations, NEVER, raises=False)
 
     def abandon(self) -> None:
         """Ends the communicator's calls, those that are waiting for the GPU included."""
@@ -129,8 +135,7 @@ class Stream:
 
     def abort(self) -> None:
         """Ends the calls that are under way. If there is none, no failure is caused or logged."""
-        is_bare_open = self._bare is not None and not self._bare.wait(timedelta())
-        if is_bare_open or self._unstarted_sends() or not self.wait(self._unfinished.all(), 0):
+        if self._unstarted_sends() or not self.wait(self._unfinished.all(), 0):
             self.abandon()
             self.drain()
 
@@ -167,6 +172,16 @@ class Stream:
         else:
             operation.begin_deadline()
 
+    def _tend(self) -> None:
+        """A thread that woke as each call ended would cost a small call more than all the rest."""
+        unfinished = self._unfinished
+
+        def tend() -> None:
+            while unfinished.tend():
+                time.sleep(_TENDING_S)
+
+        run_apart(tend)
+
     def _stage(self, operation: Operation) -> None:
         def start() -> None:
             # Whoever finishes the call meets any error again.
@@ -180,17 +195,15 @@ class Stream:
         self._completer.add(lambda: self.see_through(operations))
 
     def _finish(
-        self,
-        operations: Sequence[Operation],
-        until: float,
-        finish: Callable[[Operation, float], bool],
+        self, operations: Sequence[Operation], until: float, *, raises: bool = True
     ) -> bool:
         """Finishes calls from the oldest on, up to the last of ``operations``."""
         while (oldest := self._unfinished.oldest()) and not have_finished(operations):
             # The engine cannot keep the deadline of a call that it has not been given.
             held = [it for it in operations if not (it is oldest or it.has_started)]
             due = min((it.due for it in held if not it.is_abandoned), default=NEVER)
-            if not finish(oldest, min(until, due)):
+            finish = oldest.finish if raises else oldest.finish_or_fail
+            if not finish(min(until, due)):
                 if until <= due:
                     return False
                 if any(it.due == due and not it.has_started for it in held):
