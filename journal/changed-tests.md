@@ -1947,3 +1947,6 @@ Not yet read by another.
 | Its test that the snapshot stays | With `every=50` the replay is from step 2, for a kill in the step that writes the checkpoint and in the next | Stricter: it was from step 8, for the second only |
 | `test_a_kill_in_the_replay_and_a_move_to_another_host_lose_no_digest` | The refusal need not name rank 0 | Digests are summed, so none names a rank |
 | The tests of a damaged digest and of slices | They follow the rows' new form | |
+| BK2's expected failures | They pass, have the global generator as a third case, and must name step 11 | Stricter |
+| The tests of slices | They use 64 slices for 4 | The number now counts the optimizer's slices, of which the weights have a sixteenth |
+| `test_an_old_call_is_told_of_the_upgrade_step` | A test that a call with no function is told what to pass | The code that knew the arguments from before `7b8df9d9` is deleted. Such a call still raises `TypeError` |

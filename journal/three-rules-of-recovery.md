@@ -36,6 +36,17 @@ A damaged line would have refused a sound run. And every rank gathered every ran
 
 Each digest at first stayed on its own host, and was lost with it. The ranks now sum theirs in the all-reduce that ends each step, so any one host can check all ranks' state. They share one number of slices for that, and a refusal no longer names a rank.
 
+The digest then [grew to all that needs no `state_dict`](bugs/BK2-a-replay-changes-what-no-digest-has.md). These are medians of 12 steps, in milliseconds of processor time, from one run of each, side by side on idle cores of a busy machine.
+Both had the release build of `9fe4f9d0`'s native code. Two ranks trained a Llama under DDP with AdamW and 256 tokens, a scheduler and a log of 2,000 numbers.
+
+| Weights | The step | Its end at `9fe4f9d0` | Its end now | Of that: the digest | The all-reduce | `latest`, which lists a folder |
+|---|---|---|---|---|---|---|
+| 2.4 MB | 42 | 1.8 | 5.5 | 3.0, from 1.5 | 1.5 | 0.3 |
+| 25 MB | 250 | 2.4 | 6.2 | 3.7, from 2.1 | 1.6 | 0.3 |
+
+So the two fixes cost about 3.7 ms a step, whatever its length: 0.3% of a step of 1.2 s, and 9% of one of 42 ms. Snapshots now give way down to 1%, which keeps the sum at 3% for steps of 300 ms or more.
+The snapshot that each checkpoint brings on is outside that sum, and was not timed. It restarts the spacing, so it adds at most one snapshot for each checkpoint. In a profile the generators took 0.4 ms and the objects 0.2, and most of the rest is Python's time for each tensor, which a native loop could remove.
+
 ### What no comparison can see
 
 The argument was this. Let a step keep a value outside `state`, and first use it at step 11. Lose the host at step 10. The value is gone, and step 11 has no earlier result to compare with.

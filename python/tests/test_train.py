@@ -246,11 +246,9 @@ def test_by_default_snapshots_take_a_fortieth_of_the_time(job, monkeypatch):
     assert others == [first] * 3 and [it - first[0] for it in first[:4]] == [0, 1, 9, 10]
 
 
-@pytest.mark.parametrize("options", [{"after_step": print}, {"start": 3}, {}])
-def test_an_old_call_is_told_of_the_upgrade_step(options):
-    model = nn.Linear(1, 1)
-    with pytest.raises(TypeError, match=r"upgrade step in CHANGELOG\.md"):
-        train(model, torch.optim.SGD(model.parameters()), print, 3, **options)
+def test_a_call_with_no_function_is_told_what_to_pass():
+    with pytest.raises(TypeError, match="a function that returns a Run"):
+        train(Run(print, {}), 3)
 
 
 def test_a_scripts_own_error_is_raised_and_not_retried(job, tmp_path):

@@ -2,6 +2,7 @@
 
 import collections
 import os
+import random
 import shutil
 import types
 
@@ -135,6 +136,7 @@ def test_survivors_remember_though_their_files_are_deleted(job, tmp_path, compar
 class Average:
     def __init__(self):
         self.model, self.shadows = layers(), {"first": torch.zeros(3)}
+        self.count, self.phase = 0, "early"
 
     state_dict = load_state_dict = None
 
@@ -145,8 +147,16 @@ def whole_state():
     (optimizer := torch.optim.Adam(model.parameters())).step()
     notes = {"best": 1.0, "log": [0] * 5000, "counts": collections.Counter("a"), "big": 10**5000}
     record = types.SimpleNamespace(rows=np.zeros((3, 3))[:, 1], strided=torch.zeros(4, 4).T)
-    sparse = torch.eye(3).to_sparse()
+    sparse, generator = torch.eye(3).to_sparse(), np.random.default_rng(0)
+    plateau = torch.optim.lr_scheduler.ReduceLROnPlateau(optimizer)
+    rows = [{"loss": 0.0, "logits": torch.zeros(5000)} for _ in range(100)]
+    table = dict.fromkeys(range(2000), 0)
     return types.SimpleNamespace(**locals(), average=Average())
+
+
+def session_of(objects):
+    state = State(objects)
+    return types.SimpleNamespace(state=state, seal=Seal({}, (), state), former={})
 
 
 CHANGES = {
@@ -160,6 +170,21 @@ CHANGES = {
     "an array": lambda it: it.record.rows.fill(1),
     "a strided tensor": lambda it: it.record.strided[1, 2].add_(1),
     "a sparse tensor": lambda it: it.sparse._values()[1].add_(1),
+    "a large moment": lambda it: it.optimizer.state[it.model[0].weight]["exp_avg"][9, 9].add_(1),
+    "a rate": lambda it: it.optimizer.param_groups[0].update(lr=0.5),
+    "a scheduler's best score": lambda it: it.plateau.step(0.5),
+    "a layer's mode": lambda it: it.model[1].eval(),
+    "a frozen weight": lambda it: it.model[0].bias.requires_grad_(False),
+    "Python's generator": lambda it: random.random(),
+    "NumPy's generator": lambda it: np.random.rand(),
+    "PyTorch's generator": lambda it: torch.rand(1),
+    "a declared generator": lambda it: it.generator.random(),
+    "the head of a log": lambda it: it.notes["log"].__setitem__(7, 1),
+    "the head of a table": lambda it: it.table.update({7: 1}),
+    "an early row": lambda it: it.rows[5].update(loss=1.0),
+    "an early row's tensor": lambda it: it.rows[5]["logits"][7].add_(1),
+    "an object's count": lambda it: setattr(it.average, "count", 1),
+    "an object's word": lambda it: setattr(it.average, "phase", "late"),
     "an object's model": lambda it: it.average.model[0].bias.data[0].add_(1),
     "an object's tensor": lambda it: it.average.shadows["first"][2].add_(1),
 }
@@ -168,10 +193,10 @@ CHANGES = {
 @pytest.mark.parametrize("name", CHANGES)
 def test_the_digest_shows_a_change_and_one_of_its_slices_does(name):
     def digests():
-        whole, _ = checksums.checksum(seal, 0, 1)
-        return whole, [checksums.checksum(seal, it, 4)[0] for it in range(4)]
+        whole, _ = checksums.checksum(session, 0, 1)
+        return whole, [checksums.checksum(session, it, 64)[0] for it in range(64)]
 
-    seal = Seal({}, (), State(vars(it := whole_state())))
+    session = session_of(vars(it := whole_state()))
     whole, slices = digests()
     assert (whole, slices) == digests()
     CHANGES[name](it)
@@ -190,16 +215,16 @@ def test_the_sums_for_a_gpu_show_a_change_and_an_exchange_of_rows_or_columns(kin
     assert len(set(map(sums, variants))) == len(variants) and sums(weights) == sums(weights.clone())
 
 
-@pytest.mark.parametrize(("step_s", "slices"), [(1e9, 1), (0, 4)])
+@pytest.mark.parametrize(("step_s", "slices"), [(1e9, 1), (0, 64)])
 def test_a_large_state_is_sliced_only_if_its_digest_takes_too_long(
     tmp_path, monkeypatch, step_s, slices
 ):
     monkeypatch.setattr(history, "total", lambda *numbers: [*map(int, numbers)])
     folder = types.SimpleNamespace(path=tmp_path)
     past = history.History(types.SimpleNamespace(rank=0, folder=lambda _: folder))
-    seal = Seal({}, (), State({"table": torch.zeros(2**23)}))
+    session = session_of({"table": torch.zeros(2**23)})
     for step in range(6):
-        past.check(step, seal, step_s, False)
+        past.check(step, session, step_s, False)
     assert [it.slices for step in (4, 5) for it in past.rows[step]] == [slices] * 2
 
 
@@ -215,12 +240,13 @@ def on_a_lost_host_alone(_):
     return Run(lambda n: own.add_(in_a_file(n) * (n == 11 and dist.get_rank() == 3)), {"own": own})
 
 
-RATE = pytest.param(in_a_rate, marks=pytest.mark.xfail(strict=True, reason="BK2: no digest has it"))
+def in_the_generator(_):
+    return Run(lambda n: torch.rand(in_a_file(n) ** (n == 11)), {})
 
 
-@pytest.mark.parametrize("script", [RATE, on_a_lost_host_alone])
-def test_known_issue_any_change_to_a_step_that_had_ended_is_refused(tmp_path, script):
+@pytest.mark.parametrize("script", [in_a_rate, in_the_generator, on_a_lost_host_alone])
+def test_bk2_any_change_to_a_step_that_had_ended_is_refused(tmp_path, script):
     trial = Trial(tmp_path, script, size=4)
     trial.run("harmed", stop=12)
     shutil.rmtree(tmp_path / "memory1")
-    assert all(trial.run("harmed"))
+    assert all("step 11 gave other bits" in str(it) for it in trial.run("harmed"))

@@ -8,7 +8,6 @@ contradicts a step that has ended (history.py).
 import os
 import sys
 from collections.abc import Callable
-from typing import Any
 
 from graywire import _lease
 from graywire.torch import _job
@@ -19,11 +18,6 @@ from graywire.torch._train.snapshots import Snapshots
 
 __all__ = ["Refused", "Run", "train"]
 
-_UPGRADE = (
-    "train() takes a function that builds the model and returns a graywire.torch.Run, and the "
-    "number of steps: see docs/training.md, and the upgrade step in CHANGELOG.md"
-)
-
 #: How many calls of ``train`` this process has made, and the last one's snapshots.
 _calls = 0
 _last: Snapshots | None = None
@@ -32,12 +26,11 @@ _last: Snapshots | None = None
 def train(
     build: Callable[[], Run],
     steps: int,
-    *old_arguments: Any,
+    *,
     every: int | None = None,
     memory: str | os.PathLike[str] = "/dev/shm",
     compare: bool = True,
     most_retries: int = 10,
-    **old_options: Any,
 ) -> Run:
     """Runs the steps up to ``steps``, whichever ranks are lost, and returns the last ``Run`` built.
 
@@ -56,8 +49,8 @@ def train(
     Raises:
         Refused: On every rank, if no recovery could bring the state back.
     """
-    if old_arguments or old_options or not callable(build) or not isinstance(steps, int):
-        raise TypeError("".join(f"`{it}` is no argument. " for it in old_options) + _UPGRADE)
+    if not callable(build) or not isinstance(steps, int):
+        raise TypeError("train() takes a function that returns a Run, and a number of steps")
     if every is not None and (not isinstance(every, int) or every < 1):
         raise ValueError(f"`every` must be a whole number of steps above zero, and not {every!r}")
     global _calls, _last

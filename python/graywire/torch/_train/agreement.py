@@ -25,6 +25,11 @@ def gather(value: Any) -> list[Any]:
     return rows
 
 
+def gather_late(value: Any) -> list[Any]:
+    catch_up()
+    return gather(value)
+
+
 def total(*numbers: float) -> list[int]:
     """Each one's sum over all ranks, in whole numbers."""
     dist.all_reduce(sums := torch.tensor([*map(int, numbers)], device="cpu"))
@@ -49,8 +54,7 @@ def refuse_if_any(complaints: Sequence[str], step: int | None = None) -> None:
 def agree(complaint: str, at: int | None = None) -> None:
     """All ranks refuse if one has a complaint, or if they would begin at different steps."""
     end_calls()
-    catch_up()
-    rows = gather((complaint, at))
+    rows = gather_late((complaint, at))
     refuse_if_any([it[0] for it in rows], at)
     if len(firsts := {it[1] for it in rows}) > 1:
         raise Refused(f"`start` gave the ranks different first steps: {sorted(firsts)}")

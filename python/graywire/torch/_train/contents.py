@@ -47,15 +47,15 @@ class Contents:
         self.arrays = list(filter(_address, seal.seen.values()))
 
     def held(self) -> list[Any]:
-        views = self.views(self.state.settings(), self._tables(), {})
+        views = self.views(self.state.settings(), self.state.tables(), {})
         return [it for _, _, parts in views for it in parts.values()]
 
     def living(self) -> dict[str, str]:
-        return self._list(self.views(self.state.settings(), self._tables(), {}))
+        return self._list(self.views(self.state.settings(), self.state.tables(), {}))
 
     def copied(self, selves: list[Stream]) -> dict[str, str]:
         """As they would be after a load of the containers and optimizers, which stay as they are."""
-        tables, known = self._tables(), self.state.known
+        tables, known = self.state.tables(), self.state.known
         moments = {id(it): it for it in _moments(tables)}.values()
         gradients = (it.grad for it in self.state.tensors if it.is_leaf)
         others = {*map(_address, (*self.arrays, *self.state.tensors, *gradients))}
@@ -85,18 +85,9 @@ class Contents:
             users[_address(it)].add(id(it))
         return {frozenset(it) for address, it in users.items() if address and len(it) > 1}
 
-    def _tables(self) -> list[Any]:
-        return [x for it in self.state.optimizers for x in it.state.values()]
-
     def views(self, settings: list[Any], tables: list[Any], copies: dict[int, Any]) -> Views:
         seal, state = self.seal, self.state
-        roots = {
-            name: {key: vars(it).get(key) for key in sorted(state.saved[id(it)])}
-            if isinstance(it, Module)
-            else it
-            for name, it in state.selves.items()
-        }
-        roots |= {"<optimizers' settings>": settings, "<optimizers' state>": tables}
+        roots = state.roots() | {"<optimizers' settings>": settings, "<optimizers' state>": tables}
         seen = seal.seen.copy()
         for it in roots.values():
             if id(it) not in seal.ignored:

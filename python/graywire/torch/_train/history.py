@@ -6,6 +6,7 @@ That needs no knowledge of where a script has hidden the state that did not come
 
 import collections
 import contextlib
+import math
 import secrets
 import time
 import zlib
@@ -13,18 +14,16 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-import torch
-
 from graywire.torch._train.agreement import Refused, gather, total
 from graywire.torch._train.checksums import checksum
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import HISTORY, entries
-from graywire.torch._train.seal import Seal
+from graywire.torch._train.session import Session
 
-#: Digests take at most about this share of the steps' time, unless they have few bytes.
-SHARE, _FEW_BYTES = 0.01, 2**23
+#: A state of up to so many bytes is digested whole, however long that takes.
+_FEW_BYTES = 2**23
 #: Each row's CRC starts from this. Raise it when digests change, so that no old row is believed.
-_FORM = 1
+_FORM = 2
 CAUSES = (
     "It depends on a clock, a file, another process, a library's own state, or a kernel that is "
     "not deterministic. For such kernels, `compare=False` drops only this comparison"
@@ -37,9 +36,7 @@ class Row(NamedTuple):
     step: int
     #: Zero without `compare`.
     slices: int
-    #: The sum of the ranks' digests.
     digest: int
-    #: Whether some rank has seen a new checkpoint.
     has_saved: int
 
 
@@ -70,29 +67,23 @@ class History:
             step += 1
         return step
 
-    def check(self, step: int, seal: Seal | None, step_s: float, has_saved: bool) -> bool:
+    def check(self, step: int, session: Session | None, allowed_s: float, has_saved: bool) -> bool:
         """All ranks do this to end a step. Returns whether any of them ``has_saved``."""
-        began = time.monotonic()
-        for device in {it.device for it in seal.state.tensors if it.is_cuda} if seal else ():
-            torch.cuda.synchronize(device)
-        step_s += time.monotonic() - began
         known = {it.slices for it in self.rows[step] if it.slices} or {self._slices}
-        for slices in sorted(known) if seal else [0]:
-            began = time.monotonic()
-            digest, size = checksum(seal, step, slices) if seal else (0, 0)
-            own = digest, has_saved, size - _FEW_BYTES, size - _FEW_BYTES // 2
-            took, allowed = time.monotonic() - began, SHARE * step_s
-            digest, saves, excess, half, took, allowed = total(*own, 1e6 * took, 1e6 * allowed)
+        for slices in sorted(known) if session else [0]:
+            began, own = time.monotonic(), checksum(session, step, slices) if session else (0, 0)
+            times_us = 1e6 * (time.monotonic() - began), 1e6 * allowed_s
+            digest, size, few, took, allowed, saves = total(*own, _FEW_BYTES, *times_us, has_saved)
             # No later step may write a checkpoint of what has been contradicted.
             if any(it.slices == slices and it.digest != digest for it in self.rows[step]):
                 raise Refused(f"step {step} gave other bits when it was run again. {CAUSES}")
         if (row := Row(step, slices, digest, min(saves, 1))) not in self.rows[step]:
             self.rows[step].add(row)
             self._append({row})
-        if took > allowed and excess > 0:
-            self._slices = 2 * slices
-        elif slices > 1 and (2 * took < allowed or half <= 0):
-            self._slices = slices // 2
+        if (excess := min(took / max(allowed, 1), size / few)) > 1:
+            self._slices = slices * 2 ** math.ceil(math.log2(excess))
+        elif excess <= 0.5:
+            self._slices = max(slices // 2, 1)
         return saves > 0
 
     def forget(self, before: int) -> None:

@@ -14,7 +14,7 @@ from typing import NamedTuple
 import torch.distributed as dist
 
 from graywire.torch._train import records, watcher
-from graywire.torch._train.agreement import catch_up, gather
+from graywire.torch._train.agreement import gather_late
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import entries, is_sound, mark, marks, read, unmark
 from graywire.torch._train.records import Ranks, Record, ranks_by_name
@@ -73,9 +73,8 @@ class Lineages:
     def search(self) -> Found | None:
         """The furthest snapshot that may be this call's, and all of whose pieces exist."""
         paths, own, seen = self._look()
-        catch_up()
         known = self.standings, self.spent, self.unfinished, self.is_first
-        rows, knowns = zip(*gather((seen, known)), strict=True)
+        rows, knowns = zip(*gather_late((seen, known)), strict=True)
         for standings, spent, unfinished, is_first in knowns:
             for lineage, standing in standings.items():
                 self.standings[lineage] = max(standing, self.standings.get(lineage, standing))
@@ -212,8 +211,7 @@ class Lineages:
                 load[heir := maker if maker in ranks else min(ranks, key=load.__getitem__)] += 1
                 if heir == self.directory.rank:
                     folder.absorb(paths[key])
-        catch_up()
-        return ranks_by_name(gather(folder.holdings()))
+        return ranks_by_name(gather_late(folder.holdings()))
 
 
 def _have_all_raised(folders: list[_Sighting]) -> bool:

@@ -10,7 +10,7 @@ import torch.distributed as dist
 
 from graywire import Fenced, TimedOut, _lease
 from graywire.torch import _job
-from graywire.torch._train import callbacks, chance, compiling, history, loaders, precedence
+from graywire.torch._train import callbacks, chance, compiling, loaders, precedence
 from graywire.torch._train.agreement import Refused, agree, catch_up, end_calls, gather
 from graywire.torch._train.judge import Judge
 from graywire.torch._train.packing import pack, unpack
@@ -24,8 +24,8 @@ from graywire.torch._train.twin import Twin, can_be_built_twice, warn_of_kernels
 
 _log = logging.getLogger("graywire")
 
-#: By default, snapshots take about this share of the steps' time, and with the steps' digests that.
-_SHARE, _WHOLE_SHARE = 0.025, 0.03
+#: About the shares of the steps' time that snapshots take by default, the steps' digests, and both.
+_SHARE, _DIGESTS_SHARE, _WHOLE_SHARE = 0.025, 0.01, 0.03
 #: The second snapshot comes after this many steps. By then optimizers have made their state.
 _EARLY = 2
 #: How long, in seconds, a rank that has been fenced may take to read how its call ended.
@@ -118,11 +118,13 @@ class _Training:
             began, self.is_under_way = time.monotonic(), True
             run.step(at)
             end_calls()
-            step_s, seal = time.monotonic() - began, session.seal if self.compare else None
+            if self.compare:
+                session.state.synchronize()
+            allowed = _DIGESTS_SHARE * (step_s := time.monotonic() - began)
             has_saved = precedence.has_saved(run, saved_at, at + 1)
-            if snapshots.history.check(at, seal, step_s, has_saved):
+            if snapshots.history.check(at, session if self.compare else None, allowed, has_saved):
                 due = saved_at = at + 1
-            digested += min(time.monotonic() - began - step_s, history.SHARE * step_s)
+            digested += min(time.monotonic() - began - step_s, 2 * allowed)
             at, count, stepped = at + 1, count + 1, stepped + step_s
             if at > self.furthest:
                 self.furthest, self.failures = at, 0

@@ -6,7 +6,7 @@ written none, and one more. A replay could overwrite a checkpoint from beyond th
 
 from collections.abc import Callable
 
-from graywire.torch._train.agreement import catch_up, gather
+from graywire.torch._train.agreement import gather_late
 from graywire.torch._train.lineages import Standing
 from graywire.torch._train.session import Run
 from graywire.torch._train.snapshots import Snapshots
@@ -25,8 +25,9 @@ def complaint(run: Run) -> str:
         return "`latest` needs a `start` that reads that checkpoint" * (run.start is Run.start)
     return (run.start is not Run.start) * (
         "a run with a `start` needs `Run(..., latest=...)`, or a recovery could overwrite a "
-        "checkpoint with an earlier one. It quickly returns the step that `start` would, and "
-        "changes nothing. If `start` reads no checkpoint of this run, pass `latest=lambda: 0`"
+        "checkpoint with an earlier one. It quickly returns the step that `start` would, such as "
+        "`latest=lambda: max((int(it.stem) for it in folder.glob('*.pt')), default=0)`. If `start` "
+        "reads no checkpoint of this run, pass `latest=lambda: 0`"
     )
 
 
@@ -45,8 +46,7 @@ def lets_load(snapshots: Snapshots, run: Run) -> bool:
     assert snapshots.record
     end = snapshots.history.first_that_may_have_saved(snapshots.record.step) + 1
     step = first_step("latest", run.latest) if run.latest else 0
-    catch_up()
-    if (step := max(gather(step))) > end:
+    if (step := max(gather_late(step))) > end:
         snapshots.reasons[lineage] = f"there is a checkpoint of step {step}"
         lineages.spent |= set() if lineages.standings[lineage] == Standing.DOUBTED else {lineage}
         lineages.unfinished.discard(lineage)

@@ -11,8 +11,6 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-import torch
-
 from graywire.torch._train import (
     callbacks,
     chance,
@@ -127,7 +125,7 @@ class Session:
         self.fresh: dict[str, str] = {}
         self.had: dict[str, str] = {}
         #: What a log's name was in the snapshot, by its path and what it is in this process.
-        self._former: dict[tuple[str, str], str] = {}
+        self.former: dict[tuple[str, str], str] = {}
         #: Whether `build` has registered an operator's kernel.
         self.has_kernels = False
 
@@ -187,9 +185,7 @@ class Session:
 
     def save(self) -> list[Stream]:
         """Changes nothing that a step can see."""
-        # A step may have left work on a side stream, or a copy on its way to pinned memory.
-        for device in {it.device for it in self.state.tensors if it.is_cuda}:
-            torch.cuda.synchronize(device)
+        self.state.synchronize()
         drawn = pack(chance.generators())
         with naming("the state cannot be saved"):
             before = self.contents.living() if self.state.has_own_loads() else None
@@ -198,7 +194,7 @@ class Session:
         with naming("the state cannot be saved"):
             self.had = had = self.contents.living()
             complaint = lost(had, self.contents.copied(selves))
-            kept = {path: self._former.get((path, it), it) for path, it in had.items()}
+            kept = {path: self.former.get((path, it), it) for path, it in had.items()}
             tensors = self.state.save(kept)
             internals = self.state.save_internals(self.slots.save(), self.contents.flats())
         if before is not None and (
@@ -239,7 +235,7 @@ class Session:
             has = {path: has[path] for path in had}
         for path, it in self.fresh.items() & has.items():
             if had.get(path, it) != it and may_differ(path):
-                self._former[path, it] = has[path] = had[path]
+                self.former[path, it] = has[path] = had[path]
         return lost(had, has)
 
     def comparable(self, table: list[list[Any]], recorded: list[list[Any]]) -> list[list[Any]]:

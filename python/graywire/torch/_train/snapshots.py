@@ -15,7 +15,7 @@ import torch.distributed as dist
 from graywire import GraywireError, _lease, _native
 from graywire.torch import _job
 from graywire.torch._train import identity, runs
-from graywire.torch._train.agreement import Refused, catch_up, gather, refuse_if_any
+from graywire.torch._train.agreement import Refused, gather, gather_late, refuse_if_any
 from graywire.torch._train.directory import Directory, how_to_resume
 from graywire.torch._train.folder import mark
 from graywire.torch._train.history import CAUSES, History
@@ -128,16 +128,14 @@ class Snapshots:
             theirs = identity.decode(self.offered) if self.offered else self.label
             # What two builds of one process make otherwise says nothing of whose a snapshot is.
             steady = self.label & earlier if is_second else self.label
-            catch_up()
             # A spare has values of its own, so the ranks that have kept their hosts speak for it.
-            moved = gather(self.label.has_moved(theirs))
+            moved = gather_late(self.label.has_moved(theirs))
             is_strict = standing == Standing.DOUBTED and (all(moved) or not moved[self.world.rank])
             odd, others = steady.differences(theirs)
             is_elsewhere = self.label.has_another_place(theirs)
             odd = {it for it in odd if not judge.may_differ(it, others, is_elsewhere)}
             odd |= judge.choices(others) if is_strict else judge.settings(others, is_elsewhere)
-            catch_up()
-            rows = gather((min(odd, default=None), is_second))
+            rows = gather_late((min(odd, default=None), is_second))
             if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(rows) if it[0]]:
                 if all(it[1] for it in rows):
                     self.reasons[lineage] = f"it may be another call's, as {words[0]}"
@@ -239,8 +237,7 @@ class Snapshots:
             made, given = self.label.differences(theirs := identity.decode(self.offered))
             odd = judge.settings(given, self.label.has_another_place(theirs))
             odd |= {it for it in made & fixed.keys() if not judge.may_differ(it, given)}
-        catch_up()
-        for rank, path in enumerate(gather(min(odd, default=""))):
+        for rank, path in enumerate(gather_late(min(odd, default=""))):
             if path:
                 # This is no refusal, since a restart of all ranks would not meet it again.
                 raise GraywireError(

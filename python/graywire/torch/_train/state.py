@@ -158,6 +158,20 @@ class State:
         groups = (group for it in self.optimizers for group in it.param_groups)
         return [it for group in groups for key, it in group.items() if key != "params"]
 
+    def tables(self) -> list[Any]:
+        return [x for it in self.optimizers for x in it.state.values()]
+
+    def roots(self) -> dict[str, Any]:
+        """The objects that save themselves. Of a layer, only its own attributes count."""
+        layers = ((name, it) for name, it in self.selves.items() if isinstance(it, Module))
+        own = {k: {x: vars(it).get(x) for x in sorted(self.saved[id(it)])} for k, it in layers}
+        return self.selves | own
+
+    def synchronize(self) -> None:
+        """A step may have left work on a side stream, or a copy on its way to pinned memory."""
+        for device in {it.device for it in self.tensors if it.is_cuda}:
+            torch.cuda.synchronize(device)
+
     def aliases(self) -> dict[int, Any]:
         """What stands for a part of the state for now: by its id, that part."""
         # A declared loader saves its present iterator, whichever object that is.

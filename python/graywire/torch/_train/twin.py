@@ -14,7 +14,7 @@ import numpy as np
 import torch
 
 from graywire.torch._train import chance
-from graywire.torch._train.agreement import catch_up, gather
+from graywire.torch._train.agreement import catch_up, gather, gather_late
 from graywire.torch._train.contents import lost
 from graywire.torch._train.packing import local, unpack
 from graywire.torch._train.paths import reach
@@ -39,8 +39,7 @@ class Twin:
         self.proven: set[str] | None = None
         if session:
             can_stay = _fits(session, _SHARE)
-            catch_up()
-            rows = gather((session.state.has_own_loads(), can_stay))
+            rows = gather_late((session.state.has_own_loads(), can_stay))
             is_wanted = any(it[0] for it in rows)
             self.session = session if is_wanted and all(it[1] for it in rows) else None
             if is_wanted and not self.session:
@@ -65,8 +64,7 @@ class Twin:
         complaint = self._load(living, saved := Saved(streams))
         # A load that skips ahead or appends is right only once, and that spends the twin.
         is_spent = bool(self._load(living, saved))
-        catch_up()
-        if any(gather(is_spent)):
+        if any(gather_late(is_spent)):
             self._drop()
         return complaint
 
@@ -118,8 +116,7 @@ def can_be_built_twice(session: Session) -> bool:
         it for it in session.seal.ignored.values() if it is not sys.stdout and it is not sys.stderr
     )
     is_sole = session.has_kernels or any(hasattr(type(it), "fileno") for it in ignored)
-    catch_up()
-    if all(gather(not is_sole and _fits(session, _BRIEF_SHARE))):
+    if all(gather_late(not is_sole and _fits(session, _BRIEF_SHARE))):
         return True
     _log.info("a second build cannot stand beside the first, so none is rehearsed")
     return False
@@ -132,10 +129,7 @@ def _fits(session: Session, share_of_a_gpu: float) -> bool:
             sizes[it.device] += local(it).numel() * it.element_size()
         elif isinstance(it, np.ndarray) and not isinstance(it, np.memmap):
             sizes[torch.device("cpu")] += it.nbytes
-    return all(size <= _room(device, share_of_a_gpu) for device, size in sizes.items())
-
-
-def _room(device: torch.device, share_of_a_gpu: float) -> float:
-    if device.type == "cuda":
-        return share_of_a_gpu * int(torch.cuda.get_device_properties(device).total_memory)
-    return _SHARE * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    hosts = _SHARE * os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    gpus = {it: torch.cuda.get_device_properties(it) for it in sizes if it.type == "cuda"}
+    rooms = {device: share_of_a_gpu * it.total_memory for device, it in gpus.items()}
+    return all(size <= rooms.get(device, hosts) for device, size in sizes.items())
