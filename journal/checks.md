@@ -806,7 +806,7 @@ The fuzzers' earlier results, on `973f5d79` and `961441d0`: `insider` forged no 
 
 ## The five rules against wrong answers
 
-Someone who wrote none of the rules tried to break each with new scripts, on `a60cc0b2`, in the `dev` profile on one busy machine. Two wrong answers were mended, in `9a60a0dc` and `bd7f0ad6`. Nobody else has read those two fixes.
+Someone who wrote none of the rules tried to break each with new scripts, on `a60cc0b2`, in the `dev` profile on one busy machine. Two wrong answers were mended, in `9a60a0dc` and `bd7f0ad6`. The second has [since been read](#a-second-reading-of-bk1-and-scripts-against-the-judge), and the first replaced.
 
 | Rule | What was tried | Outcome |
 |---|---|---|
@@ -827,6 +827,22 @@ The scripts that first showed these bugs were run again, with the two fixes in p
 | Seven scripts with hidden state, killed at four steps each | 15 were refused, and in 13 no changed step had ended. A checkpoint gave other bits in silence for all seven |
 | Eleven sweeps beside Gloo | Gloo sums all, and Graywire eight |
 | A host whose loader hangs | That host gave way to the spare, after two restarts |
+
+### A second reading of BK1, and scripts against the judge
+
+Someone who had not written `bd7f0ad6` read it, with the rendezvous around it. **No way to a wrong sum was found with one kill.** This was a reading, and no new script was run for it.
+
+| Question | Answer |
+|---|---|
+| Can rank 0 begin the next start before it sees the mark that voids it? | No. It needs the marking rank's answer, which never comes |
+| Are two killed ranks kept in step? | Yes. Both count as workers of the next store, and both wait for its end |
+| Does a failed start leave PyTorch's count of groups ahead? | Not where it starts again, which puts the count back. That is a private attribute |
+| Does a process that was once kept out stay marked so? | **Yes, even after it has answered a new offer at the same store.** If that rank 0 is then killed too, this rank alone starts again, and is a trial behind. That takes a second kill, within one start |
+| Is the store known to have ended? | **No: any `DistError` counts.** After a mere time-out of a request, the process would mark the old store, and then fail alone, as it did before the fix |
+| Who can void a start? | Any writer of the store, since the mark is not signed. Such a writer could already stall a start |
+
+The same person, who had not written the judge either, then ran 20 scripts on `66cd92aa`. Each was killed at step 7, and started again with one other value that only step 0 reads.
+Eleven missed, as they should. **Nine resumed wrongly.** Seven are mended ([BK4](bugs/BK4-a-setting-passes-for-a-clock-or-a-dated-path.md)), and two are [open](bugs/BK5-a-path-has-a-dated-namesake.md). Nobody else has read that fix, nor the fixes of TD4 and BK2.
 
 ## After the data path's move and the new kernels
 

@@ -7,7 +7,7 @@ how it was fixed, which test shows it and what the fix cost.
 
 ## Open
 
-- [BK2: A replay can change what no digest has](BK2-a-replay-changes-what-no-digest-has.md).
+- [BK5: A chosen path passes for a dated one of the same name](BK5-a-path-has-a-dated-namesake.md).
 - [BU13: Three jobs on a loaded machine did not go on](BU13-jobs-on-a-loaded-machine-did-not-go-on.md). Open. A later stall of `groups-etcd` was put down to [CE3](CE3-a-damaged-entry-stops-a-client-for-good.md), which is mended, and may have been this one too.
 - [BU24: A GPU's message has no way but a queue pair](BU24-a-gpus-message-needs-a-queue-pair.md). Open. No fix has been tried, since it needs a GPU to test.
 - [BU25: About 5 direct seeds in 1,000 leave a healthy link](BU25-direct-seeds-that-leave-a-healthy-link.md). Open. It is traced, and no fix was tried.
@@ -58,6 +58,7 @@ how it was fixed, which test shows it and what the fix cost.
 
 - [A9: Hosts alone miss the 200 ms](A9-hosts-alone-are-late.md). Partly mended. A job that never pauses is now mostly in time at 100 Mbit/s, and a network that loses 0.1% too, but not always. A light loss in the direction that a tenant keeps full cannot be, and other losses beside it are still late.
 - [A10: Payload enters a gray link seconds after all have left it](A10-payload-enters-a-link-that-is-out.md). Partly mended. One case is impossible: every rail in service gives no sign at all for over 200 ms, and then answers.
+- [BK2: A replay can change what no digest has](BK2-a-replay-changes-what-no-digest-has.md). Partly mended. A state that is too large to read in each step is still compared in slices.
 - [BU3 and SA8: Two jobs with one identity are summed](BU3-two-jobs-with-one-identity.md).
 - [BU6: Some scripts are refused only at their first fault](BU6-refused-only-at-the-first-fault.md).
 - [BU52: Two model checks of views were cut down when they did not end](BU52-model-checks-were-cut-down.md). Partly mended. No model has the five ways in which the engine differs, and three tests of regrowth still promise less.
@@ -193,6 +194,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [AE4: A link's revival hides a submitted verdict from its other end](AE4-a-revival-hides-a-submission.md).
 - [BK1: One kill puts a sweep out of step, if rank 0 serves PyTorch's store](BK1-a-kill-puts-a-sweep-out-of-step.md).
 - [BK3: The upgrade step said that clocks, dated folders and drawn seeds need nothing](BK3-the-upgrade-step-excuses-too-much.md).
+- [BK4: A setting passes for a clock's reading or a dated path](BK4-a-setting-passes-for-a-clock-or-a-dated-path.md).
 - [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
 - [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
 - [BU10, BU40, BU41: The README overstated, and fuzz targets lay in a patch](BU40-the-readme-overstated.md).

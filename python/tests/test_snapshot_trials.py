@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import datetime
 import fractions
 import operator
 import os
@@ -322,9 +323,60 @@ def in_a_chosen_path(memory, number, *end):
     return add_up(memory, lambda n: int(data.read_text()), *end)
 
 
+def in_a_path_beside_a_clock(memory, number, *end):
+    options = argparse.Namespace(data=f"data/{number}", began=time.time())
+    return add_up(memory, lambda n: int(options.data[-1]), *end)
+
+
+def in_a_path_beside_a_dated_one(memory, number, *end):
+    table = {"data": f"data/{number}", "out": f"runs/{time.time_ns()}"}
+    return add_up(memory, lambda n: int(table["data"][-1]), *end)
+
+
+def in_a_number_as_large_as_a_time(memory, number, *end):
+    tokens = float(TODAY + number)
+    return add_up(memory, lambda n: tokens % 10, *end)
+
+
+def in_a_date(memory, number, *end):
+    cutoff = datetime.datetime(2020, 1, number)
+    return add_up(memory, lambda n: cutoff.day, *end)
+
+
+def in_the_order_of_numbers(memory, number, *end):
+    stages = dict.fromkeys([number, 3 - number])
+    return add_up(memory, lambda n: next(iter(stages)), *end)
+
+
+def in_a_librarys_module(memory, number, *end):
+    library = [None, operator, random][number]
+    return add_up(memory, lambda n: len(library.__name__), *end)
+
+
+def in_a_path_with_a_dated_namesake(memory, number, *end):
+    def open_log():
+        path = f"runs/{time.time_ns()}"
+        return len(path)
+
+    open_log()
+    path = f"data/{number}"
+    return add_up(memory, lambda n: int(path[-1]), *end)
+
+
+TODAY = time.time() // 1e5 * 1e5
+BY_NAME = pytest.mark.xfail(strict=True, reason="BK5: the source is read by names")
+
+
 @pytest.mark.parametrize(
     "script",
     [
+        in_a_path_beside_a_clock,
+        in_a_path_beside_a_dated_one,
+        in_a_number_as_large_as_a_time,
+        in_a_date,
+        in_the_order_of_numbers,
+        in_a_librarys_module,
+        pytest.param(in_a_path_with_a_dated_namesake, marks=BY_NAME),
         that_only_a_library_reads,
         in_a_librarys_object,
         in_a_member_that_has_gone,

@@ -11,7 +11,7 @@ import socket
 import time
 from collections.abc import Container, Iterator
 from pathlib import PosixPath
-from types import CodeType, FunctionType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import torch
@@ -51,18 +51,24 @@ class Judge:
         """Digests of what else a step can reach, which any build in any process has alike.
 
         That is the script's code, the environment's variables that it spells, the containers'
-        sizes, and the values in libraries' objects from before `build`.
+        sizes and orders, the modules, and the values in libraries' objects from before `build`.
         """
-        found, views = [], self._outer.made + self.seal.made
+        modules = (it for it in self._values.items() if type(it[1]) is ModuleType)
+        found = [(f"{path} (module)", it.__name__) for path, it in modules]
+        views = self._outer.made + self.seal.made
         for path, it, parts in reach((it[1] for it in self._reached), views):
             if type(it) in (dict, list, tuple, set, frozenset, collections.deque):
                 found.append((f"{path} (length)", str(len(it))))
+                if type(it) is dict and {int, float}.issuperset(map(type, it)):
+                    found.append((f"{path} (order)", repr([*it])))
             elif is_own_function(it) and is_beside(it.__code__, self.origins.code):
                 names = sorted(set(_variables_in(it.__code__)) - self.seal.names)
                 found.append((f"{path} (code)", text_of(it.__code__)))
                 found += [(f"os.environ[{x!r}]", repr(os.environ.get(x))) for x in names]
             elif _is_a_librarys(it) and id(it) in self._outer.seen:
-                pairs = ((path_of(path, key), x) for key, x in parts.items() if is_value(x))
+                own = (x for x in parts.items() if is_value(x[1]) and not _is_a_time(x[1]))
+                is_now = type(it) is datetime.datetime and self.origins.is_drawn(path)
+                pairs = ((path_of(path, key), x) for key, x in own if not is_now)
                 found += [(k, repr(x)) for k, x in pairs if not self._is_incidental(k, x, True)]
         return {path: digest(it) for path, it in by_path(found, self.seal.names).items()}
 
@@ -94,10 +100,8 @@ class Judge:
     def choices(self, paths: set[str]) -> set[str]:
         """Those, and all others that a process does not draw for itself."""
         chosen = (it for it in paths if not self.origins.is_drawn(last_name(it)))
-        kept = {
-            it for it in chosen if not (self._is_ignored(it) or _is_a_time(self._given.get(it)))
-        }
-        return kept | self.settings(paths, True)
+        kept = (it for it in chosen if not self._is_incidental(it, self._given.get(it), False))
+        return {it for it in kept if not self._is_ignored(it)} | self.settings(paths, True)
 
     def numbered(self, label: Label, earlier: list[Label]) -> Label:
         """Adds which call this is, of those that nothing else tells from it.
@@ -119,11 +123,11 @@ class Judge:
 
     def _is_incidental(self, path: str, it: Any, has_moved: bool) -> bool:
         is_a_place = type(it) is torch.device or (type(it) is str and it == socket.gethostname())
-        if _is_a_time(it) or is_a_place or (has_moved and self.origins.is_a_place(last_name(path))):
+        if is_a_place or (has_moved and self.origins.is_a_place(last_name(path))):
             return True
         # Another chosen path may lead to other data, and files are never compared.
-        names = path.split(".") if _is_a_path(it) else ()
-        return any(self.origins.is_drawn(x) or self.origins.is_a_new_folder(x) for x in names)
+        is_new = _is_a_path(it) and any(map(self.origins.is_a_new_folder, path.split(".")))
+        return is_new or ((_is_a_path(it) or _is_a_time(it)) and self.origins.is_drawn(path))
 
     def _is_ignored(self, path: str) -> bool:
         """The snapshot may be from before `ignore` had it."""
@@ -143,7 +147,7 @@ def _holders(path: str) -> list[str]:
 def _is_a_librarys(it: Any) -> bool:
     """PyTorch's objects show their options in other parts of the label."""
     is_plain = (module := str(type(it).__module__)).startswith(("builtins", "torch", "graywire"))
-    return is_trusted(module) and not is_plain and type(it) is not datetime.datetime
+    return is_trusted(module) and not is_plain
 
 
 def _is_a_path(it: Any) -> bool:

@@ -26,6 +26,8 @@ _OWN = {"getpid", "getppid", "gethostname", "uname", "strftime", "mkdtemp", "Tem
 _LISTINGS = {"glob", "listdir", "iterdir", "scandir"}
 _JOB_NUMBERS = {"SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}
 _DRAWS = {"randint", "randrange", "getrandbits", "random"}
+#: Among the names that have been seen, this says that no record is told from its fields.
+_WHOLE = "."
 _ORDERLESS = {"len", "sorted", "min", "max", "sum", "bool", "set", "frozenset", "print"}
 
 
@@ -84,6 +86,8 @@ class Origins:
         #: By name, what is assigned to a variable or given for a parameter, and only the latter.
         self._values: dict[str, list[ast.AST]] = {}
         self._arguments: dict[str, list[ast.AST]] = {}
+        #: By name, what a table or a record is made with.
+        self._fields: dict[str, list[ast.AST]] = {}
         #: What the names in the code stand for, where that is a whole number.
         self._numbers: dict[ast.AST, int] = {}
         for body in queue:
@@ -92,8 +96,9 @@ class Origins:
                     self._numbers[node] = number
                 for target, value in bindings(node):
                     self._values.setdefault(word(target), []).append(value)
-                for name, value in _named_seeds(node):
-                    self._values.setdefault(name, []).append(value)
+                for name, value in _named(node):
+                    kept = self._values if _is_a_seed(name) else self._fields
+                    kept.setdefault(name, []).append(value)
                 if isinstance(node, ast.Return) and node.value:
                     self._values.setdefault(body.code.co_name, []).append(node.value)
                 if not isinstance(node, ast.Call):
@@ -143,8 +148,10 @@ class Origins:
                 queue += self._arguments.get(it.id, ())
         return {name: it for name, it in found.items() if not self.is_a_place(name)}
 
-    def is_drawn(self, name: str) -> bool:
-        return self._has(ast.Name(name), self._sources, set())
+    def is_drawn(self, path: str) -> bool:
+        first, *others = path.split(".")
+        node: Any = functools.reduce(ast.Attribute, others, ast.Name(first))  # type: ignore[arg-type]
+        return self._has(node, self._sources, set())
 
     def is_a_new_folder(self, name: str) -> bool:
         """Whether the script makes a folder of that name, and numbers it anew at each start."""
@@ -162,8 +169,12 @@ class Origins:
         self, root: ast.AST, sources: set[str], seen: set[str], are_calls: bool = True
     ) -> bool:
         for it in (parts := [root]):
-            # The record that holds a chosen seed may hold a drawn name too.
-            if not (_is_a_seed(word(it)) and word(it) in self._values) or isinstance(it, ast.Call):
+            # The record that holds a chosen seed or path may hold a drawn name too.
+            is_field = isinstance(it, ast.Attribute | ast.Subscript) and _WHOLE not in seen
+            given = self._fields.get(word(it), ()) if is_field else ()
+            is_chosen = given and not any(self._has(x, sources, {_WHOLE}, are_calls) for x in given)
+            is_seed = _is_a_seed(word(it)) and word(it) in self._values
+            if not (is_chosen or is_seed) or isinstance(it, ast.Call):
                 parts += ast.iter_child_nodes(it)
             if isinstance(it, ast.Call) and are_calls:
                 # A generator of the script's own is drawn only if its seed is.
@@ -199,8 +210,8 @@ def _is_a_seed(name: str) -> bool:
     return "seed" in name.lower()
 
 
-def _named_seeds(node: ast.AST) -> Iterator[tuple[str, ast.AST]]:
-    """The seeds among a table's entries, a call's keywords and the defaults of options."""
+def _named(node: ast.AST) -> Iterator[tuple[str, ast.AST]]:
+    """A table's entries, a call's keywords, and the defaults of options that are seeds."""
     named: list[tuple[Any, ast.AST]] = []
     match node:
         case ast.Dict():
@@ -211,8 +222,8 @@ def _named_seeds(node: ast.AST) -> Iterator[tuple[str, ast.AST]]:
             for it in node.args if word(node.func) not in ("print", "info") else ():
                 flag = it.value if isinstance(it, ast.Constant) else ""
                 if (name := str(flag).lstrip("-").replace("-", "_")).isidentifier():
-                    named += [(name, value) for value in values]
-    return (it for it in named if isinstance(it[0], str) and _is_a_seed(it[0]))
+                    named += [(name, value) for value in values if _is_a_seed(name)]
+    return (it for it in named if isinstance(it[0], str))
 
 
 def _classes(objects: Iterable[Any]) -> list[type]:
