@@ -1,4 +1,4 @@
-"""Two NICs on each machine, `n0` and `n1`, and their faults.
+"""Each machine's NICs, `n0`, `n1` and so on, and their faults. `NICS=8` gives eight, in place of two.
 
 Each rail is a VXLAN segment with a subnet of its own. Its tables are static, so nothing is flooded.
 For agents, a NIC is instead cabled to a port of a bridge on the segment: a leaf of its own, in
@@ -7,6 +7,7 @@ another namespace of the same machine.
 
 import itertools
 import json
+import os
 import socket
 import subprocess
 import threading
@@ -14,7 +15,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-NICS = ("n0", "n1")
+NICS = tuple(f"n{rail}" for rail in range(int(os.environ.get("NICS", 2))))
 VXLAN_PORT = 4790
 IP, NFT = ["ip", "-batch", "-"], ["nft", "-f", "-"]
 
@@ -118,7 +119,7 @@ class Network:
         run(NFT, ["flush table ip store", *lines])
 
     def counts(self) -> dict[str, int]:
-        """What both NICs have sent."""
+        """What all NICs have sent."""
         rows = (line.split() for line in Path("/proc/net/dev").read_text().splitlines())
         rows = [row for row in rows if row[0].rstrip(":") in NICS]
         return {

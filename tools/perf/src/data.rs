@@ -102,11 +102,15 @@ impl<T: Number> Tables<T> {
             Source::Rank(_) => found == self.inputs[place].widen(),
             Source::Everyone => (found - self.reduced[place].0).abs() <= self.reduced[place].1,
         };
-        let periods = result.chunks(PERIOD).map(|period| {
+        let count = |period: &[T]| {
             let places = (start..PERIOD).chain(0..start);
             places.zip(period).filter(|&(place, found)| !is_right(place, found.widen())).count()
-        });
-        periods.sum()
+        };
+        // A period that has the first one's bytes has its errors too, and bytes compare far quicker.
+        let model = &result[..result.len().min(PERIOD)];
+        let (bytes, errors) = (bytemuck::cast_slice::<T, u8>, count(model));
+        let periods = result.chunks(PERIOD);
+        periods.map(|it| if bytes(it) == bytes(model) { errors } else { count(it) }).sum()
     }
 }
 
