@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from exchange import Exchange, dial
 
-SECONDS = 3
+BLOCK = bytes(1 << 18)
+BLOCKS = 128
 
 
 def memory_rate() -> float:
@@ -21,29 +22,26 @@ def memory_rate() -> float:
 
 
 def tcp_rate(exchange: Exchange, addresses: list[str], port: int) -> float:
-    """What arrives here, while every machine sends by one connection to each of its `addresses`."""
+    """How fast this machine receives, while every one sends 32 MiB to each of its `addresses`."""
 
     def send(connection: socket.socket) -> None:
         with connection:
-            block = bytes(1 << 18)
-            while exchange.now() < end:
-                connection.sendall(block)
+            for _ in range(BLOCKS):
+                connection.sendall(BLOCK)
 
     def receive(connection: socket.socket) -> int:
         with connection:
             block, total = bytearray(1 << 20), 0
             while count := connection.recv_into(block):
-                total += count * (end - SECONDS < exchange.now() < end)
+                total += count
             return total
 
-    with (
-        socket.create_server(("", port)) as listener,
-        ThreadPoolExecutor(2 * len(addresses)) as pool,
-    ):
+    pool = ThreadPoolExecutor(2 * len(addresses))
+    with pool, socket.create_server(("", port)) as listener:
         outgoing = [dial(it, port).connection for it in addresses]
         incoming = [listener.accept()[0] for _ in addresses]
-        # The first second lets the windows open.
-        end = exchange.barrier() + 1 + SECONDS
+        began: float = exchange.barrier()
         senders, receivers = pool.map(send, outgoing), pool.map(receive, incoming)
+        total, ended = sum(receivers), float(exchange.now())
         list(senders)
-        return sum(receivers) / SECONDS
+        return total / (ended - began)

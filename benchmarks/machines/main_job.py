@@ -59,14 +59,17 @@ def run(machine: Machine, text: str) -> dict[str, Any]:
         {"RANK": str(machine.index * RANKS + it), "LOCAL_RANK": str(it)} for it in range(RANKS)
     ]
     ranks = [Process(command, machine.variables | seat) for seat in seats]
-    usage, give_up = Usage([it.popen.pid for it in ranks]), exchange.now() + args.patience
+    usage, give_up = Usage([it.popen.pid for it in ranks]), exchange.now() + args.limit
     samples = []
     while exchange.now() < give_up and all(it.popen.poll() is None for it in ranks):
+        if time.time() - os.fstat(ranks[0].output.fileno()).st_mtime > args.patience:
+            break
         samples.append(
             [round(exchange.now(), 3), *usage.read(), *machine.network.counts().values()]
         )
-        time.sleep(0.2)
-    errors = {it.end(min(3, max(0, give_up - exchange.now()))) for it in ranks} - {None}
+        time.sleep(0.2 + len(samples) / 500)
+    give_up = exchange.now() + 3
+    errors = {it.end(max(0, give_up - exchange.now())) for it in ranks} - {None}
     lines = zip(*(it.lines() for it in ranks), strict=False)
     batches = [batch_of_server(list(it), exchange.offset) for it in lines]
     spans = [
@@ -92,7 +95,8 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("--out", type=Path, required=True)
-    parser.add_argument("--patience", type=float, default=140, help="seconds, for each job")
+    parser.add_argument("--limit", type=float, default=400, help="seconds for each job")
+    parser.add_argument("--patience", type=float, default=120, help="and for a batch of calls")
     parser.add_argument("--profile-every", type=int, default=16, metavar="N", help="Nth server")
     parser.add_argument("jobs", nargs="+")
     parser.set_defaults(agents=False)
@@ -100,15 +104,16 @@ def main() -> None:
     os.nice(-15)
     machine = Machine(args)
     try:
-        follower = (args.index + 1) % machine.size
-        nics = [network.address(follower, it) for it in range(len(network.NICS))]
+        # As in a collective, each has several peers, near and far.
+        rails = range(len(network.NICS))
+        peers = [(args.index + 1 + (2**it - 1) % (machine.size - 1)) % machine.size for it in rails]
+        nics = [network.address(peer, rail) for rail, peer in enumerate(peers)]
         record: dict[str, Any] = {
             "index": args.index,
             "cores": len(os.sched_getaffinity(0)),
             "avx512": "avx512f" in Path("/proc/cpuinfo").read_text(),
             "memory_rate": memory_rate(),
-            "own_rate": tcp_rate(machine.exchange, [args.hosts[follower]] * 4, args.port + 500),
-            "nics_rate": tcp_rate(machine.exchange, nics, args.port + 501),
+            "nics_rate": tcp_rate(machine.exchange, nics, args.port + 500),
             "jobs": [],
         }
         for text in args.jobs:

@@ -153,7 +153,7 @@ def main() -> None:
     servers.sort(key=lambda it: it["index"])
     print(f"{len(servers)} servers, {sum(it['avx512'] for it in servers)} with AVX-512")
     head("Bare, GB/s", "Median", "10%", "Least")
-    for name in ("memory_rate", "own_rate", "nics_rate"):
+    for name in ("memory_rate", "nics_rate"):
         rates = [it[name] / 1e9 for it in servers]
         row(name, statistics.median(rates), quantile(rates, 0.1), min(rates))
     for jobs in map(list, zip(*(it["jobs"] for it in servers), strict=False)):

@@ -51,7 +51,7 @@ class Profile:
         for thread, at, function, file in _SAMPLE.findall(text):
             if any(began < float(at) < ended for began, ended in spans):
                 counts[f"{thread}|{Path(file).name}|{function[-90:]}"] += 1
-        kept = Counter(dict(counts.most_common(150)))
+        kept = Counter(dict(counts.most_common(400)))
         for name, count in (counts - kept).items():
             kept[name.rpartition("|")[0] + "|other"] += count
         return kept.most_common()

@@ -4,7 +4,7 @@
 //!     whole_steps BYTES PARTS STEPS
 //!
 //! A step is made in so many parts, one after another, for machines that cannot hold all its bytes.
-//! Before the steps come a few buckets that warm up, and after them single calls of 25 MiB and of 4 KiB.
+//! Before the steps come two buckets that warm up, and then single calls of 25 MiB and of 4 KiB.
 //! `benchmarks/machines/main_job.py` starts it, with the variables that torchrun would set.
 
 use std::sync::{Arc, Mutex};
@@ -112,14 +112,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let alike = |count: usize, bytes: usize| vec![vec![bf16::ZERO; bytes / 2]; count];
 
     rank.sum("warming", alike(2, BUCKET_BYTES), false)?;
+    rank.sum("25 MiB", alike(3, BUCKET_BYTES), false)?;
+    rank.sum("4 KiB", alike(40, 4096), false)?;
     let mut buckets = uneven_buckets(bytes / parts);
     for step in 0..steps {
         for _ in 0..parts {
             buckets = rank.sum(&format!("step {step}"), buckets, true)?;
         }
     }
-    drop(buckets);
-    rank.sum("25 MiB", alike(5, BUCKET_BYTES), false)?;
-    rank.sum("4 KiB", alike(100, 4096), false)?;
     Ok(())
 }
