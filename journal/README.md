@@ -165,6 +165,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [store-tree.md](store-tree.md): how thousands of ranks share one store.
 - [trees.md](trees.md): reports, excuses and shrinks by tree.
 - [real-ranks-at-size.md](real-ranks-at-size.md): two runs of 4,096 real ranks in direct mode.
+- [where-the-time-goes.md](where-the-time-goes.md): the main job on 500 machines beside its limit: probes were two thirds of the bytes, and everyone waited for a few slow servers.
 - [one-detector.md](one-detector.md): how a machine's ranks elect one prober for each link, the idle rate, and onsets on real processes.
 - [gnmi.md](gnmi.md): what a closed switch's counters can prove, sampled once a second.
 - [one-culprit.md](one-culprit.md): following waits across jobs, and links by the operator's names.
