@@ -5,9 +5,12 @@ import re
 from dataclasses import dataclass
 
 #: `buckets` is a training step: one buffer in uneven all-reduces, which are all started at once.
+#: `ddp` is those as gradients, through DDP's reducer, and `ddp_views` has `gradient_as_bucket_view`.
 #: `skewed` is an all-to-all in which each rank takes half as much as the one before it.
+REDUCERS = ("ddp", "ddp_views")
+STEPS = ("buckets", *REDUCERS)
 OPERATIONS = (
-    *("all_reduce", "buckets", "reduce_scatter", "broadcast"),
+    *("all_reduce", *STEPS, "reduce_scatter", "broadcast"),
     *("all_gather", "all_to_all", "skewed", "send_recv"),
 )
 ELEMENT_BYTES = {"bf16": 2, "f32": 4}
@@ -64,7 +67,7 @@ class Case:
     def buckets(self, ranks: int) -> list[int]:
         """Each all-reduce's elements: log-uniform, from a thousandth of the buffer to a sixteenth."""
         left = whole = self.share(ranks) * ranks
-        if self.operation != "buckets":
+        if self.operation not in STEPS:
             return [whole]
         draw, lengths = random.Random(1), []
         while left:
@@ -79,5 +82,5 @@ class Case:
         hosts, ranks = len(shape), sum(shape)
         if self.operation in ("all_to_all", "skewed"):
             return self.size_bytes * sum(it * (ranks - it) for it in shape) / ranks / hosts
-        times = 2 if self.operation in ("all_reduce", "buckets") else 1
+        times = 2 if self.operation in ("all_reduce", *STEPS) else 1
         return times * self.size_bytes * (hosts - 1) / hosts

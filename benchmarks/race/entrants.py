@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from case import OPERATIONS, Case
+from case import OPERATIONS, REDUCERS, STEPS, Case
 from hosts import Hosts
 
 _HERE = Path(__file__).parent
@@ -60,7 +60,7 @@ class Job:
         """Graywire's Rust library, by `graywire perf`."""
         results = {}
         for case in cases:
-            if case.operation not in ("buckets", "skewed", "send_recv"):
+            if case.operation not in (*STEPS, "skewed", "send_recv"):
                 dtype = {"bf16": "bfloat16", "f32": "float"}[case.dtype]
                 size, (warm, timed) = case.size_bytes, case.calls
                 words = f"-b {size} -e {size} -w {warm} -n {timed} -d {dtype} --json".split()
@@ -70,6 +70,8 @@ class Job:
 
     def python(self, python: str, library: str, cases: list[Case]) -> dict[Case, Result]:
         """`library` is a backend of PyTorch's, or `numpy` for Graywire's own interface."""
+        if not (cases := [it for it in cases if library != "numpy" or it.operation not in REDUCERS]):
+            return {}
         command = [python, str(_HERE / "rank.py"), library, str(self.hosts.folder)]
         command += [*(it.name for it in cases), "--tensors", self.tensors]
         with self._striking() as words:
@@ -78,8 +80,8 @@ class Job:
     def mpi(self, algorithm: str, cases: list[Case]) -> dict[Case, Result]:
         operations = {
             "default": set(OPERATIONS) - {"skewed", "send_recv"},
-            "at once": {"buckets"},
-        }.get(algorithm, {"all_reduce", "buckets"})
+            "at once": set(STEPS),
+        }.get(algorithm, {"all_reduce", *STEPS})
         if not (cases := [it for it in cases if it.operation in operations]):
             return {}
         program, agent = self.hosts.folder / "mpi_rank", self.hosts.folder / "enter"
@@ -114,7 +116,8 @@ class Job:
         for it in cases:
             counts = it.share(self.size), it.batch, *it.turns, int(algorithm == "at once")
             buckets = ",".join(map(str, it.buckets(self.size)))
-            command.append(":".join([it.operation, it.dtype, *map(str, counts), buckets]))
+            operation = "buckets" if it.operation in STEPS else it.operation
+            command.append(":".join([operation, it.dtype, *map(str, counts), buckets]))
         return dict(zip(cases, self._run([(self.hosts.on(0) + command, {})]), strict=True))
 
     @contextlib.contextmanager

@@ -6,6 +6,10 @@ It needs root, and times the Graywire that is installed in the Python that runs 
 slowest rank's time for a call, or its mean over a batch of small calls. `bf16:25Mx300` times 300
 calls. A figure is the median of the rounds' medians.
 
+Each library leaves every rank the whole result in memory of its own, and any copy that this needs is
+timed. `ddp` and `ddp_views` also time the reducer's own passes, for Graywire and Gloo. Open MPI has
+no reducer, so there it only sums the gradients in place, with neither a division nor a copy.
+
   speed     the best rival's time over the entrant's, so above 1 the entrant is faster
   tail      the slowest sample in a hundred over the median, given as many samples
   CPU s/GB  a rank's processor time
@@ -23,7 +27,7 @@ from functools import partial
 from pathlib import Path
 
 import inputs
-from case import Case, parse_shape
+from case import REDUCERS, Case, parse_shape
 from entrants import MPI_ALGORITHMS, Job, Result, Stalled
 from hosts import Hosts
 from report import Runs, report
@@ -77,6 +81,8 @@ def race(args: argparse.Namespace) -> Runs:
     shape = parse_shape(args.shape)
     if args.strike is not None and (len(cases) > 1 or cases[0].turns[1] < 3):
         raise ValueError("--strike takes one case, of at least three samples")
+    if sum(shape).bit_count() > 1 and any(it.operation in REDUCERS for it in cases):
+        raise ValueError("DDP divides by the number of ranks, which must be a power of two")
     runs: Runs = {case: {} for case in cases}
     with Hosts(len(shape), args.cores, args.nics, args.mtu, args.mbits) as hosts:
         for dtype in {it.dtype for it in cases}:

@@ -13,9 +13,10 @@ import time
 from pathlib import Path
 
 import torch
-from case import Case
+from case import REDUCERS, STEPS, Case
 from inputs import PERIOD, Table
 from interfaces import NumPy, PyTorch, skewed
+from reducer import Reducer
 from torch import Tensor
 
 Interface = PyTorch | NumPy
@@ -26,7 +27,7 @@ class Buffers:
 
     def __init__(self, case: Case, api: Interface, dtype: torch.dtype, tensors: str) -> None:
         def new(elements: int) -> Tensor:
-            if tensors == "backend":
+            if tensors == "backend" and case.operation not in REDUCERS:
                 return api.allocate(elements, dtype)
             skipped = int(tensors == "unaligned")
             return torch.empty(elements + skipped, dtype=dtype)[skipped:]
@@ -38,23 +39,36 @@ class Buffers:
         self._starts = [0, *itertools.accumulate(lengths[:-1])]
         self._result = new(
             {
-                **dict.fromkeys(("all_reduce", "buckets", "broadcast"), 1),
+                **dict.fromkeys(("all_reduce", *STEPS, "broadcast"), 1),
                 "reduce_scatter": self._share,
                 "skewed": skewed(whole, api.size)[api.rank] * api.size,
             }.get(case.operation, whole)
         )
-        self.operands = [api.operand(it) for it in self._inputs], api.operand(self._result)
+        self._operands = [api.operand(it) for it in self._inputs], api.operand(self._result)
         self.size_bytes = sum(it.nbytes for it in [*self._inputs, self._result])
+        self._reducer = None
+        if case.operation in REDUCERS:
+            self._reducer = Reducer(self._inputs, case.operation == "ddp_views")
+            self.size_bytes *= 2
 
     def fill(self, table: Table, offset: int) -> None:
         for tensor, start in zip(self._inputs, self._starts, strict=True):
             table.fill(tensor, offset + start, self._api.rank)
+            if self._reducer:
+                tensor *= self._api.size
+
+    def call(self) -> None:
+        if self._reducer:
+            self._reducer.step()
+        else:
+            self._api.call(self._operation, *self._operands)
 
     def wrong(self, table: Table, offset: int) -> int:
         operation, rank, size, share = self._operation, self._api.rank, self._api.size, self._share
-        if operation in ("all_reduce", "buckets", "broadcast"):
+        if operation in ("all_reduce", *STEPS, "broadcast"):
             sender = 0 if operation == "broadcast" else None
-            parts = zip(self._inputs, self._starts, strict=True)
+            sums = self._reducer.sums() if self._reducer else self._inputs
+            parts = zip(sums, self._starts, strict=True)
             return sum(table.wrong(it, offset + start, sender) for it, start in parts)
         if operation in ("reduce_scatter", "all_to_all"):
             offset += rank * share
@@ -100,7 +114,7 @@ def measure(
             args.cue.write_text("\n")
         cpu, start = time.process_time(), time.perf_counter()
         for each in buffers:
-            api.call(case.operation, *each.operands)
+            each.call()
         seconds, cpu = time.perf_counter() - start, time.process_time() - cpu
         api.barrier()
         samples += [seconds * 1e6 / batch, cpu * 1e3 / batch, (sent_bytes() - sent) / batch]

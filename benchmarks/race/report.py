@@ -5,7 +5,7 @@ import math
 import os
 import statistics
 
-from case import Case, parse_shape
+from case import STEPS, Case, parse_shape
 from entrants import Result
 
 #: Each case's results for each entrant, one a round.
@@ -55,7 +55,7 @@ def _print_speeds(case: Case, table: dict[str, list[Result]], shape: list[int]) 
             column([it.cpu_ms for it in results], case.size_bytes / 1e6),
             column([it.wire_bytes for it in results], case.least_bytes(shape)),
             column([it.held_bytes for it in results], len(shape) << 20, digits=0),
-            f"  {ms / STEP_MS:.0%} of a step" if case.operation == "buckets" else "",
+            f"  {ms / STEP_MS:.0%} of a step" if case.operation in STEPS else "",
         ]
         print(f"  {name:26}{''.join(cells)}")
 
