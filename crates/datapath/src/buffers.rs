@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::loan::Pieces;
 use crate::lookout::Lookout;
 use crate::shared_buffer::SharedBuffer;
 
@@ -63,6 +64,10 @@ pub trait Buffers: Any + Send {
     fn lend_input(&mut self) -> Option<Bytes> {
         None
     }
+
+    /// May take all of a committed `result`, for a caller that will copy it from there. The output
+    /// is then left as it is.
+    fn keep_result(&self, _result: &mut Pieces) {}
 
     /// The buffer that is both the input and the output, if they are all of a shared one.
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {

@@ -187,10 +187,11 @@ impl Loan {
 
     /// Ends the reading, and lets the rest of the result be written. Returns the copies that would
     /// have restored the input.
-    pub fn commit(&self, result: Pieces) -> Pieces {
+    pub fn commit(&self, mut result: Pieces) -> Pieces {
         let mut state = self.claim.state();
         let written_early = std::mem::take(&mut state.overwritten).len();
         assert_eq!(written_early, state.originals.len(), "a result that was rolled back is gone");
+        state.buffers.iter().for_each(|it| it.keep_result(&mut result));
         (state.phase, state.unwritten) = (Phase::Committed, result);
         std::mem::take(&mut state.originals)
     }

@@ -37,7 +37,7 @@ pub use feed::Feed;
 pub use flight::FlightRecord;
 pub use graywire_os::{Error, now};
 #[doc(hidden)]
-pub use graywire_shm::bucket::Bucket;
+pub use graywire_shm::bucket::{Bucket, KeptResult, Uncopied};
 pub use handle::{Handle, Pending};
 pub use {graywire_control as control, graywire_doctor as doctor};
 

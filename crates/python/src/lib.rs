@@ -44,7 +44,7 @@ mod native {
     use crate::{exit_status::create_at_success, memory::digest, walk::Walk};
 
     #[pymodule_export]
-    use crate::{bucket::Bucket, keys::read_key};
+    use crate::{bucket::Bucket, bucket::KeptResult, keys::read_key};
 
     #[pymodule_export]
     use crate::{

@@ -16,6 +16,9 @@ use pyo3::{ffi, intern};
 
 use crate::claims::{self, Claim};
 
+const NO_BYTES: NonNull<[u8]> = NonNull::slice_from_raw_parts(NonNull::dangling(), 0);
+const READ_ONLY: &str = "the array for the result is read-only";
+
 unsafe extern "C" {
     /// The one way to a buffer's address that the stable ABI had before Python 3.11. It stays in that ABI.
     fn PyObject_AsReadBuffer(
@@ -39,6 +42,18 @@ pub struct Memory {
 impl Memory {
     pub fn on_gpu(py: Python<'_>, buffers: GpuBuffers) -> Self {
         Self { address: 0, bytes: 0, writable: true, _owner: py.None(), gpu: Some(buffers) }
+    }
+
+    /// Lets `change` have the bytes, which the caller must leave alone meanwhile.
+    pub fn write<T>(&self, change: impl FnOnce(&mut [u8]) -> T) -> PyResult<T> {
+        // SAFETY: `self` pins them.
+        let written = self.writable.then(|| change(unsafe { self.bytes().as_mut() }));
+        written.ok_or_else(|| PyValueError::new_err(READ_ONLY))
+    }
+
+    fn bytes(&self) -> NonNull<[u8]> {
+        let start = NonNull::new(with_exposed_provenance_mut(self.address));
+        start.map_or(NO_BYTES, |it| NonNull::slice_from_raw_parts(it, self.bytes))
     }
 }
 
@@ -130,7 +145,7 @@ pub struct PinnedBuffers {
 impl PinnedBuffers {
     pub fn new(input: Option<Py<Memory>>, output: Option<Py<Memory>>) -> PyResult<Box<Self>> {
         if output.as_ref().is_some_and(|output| !output.get().writable) {
-            return Err(PyValueError::new_err("the array for the result is read-only"));
+            return Err(PyValueError::new_err(READ_ONLY));
         }
         Ok(Box::new(Self { input, output, meaning: String::new(), claims: None }))
     }
@@ -166,12 +181,7 @@ fn range_of(memory: Option<&Py<Memory>>) -> Range<usize> {
 }
 
 fn bytes_of(memory: Option<&Py<Memory>>) -> NonNull<[u8]> {
-    let (address, bytes) =
-        memory.map_or((0, 0), |memory| (memory.get().address, memory.get().bytes));
-    match NonNull::new(with_exposed_provenance_mut(address)) {
-        Some(start) => NonNull::slice_from_raw_parts(start, bytes),
-        None => NonNull::slice_from_raw_parts(NonNull::dangling(), 0),
-    }
+    memory.map_or(NO_BYTES, |it| it.get().bytes())
 }
 
 impl Buffers for PinnedBuffers {

@@ -15,15 +15,19 @@ use std::ptr::NonNull;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use graywire_engine::Pieces;
 use graywire_os::fork::ProcessLocal;
 use parking_lot::Mutex;
 
 use self::block::{Block, Stock};
+use self::kept::Keeper;
+pub use self::kept::{KeptResult, Uncopied};
 use super::heap::{SharedHeap, WeakHeap};
 use super::mapping::Mapping;
 
 mod block;
 mod fork;
+mod kept;
 
 /// A smaller input is staged as quickly.
 const LEAST_BYTES: usize = 256 << 10;
@@ -43,12 +47,15 @@ pub struct Bucket(ProcessLocal<Arc<Pages>>);
 pub struct LentInput {
     pages: Arc<Pages>,
     bytes: Bytes,
+    keeper: Weak<Keeper>,
 }
 
 struct Pages {
     /// The bucket's own address space. It is unmapped before the block is given up.
     place: Mapping,
     backing: Mutex<Backing>,
+    /// What is to take the next call's result.
+    keeper: Mutex<Weak<Keeper>>,
 }
 
 struct Backing {
@@ -74,7 +81,8 @@ impl Buckets {
         let (block, place) = (self.stock.take(&heap, bytes)?, Mapping::private(bytes).ok()?);
         block.attach(&place).ok()?;
         block::populate(&place);
-        let pages = Arc::new(Pages { place, backing: Backing { block, is_attached: true }.into() });
+        let (backing, keeper) = (Backing { block, is_attached: true }.into(), Mutex::default());
+        let pages = Arc::new(Pages { place, backing, keeper });
         fork::cover(&pages);
         let mut known = self.known.lock();
         known.retain(|_, it| it.strong_count() > 0);
@@ -91,6 +99,7 @@ impl Buckets {
         let (start, pages) = (self.known.lock().range(..=address).next_back())
             .and_then(|(start, it)| Some((address - start, it.upgrade()?)))?;
         let range = Some(start..start + input.len()).filter(|it| it.end <= pages.place.bytes())?;
+        let keeper = std::mem::take(&mut *pages.keeper.lock());
         // Another thread may be writing any part that this call does not have.
         if range.len() == pages.place.bytes() {
             self.attach_again(&heap, &pages, input);
@@ -98,7 +107,7 @@ impl Buckets {
         let backing = pages.backing.lock();
         let view = backing.is_attached.then(|| View { block: backing.block.clone(), range });
         drop(backing);
-        Some(LentInput { bytes: Bytes::from_owner(view?), pages })
+        Some(LentInput { bytes: Bytes::from_owner(view?), pages, keeper })
     }
 
     /// Copies the `contents` of a detached bucket to its block, once that has no readers. A block that
@@ -129,10 +138,19 @@ impl LentInput {
         self.bytes.clone()
     }
 
+    /// Takes the call's `result`, if that has been asked for and is all of the bucket.
+    pub fn keep_result(&self, result: &mut Pieces) {
+        if let Some(keeper) = self.keeper.upgrade()
+            && result.iter().map(|it| it.1.len()).sum::<usize>() == self.pages.place.bytes()
+        {
+            keeper.keep(std::mem::take(result));
+        }
+    }
+
     /// Ends a call that has not committed. Its readers keep what they were lent, whatever the
     /// caller writes next.
     pub fn withdraw(self) {
-        let Self { pages, bytes } = self;
+        let Self { pages, bytes, .. } = self;
         drop(bytes);
         let mut backing = pages.backing.lock();
         if backing.has_readers() {
@@ -169,6 +187,15 @@ impl AsRef<[u8]> for View {
 }
 
 impl Bucket {
+    /// Has the bucket's next call, which must be an all-reduce of all of it in place, leave its result
+    /// in what this returns, if it can. The bucket then keeps the input. `None` in a forked child.
+    pub fn keep_next_result(&self) -> Option<KeptResult> {
+        let pages = (!self.0.is_inherited()).then_some(&self.0)?;
+        let (kept, keeper) = KeptResult::new(pages.backing.lock().block.heap().clone());
+        *pages.keeper.lock() = keeper;
+        Some(kept)
+    }
+
     /// All of it, for a binding that cannot keep a borrow.
     pub fn memory(&self) -> NonNull<[u8]> {
         NonNull::slice_from_raw_parts(self.0.place.base(), self.0.place.bytes())

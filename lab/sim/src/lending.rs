@@ -1,10 +1,11 @@
 //! Inputs that a rank's neighbours read where they lie, in place of staged copies.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use graywire_engine::{Buffers, PrivateHeap, SharedBuffer};
+use graywire_engine::{Buffers, Pieces, PrivateHeap, SharedBuffer};
 
 use crate::rng;
 use crate::workload::Operands;
@@ -14,6 +15,8 @@ use crate::workload::Operands;
 struct Bucket {
     operands: Operands,
     lent: Bytes,
+    /// The result, if it is to be copied by the caller, as DDP's is.
+    kept: Option<RefCell<Pieces>>,
 }
 
 impl Buffers for Bucket {
@@ -28,6 +31,10 @@ impl Buffers for Bucket {
     fn lend_input(&mut self) -> Option<Bytes> {
         Some(self.lent.clone())
     }
+
+    fn keep_result(&self, result: &mut Pieces) {
+        self.kept.iter().for_each(|it| std::mem::swap(result, &mut it.borrow_mut()));
+    }
 }
 
 /// In half of the seeds, puts each call's `operands` in any kind of memory. `names` stand for the call.
@@ -39,7 +46,10 @@ pub(crate) fn place(operands: Operands, seed: u64, names: &[u64]) -> Box<dyn Buf
             shared.bytes_mut().copy_from_slice(&operands.input);
             Box::new(shared)
         }
-        1 | 2 if lends => Box::new(Bucket { lent: operands.input.clone().into(), operands }),
+        kind @ (1 | 2) if lends => {
+            let kept = (kind == 2).then(RefCell::default);
+            Box::new(Bucket { lent: operands.input.clone().into(), operands, kept })
+        }
         _ => Box::new(operands),
     }
 }
@@ -50,7 +60,10 @@ pub(crate) fn take_back(buffers: Box<dyn Any>, committed: bool) -> Option<Operan
         return Some(Operands { input: shared.bytes().to_vec(), output: None });
     }
     match buffers.downcast::<Bucket>() {
-        Ok(bucket) => {
+        Ok(mut bucket) => {
+            for (offset, piece) in bucket.kept.take().unwrap_or_default().into_inner() {
+                bucket.output()[offset..][..piece.len()].copy_from_slice(&piece);
+            }
             assert!(!committed || bucket.lent.is_unique(), "a lent input was held past its commit");
             Some(bucket.operands)
         }

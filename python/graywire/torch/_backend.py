@@ -11,6 +11,7 @@ from torch._C._distributed_c10d import Backend
 from graywire._pytorch import NAME
 from graywire.torch._buckets import allocate
 from graywire.torch._group import Group
+from graywire.torch._sums import sparing
 from graywire.torch._untraced import untraced
 
 
@@ -44,6 +45,8 @@ class GraywireBackend(Backend):
         return device < 0 if isinstance(device, int) else device.type == "cpu"
 
     def allocate_tensor(self, size: int, dtype: torch.dtype, device: torch.device) -> torch.Tensor:
+        # Until then an all-reduce is spared the question.
+        self.allreduce = sparing(self.group.allreduce)
         return allocate(self.communicator, size, dtype, device)
 
     def split(self, _store: dist.Store, ranks: list[int], opts: Any) -> "GraywireBackend | None":

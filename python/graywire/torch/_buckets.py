@@ -20,6 +20,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from graywire import Communicator
 from graywire._buffer import bucket_of
+from graywire.torch._sums import note_bucket
 from graywire.torch._wrappers import is_ours
 
 _FSDP2 = "torch.distributed.fsdp._fully_shard"
@@ -33,6 +34,7 @@ def allocate(
     memory = bucket_of(communicator._native, count * dtype.itemsize) if is_on_cpu else None
     if memory is None:
         return torch.empty(count, dtype=dtype, device=device)
+    note_bucket(memory)
     return torch.frombuffer(memory, dtype=dtype)
 
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_engine::compute::DeviceMemory;
-use graywire_engine::{Buffers, Delivery, Done, Lookout, Request, SharedBuffer, Ticket};
+use graywire_engine::{Buffers, Delivery, Done, Lookout, Pieces, Request, SharedBuffer, Ticket};
 use graywire_shm::bucket::{Buckets, LentInput};
 use graywire_wire::Time;
 use parking_lot::{Condvar, Mutex};
@@ -204,6 +204,9 @@ impl Buffers for LentBuffers {
     }
     fn lend_input(&mut self) -> Option<Bytes> {
         self.lent_input.as_ref().map(LentInput::bytes)
+    }
+    fn keep_result(&self, result: &mut Pieces) {
+        self.lent_input.iter().for_each(|it| it.keep_result(result));
     }
     fn as_shared(&mut self) -> Option<&mut SharedBuffer> {
         self.buffers.as_mut()?.as_shared()

@@ -103,6 +103,10 @@ impl Block {
         &self.extent.bytes
     }
 
+    pub fn heap(&self) -> &SharedHeap {
+        &self.extent.heap
+    }
+
     /// Whether a child has ever had a view of it.
     pub fn is_inherited(&self) -> bool {
         self.is_inherited.load(SeqCst)
