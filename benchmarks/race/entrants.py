@@ -64,13 +64,15 @@ class Job:
                 dtype = {"bf16": "bfloat16", "f32": "float"}[case.dtype]
                 size, (warm, timed) = case.size_bytes, case.calls
                 words = f"-b {size} -e {size} -w {warm} -n {timed} -d {dtype} --json".split()
+                words += ["--buckets"] * (self.tensors == "backend")
                 test = case.operation.replace("_", "-")
                 (results[case],) = self._ranks([python, "-m", "graywire", "perf", test, *words])
         return results
 
     def python(self, python: str, library: str, cases: list[Case]) -> dict[Case, Result]:
         """`library` is a backend of PyTorch's, or `numpy` for Graywire's own interface."""
-        if not (cases := [it for it in cases if library != "numpy" or it.operation not in REDUCERS]):
+        cases = [it for it in cases if library != "numpy" or it.operation not in REDUCERS]
+        if not cases:
             return {}
         command = [python, str(_HERE / "rank.py"), library, str(self.hosts.folder)]
         command += [*(it.name for it in cases), "--tensors", self.tensors]

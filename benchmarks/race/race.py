@@ -67,7 +67,8 @@ def entrants(job: Job, args: argparse.Namespace) -> dict[str, Entrant]:
         chosen[f"{name} torch"] = partial(job.python, python, "graywire")
         chosen[f"{name} numpy"] = partial(job.python, python, "numpy")
         # `graywire perf` has inputs and buffers of its own.
-        if (args.data, args.tensors, args.strike) == ("binades", "ordinary", None):
+        is_usual = args.tensors in ("ordinary", "backend")
+        if is_usual and (args.data, args.strike) == ("binades", None):
             chosen[f"{name} rust"] = partial(job.library, python)
     if args.strike is None:
         chosen["gloo"] = partial(job.python, sys.executable, "gloo")

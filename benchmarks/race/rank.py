@@ -5,6 +5,7 @@ bits, and other sums must be within what their roundings allow.
 """
 
 import argparse
+import gc
 import itertools
 import json
 import os
@@ -148,6 +149,8 @@ def main() -> None:
     api = NumPy() if args.library == "numpy" else PyTorch(args.library)
     for case in args.cases:
         row = measure(case, api, tables[case.dtype], args, first_held_bytes)
+        # A DDP is in a cycle of references.
+        gc.collect()
         if api.rank == 0:
             print(json.dumps({"in_place": row}), flush=True)
     api.close()

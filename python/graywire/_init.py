@@ -41,7 +41,7 @@ def init(
         without_servers: For a replacement in a job that has shrunk: all the servers that are out. It
             then joins the shrunk communicator.
         variables: Any others to use in place of the environment's, but for those that are the whole
-            process's: ``GRAYWIRE_LOG``, ``_FLIGHTS``, ``_PTRACER`` and ``_STORE_COMMAND``.
+            process's: ``GRAYWIRE_LOG``, ``_FLIGHTS`` and ``_STORE_COMMAND``.
     """
     settings = {**os.environ, **(variables or {})}
     if deadline is not None:

@@ -57,7 +57,9 @@ def test_the_bits_are_the_same_whatever_the_gradients_layout(job, kind):
         expected, _sums._LEAST_BYTES = expected_of(lambda: wrap(kind)), 0
         with counting_copies() as sizes:
             assert train(wrap(kind)) == expected
-        assert not sizes if kind == "views" else sum(sizes) >= 4 * 4 * 4 * 301 * 301
+        # To make a gradient that this rank lacks, DDP needs the sum in its bucket.
+        layers = {"views": 0, "unused": 1}.get(kind, 5)
+        assert sizes.count(4 * 301 * 301) >= 4 * layers and bool(sizes) == bool(layers)
 
     job.run(main)
 

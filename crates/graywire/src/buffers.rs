@@ -9,6 +9,8 @@ use graywire_engine::{Buffers, Heap, SharedBuffer};
 use graywire_os::fork;
 use graywire_sum::Dtype;
 
+use crate::RawBucket;
+
 /// A type that collectives can carry.
 pub trait Element: Pod + Send {
     /// Its name in a [`Call`](crate::Call).
@@ -35,6 +37,43 @@ impl<T: Element> Buffers for Owned<T> {
     }
     fn output(&mut self) -> &mut [u8] {
         cast_slice_mut(&mut self.output)
+    }
+}
+
+/// Elements that [`Communicator::bucket`](crate::Communicator::bucket) has given. Any call takes
+/// them as a slice, and a [`Request`](crate::Request) that works in place takes them in a box.
+pub struct Bucket<T> {
+    shared: Option<RawBucket>,
+    /// Empty if there is the other.
+    ordinary: Vec<T>,
+}
+
+impl<T: Element> Bucket<T> {
+    pub(crate) fn new(mut shared: Option<RawBucket>, elements: usize) -> Self {
+        shared.iter_mut().for_each(|it| it.fill(0));
+        Self { ordinary: vec![T::zeroed(); if shared.is_some() { 0 } else { elements }], shared }
+    }
+}
+
+impl<T: Element> Deref for Bucket<T> {
+    type Target = [T];
+    fn deref(&self) -> &[T] {
+        self.shared.as_deref().map_or(&self.ordinary, cast_slice)
+    }
+}
+
+impl<T: Element> DerefMut for Bucket<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        self.shared.as_deref_mut().map_or(&mut self.ordinary, cast_slice_mut)
+    }
+}
+
+impl<T: Element> Buffers for Bucket<T> {
+    fn input(&self) -> &[u8] {
+        cast_slice(self)
+    }
+    fn output(&mut self) -> &mut [u8] {
+        cast_slice_mut(self)
     }
 }
 

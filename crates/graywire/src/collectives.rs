@@ -10,7 +10,7 @@ use graywire_sum::Op;
 
 use crate::borrowed::block_on;
 use crate::buffers::Owned;
-use crate::{Bucket, Communicator, Element, Error, GpuMemory, Pending, SharedVec};
+use crate::{Bucket, Communicator, Element, Error, GpuMemory, Pending, RawBucket, SharedVec};
 
 impl Communicator {
     /// Returns once every member has called it.
@@ -29,10 +29,15 @@ impl Communicator {
         SharedVec::new(Arc::clone(&self.driver().identity().heap), elements)
     }
 
-    /// For bindings: memory that keeps its address, and that the server's other ranks read where it
-    /// lies if it is the input of an all-reduce or a reduce-scatter. `None` if ordinary memory would do as well.
+    /// Zeros that the server's other ranks read where they lie, if they are the input of a large
+    /// all-reduce or reduce-scatter. That spares the call one copy. It panics as a `Vec` would.
+    pub fn bucket<T: Element>(&self, elements: usize) -> Bucket<T> {
+        Bucket::new(self.allocate_bucket(elements.saturating_mul(size_of::<T>())), elements)
+    }
+
+    /// For bindings: the same, with any contents. `None` if ordinary memory would do as well.
     #[doc(hidden)]
-    pub fn allocate_bucket(&self, bytes: usize) -> Option<Bucket> {
+    pub fn allocate_bucket(&self, bytes: usize) -> Option<RawBucket> {
         let identity = self.driver().identity();
         let server = |&rank| self.layout().server_of(rank);
         let own = server(&self.members()[self.rank() as usize]);

@@ -31,13 +31,13 @@ mod flight;
 mod handle;
 mod machine;
 
-pub use buffers::{Element, SharedVec};
+pub use buffers::{Bucket, Element, SharedVec};
 pub use communicator::Communicator;
 pub use feed::Feed;
 pub use flight::FlightRecord;
 pub use graywire_os::{Error, now};
 #[doc(hidden)]
-pub use graywire_shm::bucket::{Bucket, KeptResult, Uncopied};
+pub use graywire_shm::bucket::{Bucket as RawBucket, KeptResult, Uncopied};
 pub use handle::{Handle, Pending};
 pub use {graywire_control as control, graywire_doctor as doctor};
 

@@ -4,7 +4,6 @@ mod job;
 
 use std::time::Duration;
 
-use bytemuck::{cast_slice, cast_slice_mut};
 use graywire::{Bucket, Communicator, Op};
 use job::{Job, input, pause, sum};
 use nix::sys::signal::{Signal, kill};
@@ -18,8 +17,7 @@ fn with_workers() -> Job {
     Job { env: vec![("GRAYWIRE_WORKERS", "2".into())], ..Job::of(&[3, 2]) }
 }
 
-fn fill<'a>(world: &Communicator, bucket: &'a mut Bucket, step: u64) -> &'a mut [f32] {
-    let data = cast_slice_mut(bucket);
+fn fill<'a>(world: &Communicator, data: &'a mut Bucket<f32>, step: u64) -> &'a mut [f32] {
     data.copy_from_slice(&input(world.rank(), step, ELEMENTS));
     data
 }
@@ -28,7 +26,7 @@ fn fill<'a>(world: &Communicator, bucket: &'a mut Bucket, step: u64) -> &'a mut 
 #[test]
 fn buckets_and_other_memory_are_summed_together() {
     with_workers().run(|world| {
-        let mut bucket = world.allocate_bucket(4 * ELEMENTS).unwrap();
+        let mut bucket = world.bucket(ELEMENTS);
         for step in 0..3 {
             let mut other = input(world.rank(), step, ELEMENTS);
             let data = if world.rank() == 1 { &mut other } else { fill(&world, &mut bucket, step) };
@@ -41,11 +39,23 @@ fn buckets_and_other_memory_are_summed_together() {
     });
 }
 
+#[test]
+fn a_bucket_holds_zeros_and_is_shared_only_where_that_gains() {
+    Job::of(&[2, 1]).run(|world| {
+        for _ in 0..3 {
+            let mut bucket = world.bucket::<f32>(ELEMENTS);
+            assert!(*bucket == [0.0; ELEMENTS] && is_shared(&bucket) == (world.rank() < 2));
+            bucket.fill(1.0);
+        }
+        assert!(*world.bucket::<f32>(3) == [0.0; 3] && world.bucket::<f64>(0).is_empty());
+    });
+}
+
 /// Whether the kernel maps `memory` as shared, as it does a bucket that neighbours can read.
-fn is_shared(memory: &[u8]) -> bool {
+fn is_shared(memory: &[f32]) -> bool {
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap();
     let start = format!("{:x}-", memory.as_ptr().addr());
-    maps.lines().find(|it| it.starts_with(&start)).unwrap().contains(" rw-s ")
+    maps.lines().any(|it| it.starts_with(&start) && it.contains(" rw-s "))
 }
 
 fn is_stopped(pid: i32) -> bool {
@@ -56,7 +66,7 @@ fn is_stopped(pid: i32) -> bool {
 #[test]
 fn a_paused_neighbour_holds_no_bucket_and_sees_none_of_its_later_contents() {
     Job { pause: Duration::MAX, ..with_workers() }.run(|world| {
-        let (mut bucket, mut pids) = (world.allocate_bucket(4 * ELEMENTS).unwrap(), [0; 5]);
+        let (mut bucket, mut pids) = (world.bucket(ELEMENTS), [0; 5]);
         world.all_gather(&[std::process::id() as i32], &mut pids).unwrap();
         world.barrier().unwrap();
         match world.rank() {
@@ -66,7 +76,7 @@ fn a_paused_neighbour_holds_no_bucket_and_sees_none_of_its_later_contents() {
                 }
                 let hurried = world.with_deadline(Duration::from_secs(3));
                 hurried.all_reduce(fill(&world, &mut bucket, 0), Op::Sum).unwrap_err();
-                assert!(cast_slice::<_, f32>(&bucket) == input(0, 0, ELEMENTS));
+                assert!(*bucket == input(0, 0, ELEMENTS));
                 assert!(!is_shared(&bucket));
                 kill(Pid::from_raw(pids[2]), Signal::SIGCONT).unwrap();
             }

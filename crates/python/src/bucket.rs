@@ -8,7 +8,7 @@ use crate::memory::Memory;
 
 /// It is freed with this object. The stable ABI had no way to export a buffer before Python 3.11.
 #[pyclass(frozen)]
-pub struct Bucket(pub graywire::Bucket);
+pub struct Bucket(pub graywire::RawBucket);
 
 #[pymethods]
 impl Bucket {

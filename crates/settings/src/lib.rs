@@ -157,15 +157,6 @@ pub struct Attachment {
     pub port: u32,
     /// Where the leaf sends to.
     pub socket: Socket,
-    /// Whether the ranks of a server read each other's inputs where they lie. A read waits for the owner's page
-    /// faults, so this is only for programs none of whose pages can be evicted.
-    ///
-    /// It saves a copy of each input, which should tell where ranks outnumber cores. That gain was not measured, and
-    /// with a core for each rank there was none: 64 MiB took 34 to 42 ms, against 31 staged. It is off because a
-    /// neighbour's stalled page would hold this rank past its deadline. `graywire run` turns it on for its own
-    /// workers, if the machine has no swap. See `journal/bugs/H6-a-neighbours-page-fault-holds-a-reader.md`.
-    #[serde(default)]
-    pub reads_in_place: bool,
 }
 
 /// A rank's UDP socket on the emulated fabric.
@@ -247,7 +238,6 @@ impl Settings {
 
     fn read(env: &Variables<'_>) -> Result<Self, Error> {
         env.get::<LogStyle>("GRAYWIRE_LOG")?;
-        env.get::<bool>("GRAYWIRE_PTRACER")?;
         let Placement { seat, local_rank, is_spread, launch, origin } = env.placement()?;
         let base = Self::new(seat.rank, seat.size);
         let interfaces = env.text("GRAYWIRE_INTERFACES").unwrap_or_default();
@@ -399,11 +389,6 @@ impl Settings {
         };
         Err(Error::Settings(problem))
     }
-}
-
-/// Whether the environment turns on this switch, which is no part of the [`Settings`].
-pub fn is_on(name: &str) -> bool {
-    Variables::new(&|name| std::env::var(name).ok()).get(name) == Ok(Some(true))
 }
 
 /// A key for a new job, from the operating system's randomness.

@@ -15,7 +15,7 @@ use std::ptr::NonNull;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use graywire_engine::Pieces;
+use graywire_engine::{Buffers, Pieces};
 use graywire_os::fork::ProcessLocal;
 use parking_lot::Mutex;
 
@@ -214,6 +214,16 @@ impl DerefMut for Bucket {
     fn deref_mut(&mut self) -> &mut [u8] {
         // SAFETY: as above. No neighbour reads these pages once their call has ended.
         unsafe { self.memory().as_mut() }
+    }
+}
+
+/// Works in place.
+impl Buffers for Bucket {
+    fn input(&self) -> &[u8] {
+        self
+    }
+    fn output(&mut self) -> &mut [u8] {
+        self
     }
 }
 

@@ -16,6 +16,5 @@ pub mod heap;
 pub mod mapping;
 pub mod peers;
 mod private_block;
-pub mod reach;
 pub mod ring_pair;
 mod table;

@@ -32,7 +32,6 @@ use super::gpu::GpuMemory;
 use super::heap::SharedHeap;
 use super::mapping::Mapping;
 use super::private_block::PrivateBlock;
-use super::reach::CmaHandle;
 use super::ring_pair::{Descriptor, RingPair, WORDS};
 
 /// The words at the start of every rank's file, each on a cache line of its own.
@@ -76,7 +75,6 @@ pub struct Link {
     pub mapping: Arc<Mapping>,
     pub eventfd: File,
     pub ring_pair: RingPair,
-    pub reach: Option<CmaHandle>,
     /// How much of this rank's heap the neighbour has mapped.
     pub window_bytes: usize,
 }
@@ -85,7 +83,6 @@ pub struct Link {
 struct Lender {
     /// Whoever unmaps a dead process's file last has to free all its pages.
     mapping: DroppedApart<Arc<Mapping>>,
-    reach: Option<CmaHandle>,
     returned: Mutex<Vec<u64>>,
 }
 
@@ -165,26 +162,8 @@ impl Board for PeerView {
 }
 
 impl Neighbours for PeerView {
-    fn can_read(&self, peer: Rank) -> bool {
-        self.reach(peer).is_some()
-    }
-
     fn has_mapped_device(&self, peer: Rank) -> bool {
         self.gpu.get().is_some_and(|gpu| gpu.is_mapped_by(peer))
-    }
-
-    fn is_readable(&self, memory: &[u8]) -> bool {
-        CmaHandle::is_readable(memory)
-    }
-
-    fn read(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
-        self.reach(peer).and_then(|it| it.read(address, out, guard)) == Some(secret)
-    }
-}
-
-impl PeerView {
-    fn reach(&self, peer: Rank) -> Option<CmaHandle> {
-        self.lenders.lock().get(&peer)?.reach
     }
 }
 
@@ -231,10 +210,10 @@ impl Peers {
 
     /// Starts talking to a neighbour, beginning with what was waiting for it.
     pub fn connect(&mut self, link: Link) {
-        let Link { process, mapping, eventfd, ring_pair, reach, window_bytes } = link;
+        let Link { process, mapping, eventfd, ring_pair, window_bytes } = link;
         self.expect(process);
         let mapping = DroppedApart::new(mapping, self.unmapping.clone());
-        let lender = Arc::new(Lender { mapping, reach, returned: Mutex::default() });
+        let lender = Arc::new(Lender { mapping, returned: Mutex::default() });
         let mut neighbour = Neighbour {
             process,
             lender,

@@ -27,20 +27,18 @@ use graywire_shm::halves::Halves;
 use graywire_shm::heap::{HEADER_BYTES, SharedHeap};
 use graywire_shm::mapping::Mapping;
 use graywire_shm::peers::Link;
-use graywire_shm::reach::{self, CmaHandle};
 use graywire_shm::ring_pair::{HALF_BYTES, RingPair};
 use graywire_wire::{Key, Rank};
 use nix::errno::Errno;
-use nix::sys::socket::{self, ControlMessage, MsgFlags, sockopt};
+use nix::sys::socket::{self, ControlMessage, MsgFlags};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recv, recvmsg};
 
 use super::shortage::Shortage;
 use crate::Sighting;
 
-/// Rank, incarnation, the offset of the sender's half of the ring pair, proof of the key, and the address of
-/// its landmark. Then the two words of its [`GpuMemory`], or zeros. That memory's file is the last. Then how much
-/// of the receiver's heap it will map.
-type Offer = [u64; 8];
+/// Rank, incarnation, the offset of the sender's half of the ring pair, proof of the key, and how much
+/// of the receiver's heap it will map. Then the two words of its [`GpuMemory`], or zeros. That memory's file is the last.
+type Offer = [u64; 7];
 
 /// Where a process takes greetings. It is opened before the process greets anyone.
 pub struct PeerListener {
@@ -60,8 +58,6 @@ pub struct LocalPeers {
     gpu: Option<Arc<GpuMemory>>,
     /// One for each thread. All of a job's ranks have as many.
     eventfds: Vec<Arc<File>>,
-    /// Whether ranks may [`reach`] into each other's private memory.
-    reads_in_place: bool,
     /// The socket by which each was greeted, whose closing it takes for this rank's exit, and the
     /// offset of this rank's half of their ring pair.
     greeted: BTreeMap<Process, (Unshared<UnixStream>, usize)>,
@@ -97,7 +93,6 @@ impl LocalPeers {
         heap_file: OwnedFd,
         gpu: Option<Arc<GpuMemory>>,
         eventfds: Vec<Arc<File>>,
-        reads_in_place: bool,
     ) -> io::Result<Self> {
         Ok(Self {
             halves: Halves::reserve(heap.clone(), ranks.len().saturating_sub(1), eventfds.len())?,
@@ -108,7 +103,6 @@ impl LocalPeers {
             heap_file: Unshared::new(heap_file),
             gpu,
             eventfds,
-            reads_in_place,
             greeted: BTreeMap::new(),
             postponed: BTreeMap::new(),
             callers: Vec::new(),
@@ -176,10 +170,9 @@ impl LocalPeers {
             own.incarnation.into(),
             half as u64,
             proof(key, *own, to),
-            if self.reads_in_place { reach::admit_siblings() } else { 0 },
+            self.heap.window_bytes() as u64,
             gpu_words[0],
             gpu_words[1],
-            self.heap.window_bytes() as u64,
         ];
         let mut files = vec![self.heap_file.as_raw_fd()];
         files.extend(self.eventfds.iter().map(AsRawFd::as_raw_fd));
@@ -221,7 +214,7 @@ impl LocalPeers {
     ) -> bool {
         match (peek_offer(socket), *caller) {
             (Ok(Some((offer, files))), None) => {
-                let admitted = self.admit(socket, offer, files, inbox);
+                let admitted = self.admit(offer, files, inbox);
                 let Some(admitted) = self.shortage.check(admitted) else { return true };
                 *caller = admitted;
                 let _ = recv(socket, &mut [0; size_of::<Offer>()], RecvFlags::DONTWAIT);
@@ -245,7 +238,6 @@ impl LocalPeers {
     /// Who made the offer, if it is genuine. An error is a shortage.
     fn admit(
         &mut self,
-        socket: &UnixStream,
         offer: Offer,
         files: Vec<OwnedFd>,
         inbox: &Inbox<impl From<Sighting>>,
@@ -262,10 +254,6 @@ impl LocalPeers {
         let heap = files.next().filter(|_| files.len() == threads).ok_or(Errno::EMFILE)?;
         // Otherwise it has exited already, as its socket is about to say.
         if let Some(ours) = self.greet(process)? {
-            let caller = socket::getsockopt(socket, sockopt::PeerCredentials).ok();
-            let reach = caller
-                .filter(|_| self.reads_in_place)
-                .and_then(|it| CmaHandle::probe(it.pid(), offer[4]));
             let (heap, theirs) = (File::from(heap), offer[2] as usize);
             inbox.post(match map_heap(&heap, &self.heap, theirs, threads).map(Arc::new) {
                 Ok(mapping) => {
@@ -282,8 +270,7 @@ impl LocalPeers {
                         mapping: mapping.clone(),
                         eventfd: eventfd.into(),
                         ring_pair: RingPair::new(ours + offset, theirs + offset),
-                        reach,
-                        window_bytes: offer[7] as usize,
+                        window_bytes: offer[4] as usize,
                     };
                     Sighting::Neighbour(files.zip((0..).step_by(HALF_BYTES)).map(link).collect())
                 }

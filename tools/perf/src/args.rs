@@ -54,6 +54,11 @@ pub struct Args {
     /// Have the library allocate the buffers of an all-reduce in place
     #[arg(long)]
     pub shared_buffers: bool,
+    // It spares a large sum the copy in. It is off because the default should be what any buffer gets. Turn it
+    // on to measure what DDP gets. See `journal/buckets.md`.
+    /// Put the buffers in buckets, which a server's ranks read where they lie
+    #[arg(long, conflicts_with = "shared_buffers")]
+    pub(crate) buckets: bool,
     /// Also report each server's working memory, and the CPU that an idle rank uses.
     #[arg(long)]
     pub(crate) footprint: bool,

@@ -67,9 +67,8 @@ impl<'a, T: Number> Sweep<'a, T> {
     fn time(&mut self, trial: &Trial, in_place: bool) -> Result<Timing, Error> {
         let batch = (BATCH_BYTES / (trial.whole_elements * size_of::<T>()).max(1))
             .clamp(1, self.args.iters);
-        let sharer = self.args.shared_buffers.then_some(self.world);
         let mut memories: Vec<_> =
-            (0..batch).map(|_| trial.allocate::<T>(in_place, sharer)).collect();
+            (0..batch).map(|_| trial.allocate::<T>(in_place, (self.world, self.args))).collect();
         let (mut samples_us, mut cpu_us, mut wrong) = (Vec::new(), [0.0], [0]);
         for (calls, is_timed) in [(self.args.warmup_iters, false), (self.args.iters, true)] {
             for _ in 0..calls.div_ceil(batch) {

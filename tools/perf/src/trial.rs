@@ -1,11 +1,11 @@
 //! One collective at one size: what a rank gives, what it must get, and where both lie.
 
-use std::ops::Range;
+use std::ops::{DerefMut, Range};
 
 use bytemuck::{cast_slice, cast_slice_mut};
 use graywire::{Buffers, Collective, Communicator, SharedBuffer};
 
-use crate::args::Test;
+use crate::args::{Args, Test};
 use crate::data::{Number, Source, Tables};
 
 pub struct Trial {
@@ -22,7 +22,7 @@ pub struct Trial {
 
 /// One allocation that holds a call's input and its output.
 pub struct Memory<T> {
-    data: Vec<T>,
+    data: Box<dyn DerefMut<Target = [T]> + Send>,
     /// Stands for all of `data`, in an all-reduce in place.
     shared: Option<Box<dyn Buffers>>,
     input: Range<usize>,
@@ -78,19 +78,23 @@ impl Trial {
         Self { collective, elements: n, whole_elements: whole, rank, input_elements, runs }
     }
 
-    /// An all-reduce in place uses the memory of `sharer`, if there is one.
     pub fn allocate<T: Number>(
         &self,
         in_place: bool,
-        sharer: Option<&Communicator>,
+        (world, args): (&Communicator, &Args),
     ) -> Box<Memory<T>> {
         let first = if in_place { 0 } else { self.input_elements };
         let (input, output) =
             (0..self.input_elements, first..first + self.runs.len() * self.elements);
-        let sharer = sharer.filter(|_| in_place && self.collective == Collective::AllReduce);
-        let shared = sharer.map(|it| it.allocate::<T>(self.elements).into_buffers());
+        let shares = args.shared_buffers && in_place && self.collective == Collective::AllReduce;
+        let shared = shares.then(|| world.allocate::<T>(self.elements).into_buffers());
         let elements = if shared.is_some() { 0 } else { input.end.max(output.end) };
-        Box::new(Memory { data: vec![T::narrow(1.0); elements], shared, input, output })
+        let mut data: Box<dyn DerefMut<Target = [T]> + Send> = match args.buckets {
+            true => Box::new(world.bucket(elements)),
+            false => Box::new(vec![T::zeroed(); elements]),
+        };
+        data.fill(T::narrow(1.0));
+        Box::new(Memory { data, shared, input, output })
     }
 
     pub fn fill<T: Number>(&self, tables: &Tables<T>, call: usize, memory: &mut Memory<T>) {

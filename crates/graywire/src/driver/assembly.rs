@@ -191,7 +191,6 @@ impl Registration {
             heap_file,
             basis.gpu.clone(),
             basis.eventfds.clone(),
-            self.settings.fabric.is_some_and(|it| it.reads_in_place),
         );
         let watched = Monitored {
             neighbours: neighbours.during("making shared memory")?,

@@ -50,7 +50,10 @@ impl KeptResult {
         let first = pieces.partition_point(|(offset, piece)| offset + piece.len() <= start);
         for (offset, piece) in pieces[first..].iter().take_while(|it| it.0 < end) {
             let (from, to) = (start.max(*offset), end.min(offset + piece.len()));
-            graywire_sum::copy_past_cache(&mut out[from - start..], &piece[from - offset..to - offset]);
+            graywire_sum::copy_past_cache(
+                &mut out[from - start..],
+                &piece[from - offset..to - offset],
+            );
         }
         // A rank retires its heap before its neighbours can learn that it has stopped.
         fence(SeqCst);

@@ -28,7 +28,6 @@ fn connect(a: &mut End, b: &mut End) {
             .into(),
         eventfd: File::create("/dev/null").unwrap(),
         ring_pair: RingPair::new(ours, theirs),
-        reach: None,
         window_bytes: usize::MAX,
     };
     a.peers.connect(link(b, halves[0], halves[1]));

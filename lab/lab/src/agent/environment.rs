@@ -45,8 +45,6 @@ pub fn variables(
             leaf: placement.switch(SwitchId::Leaf(leaf)),
             port,
             socket: Socket::Bind(placement.listening(placement.rank(rank))),
-            // The lab's own workers keep their inputs in anonymous memory, which only swapping evicts.
-            reads_in_place: launch.is_none() && !may_swap(),
         }),
         ..defaults
     };
@@ -74,9 +72,4 @@ pub fn variables(
         variables.push((LOG_VARIABLE.into(), "off".into()));
     }
     variables
-}
-
-fn may_swap() -> bool {
-    // A kernel that cannot swap has no such file. Its first line is a heading.
-    std::fs::read_to_string("/proc/swaps").is_ok_and(|areas| areas.lines().count() > 1)
 }

@@ -85,7 +85,10 @@ fn make_slots(scenario: &Scenario, world: &Communicator) -> std::io::Result<Vec<
             },
             buffer: Some(match scenario.job.shared_buffers {
                 true => world.allocate::<u8>(tensor.bytes()).into_buffers(),
-                false => Box::new(Buffer::new(tensor.bytes())?),
+                false => match world.allocate_bucket(tensor.bytes()) {
+                    Some(bucket) => Box::new(bucket),
+                    None => Box::new(Buffer::new(tensor.bytes())?),
+                },
             }),
             unchecked: None,
         })
