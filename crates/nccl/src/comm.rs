@@ -28,6 +28,9 @@ pub struct Ticket(Weak<ProcessLocal<Mutex<Queue>>>);
 struct Queue {
     end: End,
     requests: VecDeque<Request>,
+    /// Whether a send has been posted since the last test. NCCL tests after each, and posts the
+    /// next at once if that is ready. So they wait for a second test, and share a datagram.
+    is_corked: bool,
 }
 
 struct Request {
@@ -42,7 +45,8 @@ struct Request {
 
 impl Comm {
     pub fn new(end: End) -> Self {
-        Self(Arc::new(ProcessLocal::new(Mutex::new(Queue { end, requests: VecDeque::new() }))))
+        let queue = Queue { end, requests: VecDeque::new(), is_corked: false };
+        Self(Arc::new(ProcessLocal::new(Mutex::new(queue))))
     }
 
     /// Whether this is a forked child's copy.
@@ -70,14 +74,20 @@ impl Comm {
         let region = region.map_or(0, name_of);
         queue.requests.push_back(Request { ticket, buffer, region, copied_bytes: 0, mark: None });
         // An error is met again by the test of the request that it holds up.
-        let _ = queue.copy();
+        match queue.end {
+            End::Sender(_) => queue.is_corked = true,
+            _ => _ = queue.copy(),
+        }
         Ok(name)
     }
 
     /// The message's size, if the request is done, which frees its ticket.
     pub fn test(&self, ticket: *const Ticket) -> Result<Option<usize>> {
         let mut queue = self.queue()?;
-        let copied = queue.copy();
+        if std::mem::take(&mut queue.is_corked) {
+            return Ok(None);
+        }
+        let copied = queue.advance();
         let index = queue.requests.iter().position(|it| Arc::as_ptr(&it.ticket) == ticket);
         let index = index.ok_or(ErrorKind::InvalidInput)?;
         let is_done = match (queue.requests[index].mark, &mut queue.end) {
@@ -118,6 +128,18 @@ impl Ticket {
 }
 
 impl Queue {
+    /// Sends what has been posted, or takes what has come.
+    fn advance(&mut self) -> Result<()> {
+        if let End::Receiver(receiver) = &self.end {
+            receiver.poll();
+        }
+        let copied = self.copy();
+        if let End::Sender(sender) = &self.end {
+            sender.poll();
+        }
+        copied
+    }
+
     /// Takes the requests in order, as far as they will go.
     fn copy(&mut self) -> Result<()> {
         for request in self.requests.iter_mut().filter(|it| it.mark.is_none()) {

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::net::IpAddr;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -15,6 +15,7 @@ use graywire_rdma::rendezvous::{Announcement, Loan};
 use parking_lot::Mutex;
 
 use super::connection::{Connection, Connections, Message};
+use super::driver::Driver;
 use super::handshake::Target;
 
 pub enum Command {
@@ -28,12 +29,27 @@ pub enum Command {
 }
 
 #[derive(Clone)]
-pub struct Commands {
+pub(super) struct Commands {
     pub queue: mpsc::Sender<Command>,
     pub shared: Arc<ProcessLocal<DriverState>>,
 }
 
-pub struct DriverState {
+/// Which input a turn reads, beside commands.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reads {
+    /// The RDMA NICs', which takes no system call.
+    Nics,
+    /// The sockets' too.
+    All,
+}
+
+pub(super) struct DriverState {
+    pub driver: Mutex<Option<Driver>>,
+    /// Until when the thread leaves those two kinds of input to callers.
+    pub nics_leased_until: AtomicU64,
+    pub all_leased_until: AtomicU64,
+    /// Until when callers take no such lease on the sockets.
+    pub bulk_until: AtomicU64,
     /// Not sent as commands, since a peer may have the handle before the thread has read those.
     pub listeners: Mutex<Connections>,
     /// Where peers can greet this process now.
@@ -44,6 +60,14 @@ pub struct DriverState {
     pub has_stopped: AtomicBool,
 }
 
+impl DriverState {
+    pub fn wake_thread(&self) {
+        if self.is_asleep.swap(false, SeqCst) {
+            ring(&self.eventfd);
+        }
+    }
+}
+
 impl Commands {
     pub fn post(&self, command: Command) {
         if self.is_inherited() {
@@ -51,9 +75,7 @@ impl Commands {
         }
         // If the thread has stopped, `has_stopped` fails every connection.
         let _ = self.queue.send(command);
-        if self.shared.is_asleep.swap(false, SeqCst) {
-            ring(&self.shared.eventfd);
-        }
+        self.shared.wake_thread();
     }
 
     /// Whether this is a forked child's copy. It has no thread, and the heap is not mapped there.

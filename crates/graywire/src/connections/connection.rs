@@ -32,7 +32,8 @@ pub(super) enum Message {
     Note(Note),
     /// So many pieces have been read.
     Read(u64),
-    /// The same, since it may overtake that, and no more will be.
+    /// The same, since it may overtake that, and no more will be. From a sender, it takes effect
+    /// once so many have come.
     Close(u64),
     /// The session ends.
     Goodbye,
@@ -46,6 +47,8 @@ pub(super) enum Part {
     Last,
     /// The description of a whole message that has been lent.
     Announcement,
+    /// A whole message, whose sender does not wait to hear that it has been read.
+    Eager,
 }
 
 /// A listener's number, and its sender's. A handle may be used twice, and only the first sender to be heard gets the
@@ -65,6 +68,8 @@ pub(super) struct Connection {
     pub read: AtomicU64,
     /// Whether the other end has gone.
     pub is_closed: AtomicBool,
+    /// How many pieces a sender that has closed had called done. They are still on their way.
+    pub owed: AtomicU64,
     /// Each unread piece.
     pub arrived: Mutex<BTreeMap<u64, (Bytes, Part)>>,
 }

@@ -98,6 +98,10 @@ impl Node {
         let commands = Commands {
             queue,
             shared: Arc::new(ProcessLocal::new(DriverState {
+                driver: Mutex::default(),
+                nics_leased_until: 0.into(),
+                all_leased_until: 0.into(),
+                bulk_until: 0.into(),
                 listeners: Mutex::default(),
                 addresses: Mutex::default(),
                 deadline: settings.deadline,

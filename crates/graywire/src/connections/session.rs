@@ -258,6 +258,7 @@ impl Session {
                 }
                 if matches!(message, Message::Close(_)) {
                     lent.withdraw(now, self.route.session, id.1);
+                    it.owed.store(if self.peer == SENDER { count } else { 0 }, Relaxed);
                     it.is_closed.store(true, Release);
                 }
             }
@@ -315,7 +316,10 @@ impl Session {
 
     pub fn close_all(&self, now: Time, lent: &mut Rendezvous) {
         lent.remove_peer(now, self.route.session);
-        self.connections.values().for_each(|it| it.is_closed.store(true, Release));
+        for connection in self.connections.values() {
+            connection.owed.store(0, Relaxed);
+            connection.is_closed.store(true, Release);
+        }
     }
 
     fn is_unreachable(&self) -> bool {

@@ -3,6 +3,7 @@
 //! A message is cut into numbered pieces, which take any NIC and arrive in any order. The receiver says how many it has
 //! read. That one count is both flow control, like QUIC's `MAX_STREAM_DATA`, and the sign that a message has arrived.
 //! A message that is lent is one piece, its announcement, which counts as read once the buffer is filled.
+//! A message of one piece may be *eager*, as in MPI: it is done once it has been copied, and nothing answers it.
 
 #![allow(unsafe_code)]
 
@@ -17,11 +18,15 @@ use graywire_rdma::rendezvous::{Announcement, Loan, Memory};
 use graywire_shm::heap::SharedHeap;
 use parking_lot::Mutex;
 
-use super::commands::{Command, Commands};
+use super::commands::{Command, Commands, Reads};
 use super::connection::{Connection, INHERITED, Message, Part, Route, WINDOW_PIECES};
 use super::lending::{Buffer, Loans};
 
 impl Connection {
+    fn has_ended(&self) -> bool {
+        self.is_closed.load(Acquire) && self.read.load(Relaxed) >= self.owed.load(Relaxed)
+    }
+
     /// Why it is no use to wait. Callers ask this before they look for progress, which may have come just before.
     fn trouble(&self, commands: &Commands) -> Result<()> {
         let (kind, text) = match (self.route.get(), self.refusal.get()) {
@@ -30,7 +35,7 @@ impl Connection {
                 (ErrorKind::Other, "the network thread has stopped".into())
             }
             (_, Some(refusal)) => (ErrorKind::NotConnected, refusal.clone()),
-            (Some(Route { peer, .. }), _) if self.is_closed.load(Acquire) => {
+            (Some(Route { peer, .. }), _) if self.has_ended() => {
                 (ErrorKind::ConnectionReset, format!("{peer} has closed the connection"))
             }
             (Some(Route { peer, is_unreachable, .. }), _) if is_unreachable.load(Acquire) => (
@@ -58,6 +63,8 @@ pub struct Sender {
     commands: Commands,
     heap: ProcessLocal<SharedHeap>,
     written: u64,
+    /// The same, up to the last eager message.
+    owed: u64,
     /// The length from which a registered message is lent, and not copied.
     least_lent_bytes: usize,
     loans: Mutex<Loans>,
@@ -75,6 +82,7 @@ impl Sender {
             commands,
             heap: ProcessLocal::new(heap),
             written: 0,
+            owed: 0,
             least_lent_bytes,
             loans: Mutex::default(),
         }
@@ -85,27 +93,45 @@ impl Sender {
         self.connection.is_open(&self.commands)
     }
 
+    /// Sends and receives for the whole node on this thread, which spares a message the hand-over to
+    /// the node's own. That thread takes over again a millisecond after the last such call.
+    pub fn poll(&self) {
+        self.commands.drive(Reads::All);
+    }
+
     /// Copies as much of `message` as there is room for, from `offset` on, and advances that. It must be called again
     /// until it returns the message's mark, for [`has_arrived`](Self::has_arrived).
     pub fn write(&mut self, message: &[u8], offset: &mut usize) -> Result<Option<u64>> {
+        self.copy(message, offset, false)
+    }
+
+    fn copy(&mut self, message: &[u8], offset: &mut usize, is_eager: bool) -> Result<Option<u64>> {
         self.connection.trouble(&self.commands)?;
         let Some(&Route { piece_bytes, .. }) = self.connection.route.get() else { return Ok(None) };
+        let is_eager = is_eager && message.len() <= piece_bytes;
         while self.has_room() {
+            if message.len() > piece_bytes {
+                self.commands.note_bulk();
+            }
             let rest = message.get(*offset..).unwrap_or_default();
             let (piece, rest) = rest.split_at(rest.len().min(piece_bytes));
             let mut block = self.heap.allocate(piece.len());
             (*block).as_mut().copy_from_slice(piece);
             let part = if rest.is_empty() { Part::Last } else { Part::Inner };
-            self.send_piece(part, block.freeze(piece.len()));
+            self.send_piece(if is_eager { Part::Eager } else { part }, block.freeze(piece.len()));
             *offset += piece.len();
-            if rest.is_empty() {
+            if is_eager {
+                self.owed = self.written;
+                return Ok(Some(0));
+            } else if rest.is_empty() {
                 return Ok(Some(self.written));
             }
         }
         Ok(None)
     }
 
-    /// As [`write`](Self::write), but NICs read a long message where it lies, if it is registered.
+    /// As [`write`](Self::write), but NICs read a long message where it lies, if it is registered. A
+    /// short one counts as having arrived once it has been copied, as with TCP, and a close does not lose it.
     ///
     /// # Safety
     /// `message` must stay valid, registered and unchanged until it has arrived, or this is dropped.
@@ -114,7 +140,7 @@ impl Sender {
         let is_registered = !memory.is_host || memory.keys.iter().any(Option::is_some);
         if memory.bytes < self.least_lent_bytes || !is_registered {
             // SAFETY: the caller vouches for it.
-            return self.write(unsafe { &*message.reachable() }, offset);
+            return self.copy(unsafe { &*message.reachable() }, offset, true);
         }
         self.connection.trouble(&self.commands)?;
         let Some(route) = self.connection.route.get().filter(|_| self.has_room()) else {
@@ -173,6 +199,11 @@ impl Receiver {
     /// Whether another process has connected yet.
     pub fn is_open(&self) -> Result<bool> {
         self.connection.is_open(&self.commands)
+    }
+
+    /// As [`Sender::poll`].
+    pub fn poll(&self) {
+        self.commands.drive(Reads::All);
     }
 
     /// Copies what has come of the next message into `buffer`, from `filled` on, and advances that. It must be called
@@ -270,11 +301,11 @@ impl Receiver {
             }
             *filled += body.len();
             self.connection.read.store(number + 1, Relaxed);
-            if part == Part::Last {
-                self.report(1);
+            self.report(if part == Part::Last { 1 } else { WINDOW_PIECES / 4 });
+            if part != Part::Inner {
                 return Ok(Some(part));
             }
-            self.report(WINDOW_PIECES / 4);
+            self.commands.note_bulk();
         }
     }
 
@@ -298,7 +329,7 @@ fn too_long(room: usize) -> Error {
     invalid(&format!("a message is longer than the {room} bytes posted for it"))
 }
 
-/// Closes one end, which has read so many pieces.
+/// Closes one end, which has read so many pieces, or owes so many.
 fn close(connection: &Arc<Connection>, commands: &Commands, read: u64, loans: &mut Loans) {
     if !commands.is_inherited() {
         commands.post(Command::Send(connection.clone(), Message::Close(read), Bytes::new()));
@@ -308,7 +339,7 @@ fn close(connection: &Arc<Connection>, commands: &Commands, read: u64, loans: &m
 
 impl Drop for Sender {
     fn drop(&mut self) {
-        close(&self.connection, &self.commands, 0, self.loans.get_mut());
+        close(&self.connection, &self.commands, self.owed, self.loans.get_mut());
     }
 }
 

@@ -231,9 +231,9 @@ impl Driver {
         self.lent.add_peer(number, PeerConfig { rails, key: session.route.key, class, nearest });
         let (route, datagram_bytes) = (Destination::Direct(terms.addresses), terms.datagram_bytes);
         let far = FarEnd { route, number: other.number, datagram_bytes };
-        let (other, wake) = (other.clone(), Time::ZERO);
+        let (other, (announcing, secret, wake, heard_at)) = (other.clone(), Default::default());
         let mut peer =
-            Peer { session, pool, far, greeting, other, key, announcing: None, secret: None, wake };
+            Peer { session, pool, far, greeting, other, key, announcing, secret, wake, heard_at };
         // They may have moved since the session was proposed.
         peer.announce(&self.pools[&pool].addresses);
         self.peers.entry(number).or_insert(peer)

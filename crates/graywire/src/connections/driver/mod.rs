@@ -1,15 +1,14 @@
-//! The thread that gives the sessions their sockets and a clock.
+//! Gives the sessions their sockets and a clock, in turns that any thread may take.
 
 mod greeter;
 mod greetings;
 mod lifelines;
 mod pools;
+mod thread;
 
 use std::io;
 use std::net::IpAddr;
-use std::ops::ControlFlow::{self, Continue};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
@@ -23,32 +22,30 @@ use graywire_os::ports;
 use graywire_os::tuning::{SEND_RETRY, SWEEP_INTERVAL};
 use graywire_rdma::rendezvous::{Output, PeerId};
 use graywire_shm::heap::SharedHeap;
-use graywire_sum::with_default_floats;
-use graywire_watch::{Agent, CarrierMonitor};
+use graywire_watch::CarrierMonitor;
 use graywire_wire::{Key, LinkFault, Time};
-use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use rustc_hash::FxHashMap;
 
-use super::commands::{Command, Commands, DriverState};
+use super::commands::{Command, Commands, DriverState, Reads};
 use super::connection::{LINGER, Message};
 use super::handshake::{Greeting, Handle};
 use super::session::Session;
 use super::{Rendezvous, status};
 use crate::driver::{DriverInbox, DriverInput, log};
-use crate::event_loop::{self, Driven, Polling, Turn};
+use crate::event_loop::Turn;
 use crate::{Error, Settings, fresh_key, now};
 use greeter::{Greeter, Rounds};
 use greetings::Proposal;
 use lifelines::Lifelines;
 use pools::Pool;
+use thread::Thread;
 
 /// What the poller calls its descriptors.
 const GREETINGS: u64 = 0;
 const COMMANDS: u64 = 1;
 const ADDRESSES: u64 = 2;
-const NICS: u64 = 3;
-const FIRST_SOCKET: u64 = 4;
+const FIRST_SOCKET: u64 = 3;
 
 struct Peer {
     session: Session,
@@ -63,9 +60,11 @@ struct Peer {
     /// The other process's, if this one is the sender.
     secret: Option<[u8; 16]>,
     wake: Time,
+    /// Since when it has had input to acknowledge, if it has nothing else to send.
+    heard_at: Option<Time>,
 }
 
-struct Driver {
+pub(super) struct Driver {
     settings: Settings,
     interfaces: Vec<Interface>,
     /// Where each is in the PCI tree.
@@ -86,10 +85,13 @@ struct Driver {
     turns: usize,
     proposals: FxHashMap<u64, Proposal>,
     peers: FxHashMap<PeerId, Peer>,
-    agent: Option<Agent>,
     carrier: Option<CarrierMonitor>,
-    /// Where those two leave their news.
-    news: DriverInbox,
+    /// Where that and the agent leave their news.
+    news: Arc<DriverInbox>,
+    inbox: mpsc::Receiver<Command>,
+    /// When a turn is next due if no input comes, and when the heap is next swept.
+    wake: Time,
+    sweep_at: Time,
     /// The agent's latest verdict on each interface, for sessions that start later.
     verdicts: FxHashMap<usize, (Option<LinkFault>, u64)>,
     flushes: Vec<mpsc::Sender<()>>,
@@ -125,9 +127,11 @@ pub(super) fn start(
         turns: 0,
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
-        agent: Agent::of(&interfaces),
         carrier: CarrierMonitor::of(&interfaces),
-        news: DriverInbox::new().during("making an eventfd")?,
+        news: Arc::new(DriverInbox::new().during("making an eventfd")?),
+        inbox,
+        wake: Time::ZERO,
+        sweep_at: now(),
         verdicts: FxHashMap::default(),
         flushes: Vec::new(),
         places: interfaces.iter().map(|it| Place::of(pci::CLASSES.as_ref(), &it.name)).collect(),
@@ -142,83 +146,58 @@ pub(super) fn start(
     for (source, token) in sources {
         driver.watch(source, token).during("setting up epoll")?;
     }
-    for nic in driver.lent.nics() {
-        driver
-            .poller
-            .add(&*nic, EpollEvent::new(EpollFlags::EPOLLIN, NICS))
-            .during("setting up epoll")?;
-    }
+    // An address may have changed before there were notices of that.
+    driver.read_addresses();
     // The job must not fail for want of a temporary folder.
     let control = status::serve(settings, &driver.interfaces, commands.clone()).ok();
-    let state = commands.shared.clone();
+    let thread = Thread::new(driver, commands.clone()).during("setting up epoll")?;
     let run = move || {
-        let _ = catch_unwind(AssertUnwindSafe(|| with_default_floats(|| driver.run(&inbox))));
-        state.has_stopped.store(true, Relaxed);
+        thread.run();
         drop(control);
     };
     std::thread::Builder::new().name("graywire".into()).spawn(run).during("starting a thread")?;
     Ok(handle)
 }
 
-/// The driver, with what only its loop needs.
-struct Thread<'a> {
-    driver: Driver,
-    inbox: &'a mpsc::Receiver<Command>,
-    events: [EpollEvent; 64],
-    sweep_at: Time,
-    agent_at: Time,
-}
-
-impl Driven for Thread<'_> {
-    type End = ();
-
-    fn turn(&mut self, _: bool) -> ControlFlow<(), Turn> {
-        // Timers run by a time before which all that arrived has been read.
-        let (began, driver) = (now(), &mut self.driver);
-        let ready = driver.poller.wait(&mut self.events, EpollTimeout::ZERO).unwrap_or(0);
-        self.events[..ready].iter().for_each(|event| driver.read(event.data()));
-        if let Some(agent) = driver.agent.as_mut().filter(|_| now() >= self.agent_at) {
-            agent.serve(&driver.news);
-            driver.read_news();
-            // A thread that never sleeps hears the agent this often.
-            self.agent_at = now() + Duration::from_millis(5);
-        }
-        let had_commands = self.inbox.try_iter().map(|command| driver.obey(command)).count() > 0;
-        let had_input = driver.receive(began) || had_commands;
-        let wake = driver.transmit(began).min(driver.lent.next_wake()).min(driver.greet());
-        if now() >= self.sweep_at && driver.heap.sweep() {
-            self.sweep_at = now() + SWEEP_INTERVAL;
-        }
-        Continue(Turn::ended(began, had_input, wake.min(self.sweep_at), Duration::ZERO))
-    }
-
-    fn sleep(&mut self, wake: Time) -> ControlFlow<()> {
-        let driver = &mut self.driver;
-        driver.close_idle_pools();
-        if driver.lent.nics().all(|nic| nic.may_sleep()) {
-            driver.state.is_asleep.swap(true, SeqCst);
-            match self.inbox.try_recv() {
-                Ok(command) => driver.obey(command),
-                Err(_) if driver.sleep(wake) => self.agent_at = Time::ZERO,
-                Err(_) => {}
-            }
-            driver.state.is_asleep.store(false, Relaxed);
-        }
-        Continue(())
-    }
-}
-
 impl Driver {
-    fn run(mut self, inbox: &mpsc::Receiver<Command>) {
-        // An address may have changed before there were notices of that.
-        self.read_addresses();
-        let (events, sweep_at, agent_at) = ([EpollEvent::empty(); 64], now(), Time::ZERO);
-        let thread = &mut Thread { driver: self, inbox, events, sweep_at, agent_at };
-        event_loop::run(thread, &mut Polling::of_plugin());
+    /// All the input that it `reads`, and then all output. Acknowledgements may wait for `ack_delay`.
+    fn turn(&mut self, reads: Reads, ack_delay: Duration) -> Turn {
+        // Timers run by a time before which all that arrived has been read.
+        let (began, mut events) = (now(), [EpollEvent::empty(); 64]);
+        let ready = match reads {
+            Reads::All => self.poller.wait(&mut events, EpollTimeout::ZERO).unwrap_or(0),
+            Reads::Nics => 0,
+        };
+        events[..ready].iter().for_each(|event| self.read(began, event.data()));
+        let mut had_input = self.read_news() || ready > 0;
+        while let Ok(command) = self.inbox.try_recv() {
+            self.obey(command);
+            had_input = true;
+        }
+        had_input |= self.receive(began);
+        if had_input || began >= self.wake {
+            if began >= self.sweep_at && self.heap.sweep() {
+                self.sweep_at = now() + SWEEP_INTERVAL;
+            }
+            let wake = self.transmit(began, ack_delay).min(self.lent.next_wake()).min(self.greet());
+            self.wake = wake.min(self.sweep_at);
+        }
+        Turn::ended(began, had_input, self.wake, Duration::ZERO)
+    }
+
+    /// Says until when the thread may sleep, if all further input will make a descriptor readable.
+    fn announce_sleep(&mut self) -> Option<Time> {
+        self.close_idle_pools();
+        self.lent.nics().all(|nic| nic.may_sleep()).then_some(())?;
+        self.state.is_asleep.swap(true, SeqCst);
+        let Ok(command) = self.inbox.try_recv() else { return Some(self.wake) };
+        self.obey(command);
+        self.wake = Time::ZERO;
+        None
     }
 
     /// Reads the descriptors that the poller knows by this `token`.
-    fn read(&mut self, token: u64) {
+    fn read(&mut self, began: Time, token: u64) {
         match token {
             GREETINGS => {
                 self.read_greetings();
@@ -228,19 +207,8 @@ impl Driver {
             }
             COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
             ADDRESSES => self.read_addresses(),
-            NICS => {}
-            token => self.read_socket(token),
+            token => self.read_socket(began, token),
         }
-    }
-
-    /// Says whether the agent has spoken.
-    fn sleep(&self, until: Time) -> bool {
-        let (agent, span) = (self.agent.as_ref(), until - now());
-        let span = agent.and_then(Agent::patience).map_or(span, |it| it.min(span));
-        let sources = [self.poller.0.as_fd()].into_iter().chain(agent.and_then(Agent::socket));
-        let mut sources = Vec::from_iter(sources.map(|it| PollFd::new(it, PollFlags::POLLIN)));
-        let _ = ppoll(&mut sources, Some(span.into()), None);
-        sources.get(1).is_some_and(|it| it.any() != Some(false))
     }
 
     fn watch(&self, source: BorrowedFd<'_>, token: u64) -> io::Result<()> {
@@ -248,12 +216,12 @@ impl Driver {
     }
 
     /// Has each session that is due a turn, and then the NICs, act on their input. Says whether the
-    /// NICs had any.
+    /// NICs had any, or have left something to send.
     fn receive(&mut self, began: Time) -> bool {
         for peer in self.peers.values_mut().filter(|it| it.wake <= began) {
             peer.session.receive(began, &self.state.listeners, &mut self.lent);
         }
-        let had_events = self.lent.service(now());
+        let mut had_events = self.lent.service(now());
         while let Some((number, output)) = self.lent.poll_output() {
             let Some(peer) = self.peers.get_mut(&number) else { continue };
             let session = &mut peer.session;
@@ -266,12 +234,13 @@ impl Driver {
                 ),
             }
             peer.hasten();
+            had_events = true;
         }
         had_events
     }
 
     /// Has those sessions send, and returns when the next turn is due.
-    fn transmit(&mut self, began: Time) -> Time {
+    fn transmit(&mut self, began: Time, ack_delay: Duration) -> Time {
         let due = self.peers.iter().filter(|(_, it)| it.wake <= began);
         let mut due = Vec::from_iter(due.map(|(&number, _)| number));
         // The first may fill the sockets, so each must be first in its turn.
@@ -281,6 +250,11 @@ impl Driver {
         for number in due {
             let Some(peer) = self.peers.get_mut(&number) else { continue };
             let Some(pool) = self.pools.get_mut(&peer.pool) else { continue };
+            if let Some(due_at) = peer.heard_at.map(|it| it + ack_delay).filter(|&it| it > began) {
+                peer.wake = due_at;
+                continue;
+            }
+            peer.heard_at = None;
             let (session, sockets) = (&mut peer.session, &mut pool.sockets);
             let (was_blocked, at) = (sockets.is_blocked(), now());
             session.advance(began);
@@ -306,7 +280,9 @@ impl Driver {
         self.read_news();
     }
 
-    fn read_news(&mut self) {
+    /// Says whether there was any.
+    fn read_news(&mut self) -> bool {
+        let mut had_news = false;
         while let Some(news) = self.news.pop() {
             match news {
                 DriverInput::Agent(index, fault, version) => {
@@ -319,7 +295,9 @@ impl Driver {
                 DriverInput::Renumbered(index, ip) => self.renumber(index, ip),
                 _ => {}
             }
+            had_news = true;
         }
+        had_news
     }
 
     /// Moves the greeter, the sessions' sockets and later queue pairs on the interface of this `index` to its new address.
@@ -401,6 +379,13 @@ impl Driver {
 
 impl Peer {
     fn hasten(&mut self) {
+        (self.wake, self.heard_at) = (Time::ZERO, None);
+    }
+
+    /// Learns that frames have come. Those that a sender gets may let it send more.
+    fn handle_input(&mut self, now: Time) {
+        let is_receiver = self.secret.is_none();
+        self.heard_at = self.heard_at.or((is_receiver && self.wake > now).then_some(now));
         self.wake = Time::ZERO;
     }
 }

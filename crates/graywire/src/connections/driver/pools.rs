@@ -9,6 +9,7 @@ use graywire_net::interface::{self, Interface};
 use graywire_net::shared::SharedSockets;
 use graywire_net::socket::DatagramSocket;
 use graywire_os::tuning::UNSENT_BYTES;
+use graywire_wire::Time;
 
 use super::{Driver, FIRST_SOCKET};
 
@@ -69,13 +70,13 @@ impl Driver {
     }
 
     /// Gives the sessions what has come to the socket that the poller knows by this `token`.
-    pub(super) fn read_socket(&mut self, token: u64) {
+    pub(super) fn read_socket(&mut self, now: Time, token: u64) {
         let (place, rails) = ((token - FIRST_SOCKET) as usize, self.interfaces.len());
         let Some(pool) = self.pools.get_mut(&(place / rails)) else { return };
         pool.sockets.receive(place % rails, |arrival| {
             if let Some(peer) = self.peers.get_mut(&arrival.number) {
                 arrival.give_to(peer.session.carrier(place % rails));
-                peer.hasten();
+                peer.handle_input(now);
             }
         });
     }
