@@ -152,8 +152,12 @@ fn with_no_rdma_lent_buffers_are_copied_and_a_gpus_are_refused() {
     // SAFETY: the memory is not used until the message has arrived.
     unsafe {
         let mark = sender.lend(&from, &mut 0).unwrap().unwrap();
-        until(|| receiver.lend(&to, &mut filled)?.map_or(Ok(false), |it| receiver.has_arrived(it)))
-            .unwrap();
+        until(|| {
+            receiver
+                .lend(&to, &mut filled)?
+                .map_or(Ok(false), |it| receiver.has_arrived(it, &mut filled))
+        })
+        .unwrap();
         until(|| sender.has_arrived(mark)).unwrap();
     }
     assert!(filled == 100_000 && memory[0] == memory[1]);

@@ -90,10 +90,12 @@ impl Comm {
         let copied = queue.advance();
         let index = queue.requests.iter().position(|it| Arc::as_ptr(&it.ticket) == ticket);
         let index = index.ok_or(ErrorKind::InvalidInput)?;
-        let is_done = match (queue.requests[index].mark, &mut queue.end) {
+        let Queue { requests, end, .. } = &mut *queue;
+        let Request { mark, copied_bytes, .. } = &mut requests[index];
+        let is_done = match (*mark, end) {
             (None, _) => copied.map(|()| false)?,
             (Some(mark), End::Sender(sender)) => sender.has_arrived(mark)?,
-            (Some(mark), End::Receiver(receiver)) => receiver.has_arrived(mark)?,
+            (Some(mark), End::Receiver(receiver)) => receiver.has_arrived(mark, copied_bytes)?,
             (Some(_), End::Recalled) => return Err(recalled()),
         };
         Ok(is_done.then(|| queue.requests.remove(index)).flatten().map(|it| it.copied_bytes))

@@ -45,9 +45,8 @@ impl Plugin {
             "RANK" => Some("0".into()),
             "WORLD_SIZE" => Some("1".into()),
             "GRAYWIRE_LAUNCHER" => None,
-            "MASTER_PORT" | "SLURM_JOB_ID" | "NCCL_IB_TC" | "NCCL_IB_SL" | "NCCL_IB_PKEY" => {
-                variable(name)
-            }
+            "MASTER_PORT" | "SLURM_JOB_ID" => variable(name),
+            _ if name.starts_with("NCCL_IB_") => variable(name),
             _ => variable(name).filter(|_| name.starts_with("GRAYWIRE_")),
         })
         .map_err(Error::other)?;

@@ -111,7 +111,7 @@ impl<N: Nic> RdmaCarrier<N> {
     fn handle_nic(&mut self, now: Time, event: NicEvent) {
         match event {
             NicEvent::Destroyed(id) => return self.cx.handle_destroyed(id),
-            NicEvent::Loss(direction) => self.cx.frames.handle_hidden_loss(now, direction),
+            NicEvent::Loss(direction, _) => self.cx.frames.handle_hidden_loss(now, direction),
             _ => {}
         }
         let Some(id @ QueuePairId { peer, .. }) = event.queue_pair() else { return };

@@ -75,7 +75,7 @@ impl Inlet {
                 cx.note_payload(now, Direction::Down, bytes);
             }
             NicEvent::Failed(_, error) => return Err(Cause::Nic(error)),
-            NicEvent::Sent(_) | NicEvent::Destroyed(_) | NicEvent::Loss(_) => {}
+            _ => {}
         }
         Ok(())
     }

@@ -45,4 +45,7 @@ mod stall;
 pub use arena::{Arena, LEAST_ARENA_BYTES, Priority, SLOT_BYTES, Slot};
 pub use carrier::RdmaCarrier;
 pub use context::{Cause, RdmaConfig};
-pub use nic::{Address, DEPTH, LendingNic, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId, Span};
+pub use nic::{
+    Address, DEPTH, LendingNic, MOST_QUEUE_PAIRS, NOTE_BYTES, Nic, NicEvent, QueuePairId, Rights,
+    Span,
+};

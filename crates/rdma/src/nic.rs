@@ -15,6 +15,9 @@ pub const DEPTH: usize = 16;
 /// A rank of a large all-reduce has some thirty peers. Bodies for any further peer go in frames.
 pub const MOST_QUEUE_PAIRS: usize = 64;
 
+/// The most that a note holds, which is some ten grants.
+pub const NOTE_BYTES: usize = 256;
+
 /// The payload of a packet at the largest MTU.
 pub(crate) const PACKET_BYTES: usize = 4096;
 /// The width of a packet sequence number.
@@ -53,12 +56,16 @@ pub enum NicEvent {
     Sent(QueuePairId),
     /// Its oldest receive holds so many bytes, and will not be written again.
     Received(QueuePairId, usize),
+    /// Its oldest receive has been taken by this note.
+    Noted(QueuePairId, Vec<u8>),
+    /// The same by a write with this immediate, of so many bytes, all of which are in place.
+    Written(QueuePairId, u32, usize),
     /// It is of no more use, for this reason. What was posted to it is still the NIC's.
     Failed(QueuePairId, String),
     /// It is gone, and the NIC will never again touch what was posted to it.
     Destroyed(QueuePairId),
-    /// The port's counters show that packets were lost on their way out or in, on any queue pair.
-    Loss(Direction),
+    /// The port's counters show that so many packets were lost on their way out or in, on any queue pair.
+    Loss(Direction, u64),
 }
 
 impl NicEvent {
@@ -69,9 +76,11 @@ impl NicEvent {
             | Self::Connected(id)
             | Self::Sent(id)
             | Self::Received(id, _)
+            | Self::Noted(id, _)
+            | Self::Written(id, ..)
             | Self::Failed(id, _)
             | Self::Destroyed(id) => Some(id),
-            Self::Loss(_) => None,
+            Self::Loss(..) => None,
         }
     }
 }
@@ -108,18 +117,32 @@ pub trait Nic: Send + 'static {
 }
 
 /// A part of a caller's memory that is registered with a NIC.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     /// Where it begins.
     pub address: usize,
     /// Its length.
     pub bytes: usize,
-    /// The local key of its registration.
+    /// The key of its registration: the local one, or in a grant the remote one.
     pub key: u32,
+}
+
+/// What the peer may do by a queue pair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rights {
+    /// Only fill the receives that are posted.
+    Sends,
+    /// Also send notes, for which the queue pair has buffers of its own.
+    Notes,
+    /// Also write any memory whose remote key it knows.
+    Writes,
 }
 
 /// A NIC that can also use callers' memory.
 pub trait LendingNic: Nic {
+    /// As [`Nic::create`], which gives [`Rights::Sends`].
+    fn create_with(&mut self, id: QueuePairId, rights: Rights);
+
     /// As [`Nic::connect`], for a queue pair whose packets have this traffic class.
     fn connect_in_class(&mut self, id: QueuePairId, far: Address, psn: u32, class: u8);
 
@@ -130,4 +153,16 @@ pub trait LendingNic: Nic {
     /// # Safety
     /// As for [`Nic::post_receive`].
     unsafe fn receive_into(&mut self, id: QueuePairId, span: Span);
+
+    /// Writes `span` at the start of the peer's `place`, and takes one of its receives for the `immediate`.
+    ///
+    /// # Safety
+    /// As for [`Nic::post_send`].
+    unsafe fn write_from(&mut self, id: QueuePairId, span: Span, place: Span, immediate: u32);
+
+    /// Sends a copy of `note`, which is of [`NOTE_BYTES`] at most.
+    fn send_note(&mut self, id: QueuePairId, note: &[u8]);
+
+    /// Posts a receive for a note or an immediate.
+    fn expect_note(&mut self, id: QueuePairId);
 }

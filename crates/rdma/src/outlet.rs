@@ -109,7 +109,7 @@ impl Outlet {
                 self.note_progress(now, settled, cx)?;
             }
             NicEvent::Failed(_, error) => return Err(Cause::Nic(error)),
-            NicEvent::Received(..) | NicEvent::Destroyed(_) | NicEvent::Loss(_) => {}
+            _ => {}
         }
         Ok(())
     }

@@ -21,6 +21,8 @@ const MOST_QUERIES: u32 = 3;
 const FAILURES_TOLD: u32 = 3;
 /// The longest wait for the next queue pair.
 pub(crate) const LONGEST_BACKOFF: Duration = PATIENCE.saturating_mul(8);
+/// The shortest.
+pub(crate) const SHORTEST_BACKOFF: Duration = LONGEST_BACKOFF.checked_div(64).unwrap();
 
 /// One queue pair's progress.
 pub(crate) struct StallWatch {
@@ -66,7 +68,7 @@ impl Backoff {
     /// Doubles the wait, and says whether the operator is now to be told. A silent peer is for the
     /// links' monitors to explain, and giving way is no fault.
     pub fn fail(&mut self, now: Time, cause: &Cause) -> bool {
-        self.until = now + LONGEST_BACKOFF / (64 >> self.failures.min(6));
+        self.until = now + SHORTEST_BACKOFF * (1 << self.failures.min(6));
         self.failures = self.failures.saturating_add(1);
         self.failures == FAILURES_TOLD && !matches!(cause, Cause::Unanswered | Cause::Displaced)
     }

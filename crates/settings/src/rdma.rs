@@ -26,6 +26,8 @@ pub struct RdmaSettings {
     /// host's. It is off because it has met no hardware. Turn it on to try it on a trusted fabric,
     /// once `graywire doctor` has passed. See `journal/plugin-over-verbs.md`.
     pub gpu_direct: bool,
+    /// Whether NCCL's plugin lets PCIe reorder what a NIC writes to NCCL's buffers, as NCCL does.
+    pub relaxed_ordering: bool,
 }
 
 impl Default for RdmaSettings {
@@ -36,6 +38,7 @@ impl Default for RdmaSettings {
             pkey_index: 0,
             registered_mib: 256,
             gpu_direct: false,
+            relaxed_ordering: true,
         }
     }
 }
@@ -58,6 +61,7 @@ impl RdmaSettings {
             registered_mib: (env.get("GRAYWIRE_REGISTERED_MIB")?)
                 .unwrap_or(Self::default().registered_mib),
             gpu_direct: env.get("GRAYWIRE_GPU_DIRECT")?.unwrap_or_default(),
+            relaxed_ordering: env.text("NCCL_IB_PCI_RELAXED_ORDERING").is_none_or(|it| it != "0"),
         })
     }
 

@@ -5,17 +5,23 @@ use std::io;
 use std::sync::OnceLock;
 
 use libloading::Library;
+use nix::errno::Errno;
 use nix::sys::resource::{RLIM_INFINITY, Resource, getrlimit};
 
 /// An object of which no field is read.
 pub type Handle = *mut c_void;
 
 pub const ACCESS_LOCAL_WRITE: c_int = 1;
+pub const ACCESS_REMOTE_WRITE: c_int = 2;
+/// The library leaves it out if the kernel does not know it.
+pub const ACCESS_RELAXED_ORDERING: c_int = 1 << 20;
 pub const GID_TYPE_IB: u32 = 0;
 pub const GID_TYPE_ROCE_V2: u32 = 2;
 pub const QPT_RC: u32 = 2;
+pub const WR_RDMA_WRITE_WITH_IMM: u32 = 1;
 pub const WR_SEND: u32 = 2;
 pub const WC_RECV: u32 = 1 << 7;
+pub const WC_RECV_RDMA_WITH_IMM: u32 = WC_RECV + 1;
 
 pub const QPS_INIT: u32 = 1;
 pub const QPS_RTR: u32 = 2;
@@ -58,6 +64,7 @@ pub struct CompChannel {
 pub struct Mr {
     _before: [u32; 9],
     pub lkey: u32,
+    pub rkey: u32,
 }
 
 #[repr(C)]
@@ -96,10 +103,12 @@ pub struct Wc {
     pub opcode: u32,
     _vendor_err: u32,
     pub byte_len: u32,
-    _rest: [u32; 6],
+    pub imm_data: u32,
+    _rest: [u32; 5],
 }
 
 #[repr(C)]
+#[derive(Clone, Copy)]
 pub struct Sge {
     pub addr: u64,
     pub length: u32,
@@ -121,7 +130,31 @@ pub struct SendWr {
     pub sg_list: *const Sge,
     pub num_sge: c_int,
     pub opcode: u32,
-    pub rest: [u64; 12],
+    pub send_flags: u32,
+    pub imm_data: u32,
+    pub remote_addr: u64,
+    pub rkey: u32,
+    pub rest: [u32; 19],
+}
+
+impl SendWr {
+    /// It points at the `spans`, which must outlast it.
+    pub fn new(wr_id: u64, opcode: u32, spans: &[Sge]) -> Self {
+        let (sg_list, num_sge) = (spans.as_ptr(), spans.len() as c_int);
+        let (next, send_flags, imm_data, remote_addr, rkey, rest) = Default::default();
+        Self {
+            wr_id,
+            next,
+            sg_list,
+            num_sge,
+            opcode,
+            send_flags,
+            imm_data,
+            remote_addr,
+            rkey,
+            rest,
+        }
+    }
 }
 
 #[repr(C)]
@@ -246,6 +279,7 @@ functions! {
     ibv_alloc_pd(*mut Context) -> Handle;
     ibv_dealloc_pd(Handle) -> c_int;
     ibv_reg_mr(Handle, *mut u8, usize, c_int) -> *mut Mr;
+    ibv_reg_mr_iova2(Handle, *mut u8, usize, u64, c_int) -> *mut Mr;
     ibv_dereg_mr(*mut Mr) -> c_int;
     ibv_create_comp_channel(*mut Context) -> *mut CompChannel;
     ibv_destroy_comp_channel(*mut CompChannel) -> c_int;
@@ -307,7 +341,11 @@ impl<T> Owned<T> {
     pub fn destroy(self) -> io::Result<()> {
         let this = std::mem::ManuallyDrop::new(self);
         // SAFETY: `new` was promised this.
-        check("destroying", unsafe { (this.destroy)(this.raw) })
+        match unsafe { (this.destroy)(this.raw) } {
+            // Its device has been reset or removed, and the kernel has destroyed all that was on it.
+            status if status == Errno::EIO as c_int => Ok(()),
+            status => check("destroying", status),
+        }
     }
 }
 
@@ -345,6 +383,7 @@ const _: () = {
     assert!(offset_of!(Mr, lkey) == 36 && offset_of!(Qp, qp_num) == 52);
     assert!(size_of::<GidEntry>() == 32 && offset_of!(PortAttr, lid) == 34);
     assert!(size_of::<Wc>() == 48 && size_of::<SendWr>() == 128 && size_of::<RecvWr>() == 32);
+    assert!(offset_of!(Wc, imm_data) == 24 && offset_of!(SendWr, remote_addr) == 40);
     assert!(size_of::<QpInitAttr>() == 64 && size_of::<QpAttr>() == 144);
     assert!(offset_of!(QpAttr, ah_attr) == 56 && offset_of!(AhAttr, dlid) == 24);
     assert!(offset_of!(QpAttr, pkey_index) == 120 && offset_of!(QpAttr, timeout) == 130);

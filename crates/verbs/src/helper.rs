@@ -5,20 +5,22 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use graywire_rdma::{Address, Arena, DEPTH, NicEvent, QueuePairId};
+use graywire_rdma::{Address, Arena, DEPTH, NicEvent, QueuePairId, Rights};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::time::ClockId;
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::counters::LossCounters;
 use crate::device::Device;
+use crate::notes::Notes;
 use crate::port::Rail;
 use crate::queue_pair::{Poster, QueuePair};
 
@@ -28,7 +30,7 @@ const READ_INTERVAL: Duration = Duration::from_millis(20);
 const INTERVAL_PER_COST: u32 = 100;
 
 pub(crate) enum Command {
-    Create(QueuePairId),
+    Create(QueuePairId, Rights),
     /// With its own traffic class, or else the rail's.
     Connect(QueuePairId, Address, u32, Option<u8>),
     Destroy(QueuePairId),
@@ -37,7 +39,13 @@ pub(crate) enum Command {
 }
 
 /// An event, and with [`NicEvent::Created`] the way to post to the new queue pair.
-pub(crate) type Reply = (NicEvent, Option<Poster>);
+pub(crate) type Reply = (NicEvent, Option<Created>);
+
+pub(crate) struct Created {
+    pub poster: Poster,
+    pub notes: Option<Notes>,
+    pub device: Arc<Device>,
+}
 
 /// What the NIC and its helper both have.
 pub(crate) struct Shared {
@@ -45,7 +53,8 @@ pub(crate) struct Shared {
     pub poller: Epoll,
     /// Rung after each reply.
     pub bell: EventFd,
-    pub device: OnceLock<Arc<Device>>,
+    /// It is replaced if it has been reset.
+    pub device: Mutex<Option<Arc<Device>>>,
     pub counts_losses: AtomicBool,
 }
 
@@ -63,21 +72,31 @@ impl Helper {
         let poller = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
         poller.add(&bell, EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
-        let shared =
-            Arc::new(Shared { poller, bell, device: OnceLock::new(), counts_losses: false.into() });
+        let shared = Arc::new(Shared {
+            poller,
+            bell,
+            device: Mutex::default(),
+            counts_losses: false.into(),
+        });
         Ok(Self { queue_pairs: FxHashMap::default(), shared, rail, arena, counters: None, replies })
     }
 
-    /// The device, which is opened now if it has not been yet.
+    /// The device, which is opened now if it has not been yet, or has been reset since.
     pub fn device(&mut self) -> io::Result<Arc<Device>> {
-        if let Some(device) = self.shared.device.get() {
-            return Ok(device.clone());
+        let known = self.shared.device.lock().clone();
+        if let Some(device) = known {
+            if device.port.exists() {
+                return Ok(device);
+            }
+            // Its channel has hung up, and would stay readable.
+            let _ = self.shared.poller.delete(device.channel());
+            *self.shared.device.lock() = None;
         }
         let device = Arc::new(Device::open(&self.rail, self.arena.clone())?);
         self.shared.poller.add(device.channel(), EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
         let counters = self.counters.insert(LossCounters::of(&device.port));
         self.shared.counts_losses.store(counters.exist(), Relaxed);
-        Ok(self.shared.device.get_or_init(|| device).clone())
+        Ok(self.shared.device.lock().insert(device).clone())
     }
 
     pub fn serve(mut self, commands: Receiver<Command>) {
@@ -95,8 +114,8 @@ impl Helper {
                 let losses = self.counters.as_mut().map(LossCounters::read);
                 interval =
                     READ_INTERVAL.max(processor_time().saturating_sub(began) * INTERVAL_PER_COST);
-                for (way, _) in losses.into_iter().flatten().filter(|&(_, count)| count > 0) {
-                    self.reply(NicEvent::Loss(way), None);
+                for (way, count) in losses.into_iter().flatten().filter(|&(_, count)| count > 0) {
+                    self.reply(NicEvent::Loss(way, count), None);
                 }
             }
         }
@@ -104,7 +123,7 @@ impl Helper {
 
     fn obey(&mut self, command: Command) {
         let (id, outcome) = match command {
-            Command::Create(id) => (id, self.create(id)),
+            Command::Create(id, rights) => (id, self.create(id, rights)),
             Command::Connect(id, far, psn, class) => {
                 let Some(queue_pair) = self.queue_pairs.get_mut(&id) else { return };
                 queue_pair.set_class(class.unwrap_or(self.rail.options.traffic_class));
@@ -121,15 +140,18 @@ impl Helper {
         self.reply(event, poster);
     }
 
-    fn create(&mut self, id: QueuePairId) -> io::Result<Reply> {
-        let queue_pair = QueuePair::create(&self.device()?, &self.rail, DEPTH)?;
-        let reply = (NicEvent::Created(id, queue_pair.address()), Some(queue_pair.poster()));
+    fn create(&mut self, id: QueuePairId, rights: Rights) -> io::Result<Reply> {
+        let device = self.device()?;
+        let mut queue_pair = QueuePair::create(&device, &self.rail, DEPTH)?;
+        let created =
+            Created { poster: queue_pair.poster(), notes: queue_pair.allow(rights)?, device };
+        let reply = (NicEvent::Created(id, queue_pair.address()), Some(created));
         self.queue_pairs.insert(id, queue_pair);
         Ok(reply)
     }
 
     /// Neither can fail unless the NIC has been dropped, or has long had cause to wake.
-    fn reply(&self, event: NicEvent, poster: Option<Poster>) {
+    fn reply(&self, event: NicEvent, poster: Option<Created>) {
         let _ = self.replies.send((event, poster));
         let _ = self.shared.bell.write(1);
     }

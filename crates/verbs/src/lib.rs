@@ -9,6 +9,7 @@
 //! | `port` | Which port and GID an interface's address is |
 //! | `device`, `queue_pair` | The objects of libibverbs, each destroyed when it is dropped |
 //! | `region` | A caller's memory, registered with every NIC |
+//! | `notes` | A queue pair's own buffers, for grants and receipts |
 //! | `counters` | The losses that a port has counted |
 //! | `trial` | The doctor's tests of a rail, and of the fence |
 //! | `abi`, `mlx5` | The libraries' functions and structures |
@@ -21,6 +22,7 @@ mod device;
 mod helper;
 mod mlx5;
 mod nic;
+mod notes;
 mod port;
 mod queue_pair;
 mod region;
@@ -29,4 +31,4 @@ pub mod trial;
 pub use helper::processor_time;
 pub use nic::VerbsNic;
 pub use port::{Options, Rail};
-pub use region::{Kind, Region, Registrar};
+pub use region::{Access, Kind, Region, Registrar};

@@ -103,13 +103,22 @@ impl Port {
         Ok(Self { number: port.gid_of(rail).map_err(explain)?.port_num as u8, ..port })
     }
 
-    /// Where a queue pair that is made now for `rail` will be.
-    pub fn place_of(&self, rail: &Rail) -> io::Result<Place> {
-        let (entry, mut port) = (self.gid_of(rail)?, PortAttr::default());
+    /// Whether its device is still the kernel's. One that has been reset answers no question.
+    pub fn exists(&self) -> bool {
+        self.attributes().is_ok()
+    }
+
+    fn attributes(&self) -> io::Result<PortAttr> {
+        let mut port = PortAttr::default();
         // SAFETY: the context is open, and the structure is longer than the library's.
         let status =
             unsafe { (self.functions.ibv_query_port)(self.context.raw, self.number, &mut port) };
-        check("querying the port", status)?;
+        check("querying the port", status).map(|()| port)
+    }
+
+    /// Where a queue pair that is made now for `rail` will be.
+    pub fn place_of(&self, rail: &Rail) -> io::Result<Place> {
+        let (entry, port) = (self.gid_of(rail)?, self.attributes()?);
         let (Options { pkey_index, mtu, .. }, keys) = (rail.options, port.pkey_tbl_len);
         if pkey_index >= keys {
             let problem = format!("the PKey's index is {pkey_index}, and the port has only {keys}");

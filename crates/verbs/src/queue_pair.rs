@@ -4,11 +4,12 @@ use std::io;
 use std::ptr::null_mut;
 use std::sync::Arc;
 
-use graywire_rdma::Address;
+use graywire_rdma::{Address, Rights, Span};
 
 use crate::abi::{self, AhAttr, Owned, Qp, QpAttr, QpInitAttr, RecvWr, SendWr, Sge, check};
 use crate::device::Device;
 use crate::mlx5::Mlx5;
+use crate::notes::{NoteBuffers, Notes};
 use crate::port::{Options, Place, Rail};
 
 /// The NIC waits 4.096 us times two to this power, or 1.07 s, before it sends a packet again. The
@@ -28,6 +29,8 @@ pub(crate) struct QueuePair {
     device: Arc<Device>,
     place: Place,
     options: Options,
+    rights: Rights,
+    buffers: Option<Arc<NoteBuffers>>,
 }
 
 /// Lets another thread post to a queue pair, which never blocks.
@@ -53,7 +56,17 @@ impl QueuePair {
             qp
         };
         let (poster, device) = (Poster(qp.raw), device.clone());
-        Ok(Self { qp: Some(qp), poster, device, place, options: rail.options })
+        let (options, rights) = (rail.options, Rights::Sends);
+        Ok(Self { qp: Some(qp), poster, device, place, options, rights, buffers: None })
+    }
+
+    /// Gives the peer these `rights`, if it has yet to be connected. Returns the buffers that those need.
+    pub fn allow(&mut self, rights: Rights) -> io::Result<Option<Notes>> {
+        let notes;
+        (notes, self.buffers) =
+            (rights != Rights::Sends).then(|| Notes::new(&self.device)).transpose()?.unzip();
+        self.rights = rights;
+        Ok(notes)
     }
 
     pub fn address(&self) -> Address {
@@ -69,9 +82,11 @@ impl QueuePair {
         self.poster
     }
 
-    /// The peer gets no right to read or write memory. It can only send into what is posted.
+    /// Unless it has been [allowed](Self::allow) more, the peer can only send into what is posted.
     pub fn connect(&self, far: Address, psn: u32) -> io::Result<()> {
         let port_num = self.device.port.number;
+        let access =
+            if self.rights == Rights::Writes { abi::ACCESS_REMOTE_WRITE as u32 } else { 0 };
         let attributes = |qp_state| QpAttr {
             qp_state,
             port_num,
@@ -81,6 +96,7 @@ impl QueuePair {
             sq_psn: psn,
             dest_qp_num: far.number,
             ah_attr: route((&self.place, port_num), &self.options, far, psn),
+            qp_access_flags: access,
             min_rnr_timer: RNR_TIMER,
             timeout: TIMEOUT,
             retry_cnt: RETRIES,
@@ -106,7 +122,7 @@ impl QueuePair {
     /// The fence. If it fails, the device and its arena are kept for good.
     pub fn destroy(&mut self) -> io::Result<()> {
         let destroyed = self.qp.take().map_or(Ok(()), Owned::destroy);
-        destroyed.inspect_err(|_| std::mem::forget(self.device.clone()))
+        destroyed.inspect_err(|_| std::mem::forget((self.device.clone(), self.buffers.take())))
     }
 }
 
@@ -138,11 +154,31 @@ impl Poster {
     /// # Safety
     /// The queue pair must exist, on `device`. See also [`graywire_rdma::Nic::post_send`].
     pub unsafe fn send(self, device: &Device, id: u64, spans: &[Sge]) -> io::Result<()> {
-        let (sg_list, num_sge, opcode) = (spans.as_ptr(), spans.len() as _, abi::WR_SEND);
-        let request = SendWr { wr_id: id, next: 0, sg_list, num_sge, opcode, rest: [0; _] };
+        // SAFETY: the caller vouches for it.
+        unsafe { self.post(device, &SendWr::new(id, abi::WR_SEND, spans)) }
+    }
+
+    /// # Safety
+    /// As for [`send`](Self::send).
+    pub unsafe fn write(
+        self,
+        device: &Device,
+        id: u64,
+        span: Sge,
+        (place, immediate): (Span, u32),
+    ) -> io::Result<()> {
+        // To a NIC a length of 0 may mean 2 GiB.
+        let spans = &[span][..usize::from(span.length > 0)];
+        let (remote_addr, rkey, imm_data) = (place.address as u64, place.key, immediate.to_be());
+        let request = SendWr::new(id, abi::WR_RDMA_WRITE_WITH_IMM, spans);
+        // SAFETY: the caller vouches for it.
+        unsafe { self.post(device, &SendWr { remote_addr, rkey, imm_data, ..request }) }
+    }
+
+    unsafe fn post(self, device: &Device, request: &SendWr) -> io::Result<()> {
         // SAFETY: the caller vouches for it.
         check("sending", unsafe {
-            (device.operations().post_send)(self.0, &request, &mut null_mut())
+            (device.operations().post_send)(self.0, request, &mut null_mut())
         })
     }
 

@@ -26,6 +26,8 @@ struct StrictNic {
     events: VecDeque<NicEvent>,
     /// The addresses of the caller's buffer.
     lent: Range<usize>,
+    /// What it has sent by way of notes and immediates, which the other end may be given.
+    said: Vec<Result<Vec<u8>, (u32, usize)>>,
 }
 
 impl StrictNic {
@@ -47,10 +49,25 @@ impl StrictNic {
     /// Completes some receives, at any length that fits.
     fn receive(&mut self, tape: &mut Tape<'_>) {
         for (&id, posted) in &mut self.posted {
-            let Some(room) = posted.pop_front_if(|_| tape.byte() & 1 != 0) else { continue };
+            let is_taken = |&mut room: &mut usize| room > 0 && tape.byte() & 1 != 0;
+            let Some(room) = posted.pop_front_if(is_taken) else { continue };
             let bytes = tape.pick(&[room, 4096, 4128, 32, 0]).min(room);
             self.events.push_back(NicEvent::Received(id, bytes));
         }
+    }
+
+    /// Takes a note or a write from the other end, perhaps altered, if it has a receive for one.
+    fn hear(&mut self, said: Result<Vec<u8>, (u32, usize)>, tape: &mut Tape<'_>) {
+        let mut each = self.posted.iter_mut();
+        let Some(id) = each.find_map(|(&id, it)| it.pop_front_if(|it| *it == 0).map(|_| id)) else {
+            return;
+        };
+        self.events.push_back(match said {
+            Ok(note) => NicEvent::Noted(id, tape.perhaps_altered(&note)),
+            Err((immediate, bytes)) => {
+                NicEvent::Written(id, tape.pick(&[immediate, !0]), tape.pick(&[bytes, 0, 1 << 30]))
+            }
+        });
     }
 }
 
@@ -87,6 +104,27 @@ impl Nic for StrictNic {
 }
 
 impl LendingNic for StrictNic {
+    fn create_with(&mut self, id: QueuePairId, _: Rights) {
+        self.create(id);
+    }
+
+    unsafe fn write_from(&mut self, id: QueuePairId, span: Span, place: Span, immediate: u32) {
+        assert!(span.bytes <= place.bytes, "a write is longer than its grant");
+        self.check(span);
+        self.said.push(Err((immediate, span.bytes)));
+        self.finish(id, NicEvent::Sent);
+    }
+
+    fn send_note(&mut self, id: QueuePairId, note: &[u8]) {
+        assert!(note.len() <= NOTE_BYTES, "a note is too long");
+        self.said.push(Ok(note.into()));
+        self.finish(id, NicEvent::Sent);
+    }
+
+    fn expect_note(&mut self, id: QueuePairId) {
+        self.post(id, 0);
+    }
+
     fn connect_in_class(&mut self, id: QueuePairId, far: Address, psn: u32, _: u8) {
         self.connect(id, far, psn);
     }
@@ -154,9 +192,14 @@ pub fn rendezvous(input: &[u8]) {
         let address = buffer.as_mut_ptr().expose_provenance();
         let nic = || StrictNic { lent: address..address + bytes, ..StrictNic::default() };
         let mut end = Rendezvous::new(vec![nic(), nic()], KEY);
-        end.add_peer(0, PeerConfig { rails: 2, key, ..PeerConfig::default() });
+        end.add_peer(
+            0,
+            PeerConfig { rails: 2, key, grants_early: key.is_none(), ..PeerConfig::default() },
+        );
         // SAFETY: nothing else uses the buffers, which are dropped after the ends.
-        (end, unsafe { Loan::new(Memory { address, bytes, keys: vec![Some(0); 2], is_host }) })
+        (end, unsafe {
+            Loan::new(Memory { address, bytes, keys: vec![Some(Keys::default()); 2], is_host })
+        })
     });
     for number in (0..100).take(input.len() / 4) {
         now = now + pause(&mut tape);
@@ -167,7 +210,9 @@ pub fn rendezvous(input: &[u8]) {
                 let said =
                     Announcement::decode(&said, key.is_some()).filter(|it| it.bytes == bytes);
                 sender.send(0, (0, number), source.clone());
-                said.into_iter().for_each(|it| receiver.receive(0, (0, number), sink.clone(), it));
+                if said.is_some() {
+                    receiver.receive(0, (0, number), sink.clone(), said.filter(|_| key.is_some()));
+                }
             }
             1 => sender.withdraw(now, 0, 0),
             2 => receiver.withdraw(now, 0, 0),
@@ -176,6 +221,10 @@ pub fn rendezvous(input: &[u8]) {
         for from in [0, 1] {
             ends[from].0.nics().for_each(|it| it.receive(&mut tape));
             ends[from].0.service(now);
+            let said = Vec::from_iter(ends[from].0.nics().map(|it| std::mem::take(&mut it.said)));
+            for (nic, said) in ends[1 - from].0.nics().zip(said) {
+                said.into_iter().for_each(|it| nic.hear(it, &mut tape));
+            }
             while let Some((_, output)) = ends[from].0.poll_output() {
                 let Output::Note(note, body) = output else { continue };
                 let note =

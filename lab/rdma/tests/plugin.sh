@@ -2,6 +2,7 @@
 # late writes.
 
 SHORT+=(the_plugin_through_a_dead_and_a_late_link the_plugin_follows_a_nic_to_another_address)
+SHORT+=(the_plugin_on_a_trusted_fabric)
 
 # start_ring [VARIABLE=VALUE]...: its two ranks use versions 11 and 12 of the API, and have a channel
 # on each rail.
@@ -32,6 +33,11 @@ test_the_plugin_through_a_dead_and_a_late_link() { ring_through "dead 1 0" "late
 test_the_plugin_through_other_faults() {
     ring_through "gray 1 0" "very_gray 0 1" "dead_one_way 0 0" "reordering 1 1" "duplicating 1 0" \
         "paused 1 1" "down 1 0"
+}
+
+test_the_plugin_on_a_trusted_fabric() {
+    local SETTINGS="$SETTINGS GRAYWIRE_AUTHENTICATE_DATA=false"
+    ring_through "dead 1 0" "late 1 1" "dead_to_rdma 0 1"
 }
 
 test_the_plugin_with_no_rdma_at_all() {

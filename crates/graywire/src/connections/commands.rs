@@ -2,8 +2,8 @@
 
 use std::fs::File;
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -21,11 +21,17 @@ use super::handshake::Target;
 pub enum Command {
     Connect(Target, Arc<Connection>),
     Send(Arc<Connection>, Message, Bytes),
-    /// Lends the buffer of the piece of this number. A receiver adds what was announced.
-    Lend(Arc<Connection>, u64, Arc<Loan>, Option<Announcement>),
+    /// Lends the buffer of the piece of this number.
+    Lend(Arc<Connection>, u64, Arc<Loan>, Role),
     /// Drops the sender once all has been delivered, after ending every session if so asked.
     Flush(bool, mpsc::Sender<()>),
     Inspect(mpsc::Sender<Snapshot>),
+}
+
+pub enum Role {
+    Source,
+    /// With what was announced, unless it is to be granted early.
+    Sink(Option<Announcement>),
 }
 
 #[derive(Clone)]

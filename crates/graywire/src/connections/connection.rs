@@ -80,6 +80,8 @@ pub(super) struct Route {
     pub session: PeerId,
     /// The key of lent messages' tags, unless the fabric is trusted.
     pub key: Option<Key>,
+    /// Whether every message that is lent goes by early grants, and none in pieces.
+    pub grants_early: bool,
     pub piece_bytes: usize,
     pub peer: Arc<str>,
     /// Whether the peer has been silent for the whole deadline. That ends if it answers.

@@ -14,7 +14,7 @@ use graywire_rdma::rendezvous::PeerId;
 use graywire_wire::{Key, Rank};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{CarrierKind, Error};
 
 /// The size of a handle, which is NCCL's limit.
 pub const HANDLE_BYTES: usize = 128;
@@ -147,6 +147,8 @@ pub(super) struct Terms {
     pub config: Config,
     /// Whether what goes by RDMA has tags. Frames always do.
     pub authenticate_data: bool,
+    /// Whether it has none, and both sides have RDMA NICs.
+    pub grants_early: bool,
     pub datagram_bytes: usize,
     /// Each endpoint's.
     pub addresses: Vec<SocketAddr>,
@@ -186,12 +188,14 @@ impl Terms {
             scale: Default::default(),
         };
         let authenticate_data = both.iter().any(|it| it.policy.authenticate_data);
+        let has_rdma = both.iter().all(|it| it.policy.carrier == CarrierKind::Verbs);
         // Probes between two hosts cannot tell whose link is at fault, and every session would spend a NIC's whole budget.
         let (key, policy) = (
             derive(key, &sender.token.to_le_bytes()),
             graywire_net::direct_policy(Policy { detection: Detection::Off, ..sender.policy }),
         );
         let config = Config::first(own.rank(), map, key, policy, network);
-        Self { config, authenticate_data, datagram_bytes, addresses, near }
+        let grants_early = has_rdma && !authenticate_data;
+        Self { config, authenticate_data, grants_early, datagram_bytes, addresses, near }
     }
 }

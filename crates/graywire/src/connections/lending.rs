@@ -17,7 +17,7 @@ use crate::now;
 pub(super) type Rendezvous = graywire_rdma::rendezvous::Rendezvous<VerbsNic>;
 
 /// Memory that is [registered](super::Node::register) with a node's RDMA NICs until this is dropped.
-pub struct Region(pub(super) ProcessLocal<graywire_verbs::Region>);
+pub struct Region(pub(super) ProcessLocal<Arc<graywire_verbs::Region>>);
 
 /// A message, or the room for one.
 #[derive(Clone, Debug)]
@@ -62,19 +62,35 @@ impl Loans {
         self.0.keys().next().copied()
     }
 
-    /// Whether the loan of this mark, if there is one, has been returned. One that `needs_filling`
-    /// counts only if it has been filled.
-    pub fn settle(&mut self, mark: u64, needs_filling: bool, deadline: Duration) -> Result<bool> {
+    pub fn is_filled(&self, mark: u64) -> bool {
+        self.0.get(&mark).is_some_and(|(loan, _)| loan.is_filled())
+    }
+
+    /// Whether the loan of this mark, if there is one, has been returned. One that is to be `filled`
+    /// counts only if it has been, and gives its message's length. The `deadline` runs once both ends
+    /// have lent their buffers.
+    pub fn settle(
+        &mut self,
+        mark: u64,
+        filled: Option<&mut usize>,
+        deadline: Duration,
+    ) -> Result<bool> {
         let Some((loan, since)) = self.0.get_mut(&mark) else { return Ok(true) };
-        if Loan::outcome(loan).is_some_and(|is_filled| is_filled || !needs_filling) {
-            self.0.remove(&mark);
-            return Ok(true);
+        match (Loan::outcome(loan), filled) {
+            (Some(true), Some(filled)) => *filled = loan.length(),
+            (Some(_), None) => {}
+            (Some(false), Some(_)) if loan.length() > loan.room() => {
+                return Err(too_long(loan.room()));
+            }
+            _ => return check_deadline(loan, since, deadline).map(|()| false),
         }
-        let problem = "the NICs have not finished with a message within the deadline";
-        match now() - *since.get_or_insert_with(now) > deadline {
-            true => Err(Error::new(ErrorKind::TimedOut, problem)),
-            false => Ok(false),
-        }
+        self.0.remove(&mark);
+        Ok(true)
+    }
+
+    /// Fails if the loan of this mark has waited for the network for the whole `deadline`.
+    pub fn check(&mut self, mark: u64, deadline: Duration) -> Result<()> {
+        self.0.get_mut(&mark).map_or(Ok(()), |(loan, since)| check_deadline(loan, since, deadline))
     }
 
     /// Follows a close. Waits for the fences, which only a broken NIC keeps until the `deadline`.
@@ -87,6 +103,19 @@ impl Loans {
             loan.recall();
         }
     }
+}
+
+fn check_deadline(loan: &Loan, since: &mut Option<Time>, deadline: Duration) -> Result<()> {
+    let problem = "the NICs have not finished with a message within the deadline";
+    match loan.is_matched() && now() - *since.get_or_insert_with(now) > deadline {
+        true => Err(Error::new(ErrorKind::TimedOut, problem)),
+        false => Ok(()),
+    }
+}
+
+pub(super) fn too_long(room: usize) -> Error {
+    let problem = format!("a message is longer than the {room} bytes posted for it");
+    Error::new(ErrorKind::InvalidData, problem)
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ use graywire_os::error::During;
 use graywire_os::inbox::new_eventfd;
 use graywire_rdma::SLOT_BYTES;
 pub use graywire_verbs::Kind as MemoryKind;
-use graywire_verbs::Registrar;
+use graywire_verbs::{Access, Registrar};
 use parking_lot::Mutex;
 
 use crate::driver::log;
@@ -91,7 +91,9 @@ impl Node {
         // The arena holds only the checks of new queue pairs.
         let opened = is_verbs.then(|| rdma::open(settings, &interfaces, &heap, SLOT_BYTES));
         let nics = opened.transpose()?.map(|(nics, _)| nics).unwrap_or_default();
-        let registrar = ProcessLocal::new(Registrar::new(&nics));
+        let is_writable = !settings.policy_for(true).authenticate_data;
+        let access = Access { is_writable, is_relaxed: settings.rdma.relaxed_ordering };
+        let registrar = ProcessLocal::new(Registrar::new(&nics, access));
         let (queue, inbox) = mpsc::channel();
         let (eventfd, is_asleep, has_stopped) =
             (new_eventfd().during("making an eventfd")?, false.into(), false.into());
@@ -183,7 +185,7 @@ impl Node {
     }
 
     /// Lets the RDMA NICs, if there are any, use so many `bytes` at `data`. It blocks while the kernel
-    /// pins them. No peer gets the right to read or write them.
+    /// pins them. No peer gets the right to read them, nor to write them unless the fabric is trusted.
     pub fn register(&self, data: *mut u8, bytes: usize, kind: MemoryKind) -> Result<Region, Error> {
         self.check_process()?;
         if !self.takes_gpu_memory() && !matches!(kind, MemoryKind::Host) {

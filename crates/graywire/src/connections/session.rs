@@ -75,6 +75,7 @@ impl Session {
         let route = Route {
             session: number,
             key: terms.authenticate_data.then_some(config.key),
+            grants_early: terms.grants_early,
             // A GPU may be polling the buffer for flags, so none of its lines is written in two parts.
             piece_bytes: config.network.piece_bytes() / 128 * 128,
             peer: far
@@ -267,6 +268,8 @@ impl Session {
     }
 
     fn handle_departure(&mut self, now: Time, lent: &mut Rendezvous) {
+        // Its last receipts may be unread.
+        lent.service(now);
         self.close_all(now, lent);
         (self.ends_at, self.doubted_until) = (self.ends_at.min(now + LINGER), Time::NEVER);
         self.has_departed = true;

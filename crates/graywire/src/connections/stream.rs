@@ -4,6 +4,8 @@
 //! read. That one count is both flow control, like QUIC's `MAX_STREAM_DATA`, and the sign that a message has arrived.
 //! A message that is lent is one piece, its announcement, which counts as read once the buffer is filled.
 //! A message of one piece may be *eager*, as in MPI: it is done once it has been copied, and nothing answers it.
+//!
+//! Where a session grants early, messages are numbered alike, but no piece and no count is sent for them.
 
 #![allow(unsafe_code)]
 
@@ -18,11 +20,25 @@ use graywire_rdma::rendezvous::{Announcement, Loan, Memory};
 use graywire_shm::heap::SharedHeap;
 use parking_lot::Mutex;
 
-use super::commands::{Command, Commands, Reads};
+use super::commands::{Command, Commands, Reads, Role};
 use super::connection::{Connection, INHERITED, Message, Part, Route, WINDOW_PIECES};
-use super::lending::{Buffer, Loans};
+use super::lending::{Buffer, Loans, too_long};
 
 impl Connection {
+    fn grants_early(&self) -> bool {
+        self.route.get().is_some_and(|it| it.grants_early)
+    }
+
+    fn poll(&self, commands: &Commands) {
+        commands.drive(if self.grants_early() { Reads::Nics } else { Reads::All });
+    }
+
+    /// Pieces would be out of order with messages that are lent.
+    fn check_copying(&self) -> Result<()> {
+        let problem = "on a trusted RDMA fabric, buffers must be lent";
+        if self.grants_early() { Err(Error::new(ErrorKind::InvalidInput, problem)) } else { Ok(()) }
+    }
+
     fn has_ended(&self) -> bool {
         self.is_closed.load(Acquire) && self.read.load(Relaxed) >= self.owed.load(Relaxed)
     }
@@ -96,12 +112,13 @@ impl Sender {
     /// Sends and receives for the whole node on this thread, which spares a message the hand-over to
     /// the node's own. That thread takes over again a millisecond after the last such call.
     pub fn poll(&self) {
-        self.commands.drive(Reads::All);
+        self.connection.poll(&self.commands);
     }
 
     /// Copies as much of `message` as there is room for, from `offset` on, and advances that. It must be called again
     /// until it returns the message's mark, for [`has_arrived`](Self::has_arrived).
     pub fn write(&mut self, message: &[u8], offset: &mut usize) -> Result<Option<u64>> {
+        self.connection.check_copying()?;
         self.copy(message, offset, false)
     }
 
@@ -137,21 +154,25 @@ impl Sender {
     /// `message` must stay valid, registered and unchanged until it has arrived, or this is dropped.
     pub unsafe fn lend(&mut self, message: &Buffer, offset: &mut usize) -> Result<Option<u64>> {
         let memory = &message.memory;
-        let is_registered = !memory.is_host || memory.keys.iter().any(Option::is_some);
-        if memory.bytes < self.least_lent_bytes || !is_registered {
-            // SAFETY: the caller vouches for it.
-            return self.copy(unsafe { &*message.reachable() }, offset, true);
-        }
         self.connection.trouble(&self.commands)?;
-        let Some(route) = self.connection.route.get().filter(|_| self.has_room()) else {
+        let Some(&Route { key, grants_early, .. }) = self.connection.route.get() else {
             return Ok(None);
         };
+        let is_registered = !memory.is_host || memory.keys.iter().any(Option::is_some);
+        if !grants_early && (memory.bytes < self.least_lent_bytes || !is_registered) {
+            // SAFETY: the caller vouches for it.
+            return self.copy(unsafe { &*message.reachable() }, offset, true);
+        } else if !grants_early && !self.has_room() {
+            return Ok(None);
+        }
         // SAFETY: likewise, and neither `has_arrived` nor a drop passes before the loan's return.
-        let loan = unsafe { Loan::new(memory.clone()) };
-        let (announcement, connection) =
-            (Announcement::of(&loan, route.key), Arc::clone(&self.connection));
-        self.commands.post(Command::Lend(connection, self.written, loan.clone(), None));
-        self.send_piece(Part::Announcement, announcement.encode());
+        let (loan, connection) =
+            (unsafe { Loan::new(memory.clone()) }, Arc::clone(&self.connection));
+        self.commands.post(Command::Lend(connection, self.written, loan.clone(), Role::Source));
+        match grants_early {
+            true => self.written += 1,
+            false => self.send_piece(Part::Announcement, Announcement::of(&loan, key).encode()),
+        }
         self.loans.get_mut().add(self.written, loan);
         *offset = memory.bytes;
         Ok(Some(self.written))
@@ -160,9 +181,13 @@ impl Sender {
     /// Whether the message with this mark is in the receiver's buffer, and no NIC can read it any more.
     pub fn has_arrived(&self, mark: u64) -> Result<bool> {
         let trouble = self.connection.trouble(&self.commands);
-        match self.connection.read.load(Acquire) >= mark {
-            true => self.loans.lock().settle(mark, false, self.commands.shared.deadline),
-            false => trouble.map(|()| false),
+        if self.commands.is_inherited() {
+            return trouble.map(|()| false);
+        }
+        let (mut loans, deadline) = (self.loans.lock(), self.commands.shared.deadline);
+        match self.connection.read.load(Acquire) >= mark || loans.is_filled(mark) {
+            true => loans.settle(mark, None, deadline),
+            false => trouble.and_then(|()| loans.check(mark, deadline)).map(|()| false),
         }
     }
 
@@ -203,12 +228,13 @@ impl Receiver {
 
     /// As [`Sender::poll`].
     pub fn poll(&self) {
-        self.commands.drive(Reads::All);
+        self.connection.poll(&self.commands);
     }
 
     /// Copies what has come of the next message into `buffer`, from `filled` on, and advances that. It must be called
     /// again until it says that the message is whole.
     pub fn read(&mut self, buffer: &mut [u8], filled: &mut usize) -> Result<bool> {
+        self.connection.check_copying()?;
         match self.copy(buffer, filled, false)? {
             Some(Part::Announcement) => {
                 Err(invalid("a message that was lent needs a buffer that is lent"))
@@ -224,6 +250,13 @@ impl Receiver {
     /// `buffer` must stay valid, registered and this connection's until the message has arrived, or
     /// this is dropped.
     pub unsafe fn lend(&mut self, buffer: &Buffer, filled: &mut usize) -> Result<Option<u64>> {
+        if self.connection.route.get().is_none() {
+            return self.connection.trouble(&self.commands).map(|()| None);
+        } else if self.connection.grants_early() {
+            self.connection.trouble(&self.commands)?;
+            // SAFETY: the caller vouches for it.
+            return Ok(Some(unsafe { self.grant(buffer.memory.clone(), None) }));
+        }
         // SAFETY: the caller vouches for it.
         let reachable = unsafe { &mut *buffer.reachable() };
         let end = self.copy(reachable, filled, buffer.is_polled).map_err(|error| {
@@ -252,25 +285,35 @@ impl Receiver {
             memory.keys.clear();
         }
         *filled = memory.bytes;
-        // SAFETY: likewise, and neither `has_arrived` nor a drop passes before the loan's return.
-        let loan = unsafe { Loan::new(memory) };
         connection.arrived.lock().remove(&number);
-        connection.read.store(number + 1, Relaxed);
-        self.loans.add(number + 1, loan.clone());
-        self.commands.post(Command::Lend(connection, number, loan, Some(announcement)));
-        Ok(Some(number + 1))
+        // SAFETY: likewise.
+        Ok(Some(unsafe { self.grant(memory, Some(announcement)) }))
     }
 
     /// Whether the message with this mark is in its buffer, and no NIC can write there any more.
-    pub fn has_arrived(&mut self, mark: u64) -> Result<bool> {
+    /// Its length may not have been known before, and is then left in `filled`.
+    pub fn has_arrived(&mut self, mark: u64, filled: &mut usize) -> Result<bool> {
         let (trouble, first) = (self.connection.trouble(&self.commands), self.loans.first_mark());
-        if !self.loans.settle(mark, true, self.commands.shared.deadline)? {
+        if !self.loans.settle(mark, Some(filled), self.commands.shared.deadline)? {
             return trouble.map(|()| false);
         }
         if first == Some(mark) {
             self.report(1);
         }
         Ok(true)
+    }
+
+    /// Lends `memory` for the next message, and returns its mark.
+    ///
+    /// # Safety
+    /// As for [`lend`](Self::lend).
+    unsafe fn grant(&mut self, memory: Memory, announcement: Option<Announcement>) -> u64 {
+        // SAFETY: neither `has_arrived` nor a drop passes before the loan's return.
+        let (loan, connection) = (unsafe { Loan::new(memory) }, Arc::clone(&self.connection));
+        let number = connection.read.fetch_add(1, Relaxed);
+        self.loans.add(number + 1, loan.clone());
+        self.commands.post(Command::Lend(connection, number, loan, Role::Sink(announcement)));
+        number + 1
     }
 
     /// Copies pieces until a message's last, or until an announcement, which is left unread. Returns
@@ -315,6 +358,9 @@ impl Receiver {
         let read = self.loans.first_mark().map_or(taken, |mark| mark - 1);
         if read - self.reported >= least_news {
             self.reported = read;
+            if self.connection.grants_early() {
+                return;
+            }
             let connection = Arc::clone(&self.connection);
             self.commands.post(Command::Send(connection, Message::Read(read), Bytes::new()));
         }
@@ -323,10 +369,6 @@ impl Receiver {
 
 fn invalid(problem: &str) -> Error {
     Error::new(ErrorKind::InvalidData, problem)
-}
-
-fn too_long(room: usize) -> Error {
-    invalid(&format!("a message is longer than the {room} bytes posted for it"))
 }
 
 /// Closes one end, which has read so many pieces, or owes so many.

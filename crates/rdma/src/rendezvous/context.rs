@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use graywire_transport::Counters;
 use graywire_wire::Key;
 
 use super::lane::Port;
@@ -17,6 +16,9 @@ pub struct PeerConfig {
     pub rails: usize,
     /// The key of segments' tags, or `None` on a trusted fabric.
     pub key: Option<Key>,
+    /// Whether buffers are granted before their messages are announced, and are filled by RDMA
+    /// writes. It needs a trusted fabric.
+    pub grants_early: bool,
     /// The traffic class of its queue pairs.
     pub class: u8,
     /// Sets of rails, as bits, in the order of their distance from the receiver's buffers. All other
@@ -32,13 +34,14 @@ pub enum Output {
     Note(Note, Bytes),
     /// Tell the operator that queue pairs keep failing on this rail.
     Trouble(usize, Cause),
+    /// A queue pair has stalled on this rail, which is a reason to probe it.
+    Stall(usize),
 }
 
 /// What all peers share.
 pub(super) struct Shared<N> {
     pub ports: Vec<Port<N>>,
     pub outputs: VecDeque<(PeerId, Output)>,
-    pub counters: Counters,
     seed: Key,
     draws: u64,
 }
@@ -46,7 +49,7 @@ pub(super) struct Shared<N> {
 impl<N: LendingNic> Shared<N> {
     pub fn new(nics: Vec<N>, seed: Key) -> Self {
         let ports = nics.into_iter().take(u64::BITS as usize).enumerate().map(Port::new).collect();
-        Self { ports, outputs: VecDeque::new(), counters: Counters::default(), seed, draws: 0 }
+        Self { ports, outputs: VecDeque::new(), seed, draws: 0 }
     }
 
     pub fn random(&mut self) -> u64 {

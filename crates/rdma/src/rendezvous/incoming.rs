@@ -1,6 +1,7 @@
 //! The buffers that one peer is filling, and which of their segments have yet to come.
 //!
 //! Each segment is in one place: missing, granted to one lane, behind one fence, fetched, or here.
+//! A buffer whose message has not been announced has one segment, which is all of it.
 
 #![allow(unsafe_code)]
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use graywire_wire::Key;
 
 use super::Loan;
+use super::loan::WHOLE;
 use super::notes::{Announcement, Segment, Transfer};
 use crate::segment::Tagger;
 use crate::{Cause, DEPTH};
@@ -19,7 +21,7 @@ const MOST_FETCHED: usize = 2 * DEPTH;
 
 struct Filling {
     loan: Arc<Loan>,
-    announcement: Announcement,
+    announcement: Option<Announcement>,
     missing: VecDeque<u32>,
     /// How many segments are not here.
     left: u32,
@@ -44,6 +46,8 @@ struct Rails {
 pub(super) enum Way {
     Rail(usize, Arc<Loan>),
     Frames,
+    /// None can be chosen until the message has been announced.
+    Ask,
 }
 
 pub(super) struct Incoming {
@@ -51,24 +55,57 @@ pub(super) struct Incoming {
     /// The transfers that may have missing segments, oldest first, so that no stream is starved.
     turns: VecDeque<Transfer>,
     fetched: BTreeSet<Segment>,
+    asked: BTreeSet<Transfer>,
+    /// The messages that have become whole, for the peer to send receipts for.
+    pub filled: Vec<Transfer>,
     tagger: Option<Tagger>,
 }
 
 impl Incoming {
     pub fn new(key: Option<Key>) -> Self {
-        let (buffers, turns, fetched) = Default::default();
-        Self { buffers, turns, fetched, tagger: key.map(|key| Tagger::new(key, true)) }
+        let (buffers, turns, fetched, asked, filled) = Default::default();
+        Self {
+            buffers,
+            turns,
+            fetched,
+            asked,
+            filled,
+            tagger: key.map(|key| Tagger::new(key, true)),
+        }
     }
 
-    pub fn add(&mut self, transfer: Transfer, loan: Arc<Loan>, announcement: Announcement) {
-        let (left, missing) = (loan.segments(), (0..loan.segments()).collect());
-        self.buffers.insert(transfer, Filling { loan, announcement, missing, left });
+    pub fn add(&mut self, transfer: Transfer, loan: Arc<Loan>) {
+        let filling = Filling { loan, announcement: None, missing: [WHOLE].into(), left: 1 };
+        self.buffers.insert(transfer, filling);
         self.turns.push_back(transfer);
+    }
+
+    /// Learns what a message is, whose buffer is granted to no lane. One that is too long is given up.
+    pub fn handle_announcement(&mut self, transfer: Transfer, announcement: Announcement) {
+        let Some(filling) = self.buffers.get_mut(&transfer) else { return };
+        let Filling { loan, announcement: known @ None, missing, left } = filling else { return };
+        loan.set_length(announcement.bytes);
+        loan.note_matched();
+        if announcement.bytes > loan.memory.bytes {
+            return drop(self.buffers.remove(&transfer));
+        }
+        (*left, *missing) = (loan.segments() + 1, (0..loan.segments()).collect());
+        *known = Some(announcement);
+        self.turns.push_back(transfer);
+        self.settle(transfer);
+    }
+
+    /// The same, in answer to a [`Way::Ask`].
+    pub fn handle_answer(&mut self, transfer: Transfer, announcement: Announcement) {
+        if self.asked.remove(&transfer) {
+            self.handle_announcement(transfer, announcement);
+        }
     }
 
     pub fn withdraw(&mut self, stream: u32) {
         self.buffers.retain(|transfer, _| transfer.0 != stream);
         self.fetched.retain(|(transfer, _)| transfer.0 != stream);
+        self.asked.retain(|transfer| transfer.0 != stream);
     }
 
     /// A bit for each rail by which some buffer is to be filled, or is to have a standby.
@@ -77,11 +114,11 @@ impl Incoming {
     }
 
     /// The next missing segment that has a way to come. `load` counts the requests on each rail's
-    /// lane, if that may be used. A segment goes in frames only if no lane could take it.
+    /// lane, if that may be used, and says whether it has room for more. A segment goes in frames only if no lane could take it.
     pub fn assign(
         &mut self,
         (count, health): (usize, Health),
-        load: impl Fn(usize) -> Option<usize>,
+        load: impl Fn(usize) -> Option<(usize, bool)>,
     ) -> Option<(Segment, Way)> {
         self.turns.retain(|it| self.buffers.get(it).is_some_and(|it| !it.missing.is_empty()));
         self.turns.iter().find_map(|&transfer| {
@@ -91,9 +128,13 @@ impl Incoming {
             let first = (transfer.1 as usize).wrapping_add(index as usize);
             let order = (0..count).map(|step| first.wrapping_add(step) % count);
             let lanes = order.filter(|rail| rails >> rail & 1 == 1);
-            let best = lanes.filter_map(|rail| Some((rail, load(rail)?))).min_by_key(|it| it.1);
+            let best = lanes.filter_map(|rail| Some((rail, load(rail)?))).min_by_key(|it| it.1.0);
             let way = match best {
-                Some((rail, load)) if load < DEPTH => Way::Rail(rail, filling.loan.clone()),
+                Some((rail, (_, true))) => Way::Rail(rail, filling.loan.clone()),
+                None if index == WHOLE => {
+                    self.asked.insert(transfer);
+                    Way::Ask
+                }
                 None if filling.may_fetch() && self.fetched.len() < MOST_FETCHED => {
                     self.fetched.insert((transfer, index));
                     Way::Frames
@@ -114,8 +155,12 @@ impl Incoming {
         let is_authentic = |tagger: &Tagger| {
             // SAFETY: the segment's one receive has completed.
             let tag = unsafe { loan.read(index, |it| tagger.tag_alone(it)) };
-            tag.is_some_and(|tag| announcement.tags.get(index as usize) == Some(&tag))
+            let told = announcement.as_ref().and_then(|it| it.tags.get(index as usize));
+            tag.is_some_and(|tag| told == Some(&tag))
         };
+        if index == WHOLE && bytes <= loan.memory.bytes {
+            loan.set_length(bytes);
+        }
         let is_whole = loan.range(index).is_some_and(|it| it.len() == bytes);
         if is_whole && self.tagger.as_ref().is_none_or(is_authentic) {
             self.settle(transfer);
@@ -148,6 +193,7 @@ impl Incoming {
             if filling.left == 0 {
                 filling.loan.note_filled();
                 self.buffers.remove(&transfer);
+                self.filled.push(transfer);
             }
         }
     }
@@ -155,12 +201,12 @@ impl Incoming {
 
 impl Filling {
     fn may_fetch(&self) -> bool {
-        self.announcement.is_host && self.loan.memory.is_host
+        self.announcement.as_ref().is_none_or(|it| it.is_host) && self.loan.memory.is_host
     }
 
     /// What cannot come in frames has the rails that are out of service for its last resort.
     fn rails(&self, health: Health) -> Rails {
-        let mut all = self.loan.rails() & self.announcement.rails;
+        let mut all = self.loan.rails() & self.announcement.as_ref().map_or(!0, |it| it.rails);
         if self.may_fetch() || all & health.sound != 0 {
             all &= health.in_service;
         }

@@ -1,26 +1,44 @@
 //! A lane is one queue pair, which carries segments one way to one peer on one rail. Its two ends
-//! differ only in who speaks first, and in whether they post sends or receives.
+//! differ only in who speaks first, and in whether they post sends or receives. On a trusted
+//! fabric, all but its check is done by `writes`.
 
 #![allow(unsafe_code)]
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
+use graywire_transport::Counters;
 use graywire_wire::Time;
 
-use super::notes::{Remark, Says, Segment};
+use super::notes::{Outline, Remark, Says, Segment, Transfer};
+use super::writes::Writes;
 use super::{Loan, PeerId};
 use crate::nic::PACKET_BYTES;
 use crate::stall::StallWatch;
-use crate::{Address, Cause, DEPTH, LendingNic, MOST_QUEUE_PAIRS, NicEvent, QueuePairId};
+use crate::{Address, Cause, DEPTH, LendingNic, MOST_QUEUE_PAIRS, NicEvent, QueuePairId, Rights};
 
-/// What a request is for. The check, which proves a lane, is for nothing.
+/// What a request is for. The check, which proves a lane, is for nothing, and so is a note.
 pub(super) type Request = Option<(Segment, Arc<Loan>)>;
+
+/// What has come by a lane.
+pub(super) enum Heard {
+    /// So many bytes are in this segment's place.
+    Filled(Segment, usize),
+    /// The sender will not write this segment by this lane.
+    Declined(Segment, Outline),
+    /// The lane has a grant for this message.
+    Granted(Transfer),
+    Receipt(Transfer),
+}
 
 /// One NIC, and the fences that it has yet to finish.
 pub(super) struct Port<N> {
     pub nic: N,
-    rail: usize,
+    pub rail: usize,
+    /// Running totals of this process's, and of the losses that the port has counted.
+    pub counters: Counters,
+    pub losses: u64,
     /// What was posted to each queue pair that is being destroyed.
     fences: BTreeMap<QueuePairId, VecDeque<Request>>,
     /// How many queue pairs there are, with those, and how many there have been.
@@ -30,7 +48,8 @@ pub(super) struct Port<N> {
 
 impl<N: LendingNic> Port<N> {
     pub fn new((rail, nic): (usize, N)) -> Self {
-        Self { nic, rail, fences: BTreeMap::new(), queue_pairs: 0, serial: 0 }
+        let (counters, losses, fences, queue_pairs, serial) = Default::default();
+        Self { nic, rail, counters, losses, fences, queue_pairs, serial }
     }
 
     pub fn is_full(&self) -> bool {
@@ -48,6 +67,7 @@ pub(super) struct Lane {
     pub name: u32,
     pub opened_at: Time,
     pub watch: StallWatch,
+    pub writes: Option<Writes>,
     /// The receiver's address, if this is the sender.
     offered: Option<Address>,
     own: Address,
@@ -64,18 +84,20 @@ impl Lane {
     /// The receiving end, or with the name and address in an `offer`, the sending end.
     pub fn open<N: LendingNic>(
         now: Time,
-        (peer, psn): (PeerId, u32),
+        (peer, psn, grants_early): (PeerId, u32, bool),
         offer: Option<(u32, Address)>,
         port: &mut Port<N>,
     ) -> Self {
         let id = QueuePairId { peer, serial: port.serial };
         (port.serial, port.queue_pairs) = (port.serial.wrapping_add(1), port.queue_pairs + 1);
-        port.nic.create(id);
+        let rights = if offer.is_some() { Rights::Notes } else { Rights::Writes };
+        port.nic.create_with(id, if grants_early { rights } else { Rights::Sends });
         Self {
             id,
             name: offer.map_or(id.serial, |(name, _)| name),
             opened_at: now,
             watch: StallWatch::new(now),
+            writes: grants_early.then(Writes::default),
             offered: offer.map(|(_, address)| address),
             own: Address::default(),
             psn,
@@ -92,13 +114,23 @@ impl Lane {
         self.completed > 0
     }
 
-    /// How many requests have not completed.
+    /// How many segments it has been granted and has not brought.
     pub fn load(&self) -> usize {
-        self.posted.len()
+        self.writes.as_ref().map_or(self.posted.len(), Writes::load)
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.writes.is_some() || self.posted.len() < DEPTH
+    }
+
+    /// Whether nothing has moved for so long, and nothing is waited for that could.
+    pub fn is_idle(&self, now: Time, span: Duration) -> bool {
+        self.posted.is_empty() && now - self.watch.moved_at > span
     }
 
     pub fn segments(&self) -> impl Iterator<Item = Segment> {
-        self.posted.iter().chain(&self.waiting).flatten().map(|(segment, _)| *segment)
+        let requests = self.posted.iter().chain(&self.waiting).flatten();
+        requests.map(|(segment, _)| *segment).chain(self.writes.iter().flat_map(Writes::segments))
     }
 
     /// Posts a request as soon as there is room. A receiver also grants it.
@@ -108,20 +140,22 @@ impl Lane {
         request: Request,
         port: &mut Port<N>,
     ) -> Result<Option<Says>, Cause> {
+        if let (Some(writes), Some((segment, loan))) = (&mut self.writes, &request) {
+            return writes.grant(port.rail, *segment, loan.clone()).map(|()| None);
+        }
         let grant = Says::Grant(request.as_ref().map(|(segment, _)| *segment));
         self.waiting.push_back(request);
         self.post_waiting(now, port)?;
         Ok(self.offered.is_none().then_some(grant))
     }
 
-    /// Returns what the peer is to be told. `take` is given a request that has completed, with the
-    /// bytes that have come, and judges them.
+    /// Returns what the peer is to be told. `hear` is given what has come, and judges it.
     pub fn handle_nic<N: LendingNic>(
         &mut self,
         (now, class): (Time, u8),
         event: NicEvent,
         port: &mut Port<N>,
-        take: impl FnOnce(Segment, usize) -> Result<(), Cause>,
+        mut hear: impl FnMut(Heard) -> Result<(), Cause>,
     ) -> Result<Option<Says>, Cause> {
         match event {
             NicEvent::Created(_, own) => match self.offered {
@@ -134,22 +168,39 @@ impl Lane {
             NicEvent::Connected(_) => {
                 self.is_connected = true;
                 return match self.offered {
-                    Some(_) => Ok(Some(Says::Accept(self.own))),
+                    Some(_) => {
+                        self.expect_notes(port);
+                        Ok(Some(Says::Accept(self.own)))
+                    }
                     None => self.post(now, None, port),
                 };
             }
             NicEvent::Sent(_) | NicEvent::Received(..) => {
                 (self.completed, self.is_asking) = (self.completed + 1, false);
                 self.watch.note_progress(now);
-                if let (Some((segment, _)), NicEvent::Received(_, bytes)) =
-                    (self.posted.pop_front().flatten(), event)
-                {
-                    take(segment, bytes)?;
+                match (self.posted.pop_front().flatten(), event) {
+                    (Some((segment, _)), NicEvent::Received(_, bytes)) => {
+                        port.counters.bytes_received += bytes as u64;
+                        hear(Heard::Filled(segment, bytes))?;
+                    }
+                    (None, NicEvent::Received(..)) => self.expect_notes(port),
+                    _ => {}
                 }
                 self.post_waiting(now, port)?;
             }
+            NicEvent::Written(_, immediate, bytes) => {
+                let writes = self.writes.as_mut().ok_or(Cause::Rejected)?;
+                port.nic.expect_note(self.id);
+                port.counters.bytes_received += bytes as u64;
+                hear(writes.handle_write(immediate, bytes)?)?;
+            }
+            NicEvent::Noted(_, note) => {
+                let writes = self.writes.as_mut().ok_or(Cause::Rejected)?;
+                port.nic.expect_note(self.id);
+                writes.handle_note(&note, hear)?;
+            }
             NicEvent::Failed(_, error) => return Err(Cause::Nic(error)),
-            NicEvent::Destroyed(_) | NicEvent::Loss(_) => {}
+            NicEvent::Destroyed(_) | NicEvent::Loss(..) => {}
         }
         Ok(None)
     }
@@ -178,10 +229,33 @@ impl Lane {
     }
 
     /// Has the NIC destroy the queue pair, and keeps what was posted until that is done.
-    pub fn fence<N: LendingNic>(self, port: &mut Port<N>) -> Remark {
+    pub fn fence<N: LendingNic>(mut self, port: &mut Port<N>) -> Remark {
+        self.posted.extend(self.writes.into_iter().flat_map(Writes::into_granted));
         port.nic.destroy(self.id);
         port.fences.insert(self.id, self.posted);
         Remark::Lane(port.rail, self.name, Says::Closed)
+    }
+
+    fn expect_notes<N: LendingNic>(&self, port: &mut Port<N>) {
+        self.writes.iter().flat_map(|_| 0..DEPTH).for_each(|_| port.nic.expect_note(self.id));
+    }
+
+    fn note_posted(&mut self, now: Time, request: Request) {
+        if self.posted.is_empty() {
+            self.watch.moved_at = now;
+        }
+        self.posted.push_back(request);
+    }
+
+    /// Posts the writes and notes that there is room for. One note then holds a whole turn's records.
+    pub fn flush<N: LendingNic>(&mut self, now: Time, port: &mut Port<N>) -> Result<(), Cause> {
+        while self.posted.len() < DEPTH
+            && let Some(writes) = &mut self.writes
+            && let Some(request) = writes.post_next(self.id, port)?
+        {
+            self.note_posted(now, request);
+        }
+        Ok(())
     }
 
     fn post_waiting<N: LendingNic>(&mut self, now: Time, port: &mut Port<N>) -> Result<(), Cause> {
@@ -204,10 +278,7 @@ impl Lane {
                     None => nic.post_receive(id, PACKET_BYTES..2 * PACKET_BYTES),
                 }
             }
-            if self.posted.is_empty() {
-                self.watch.moved_at = now;
-            }
-            self.posted.push_back(request);
+            self.note_posted(now, request);
         }
         Ok(())
     }

@@ -3,8 +3,8 @@
 #![allow(unsafe_code)]
 
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use super::copy_ascending;
@@ -13,6 +13,18 @@ use crate::Span;
 /// How much one grant is for. It is whole packets, so no line that a GPU polls comes in two parts.
 pub const SEGMENT_BYTES: usize = 128 << 10;
 
+/// The index that stands for a whole message, whatever its length.
+pub(super) const WHOLE: u32 = u32::MAX;
+
+/// The keys of one registration.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Keys {
+    /// What its own NIC is given.
+    pub local: u32,
+    /// What a peer is given on a trusted fabric.
+    pub remote: u32,
+}
+
 /// Where a buffer is.
 #[derive(Clone, Debug)]
 pub struct Memory {
@@ -20,8 +32,8 @@ pub struct Memory {
     pub address: usize,
     /// Its length.
     pub bytes: usize,
-    /// Its local key on each rail whose NIC may touch it.
-    pub keys: Vec<Option<u32>>,
+    /// Its keys on each rail whose NIC may touch it.
+    pub keys: Vec<Option<Keys>>,
     /// Whether the processor can reach it. A GPU's memory is out of its reach.
     pub is_host: bool,
 }
@@ -30,6 +42,9 @@ pub struct Memory {
 /// back once its own reference is the last.
 pub struct Loan {
     pub(super) memory: Memory,
+    /// The message's length, or until that is known the buffer's.
+    length: AtomicUsize,
+    is_matched: AtomicBool,
     is_filled: AtomicBool,
     is_recalled: Mutex<bool>,
 }
@@ -39,10 +54,11 @@ impl Loan {
     /// Until the loan [is returned](Self::outcome), the memory must stay valid and registered. Nobody
     /// else may write it, and nobody may rely on what it holds if it is to be filled.
     pub unsafe fn new(memory: Memory) -> Arc<Self> {
-        Arc::new(Self { memory, is_filled: false.into(), is_recalled: false.into() })
+        let (is_matched, is_filled, is_recalled) = Default::default();
+        Arc::new(Self { length: memory.bytes.into(), memory, is_matched, is_filled, is_recalled })
     }
 
-    /// Once neither a NIC nor a thread can touch the buffer: whether a whole message has come to it.
+    /// Once neither a NIC nor a thread can touch the buffer: whether it [is filled](Self::is_filled).
     pub fn outcome(this: &mut Arc<Self>) -> Option<bool> {
         Arc::get_mut(this).map(|it| *it.is_filled.get_mut())
     }
@@ -52,12 +68,41 @@ impl Loan {
         self.hold().into_iter().for_each(|mut is_recalled| *is_recalled = true);
     }
 
+    /// Whether the receiver has the whole message.
+    pub fn is_filled(&self) -> bool {
+        self.is_filled.load(Relaxed)
+    }
+
+    /// Whether both ends are known to have lent a buffer, so that only the network is waited for.
+    pub fn is_matched(&self) -> bool {
+        self.is_matched.load(Relaxed)
+    }
+
+    /// The message's length, once the loan is returned. One that is longer than the buffer has not come.
+    pub fn length(&self) -> usize {
+        self.length.load(Relaxed)
+    }
+
+    /// The buffer's length.
+    pub fn room(&self) -> usize {
+        self.memory.bytes
+    }
+
+    pub(super) fn set_length(&self, bytes: usize) {
+        self.length.store(bytes, Relaxed);
+    }
+
+    pub(super) fn note_matched(&self) {
+        self.is_matched.store(true, Relaxed);
+    }
+
     pub(super) fn note_filled(&self) {
+        self.note_matched();
         self.is_filled.store(true, Relaxed);
     }
 
     pub(super) fn segments(&self) -> u32 {
-        self.memory.bytes.div_ceil(SEGMENT_BYTES) as u32
+        self.length().div_ceil(SEGMENT_BYTES) as u32
     }
 
     /// A bit for each rail whose NIC may touch the buffer.
@@ -67,11 +112,24 @@ impl Loan {
     }
 
     /// Shows `post` where the NIC of `rail` finds the segment of this `index`.
-    pub(super) fn post(&self, rail: usize, index: u32, post: impl FnOnce(Span)) -> Option<()> {
-        let (range, key, _held) =
-            (self.range(index)?, (*self.memory.keys.get(rail)?)?, self.hold()?);
-        post(Span { address: self.memory.address + range.start, bytes: range.len(), key });
-        Some(())
+    pub(super) fn post<T>(
+        &self,
+        rail: usize,
+        index: u32,
+        post: impl FnOnce(Span) -> T,
+    ) -> Option<T> {
+        let (range, keys, _held) = (self.range(index)?, self.keys(rail)?, self.hold()?);
+        Some(post(Span {
+            address: self.memory.address + range.start,
+            bytes: range.len(),
+            key: keys.local,
+        }))
+    }
+
+    /// Where a peer on `rail` is to write that segment.
+    pub(super) fn place(&self, rail: usize, index: u32) -> Option<Span> {
+        let key = self.keys(rail)?.remote;
+        self.post(rail, index, |span| Span { key, ..span })
     }
 
     /// Shows `read` a segment, if the processor can reach it.
@@ -94,8 +152,15 @@ impl Loan {
     }
 
     pub(super) fn range(&self, index: u32) -> Option<Range<usize>> {
-        let start = index as usize * SEGMENT_BYTES;
-        (start < self.memory.bytes).then(|| start..self.memory.bytes.min(start + SEGMENT_BYTES))
+        let (start, end) = (index as usize * SEGMENT_BYTES, self.length().min(self.memory.bytes));
+        match index {
+            WHOLE => Some(0..end),
+            _ => (start < end).then(|| start..end.min(start + SEGMENT_BYTES)),
+        }
+    }
+
+    fn keys(&self, rail: usize) -> Option<Keys> {
+        *self.memory.keys.get(rail)?
     }
 
     fn reach(&self, index: u32) -> Option<(*mut [u8], MutexGuard<'_, bool>)> {

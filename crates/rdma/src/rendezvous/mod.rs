@@ -5,8 +5,11 @@
 //!
 //! The sender announces a message. The receiver cuts its buffer into segments, posts each as a
 //! receive on the least busy of its nearest queue pairs, and grants it. The sender answers each grant with a SEND.
+//! On a trusted fabric the receiver instead *grants early*: its whole buffer, before any announcement.
+//! The sender then answers with one RDMA write.
 //!
-//! 1. No peer has the right to read or write a buffer. A NIC writes only what has been posted.
+//! 1. Unless the fabric is trusted, no peer has the right to read or write a buffer, and a NIC writes
+//!    only what has been posted.
 //! 2. A segment is granted to one queue pair at a time. If that stalls, the receiver destroys it, and
 //!    only after that *fence* grants the segment again.
 //! 3. A [`Loan`] is returned only when each of its requests has completed or been fenced, at either
@@ -18,7 +21,8 @@
 //! |---|---|
 //! | `peer` | Which lanes are open, and what is said. Start here |
 //! | `lane` | One queue pair, and its fence |
-//! | `incoming` | Which segments have yet to come, and by which way |
+//! | `writes` | Early grants, and the writes that answer them |
+//! | `incoming`, `outgoing` | Which segments have yet to come, and by which way; which messages have yet to go |
 //! | `context` | What peers share |
 //! | `loan`, `notes` | A caller's buffer, and the messages |
 
@@ -28,7 +32,9 @@ mod incoming;
 mod lane;
 mod loan;
 mod notes;
+mod outgoing;
 mod peer;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -41,7 +47,7 @@ use crate::{LendingNic, NicEvent};
 pub use ascending::copy_ascending;
 use context::Shared;
 pub use context::{Output, PeerConfig};
-pub use loan::{Loan, Memory, SEGMENT_BYTES};
+pub use loan::{Keys, Loan, Memory, SEGMENT_BYTES};
 pub use notes::{Announcement, Note, PeerId, Segment, Transfer};
 use peer::Peer;
 
@@ -78,49 +84,56 @@ impl<N: LendingNic> Rendezvous<N> {
 
     /// Says whether a rail is out of service toward a peer. One that is gets only what has no other way.
     pub fn set_excluded(&mut self, peer: PeerId, rail: usize, is_excluded: bool) {
-        let rail = self.peers.get_mut(&peer).and_then(|it| it.rails.get_mut(rail));
-        rail.into_iter().for_each(|it| it.is_excluded = is_excluded);
+        if let Some(peer) = self.peers.get_mut(&peer)
+            && let Some(rail) = peer.rails.get_mut(rail).filter(|it| it.is_excluded != is_excluded)
+        {
+            (rail.is_excluded, rail.is_leaving, peer.wake) = (is_excluded, is_excluded, Time::ZERO);
+        }
     }
 
-    /// Holds a message ready. The driver brings its [`Announcement`] to the peer.
+    /// Holds a message ready. Unless the peer grants early, the driver brings it the [`Announcement`].
     pub fn send(&mut self, peer: PeerId, transfer: Transfer, loan: Arc<Loan>) {
-        self.peers.get_mut(&peer).map(|it| it.outgoing.insert(transfer, loan));
+        self.stir(peer, |peer, _| peer.outgoing.add(transfer, loan));
     }
 
-    /// Fills `loan`, which must be of the length in the `announcement`.
+    /// Fills `loan`. It has an `announcement` unless it is to be granted early.
     pub fn receive(
         &mut self,
         peer: PeerId,
         transfer: Transfer,
         loan: Arc<Loan>,
-        announcement: Announcement,
+        announcement: Option<Announcement>,
     ) {
-        if let Some(peer) = self.peers.get_mut(&peer) {
-            peer.incoming.add(transfer, loan, announcement);
-        }
+        self.stir(peer, |Peer { incoming, .. }, _| {
+            incoming.add(transfer, loan);
+            announcement.into_iter().for_each(|it| incoming.handle_announcement(transfer, it));
+        });
     }
 
     /// Learns that the peer has all the messages of a stream before this one.
-    pub fn handle_receipt(&mut self, peer: PeerId, (stream, number): Transfer) {
-        if let Some(peer) = self.peers.get_mut(&peer) {
-            peer.outgoing.retain(|it, _| it.0 != stream || it.1 >= number);
+    pub fn handle_receipt(&mut self, peer: PeerId, transfer: Transfer) {
+        self.stir(peer, |peer, _| peer.outgoing.settle((transfer.0, 0)..transfer));
+    }
+
+    /// Says in notes all that peers may not have heard by queue pairs, since this process may end.
+    pub fn confirm(&mut self) {
+        for peer in self.peers.values_mut() {
+            peer.confirm();
+            peer.wake = Time::ZERO;
         }
     }
 
     /// Ends a stream's transfers. Their loans are returned after their fences.
     pub fn withdraw(&mut self, now: Time, peer: PeerId, stream: u32) {
-        if let Some(peer) = self.peers.get_mut(&peer) {
-            peer.withdraw(now, stream, &mut self.cx);
-        }
+        self.stir(peer, |peer, cx| peer.withdraw(now, stream, cx));
     }
 
     /// Takes what a peer's [`Output::Note`] held.
     pub fn handle_note(&mut self, peer: PeerId, note: Note, body: Bytes) {
-        match (self.peers.get_mut(&peer), note) {
-            (Some(peer), Note::Remarks(number)) => peer.handle_remarks(number, body),
-            (Some(peer), Note::Payload(segment)) => peer.incoming.handle_payload(segment, &body),
-            (None, _) => {}
-        }
+        self.stir(peer, |peer, _| match note {
+            Note::Remarks(number) => peer.handle_remarks(number, body),
+            Note::Payload(segment) => peer.incoming.handle_payload(segment, &body),
+        });
     }
 
     /// Acts on the NICs' events, on all other input and on timers. Says whether the NICs had any.
@@ -132,7 +145,10 @@ impl<N: LendingNic> Rendezvous<N> {
                 self.handle_nic(now, rail, event);
             }
         }
-        self.peers.values_mut().for_each(|peer| peer.service(now, &mut self.cx));
+        // A lane may have to give way to another peer's.
+        let is_crowded = self.cx.ports.iter().any(|it| it.is_full());
+        let due = self.peers.values_mut().filter(|it| is_crowded || it.wake <= now);
+        due.for_each(|peer| peer.service(now, &mut self.cx));
         had_events
     }
 
@@ -143,24 +159,35 @@ impl<N: LendingNic> Rendezvous<N> {
 
     /// When a service is next due, if no input comes.
     pub fn next_wake(&self) -> Time {
-        self.peers.values().map(Peer::next_wake).min().unwrap_or(Time::NEVER)
+        self.peers.values().map(|it| it.wake).min().unwrap_or(Time::NEVER)
     }
 
-    /// Running totals of what has gone by queue pairs.
-    pub fn counters(&self) -> Counters {
-        Counters { bytes_sent: self.cx.counters.rdma_bytes_sent, ..self.cx.counters }
+    /// Running totals of what has gone by each NIC's queue pairs, and of the losses that its port has
+    /// counted. Those are any process's, and any queue's.
+    pub fn counters(&self) -> impl Iterator<Item = (Counters, u64)> {
+        let totals = |it: Counters| Counters { bytes_sent: it.rdma_bytes_sent, ..it };
+        self.cx.ports.iter().map(move |it| (totals(it.counters), it.losses))
+    }
+
+    /// Gives a peer input, if it is known.
+    fn stir(&mut self, peer: PeerId, input: impl FnOnce(&mut Peer, &mut Shared<N>)) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            input(peer, &mut self.cx);
+            peer.wake = Time::ZERO;
+        }
     }
 
     fn handle_nic(&mut self, now: Time, rail: usize, event: NicEvent) {
-        let Some(id) = event.queue_pair() else { return };
-        let peer = self.peers.get_mut(&id.peer);
-        if let NicEvent::Destroyed(_) = event {
-            let fenced = self.cx.ports[rail].handle_destroyed(id).into_iter().flatten();
-            if let Some(peer) = peer {
-                fenced.for_each(|(segment, _)| peer.incoming.put_back(segment));
+        match (event.queue_pair(), event) {
+            (Some(id), NicEvent::Destroyed(_)) => {
+                let fenced = self.cx.ports[rail].handle_destroyed(id).into_iter().flatten();
+                self.stir(id.peer, |peer, _| fenced.for_each(|it| peer.incoming.put_back(it.0)));
             }
-        } else if let Some(peer) = peer {
-            peer.handle_nic(now, (rail, id), event, &mut self.cx);
+            (Some(id), event) => {
+                self.stir(id.peer, |peer, cx| peer.handle_nic(now, (rail, id), event, cx))
+            }
+            (None, NicEvent::Loss(_, count)) => self.cx.ports[rail].losses += count,
+            (None, _) => {}
         }
     }
 }

@@ -29,6 +29,26 @@ pub struct Announcement {
     pub(super) tags: Vec<u64>,
 }
 
+/// The same with no tags, which a sender gives only if a buffer that was granted early will not do.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Outline {
+    bytes: usize,
+    rails: u64,
+    is_host: bool,
+}
+
+impl Outline {
+    pub fn of(loan: &Loan) -> Self {
+        Self { bytes: loan.memory.bytes, rails: loan.rails(), is_host: loan.memory.is_host }
+    }
+}
+
+impl From<Outline> for Announcement {
+    fn from(Outline { bytes, rails, is_host }: Outline) -> Self {
+        Self { bytes, rails, is_host, tags: Vec::new() }
+    }
+}
+
 impl Announcement {
     /// Describes a loan that is to be sent, which takes a pass over it if there is a `key`.
     pub fn of(loan: &Loan, key: Option<Key>) -> Self {
@@ -38,8 +58,7 @@ impl Announcement {
             let tag = move |index| unsafe { loan.read(index, |it| tagger.tag_alone(it)) };
             (0..loan.segments()).filter_map(tag)
         });
-        let (bytes, is_host) = (loan.memory.bytes, loan.memory.is_host);
-        Self { bytes, rails: loan.rails(), is_host, tags: tags.collect() }
+        Self { tags: tags.collect(), ..Outline::of(loan).into() }
     }
 
     /// Its form on the wire.
@@ -70,6 +89,12 @@ pub(super) enum Remark {
     Fetch(Segment),
     /// It concerns the lane that has this rail, and this name.
     Lane(usize, u32, Says),
+    /// The receiver has a buffer for this message, and no lane to grant it by.
+    Ask(Transfer),
+    /// The sender's answer, once it has the message.
+    Announce(Transfer, Outline),
+    /// The receiver has the whole message, and no lane to say so by.
+    Receipt(Transfer),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -7,12 +7,15 @@ use bytes::Bytes;
 use graywire_wire::Time;
 
 use super::incoming::{Health, Incoming, Way};
-use super::lane::{Lane, Port};
-use super::notes::{Note, Remark, Says, Segment, Transfer};
+use super::lane::{Heard, Lane, Port};
+use super::loan::WHOLE;
+use super::notes::{Note, Outline, Remark, Says, Segment};
+use super::outgoing::Outgoing;
+use super::writes::Writes;
 use super::{Loan, Output, PeerConfig, PeerId, Shared};
 use crate::context::PATIENCE;
 use crate::nic::PSN_BITS;
-use crate::stall::{Backoff, LONGEST_BACKOFF};
+use crate::stall::{Backoff, SHORTEST_BACKOFF};
 use crate::{Cause, LendingNic, NicEvent, QueuePairId};
 
 #[derive(Default)]
@@ -22,13 +25,15 @@ pub(super) struct Rail {
     /// Whether its last lane ended in a fault.
     has_failed: bool,
     pub is_excluded: bool,
+    /// Whether that is new, so that early grants by it are to be taken back.
+    pub is_leaving: bool,
 }
 
 pub(super) struct Peer {
     id: PeerId,
     config: PeerConfig,
     pub rails: Vec<Rail>,
-    pub outgoing: BTreeMap<Transfer, Arc<Loan>>,
+    pub outgoing: Outgoing,
     pub incoming: Incoming,
     /// What is to be said at the end of this turn, and how many lists have been sent.
     remarks: Vec<Remark>,
@@ -36,14 +41,16 @@ pub(super) struct Peer {
     /// The peer's lists that have not been read, and how many have.
     unread: BTreeMap<u64, Bytes>,
     read: u64,
+    /// When a service is next due, which is at once after any input.
+    pub wake: Time,
 }
 
 impl Peer {
     pub fn new(id: PeerId, config: PeerConfig) -> Self {
-        let (outgoing, remarks, sent, unread, read) = Default::default();
+        let (outgoing, remarks, sent, unread, read, wake) = Default::default();
         let rails = (0..config.rails).map(|_| Rail::default()).collect();
         let incoming = Incoming::new(config.key);
-        Self { id, config, rails, outgoing, incoming, remarks, sent, unread, read }
+        Self { id, config, rails, outgoing, incoming, remarks, sent, unread, read, wake }
     }
 
     pub fn handle_remarks(&mut self, number: u64, list: Bytes) {
@@ -61,17 +68,39 @@ impl Peer {
     ) {
         let lane = self.rails.get_mut(rail).and_then(|it| it.lane.as_mut());
         let Some(lane) = lane.filter(|it| it.id == id) else { return };
-        let take = |segment, bytes| {
-            cx.counters.bytes_received += bytes as u64;
-            self.incoming.handle_completion(segment, bytes)
+        let hear = |heard| {
+            match heard {
+                Heard::Filled(segment, bytes) => self.incoming.handle_completion(segment, bytes)?,
+                Heard::Declined((transfer, WHOLE), outline) => {
+                    self.incoming.handle_announcement(transfer, outline.into());
+                }
+                Heard::Declined(segment, _) => {
+                    self.incoming.put_back(segment);
+                    return Err(Cause::Closed);
+                }
+                Heard::Granted(transfer) => self.outgoing.note_granted(transfer),
+                Heard::Receipt(transfer) => self.outgoing.settle(transfer..=transfer),
+            }
+            Ok(())
         };
-        let outcome = lane.handle_nic((now, self.config.class), event, &mut cx.ports[rail], take);
+        let outcome = lane.handle_nic((now, self.config.class), event, &mut cx.ports[rail], hear);
+        if lane.is_proven()
+            && let Some(writes) = &mut lane.writes
+        {
+            self.incoming.filled.drain(..).for_each(|it| writes.send_receipt(it));
+        }
         self.follow(now, rail, outcome, cx);
+    }
+
+    /// Says again, in frames, the receipts that its lanes have yet to be sure of.
+    pub fn confirm(&mut self) {
+        let writes = self.rails.iter().filter_map(|it| it.lane.as_ref()?.writes.as_ref());
+        self.remarks.extend(writes.flat_map(Writes::unconfirmed).map(Remark::Receipt));
     }
 
     /// Ends a stream's transfers, and fences the lanes that hold any of their segments.
     pub fn withdraw<N: LendingNic>(&mut self, now: Time, stream: u32, cx: &mut Shared<N>) {
-        self.outgoing.retain(|transfer, _| transfer.0 != stream);
+        self.outgoing.withdraw(stream);
         self.incoming.withdraw(stream);
         let is_held = |lane: &Lane, _: &_| lane.segments().any(|(it, _)| it.0 == stream);
         self.close_lanes(now, is_held, cx);
@@ -98,16 +127,31 @@ impl Peer {
                 match remark {
                     Remark::Fetch(segment) => self.serve(segment, cx),
                     Remark::Lane(rail, name, says) => self.handle_says(now, (rail, name), says, cx),
+                    Remark::Ask(transfer) => self.outgoing.handle_ask(transfer),
+                    Remark::Announce(transfer, it) => {
+                        self.incoming.handle_answer(transfer, it.into())
+                    }
+                    Remark::Receipt(transfer) => self.outgoing.settle(transfer..=transfer),
                 }
             }
         }
-        let is_idle = |lane: &Lane| lane.load() == 0 && now - lane.watch.moved_at > PATIENCE;
-        self.close_lanes(now, |lane, port| port.is_full() && is_idle(lane), cx);
+        let filled = self.incoming.filled.drain(..).filter(|_| self.config.grants_early);
+        self.remarks.extend(filled.map(Remark::Receipt));
+        self.close_lanes(now, |lane, port| port.is_full() && lane.is_idle(now, PATIENCE), cx);
+        for rail in 0..self.rails.len() {
+            let Rail { lane, is_leaving, .. } = &mut self.rails[rail];
+            let writes = lane.as_ref().and_then(|it| it.writes.as_ref());
+            if std::mem::take(is_leaving) && writes.is_some_and(|it| it.load() > 0) {
+                self.follow(now, rail, Err(Cause::Displaced), cx);
+            }
+        }
+        self.answer_grants(cx);
         self.open_lanes(now, cx);
         self.grant(now, cx);
         for rail in 0..self.rails.len() {
-            let query = self.rails[rail].lane.as_mut().and_then(|it| it.poll_query(now));
-            self.follow(now, rail, Ok(query), cx);
+            let Some(lane) = &mut self.rails[rail].lane else { continue };
+            let query = lane.flush(now, &mut cx.ports[rail]).map(|()| lane.poll_query(now));
+            self.follow(now, rail, query, cx);
         }
         if !self.remarks.is_empty() {
             let list = postcard::to_allocvec(&self.remarks).unwrap_or_default();
@@ -115,12 +159,21 @@ impl Peer {
             self.remarks.clear();
             self.sent += 1;
         }
-    }
-
-    pub fn next_wake(&self) -> Time {
         let queries = self.rails.iter().filter_map(|it| it.lane.as_ref()).map(Lane::next_wake);
         let openings = self.lacking_rails().map(|rail| self.rails[rail].backoff.until);
-        queries.chain(openings).min().unwrap_or(Time::NEVER)
+        self.wake = queries.chain(openings).min().unwrap_or(Time::NEVER);
+    }
+
+    /// Has each message that may have been granted early written, or announced.
+    fn answer_grants<N: LendingNic>(&mut self, cx: &mut Shared<N>) {
+        while let Some((transfer, loan, is_asked)) = self.outgoing.poll_due() {
+            self.remarks.extend(is_asked.then(|| Remark::Announce(transfer, Outline::of(loan))));
+            for (rail, port) in self.rails.iter_mut().zip(&mut cx.ports) {
+                if let Some(writes) = rail.lane.as_mut().and_then(|it| it.writes.as_mut()) {
+                    port.counters.rdma_bytes_sent += writes.serve(port.rail, transfer, loan) as u64;
+                }
+            }
+        }
     }
 
     fn health(&self) -> Health {
@@ -144,21 +197,25 @@ impl Peer {
         let due = self.lacking_rails().filter(|&rail| now >= self.rails[rail].backoff.until);
         for rail in Vec::from_iter(due) {
             let psn = (cx.random() >> (u64::BITS - PSN_BITS)) as u32;
+            let terms = (self.id, psn, self.config.grants_early);
             let (Rail { lane, backoff, .. }, port) = (&mut self.rails[rail], &mut cx.ports[rail]);
             match port.is_full() {
                 true => _ = backoff.fail(now, &Cause::Displaced),
-                false => *lane = Some(Lane::open(now, (self.id, psn), None, port)),
+                false => *lane = Some(Lane::open(now, terms, None, port)),
             }
         }
     }
 
     fn grant<N: LendingNic>(&mut self, now: Time, cx: &mut Shared<N>) {
-        let load = |rail: &Rail| rail.lane.as_ref().filter(|it| it.is_proven()).map(Lane::load);
+        let load = |rail: &Rail| {
+            rail.lane.as_ref().filter(|it| it.is_proven()).map(|it| (it.load(), it.has_room()))
+        };
         while let Some((segment, way)) =
             self.incoming.assign((self.rails.len(), self.health()), |rail| load(&self.rails[rail]))
         {
             match way {
                 Way::Frames => self.remarks.push(Remark::Fetch(segment)),
+                Way::Ask => self.remarks.push(Remark::Ask(segment.0)),
                 Way::Rail(rail, loan) => {
                     let Some(lane) = &mut self.rails[rail].lane else { continue };
                     let outcome = lane.post(now, Some((segment, loan)), &mut cx.ports[rail]);
@@ -172,7 +229,7 @@ impl Peer {
     fn serve<N: LendingNic>(&self, segment @ (transfer, index): Segment, cx: &mut Shared<N>) {
         // SAFETY: a NIC only reads a loan that is sent.
         let copy = |loan: &Arc<Loan>| unsafe { loan.read(index, Bytes::copy_from_slice) };
-        if let Some(payload) = self.outgoing.get(&transfer).and_then(copy) {
+        if let Some(payload) = self.outgoing.get(transfer).and_then(copy) {
             cx.outputs.push_back((self.id, Output::Note(Note::Payload(segment), payload)));
         }
     }
@@ -191,7 +248,14 @@ impl Peer {
         if let (Says::Offer(far, psn), None) = (says, &lane) {
             return match port.is_full() {
                 true => self.remarks.push(Remark::Lane(rail, name, Says::Closed)),
-                false => *lane = Some(Lane::open(now, (self.id, psn), Some((name, far)), port)),
+                false => {
+                    *lane = Some(Lane::open(
+                        now,
+                        (self.id, psn, self.config.grants_early),
+                        Some((name, far)),
+                        port,
+                    ))
+                }
             };
         }
         let Some(lane) = lane.as_mut().filter(|it| it.name == name) else { return };
@@ -201,15 +265,17 @@ impl Peer {
                 Ok(None)
             }
             Says::Grant(None) => lane.post(now, None, port),
-            Says::Grant(Some(segment)) => match self.outgoing.get(&segment.0) {
-                Some(loan) => {
-                    cx.counters.rdma_bytes_sent +=
-                        loan.range(segment.1).map_or(0, |it| it.len() as u64);
-                    lane.post(now, Some((segment, loan.clone())), port)
+            Says::Grant(Some(segment)) => {
+                match self.outgoing.get(segment.0).filter(|_| lane.writes.is_none()) {
+                    Some(loan) => {
+                        port.counters.rdma_bytes_sent +=
+                            loan.range(segment.1).map_or(0, |it| it.len() as u64);
+                        lane.post(now, Some((segment, loan.clone())), port)
+                    }
+                    // Receives are filled in order, so a grant cannot be passed over.
+                    None => Err(Cause::Displaced),
                 }
-                // Receives are filled in order, so a grant cannot be passed over.
-                None => Err(Cause::Displaced),
-            },
+            }
             Says::Query(number) => Ok(Some(Says::Answer(number))),
             Says::Answer(number) => lane.handle_answer(number).map(|()| None),
             Says::Offer(..) | Says::Closed => Err(Cause::Closed),
@@ -231,16 +297,20 @@ impl Peer {
         } else if let Err(cause) = outcome
             && let Some(lane) = lane.take()
         {
-            // A gray rail passes its checks, so only a long life clears its record.
-            if now - lane.opened_at > LONGEST_BACKOFF {
-                *backoff = Backoff::default();
-            }
             *has_failed = cause != Cause::Displaced;
-            cx.counters.frames_rejected += u64::from(cause == Cause::Rejected);
-            cx.counters.queue_pairs_abandoned +=
-                u64::from(lane.is_proven() && cause != Cause::Displaced);
+            let counters = &mut cx.ports[rail].counters;
+            counters.frames_rejected += u64::from(cause == Cause::Rejected);
+            counters.queue_pairs_abandoned += u64::from(lane.is_proven() && *has_failed);
+            cx.outputs.extend((cause == Cause::Stalled).then_some((self.id, Output::Stall(rail))));
+            // One stall says nothing of a rail, whose verdict is the detector's to give. But lanes
+            // that fail as soon as they are made would cost a stall each.
+            let has_served = lane.is_proven() && now - lane.opened_at > SHORTEST_BACKOFF;
+            self.remarks
+                .extend(lane.writes.iter().flat_map(Writes::unconfirmed).map(Remark::Receipt));
             self.remarks.push(lane.fence(&mut cx.ports[rail]));
-            if backoff.fail(now, &cause) {
+            if has_served {
+                *backoff = Backoff::default();
+            } else if backoff.fail(now, &cause) {
                 cx.outputs.push_back((self.id, Output::Trouble(rail, cause)));
             }
         }

@@ -2,6 +2,7 @@
 
 mod network;
 mod nic;
+mod pair;
 mod rendezvous;
 mod seeds;
 mod traffic;
@@ -240,7 +241,7 @@ fn a_loss_that_the_port_counts_is_grounds_to_probe_and_no_verdict() {
         while network.now < Time::ZERO + SECOND {
             let is_due = has_loss && network.now < Time::ZERO + SECOND / 2;
             let events = &mut network.ends[0].carrier.nic().events;
-            events.extend(is_due.then_some(NicEvent::Loss(Direction::Up)));
+            events.extend(is_due.then_some(NicEvent::Loss(Direction::Up, 1)));
             network.advance(network.now + MILLISECOND);
             for end in &mut network.ends {
                 while let Some(event) = end.carrier.poll_health(network.now) {

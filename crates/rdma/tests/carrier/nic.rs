@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use graywire_rdma::{
-    Address, Arena, DEPTH, LendingNic, MOST_QUEUE_PAIRS, Nic, NicEvent, QueuePairId, SLOT_BYTES,
-    Span,
+    Address, Arena, DEPTH, LendingNic, MOST_QUEUE_PAIRS, NOTE_BYTES, Nic, NicEvent, QueuePairId,
+    Rights, SLOT_BYTES, Span,
 };
 use graywire_wire::Time;
 
@@ -28,6 +28,8 @@ pub struct RocePacket {
     pub to: Address,
     psn: u32,
     pub contents: Contents,
+    /// If it is part of a write: where it goes, and the immediate.
+    write: Option<(usize, u32)>,
 }
 
 #[derive(Clone)]
@@ -55,6 +57,7 @@ struct Unacknowledged {
     ranges: [Range<usize>; 2],
     bytes: Vec<u8>,
     is_last: bool,
+    write: Option<(usize, u32)>,
 }
 
 #[derive(Default)]
@@ -70,12 +73,14 @@ struct QueuePair {
     retries: u32,
     expected_psn: u32,
     has_complained: bool,
+    /// An empty one is for a note.
     receives: VecDeque<Range<usize>>,
+    is_writable: bool,
     written: usize,
 }
 
 enum Command {
-    Create,
+    Create(Rights),
     Connect(Address, u32),
     Destroy,
 }
@@ -95,6 +100,8 @@ pub struct SimulatedNic {
     random: Rng,
     /// The receives that were posted to queue pairs when those were destroyed.
     pub fenced: Vec<Range<usize>>,
+    /// What peers' writes have changed.
+    pub written: Vec<Range<usize>>,
 }
 
 impl SimulatedNic {
@@ -114,6 +121,7 @@ impl SimulatedNic {
             outbox,
             random,
             fenced: Vec::new(),
+            written: Vec::new(),
         }
     }
 
@@ -156,11 +164,12 @@ impl SimulatedNic {
             }
             let Some(to) = it.far else { continue };
             for (index, packet) in it.packets.iter().enumerate().skip(it.sent) {
-                let bytes = read(&self.arena, &packet.ranges);
-                assert!(bytes == packet.bytes, "memory was reused while the NIC could read it");
+                let (found, bytes) = (read(&self.arena, &packet.ranges), packet.bytes.clone());
+                let is_intact = found == bytes || packet.ranges.iter().all(Range::is_empty);
+                assert!(is_intact, "memory was reused while the NIC could read it");
                 let psn = (it.first_psn + index as u32) & PSN_MASK;
                 let contents = Contents::Data(bytes, packet.is_last);
-                self.outbox.push(RocePacket { to, psn, contents });
+                self.outbox.push(RocePacket { to, psn, contents, write: packet.write });
                 it.retry_at.get_or_insert(now + TIMEOUT);
             }
             it.sent = it.packets.len();
@@ -174,7 +183,7 @@ impl SimulatedNic {
         retries.chain(self.busy_until).chain(at_once).min().unwrap_or(Time::NEVER)
     }
 
-    pub fn handle_packet(&mut self, RocePacket { to, psn, contents }: RocePacket) {
+    pub fn handle_packet(&mut self, RocePacket { to, psn, contents, write }: RocePacket) {
         let found = self.queue_pairs.iter_mut().find(|(_, it)| it.number == to.number);
         let Some((&id, it @ &mut QueuePair { far: Some(far), .. })) = found else { return };
         match contents {
@@ -196,15 +205,30 @@ impl SimulatedNic {
                 let is_negative = (1..PSN_MASK / 2).contains(&ahead);
                 if ahead == 0 {
                     let slot = it.receives.front().expect("a segment came with no slot granted");
-                    let start = slot.start + it.written;
+                    let start = write.map_or(slot.start, |it| it.0) + it.written;
                     it.written += bytes.len();
-                    assert!(it.written <= slot.len(), "a segment was longer than its slot");
-                    // SAFETY: the range is inside the arena. That nobody uses it is what is tested.
-                    unsafe { address(&self.arena, start).copy_from(bytes.as_ptr(), bytes.len()) };
+                    let event = match write {
+                        Some((_, immediate)) => {
+                            assert!(it.is_writable && slot.is_empty(), "it may not be written");
+                            self.written.push(start..start + bytes.len());
+                            NicEvent::Written(id, immediate, it.written)
+                        }
+                        None if slot.is_empty() => NicEvent::Noted(id, bytes.clone()),
+                        None => {
+                            assert!(it.written <= slot.len(), "a segment was longer than its slot");
+                            NicEvent::Received(id, it.written)
+                        }
+                    };
+                    if !matches!(event, NicEvent::Noted(..)) {
+                        // SAFETY: the range is inside the arena. That nobody uses it is what is tested.
+                        unsafe {
+                            address(&self.arena, start).copy_from(bytes.as_ptr(), bytes.len())
+                        };
+                    }
                     (it.expected_psn, it.has_complained) = ((psn + 1) & PSN_MASK, false);
                     if is_last {
                         it.receives.pop_front();
-                        self.events.push_back(NicEvent::Received(id, it.written));
+                        self.events.push_back(event);
                         it.written = 0;
                     }
                 }
@@ -212,7 +236,12 @@ impl SimulatedNic {
                     || !is_negative && is_last
                 {
                     let contents = Contents::Ack { is_negative };
-                    self.outbox.push(RocePacket { to: far, psn: it.expected_psn, contents });
+                    self.outbox.push(RocePacket {
+                        to: far,
+                        psn: it.expected_psn,
+                        contents,
+                        write: None,
+                    });
                 }
             }
         }
@@ -221,11 +250,13 @@ impl SimulatedNic {
     fn finish_command(&mut self) {
         let (id, command) = self.commands.pop_front().expect("it was busy");
         let event = match command {
-            Command::Create => {
+            Command::Create(rights) => {
                 let is_free =
                     |&number: &u32| self.queue_pairs.values().all(|it| it.number != number);
                 let number = (0..).find(is_free).expect("there are few");
-                self.queue_pairs.insert(id, QueuePair { number, ..QueuePair::default() });
+                let is_writable = rights == Rights::Writes;
+                self.queue_pairs
+                    .insert(id, QueuePair { number, is_writable, ..QueuePair::default() });
                 self.queue_pairs_made += 1;
                 assert!(self.queue_pairs.len() <= 2 * MOST_QUEUE_PAIRS);
                 NicEvent::Created(id, Address { lid: self.lid, number, ..Address::default() })
@@ -242,6 +273,27 @@ impl SimulatedNic {
             }
         };
         self.events.push_back(event);
+    }
+
+    fn send(&mut self, id: QueuePairId, mut rest: [Range<usize>; 2], write: Option<(usize, u32)>) {
+        let (arena, packets) = (self.arena.clone(), &mut self.queue_pair(id).packets);
+        let mut is_last = false;
+        while !is_last {
+            let mut room = MTU;
+            let ranges = rest.each_mut().map(|range| {
+                let bytes = range.len().min(room);
+                (range.start, room) = (range.start + bytes, room - bytes);
+                range.start - bytes..range.start
+            });
+            is_last = rest.iter().all(Range::is_empty);
+            packets.push_back(Unacknowledged {
+                bytes: read(&arena, &ranges),
+                ranges,
+                is_last,
+                write,
+            });
+        }
+        assert!(packets.iter().filter(|it| it.is_last).count() <= DEPTH, "the send queue is full");
     }
 
     fn queue_pair(&mut self, id: QueuePairId) -> &mut QueuePair {
@@ -264,7 +316,7 @@ fn read(arena: &Arena, ranges: &[Range<usize>; 2]) -> Vec<u8> {
 
 impl Nic for SimulatedNic {
     fn create(&mut self, id: QueuePairId) {
-        self.commands.push_back((id, Command::Create));
+        self.create_with(id, Rights::Sends);
     }
 
     fn connect(&mut self, id: QueuePairId, far: Address, psn: u32) {
@@ -275,19 +327,8 @@ impl Nic for SimulatedNic {
         self.commands.push_back((id, Command::Destroy));
     }
 
-    unsafe fn post_send(&mut self, id: QueuePairId, mut rest: [Range<usize>; 2]) {
-        let (arena, packets) = (self.arena.clone(), &mut self.queue_pair(id).packets);
-        while !rest.iter().all(Range::is_empty) {
-            let mut room = MTU;
-            let ranges = rest.each_mut().map(|range| {
-                let bytes = range.len().min(room);
-                (range.start, room) = (range.start + bytes, room - bytes);
-                range.start - bytes..range.start
-            });
-            let (bytes, is_last) = (read(&arena, &ranges), rest.iter().all(Range::is_empty));
-            packets.push_back(Unacknowledged { ranges, bytes, is_last });
-        }
-        assert!(packets.iter().filter(|it| it.is_last).count() <= DEPTH, "the send queue is full");
+    unsafe fn post_send(&mut self, id: QueuePairId, ranges: [Range<usize>; 2]) {
+        self.send(id, ranges, None);
     }
 
     unsafe fn post_receive(&mut self, id: QueuePairId, range: Range<usize>) {
@@ -307,6 +348,28 @@ impl Nic for SimulatedNic {
 
 /// Callers' buffers lie in the arena too.
 impl LendingNic for SimulatedNic {
+    fn create_with(&mut self, id: QueuePairId, rights: Rights) {
+        self.commands.push_back((id, Command::Create(rights)));
+    }
+
+    /// A place's key is the address of the peer's arena, as far as it fits.
+    unsafe fn write_from(&mut self, id: QueuePairId, span: Span, place: Span, immediate: u32) {
+        assert!(span.bytes <= place.bytes, "a write is longer than its grant");
+        let offset = (place.address as u32).wrapping_sub(place.key) as usize;
+        self.send(id, [range_of(&self.arena, span), 0..0], Some((offset, immediate)));
+    }
+
+    fn send_note(&mut self, id: QueuePairId, note: &[u8]) {
+        assert!(note.len() <= NOTE_BYTES);
+        self.send(id, [0..0, 0..0], None);
+        self.queue_pair(id).packets.back_mut().expect("it has been posted").bytes = note.into();
+    }
+
+    fn expect_note(&mut self, id: QueuePairId) {
+        // SAFETY: it has no memory.
+        unsafe { self.post_receive(id, 0..0) }
+    }
+
     fn connect_in_class(&mut self, id: QueuePairId, far: Address, psn: u32, _: u8) {
         self.connect(id, far, psn);
     }

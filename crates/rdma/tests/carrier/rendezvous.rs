@@ -1,235 +1,12 @@
-//! Lent buffers between two processes, on simulated NICs. A buffer is used again the moment that it
-//! is returned, and every NIC is then asked whether it could still touch it.
+//! Lent buffers between two processes, on simulated NICs.
 
 #![allow(unsafe_code)]
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use bytes::Bytes;
 use fastrand::Rng;
-use graywire_rdma::rendezvous::{
-    Announcement, Loan, Memory, Note, Output, PeerConfig, Rendezvous, SEGMENT_BYTES, Transfer,
-};
-use graywire_rdma::{Arena, SLOT_BYTES};
-use graywire_transport::{Heap, PrivateHeap};
-use graywire_wire::{Key, Time};
 
-use crate::nic::{RocePacket, SimulatedNic, TIMEOUT};
-use crate::wire::{DELAY, Weather, Wire};
-
-const RAILS: usize = 3;
-const STREAMS: usize = 4;
-const BUFFER_BYTES: usize = 16 * SEGMENT_BYTES;
-const SENDER: usize = 0;
-const RECEIVER: usize = 1;
-const MILLISECOND: Duration = Duration::from_millis(1);
-
-struct End {
-    machine: Rendezvous<SimulatedNic>,
-    /// After the slot for checks, it has a buffer for each stream.
-    arena: Arena,
-    loans: [Option<Arc<Loan>>; STREAMS],
-    paused_until: Time,
-}
-
-struct Pair {
-    now: Time,
-    ends: [End; 2],
-    rails: [Wire<RocePacket>; RAILS],
-    notes: Wire<(usize, Note, Bytes)>,
-    /// Each stream's message, unless that has been withdrawn.
-    messages: [Option<(Transfer, Vec<u8>)>; STREAMS],
-    key: Option<Key>,
-    is_host: bool,
-    most_bytes: usize,
-    tampering: f32,
-    random: Rng,
-    begun: u32,
-    arrived: u32,
-    fetched_bytes: usize,
-    troubled_rails: Vec<usize>,
-}
-
-impl End {
-    fn buffer(&self, stream: usize, bytes: usize) -> *mut [u8] {
-        let start =
-            self.arena.memory().cast::<u8>().wrapping_add(SLOT_BYTES + stream * BUFFER_BYTES);
-        std::ptr::slice_from_raw_parts_mut(start, bytes)
-    }
-
-    /// Whether the stream's loan has been filled, if it has just been returned.
-    fn take_back(&mut self, stream: usize) -> Option<bool> {
-        let is_filled = Loan::outcome(self.loans[stream].as_mut()?)?;
-        self.loans[stream] = None;
-        let start = self.buffer(stream, 0).cast::<u8>();
-        for at in (0..BUFFER_BYTES).step_by(SLOT_BYTES) {
-            let is_touched = self.machine.nics().any(|it| it.may_touch(start.wrapping_add(at)));
-            assert!(!is_touched, "a buffer was returned while a NIC could touch it");
-        }
-        Some(is_filled)
-    }
-}
-
-impl Pair {
-    fn new(seed: u64, is_trusted: bool, is_host: bool) -> Self {
-        Self::with_nearest([0; 3], seed, is_trusted, is_host)
-    }
-
-    fn with_nearest(nearest: [u64; 3], seed: u64, is_trusted: bool, is_host: bool) -> Self {
-        let (mut random, key) = (Rng::with_seed(seed), (!is_trusted).then_some(Key([3; 16])));
-        let ends = [SENDER, RECEIVER].map(|end| {
-            let block = PrivateHeap.allocate(SLOT_BYTES + STREAMS * BUFFER_BYTES);
-            let arena = Arena::new(block, Arc::new(PrivateHeap));
-            let nics =
-                (0..RAILS).map(|_| SimulatedNic::new(end as u16, arena.clone(), random.fork()));
-            let mut machine = Rendezvous::new(nics.collect(), Key(random.u128(..).to_le_bytes()));
-            machine.add_peer(0, PeerConfig { rails: RAILS, key, class: 0, nearest });
-            End { machine, arena, loans: Default::default(), paused_until: Time::ZERO }
-        });
-        Self {
-            now: Time::ZERO,
-            ends,
-            rails: std::array::from_fn(|_| Wire::new(random.fork())),
-            notes: Wire::new(random.fork()),
-            messages: Default::default(),
-            key,
-            is_host,
-            most_bytes: 3 * SEGMENT_BYTES,
-            tampering: 0.0,
-            random,
-            begun: 0,
-            arrived: 0,
-            fetched_bytes: 0,
-            troubled_rails: Vec::new(),
-        }
-    }
-
-    /// One whose lanes have all been proved.
-    fn warm() -> Self {
-        let mut pair = Self::new(1, false, true);
-        pair.pass(200);
-        pair.fetched_bytes = 0;
-        pair
-    }
-
-    /// Runs until so many more messages have arrived, and returns the longest that any took.
-    fn pass(&mut self, count: u32) -> Duration {
-        let (goal, mut began, mut longest) =
-            (self.arrived + count, [self.now; STREAMS], Duration::ZERO);
-        loop {
-            let mut is_busy = false;
-            for (stream, began) in began.iter_mut().enumerate() {
-                self.collect(stream);
-                if self.ends.iter().any(|it| it.loans[stream].is_some()) {
-                    longest = longest.max(self.now - *began);
-                } else if self.arrived < goal {
-                    *began = self.now;
-                    self.begin(stream);
-                } else {
-                    continue;
-                }
-                is_busy = true;
-            }
-            assert!(longest < 600_000 * MILLISECOND, "it hangs");
-            if !is_busy {
-                return longest;
-            }
-            self.advance();
-        }
-    }
-
-    fn begin(&mut self, stream: usize) {
-        let mut message = vec![0; self.random.usize(1..=self.most_bytes)];
-        self.random.fill(&mut message);
-        let (bytes, is_host, transfer) =
-            (message.len(), self.is_host, (self.begun, self.begun.into()));
-        let buffers = self.ends.each_ref().map(|it| it.buffer(stream, bytes));
-        // SAFETY: both buffers have been returned, and the arenas outlive the machines.
-        let [from, to] = unsafe {
-            (*buffers[SENDER]).copy_from_slice(&message);
-            buffers.map(|it| {
-                let (address, keys) = (it.expose_provenance(), vec![Some(0); RAILS]);
-                Loan::new(Memory { address, bytes, keys, is_host })
-            })
-        };
-        let announcement = Announcement::of(&from, self.key).encode();
-        let announcement = Announcement::decode(&announcement, self.key.is_some()).unwrap();
-        let [sender, receiver] = &mut self.ends;
-        sender.machine.send(0, transfer, from.clone());
-        receiver.machine.receive(0, transfer, to.clone(), announcement);
-        (sender.loans[stream], receiver.loans[stream]) = (Some(from), Some(to));
-        (self.messages[stream], self.begun) = (Some((transfer, message)), self.begun + 1);
-    }
-
-    fn collect(&mut self, stream: usize) {
-        if let Some(is_filled) = self.ends[RECEIVER].take_back(stream)
-            && let Some(((name, number), message)) = self.messages[stream].take()
-        {
-            // SAFETY: the buffer has been returned.
-            let found = unsafe { &*self.ends[RECEIVER].buffer(stream, message.len()) };
-            assert!(is_filled && found == message, "a message is wrong");
-            self.ends[SENDER].machine.handle_receipt(0, (name, number + 1));
-            self.arrived += 1;
-        }
-        self.ends[SENDER].take_back(stream);
-    }
-
-    fn withdraw(&mut self, stream: usize) {
-        if let Some(((name, _), _)) = self.messages[stream].take() {
-            self.ends.iter_mut().for_each(|it| it.machine.withdraw(self.now, 0, name));
-        }
-    }
-
-    /// Nothing runs but at the times that it has asked for, so a forgotten wake-up is a hang.
-    fn advance(&mut self) {
-        let mut next = self.now + 700_000 * MILLISECOND;
-        for (index, End { machine, paused_until, loans, .. }) in self.ends.iter_mut().enumerate() {
-            if *paused_until <= self.now {
-                machine.service(self.now);
-            } else {
-                next = next.min(*paused_until);
-            }
-            while let Some((_, output)) = machine.poll_output() {
-                match output {
-                    Output::Note(note, body) => self.notes.send(self.now, (1 - index, note, body)),
-                    Output::Trouble(rail, _) => self.troubled_rails.push(rail),
-                }
-            }
-            let mut wake = machine.next_wake();
-            for (nic, rail) in machine.nics().zip(&mut self.rails) {
-                nic.advance(self.now).into_iter().for_each(|it| rail.send(self.now, it));
-                wake = wake.min(nic.next_wake());
-            }
-            let is_returned = loans.iter_mut().flatten().any(|it| Loan::outcome(it).is_some());
-            next = next.min(if is_returned { self.now } else { wake.max(*paused_until) });
-        }
-        next = self.rails.iter().map(Wire::next_arrival).fold(next, Time::min);
-        self.now = next.min(self.notes.next_arrival()).max(self.now + DELAY);
-        for (index, rail) in self.rails.iter_mut().enumerate() {
-            while let Some(mut packet) = rail.receive(self.now) {
-                packet.tamper(self.tampering, &mut self.random);
-                let mut nics = self.ends[usize::from(packet.to.lid)].machine.nics();
-                nics.nth(index).unwrap().handle_packet(packet);
-            }
-        }
-        while let Some((to, note, body)) = self.notes.receive(self.now) {
-            self.fetched_bytes += if matches!(note, Note::Payload(_)) { body.len() } else { 0 };
-            self.ends[to].machine.handle_note(0, note, body);
-        }
-    }
-
-    /// Which rails carry more than checks and repeats while so many messages pass.
-    fn rails_used(&mut self, count: u32) -> [bool; RAILS] {
-        let before = self.rails.each_ref().map(|it| it.sent);
-        self.pass(count);
-        std::array::from_fn(|rail| self.rails[rail].sent > before[rail] + 5 * u64::from(count))
-    }
-
-    fn abandoned(&self) -> u64 {
-        self.ends[RECEIVER].machine.counters().queue_pairs_abandoned
-    }
-}
+use crate::nic::{SimulatedNic, TIMEOUT};
+use crate::pair::*;
+use crate::wire::{DELAY, Weather};
 
 #[test]
 fn on_sound_rails_all_are_used_and_nothing_is_copied() {
@@ -356,6 +133,67 @@ fn a_paused_sender_keeps_its_lanes() {
     assert_eq!(pair.abandoned(), 0);
 }
 
+/// A trusted pair that keeps to rail 1, whose lanes have been proved.
+fn trusted() -> Pair {
+    let mut pair = Pair::with_nearest([0b010, 0b100, 0], 1, true, true);
+    pair.pass(200);
+    pair.fetched_bytes = 0;
+    pair
+}
+
+#[test]
+fn on_a_trusted_fabric_a_message_takes_a_grant_and_a_write_and_nothing_in_frames() {
+    let mut pair = trusted();
+    let (notes, lag) = (pair.notes.sent, 10 * MILLISECOND);
+    pair.most_bytes = 1 << 20;
+    // One trip for the grant, one for the write, one for the receipt, and the test's own step.
+    assert!(pair.pass(500) <= 4 * DELAY);
+    // A sender that comes second has the grant already.
+    pair.begin(0);
+    pair.delay_sender(lag);
+    let sent_at = pair.now + lag;
+    while pair.ends[RECEIVER].loans[0].as_ref().is_some_and(|it| !it.is_filled()) {
+        pair.advance();
+    }
+    assert_eq!(pair.now - sent_at, 2 * DELAY, "one trip, and the test's own step");
+    assert_eq!(pair.notes.sent, notes);
+}
+
+#[test]
+fn a_message_that_its_early_grant_does_not_suit_goes_in_segments() {
+    let mut pair = trusted();
+    let notes = pair.notes.sent;
+    pair.most_bytes = BUFFER_BYTES;
+    pair.pass(50);
+    assert_eq!(pair.notes.sent, notes);
+    pair.ends[SENDER].rails = 0b100;
+    assert_eq!((pair.rails_used(50)[2], pair.fetched_bytes), (true, 0));
+    pair.ends[SENDER].rails = 0;
+    pair.pass(50);
+    assert!(pair.fetched_bytes > 0);
+    assert_eq!(pair.abandoned(), 0);
+}
+
+#[test]
+fn a_pause_moves_what_it_holds_up_and_the_rail_is_used_again_as_soon_as_it_ends() {
+    for pause in [5, 10, 20, 50].map(|it| it * MILLISECOND) {
+        let mut pair = trusted();
+        for _ in 0..5 {
+            pair.rest();
+            let until = pair.now + pause;
+            pair.rails[1].paused_until = until;
+            while pair.now < until + 8 * MILLISECOND {
+                let took = pair.pass(4);
+                assert!(took < TIMEOUT / 50, "{pause:?}: {took:?}");
+            }
+            assert!(pair.rails_used(20)[1], "{pause:?}");
+            // A lane that has waited out a pause is as patient for its next hundred messages.
+            assert_eq!(pair.rails_used(400), [false, true, false], "{pause:?}");
+        }
+        assert!(pair.troubled_rails.is_empty());
+    }
+}
+
 #[test]
 fn seeds_bring_no_wrong_byte_and_no_early_return() {
     run_seeds([0; 3]);
@@ -393,6 +231,7 @@ fn run_seeds(nearest: [u64; 3]) {
                 pair.rails[random.usize(..RAILS)].weather = weathers[0];
             }
             pair.tampering = if is_trusted || random.bool() { 0.0 } else { 0.005 };
+            pair.most_lag = (seed % 2) as u32 * MILLISECOND;
             (0..STREAMS).for_each(|stream| pair.begin(stream));
             (0..random.u32(..6)).for_each(|_| pair.advance());
             pair.withdraw(random.usize(..STREAMS));
@@ -401,12 +240,10 @@ fn run_seeds(nearest: [u64; 3]) {
         }
         assert!(is_host || pair.fetched_bytes == 0);
         abandoned += pair.abandoned();
-        rejected += pair.ends[RECEIVER].machine.counters().frames_rejected;
+        rejected +=
+            pair.ends[RECEIVER].machine.counters().map(|it| it.0.frames_rejected).sum::<u64>();
         pair.ends.iter_mut().for_each(|it| it.machine.remove_peer(pair.now, 0));
-        let until = pair.now + 10_000 * MILLISECOND;
-        while pair.now < until {
-            pair.advance();
-        }
+        pair.rest();
         assert!(pair.ends.iter_mut().all(|it| it.machine.nics().all(|it| it.queue_pairs() == 0)));
     }
     println!("{abandoned} lanes abandoned, {rejected} segments rejected");

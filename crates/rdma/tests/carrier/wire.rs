@@ -31,12 +31,20 @@ pub struct Wire<T> {
     on_the_way: BTreeMap<(Time, u64), T>,
     /// How many have not been lost.
     pub sent: u64,
+    /// Until then it holds all that it is given, as under PFC.
+    pub paused_until: Time,
     random: Rng,
 }
 
 impl<T: Clone> Wire<T> {
     pub fn new(random: Rng) -> Self {
-        Self { weather: Weather::default(), on_the_way: BTreeMap::new(), sent: 0, random }
+        Self {
+            weather: Weather::default(),
+            on_the_way: BTreeMap::new(),
+            sent: 0,
+            paused_until: Time::ZERO,
+            random,
+        }
     }
 
     pub fn send(&mut self, now: Time, packet: T) {
@@ -46,7 +54,10 @@ impl<T: Clone> Wire<T> {
             let extra = most.mul_f32(if is_late { self.random.f32() } else { 0.0 });
             if self.random.f32() >= loss {
                 self.sent += 1;
-                self.on_the_way.insert((now + DELAY + delay + extra, self.sent), packet.clone());
+                self.on_the_way.insert(
+                    (now.max(self.paused_until) + DELAY + delay + extra, self.sent),
+                    packet.clone(),
+                );
             }
         }
     }

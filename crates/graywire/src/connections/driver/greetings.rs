@@ -228,7 +228,8 @@ impl Driver {
         }
         let (rails, class) = (other.nics.len(), greeting.traffic_class);
         let nearest = terms.near.map(|it| self.nearest_rails(it)).unwrap_or_default();
-        self.lent.add_peer(number, PeerConfig { rails, key: session.route.key, class, nearest });
+        let (tags, grants_early) = (session.route.key, terms.grants_early);
+        self.lent.add_peer(number, PeerConfig { rails, key: tags, grants_early, class, nearest });
         let (route, datagram_bytes) = (Destination::Direct(terms.addresses), terms.datagram_bytes);
         let far = FarEnd { route, number: other.number, datagram_bytes };
         let (other, (announcing, secret, wake, heard_at)) = (other.clone(), Default::default());

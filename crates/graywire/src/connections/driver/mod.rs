@@ -27,7 +27,7 @@ use graywire_wire::{Key, LinkFault, Time};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use rustc_hash::FxHashMap;
 
-use super::commands::{Command, Commands, DriverState, Reads};
+use super::commands::{Command, Commands, DriverState, Reads, Role};
 use super::connection::{LINGER, Message};
 use super::handshake::{Greeting, Handle};
 use super::session::Session;
@@ -174,12 +174,17 @@ impl Driver {
             self.obey(command);
             had_input = true;
         }
-        had_input |= self.receive(began);
-        if had_input || began >= self.wake {
-            if began >= self.sweep_at && self.heap.sweep() {
+        // Sessions' timers wait for a turn that has read the sockets.
+        let due_by = if reads == Reads::All { began } else { Time::ZERO };
+        had_input |= self.receive(began, due_by);
+        if had_input || due_by >= self.wake {
+            if due_by >= self.sweep_at && self.heap.sweep() {
                 self.sweep_at = now() + SWEEP_INTERVAL;
             }
-            let wake = self.transmit(began, ack_delay).min(self.lent.next_wake()).min(self.greet());
+            let wake = self
+                .transmit((began, due_by), ack_delay)
+                .min(self.lent.next_wake())
+                .min(self.greet());
             self.wake = wake.min(self.sweep_at);
         }
         Turn::ended(began, had_input, self.wake, Duration::ZERO)
@@ -217,8 +222,8 @@ impl Driver {
 
     /// Has each session that is due a turn, and then the NICs, act on their input. Says whether the
     /// NICs had any, or have left something to send.
-    fn receive(&mut self, began: Time) -> bool {
-        for peer in self.peers.values_mut().filter(|it| it.wake <= began) {
+    fn receive(&mut self, began: Time, due_by: Time) -> bool {
+        for peer in self.peers.values_mut().filter(|it| it.wake <= due_by) {
             peer.session.receive(began, &self.state.listeners, &mut self.lent);
         }
         let mut had_events = self.lent.service(now());
@@ -227,6 +232,7 @@ impl Driver {
             let session = &mut peer.session;
             match output {
                 Output::Note(note, body) => session.send(now(), (0, 0), Message::Note(note), body),
+                Output::Stall(_) => {}
                 Output::Trouble(rail, cause) => log::write_no_rdma(
                     &session.rails[rail].name,
                     &session.route.peer,
@@ -240,8 +246,8 @@ impl Driver {
     }
 
     /// Has those sessions send, and returns when the next turn is due.
-    fn transmit(&mut self, began: Time, ack_delay: Duration) -> Time {
-        let due = self.peers.iter().filter(|(_, it)| it.wake <= began);
+    fn transmit(&mut self, (began, due_by): (Time, Time), ack_delay: Duration) -> Time {
+        let due = self.peers.iter().filter(|(_, it)| it.wake <= due_by);
         let mut due = Vec::from_iter(due.map(|(&number, _)| number));
         // The first may fill the sockets, so each must be first in its turn.
         self.turns = self.turns.wrapping_add(1);
@@ -329,14 +335,14 @@ impl Driver {
                     Err(error) => drop(connection.refusal.set(format!("opening sockets: {error}"))),
                 }
             }
-            Command::Lend(connection, number, loan, announcement) => {
+            Command::Lend(connection, number, loan, role) => {
                 // Its transfers have been withdrawn, and a new one would hold the session's lanes for good.
                 let is_open = !connection.is_closed.load(Relaxed);
                 let Some(route) = connection.route.get().filter(|_| is_open) else { return };
                 let transfer = (connection.name().1, number);
-                match announcement {
-                    Some(it) => self.lent.receive(route.session, transfer, loan, it),
-                    None => self.lent.send(route.session, transfer, loan),
+                match role {
+                    Role::Sink(it) => self.lent.receive(route.session, transfer, loan, it),
+                    Role::Source => self.lent.send(route.session, transfer, loan),
                 }
             }
             Command::Send(connection, message, body) => match connection.route.get() {
@@ -358,6 +364,7 @@ impl Driver {
                 None => {}
             },
             Command::Flush(is_leaving, done) => {
+                self.lent.confirm();
                 for peer in self.peers.values_mut() {
                     if is_leaving {
                         // The caller waits no longer than `LINGER`, and the goodbye must be out by then.
@@ -370,7 +377,8 @@ impl Driver {
             Command::Inspect(answer) => {
                 let sessions = self.peers.values().map(|it| &it.session);
                 let mut snapshot = status::snapshot(sessions, self.interfaces.len());
-                snapshot.transport = [snapshot.transport, self.lent.counters()].into_iter().sum();
+                snapshot.transport =
+                    self.lent.counters().map(|it| it.0).chain([snapshot.transport]).sum();
                 let _ = answer.send(snapshot);
             }
         }

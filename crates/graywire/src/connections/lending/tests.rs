@@ -14,7 +14,7 @@ fn until<T>(mut poll: impl FnMut() -> Result<Option<T>>) -> Result<T> {
 /// It passes for registered, so it is lent. With no NIC, its segments are fetched in frames.
 fn buffer(bytes: usize) -> Buffer {
     let mut buffer = Buffer::new(vec![0; bytes].leak().as_mut_ptr(), bytes, None);
-    buffer.memory.keys.push(Some(0));
+    buffer.memory.keys.push(Some(Default::default()));
     buffer
 }
 
@@ -22,7 +22,7 @@ fn receive(receiver: &mut Receiver, bytes: usize) -> Result<()> {
     let buffer = buffer(bytes);
     // SAFETY: its memory is never freed or used.
     let mark = until(|| unsafe { receiver.lend(&buffer, &mut 0) })?;
-    until(|| Ok(receiver.has_arrived(mark)?.then_some(())))
+    until(|| Ok(receiver.has_arrived(mark, &mut 0)?.then_some(())))
 }
 
 #[test]
