@@ -81,6 +81,8 @@ pub struct Batch {
     datagram_bytes: usize,
     frame_room: usize,
     max_segments: usize,
+    /// Whether cargo fills its datagrams. If not, a route that carries full frames carries it too.
+    fills_datagrams: bool,
     /// With the only memory that the kernel may go on reading after a send.
     splicer: Option<(Splicer, SharedHeap)>,
 }
@@ -103,6 +105,7 @@ impl Batch {
             datagram_bytes,
             frame_room,
             max_segments,
+            fills_datagrams: true,
             splicer: None,
         }
     }
@@ -161,8 +164,10 @@ impl Batch {
         mut cargo: Bytes,
         free: &mut Range<usize>,
     ) {
-        // A full frame's datagram is larger, so a path that carries those carries these.
-        let segment_bytes = frame_bytes(self.datagram_bytes) + ENVELOPE_BYTES;
+        let segment_bytes = match self.fills_datagrams {
+            true => self.datagram_bytes.min(MAX_BYTES - 20),
+            false => frame_bytes(self.datagram_bytes) + ENVELOPE_BYTES,
+        };
         let most_bytes = self.max_segments.min((MAX_BYTES - 20) / segment_bytes) * segment_bytes;
         // Small frames that were just written, such as acknowledgements, ride in front.
         let shares = |it: &mut GsoBatch| {
@@ -272,7 +277,11 @@ impl Batch {
                     self.sent += 1;
                 }
                 Sent::CannotSegment => {
-                    self.max_segments = 1;
+                    let train = &self.trains[self.sent];
+                    match train.has_cargo && train.segment_bytes == self.datagram_bytes {
+                        true => self.fills_datagrams = false,
+                        false => self.max_segments = 1,
+                    }
                     self.sent += 1;
                 }
             }

@@ -7,10 +7,12 @@
 #![allow(missing_docs, reason = "only the library's other crates use these names")]
 
 mod allowance;
+mod arrivals;
 mod batch;
 #[doc(hidden)]
 pub mod cargo;
 pub mod interface;
+pub mod lanes;
 mod ofi;
 pub mod pci;
 pub mod rdma;
@@ -92,12 +94,15 @@ pub struct NicConfig {
 
 struct UdpNic {
     socket: DatagramSocket,
+    /// Those after the socket itself.
+    lanes: Vec<DatagramSocket>,
     source_ports: SourcePorts,
     routes: Routes,
     recv_batch: RecvBatch,
     batch: Batch,
     cable: Cable,
-    overflows: u32,
+    /// Each lane's count.
+    overflows: Vec<u32>,
 }
 
 /// What an engine is given for `policy` if its frames go straight to their peers, and not by the emulated fabric.
@@ -137,6 +142,7 @@ impl UdpNic {
         Self {
             batch,
             socket,
+            lanes: Vec::new(),
             source_ports: SourcePorts::default(),
             routes: Routes::default(),
             recv_batch: RecvBatch::new(heap),
@@ -147,11 +153,17 @@ impl UdpNic {
                 pulse: CarrierStalls::new(now()),
                 carrier: true,
             },
-            overflows: 0,
+            overflows: vec![0],
         }
     }
 
-    /// Gives the carrier all that the socket holds, or that there is time for, and says whether there was anything.
+    /// Opens the further lanes that its socket needs in a job of so many `servers`.
+    fn open_lanes(&mut self, servers: usize) {
+        self.lanes = lanes::open(&self.socket, servers);
+        self.overflows = vec![0; 1 + self.lanes.len()];
+    }
+
+    /// Gives the carrier all that a `lane` holds, or that there is time for, and says whether there was anything.
     ///
     /// Also returns a time before which everything that arrived has been read. Timers must run by
     /// that, or a process that lost the CPU would take its own absence for its peers' silence.
@@ -159,12 +171,15 @@ impl UdpNic {
         &mut self,
         route: &Destination,
         carrier: &mut FrameCarrier,
+        lane: usize,
         allowance: ReadAllowance,
     ) -> (Time, bool) {
         let began = now();
         let (mut time, mut any) = (began, false);
+        let socket = lane.checked_sub(1).map_or(&self.socket, |it| &self.lanes[it]);
+        carrier.handle_lane(lane);
         loop {
-            let is_drained = self.socket.receive(&mut self.recv_batch);
+            let is_drained = socket.receive(&mut self.recv_batch);
             self.recv_batch.drain(|arrival| {
                 any = true;
                 match *route {
@@ -176,10 +191,10 @@ impl UdpNic {
                     }
                     Destination::Leaf(..) => {}
                     Destination::Direct(_) => {
-                        if let Some(overflows) = arrival.overflows.filter(|&n| n != self.overflows)
-                        {
-                            carrier.handle_missed(overflows.wrapping_sub(self.overflows));
-                            self.overflows = overflows;
+                        let known = &mut self.overflows[lane];
+                        if let Some(overflows) = arrival.overflows.filter(|it| it != known) {
+                            carrier.handle_missed(overflows.wrapping_sub(*known));
+                            *known = overflows;
                         }
                         let is_by_this_nic = self.socket.leaves_by(arrival.interface);
                         carrier.handle_arrival(arrival.at.unwrap_or(time), is_by_this_nic);
@@ -209,6 +224,10 @@ impl UdpNic {
     ) -> bool {
         let (mut more, mut bytes, mut timer) = (false, 0, SendTimer::default());
         if matches!(route, Destination::Direct(_)) {
+            // Most of a rank's NICs are idle in most turns.
+            if !self.is_blocked() && !engine.carrier(index).is_due(now) {
+                return false;
+            }
             engine.carrier(index).allow_trains();
             engine.carrier(index).handle_departure(graywire_os::now());
         }
@@ -232,6 +251,9 @@ impl UdpNic {
         }
         if let Some(each) = timer.time(|| self.batch.send(&self.socket, &self.source_ports)) {
             engine.carrier(index).handle_sending_time(each);
+        }
+        if bytes > 0 && matches!(route, Destination::Direct(_)) {
+            engine.carrier(index).handle_departed(graywire_os::now());
         }
         more || bytes >= most_bytes
     }
@@ -327,6 +349,6 @@ fn a_socket_is_left_unread_once_its_time_is_up() {
         NicConfig { key, endpoint: 0, incarnation: 0, datagram_bytes: 1400, frame_bytes: 1024 };
     let route = Destination::Direct(Vec::new());
     let no_time = ReadAllowance { shares: u32::MAX, hurry_at: Time::ZERO };
-    UdpNic::new(socket, &route, wiring, heap).receive(&route, engine.carrier(0), no_time);
+    UdpNic::new(socket, &route, wiring, heap).receive(&route, engine.carrier(0), 0, no_time);
     assert!(engine.carrier(0).frames_invalid < 25);
 }

@@ -9,8 +9,8 @@ use graywire_wire::datagram::{Envelope, PREFIX_BYTES};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
 use rustc_hash::FxHashMap;
 
+use super::arrivals::LEAST_KEPT_BYTES;
 use super::cargo::from_peer;
-use super::socket::LEAST_KEPT_BYTES;
 use super::{Carriers, Destination, NicConfig, ReadAllowance};
 
 /// As much as one batch of UDP datagrams holds.

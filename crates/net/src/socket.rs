@@ -11,12 +11,10 @@ use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::ptr;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use graywire_engine::{Block, Heap};
 use graywire_os::fork::Unshared;
 use graywire_os::{now, ports};
-use graywire_shm::heap::SharedHeap;
 use graywire_wire::Time;
 use nix::errno::Errno;
 use nix::sys::socket::{
@@ -25,17 +23,14 @@ use nix::sys::socket::{
 };
 use parking_lot::Mutex;
 
-use super::cargo::{LatestTrains, Part, SKEW_BYTES};
+pub use super::arrivals::{ReceivedRun, RecvBatch};
 
 /// What to ask for each way. The kernel grants at most `net.core.rmem_max` and `wmem_max`.
 const BUFFER_BYTES: usize = 8 << 20;
-const RECV_BATCH_SLOTS: usize = 4;
-const SLOT_BYTES: usize = 1 << 16;
-/// An arrival this large fills enough of its slot to be worth keeping there.
-pub(super) const LEAST_KEPT_BYTES: usize = SLOT_BYTES / 4 * 3;
+const SMALL_BUFFER_BYTES: usize = 512 << 10;
 
 /// Room for two control messages of one integer each, one of a time and one of an interface, suitably aligned.
-type Control = [u64; 15];
+pub(super) type Control = [u64; 15];
 
 /// How often a socket whose datagrams are refused looks for its interface again.
 const PIN_INTERVAL: Duration = Duration::from_millis(50);
@@ -69,37 +64,6 @@ pub enum Sent {
     Refused,
     /// It dropped the first, because this path has no segmentation offload.
     CannotSegment,
-}
-
-/// Room for one call's arrivals. It is in the heap, so that a message of one packet need not be copied.
-pub struct RecvBatch {
-    heap: SharedHeap,
-    trains: LatestTrains,
-    slots: [Box<dyn Block>; RECV_BATCH_SLOTS],
-    arrived: Vec<Details>,
-}
-
-struct Details {
-    from: Option<SocketAddr>,
-    bytes: usize,
-    segment_bytes: usize,
-    overflows: Option<u32>,
-    at: Option<Time>,
-    interface: Option<u32>,
-}
-
-/// Datagrams that came from one sender together.
-pub struct ReceivedRun<'a> {
-    from: Option<SocketAddr>,
-    trains: &'a mut LatestTrains,
-    bytes: &'a [u8],
-    segment_bytes: usize,
-    /// How many arrivals have found the socket full, ever.
-    pub overflows: Option<u32>,
-    /// When the kernel received it, if it [dates arrivals](DatagramSocket::date_arrivals).
-    pub at: Option<Time>,
-    /// The index of the interface that it came in by, likewise.
-    pub interface: Option<u32>,
 }
 
 impl DatagramSocket {
@@ -158,6 +122,19 @@ impl DatagramSocket {
         // It is never read, so strays must not pile up in it.
         socket.set(libc::SOL_SOCKET, libc::SO_RCVBUF, 0);
         socket.mark(self.traffic_class());
+        Ok(socket)
+    }
+
+    /// A socket on the same address and port, which is only for receiving.
+    pub(super) fn on_same_port(&self) -> io::Result<Self> {
+        let (address, udp) = (self.address()?, open(self.address()?.ip())?);
+        // This one was bound without it, and so has a port that nobody else had.
+        setsockopt(&self.udp, sockopt::ReusePort, &true)?;
+        setsockopt(&udp, sockopt::ReusePort, &true)?;
+        let _ = setsockopt(&udp, sockopt::IpFreebind, &true);
+        let socket = Self::new(udp.into())?;
+        socket.date_arrivals();
+        bind(socket.udp.as_raw_fd(), &SockaddrStorage::from(address))?;
         Ok(socket)
     }
 
@@ -290,6 +267,12 @@ impl DatagramSocket {
         Ok(getsockopt(&self.udp, sockopt::RcvBuf)? / 2)
     }
 
+    /// What to tell the transport that it holds, of which senders fill half. A stock kernel's socket cannot spare both
+    /// that margin and the kernel's own, which trains hardly use.
+    pub fn offered_bytes(&self) -> io::Result<usize> {
+        self.queue_bytes().map(|it| it.max((2 * it).min(SMALL_BUFFER_BYTES)))
+    }
+
     /// How many datagrams one message may be cut into.
     pub fn max_segments(&self) -> usize {
         if self.set(libc::SOL_UDP, libc::UDP_SEGMENT, 0) { 64 } else { 1 }
@@ -358,47 +341,6 @@ impl DatagramSocket {
             Err(_) => Sent::Refused,
         }
     }
-
-    /// Fills `recv_batch` afresh, and says whether that emptied the socket.
-    pub fn receive(&self, recv_batch: &mut RecvBatch) -> bool {
-        let mut senders = [[0_u64; 4]; RECV_BATCH_SLOTS];
-        let mut controls = [Control::default(); RECV_BATCH_SLOTS];
-        let mut slots = recv_batch.slots.each_mut().map(|slot| {
-            let room = &mut (**slot).as_mut()[SKEW_BYTES..];
-            libc::iovec { iov_base: room.as_mut_ptr().cast(), iov_len: room.len() }
-        });
-        let mut headers: [_; RECV_BATCH_SLOTS] = std::array::from_fn(|n| {
-            let mut header = header(
-                (&raw mut senders[n]).cast(),
-                size_of_val(&senders[n]) as _,
-                &raw mut slots[n],
-                1,
-            );
-            header.msg_hdr.msg_control = (&raw mut controls[n]).cast();
-            header.msg_hdr.msg_controllen = size_of::<Control>() as _;
-            header
-        });
-        // SAFETY: the headers point at distinct buffers of the stated sizes, which outlive the call.
-        let result = unsafe {
-            libc::recvmmsg(
-                self.udp.as_raw_fd(),
-                headers.as_mut_ptr(),
-                RECV_BATCH_SLOTS as _,
-                0,
-                ptr::null_mut(),
-            )
-        };
-        let count = usize::try_from(result).unwrap_or(0);
-        recv_batch.arrived.clear();
-        if count > 0 {
-            // The kernel dates by the calendar. Read in this order, a stall makes nothing seem early.
-            let clocks = (SystemTime::now(), now());
-            // SAFETY: the kernel has just filled these in, and their buffers are still alive.
-            let read = |header| unsafe { details(header, clocks) };
-            recv_batch.arrived.extend(headers[..count].iter().map(read));
-        }
-        count < RECV_BATCH_SLOTS
-    }
 }
 
 impl AsFd for DatagramSocket {
@@ -412,7 +354,7 @@ fn open(like: IpAddr) -> nix::Result<OwnedFd> {
     socket(family, SockType::Datagram, SockFlag::SOCK_CLOEXEC, None)
 }
 
-fn header(
+pub(super) fn header(
     name: *mut libc::c_void,
     name_bytes: u32,
     pieces: *mut libc::iovec,
@@ -437,117 +379,5 @@ fn set_segment_bytes(header: &mut libc::msghdr, control: &mut Control, bytes: u1
         (*message).cmsg_type = libc::UDP_SEGMENT;
         (*message).cmsg_len = libc::CMSG_LEN(2) as _;
         libc::CMSG_DATA(message).cast::<u16>().write_unaligned(bytes);
-    }
-}
-
-/// # Safety
-/// The kernel must have filled `header` in, and what it points at must be alive.
-unsafe fn details(header: &libc::mmsghdr, (date, now): (SystemTime, Time)) -> Details {
-    let (bytes, header) = (header.msg_len as usize, &header.msg_hdr);
-    // SAFETY: the kernel's lengths are true, and each kind of control message holds what is read.
-    unsafe {
-        let from = SockaddrStorage::from_raw(header.msg_name.cast(), Some(header.msg_namelen));
-        let v4 = from.and_then(|it| Some(SocketAddr::from(*it.as_sockaddr_in()?)));
-        let mut details = Details {
-            from: v4.or_else(|| Some((*from?.as_sockaddr_in6()?).into())),
-            bytes,
-            segment_bytes: bytes,
-            overflows: None,
-            at: None,
-            interface: None,
-        };
-        let mut message = libc::CMSG_FIRSTHDR(header);
-        while !message.is_null() {
-            let value = || libc::CMSG_DATA(message).cast::<u32>().read_unaligned();
-            match ((*message).cmsg_level, (*message).cmsg_type) {
-                (libc::SOL_UDP, libc::UDP_GRO) => details.segment_bytes = value() as usize,
-                (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => details.overflows = Some(value()),
-                (libc::IPPROTO_IP, libc::IP_PKTINFO) => details.interface = Some(value()),
-                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
-                    let info = libc::CMSG_DATA(message).cast::<libc::in6_pktinfo>();
-                    details.interface = Some(info.read_unaligned().ipi6_ifindex);
-                }
-                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
-                    let stamp = libc::CMSG_DATA(message).cast::<libc::timespec>().read_unaligned();
-                    let stamp = Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32);
-                    let date = date.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-                    details.at = Some(now - date.saturating_sub(stamp));
-                }
-                _ => {}
-            }
-            message = libc::CMSG_NXTHDR(header, message);
-        }
-        details
-    }
-}
-
-impl RecvBatch {
-    pub fn new(heap: SharedHeap) -> Self {
-        let slots = std::array::from_fn(|_| heap.allocate(SLOT_BYTES));
-        Self { heap, trains: LatestTrains::default(), slots, arrived: Vec::new() }
-    }
-
-    /// Shows `take` each arrival. A large one's slot is up for adoption meanwhile, and is replaced.
-    pub fn drain(&mut self, mut take: impl FnMut(ReceivedRun<'_>)) {
-        for (details, slot) in self.arrived.drain(..).zip(&mut self.slots) {
-            let Details { from, bytes, segment_bytes, overflows, at, interface } = details;
-            let mut take = |slot: &[u8]| {
-                let bytes = &slot[SKEW_BYTES..][..bytes];
-                take(ReceivedRun {
-                    from,
-                    trains: &mut self.trains,
-                    bytes,
-                    segment_bytes,
-                    overflows,
-                    at,
-                    interface,
-                });
-            };
-            if bytes < LEAST_KEPT_BYTES {
-                take((**slot).as_mut());
-            } else {
-                let full = std::mem::replace(slot, Box::new(Vec::new())).freeze(SLOT_BYTES);
-                self.heap.while_adoptable(full, take);
-                *slot = self.heap.allocate(SLOT_BYTES);
-            }
-        }
-    }
-}
-
-impl<'a> ReceivedRun<'a> {
-    /// Shows `take` the frames and the cargo that a peer has sent, in order.
-    pub fn parts(self, take: impl FnMut(Part<'a>)) {
-        self.trains.split(self.from, (self.bytes, self.segment_bytes.max(1)), take);
-    }
-
-    pub fn is_from(&self, address: SocketAddr) -> bool {
-        self.from == Some(address)
-    }
-
-    pub fn datagrams(&self) -> impl Iterator<Item = &[u8]> {
-        self.bytes.chunks(self.segment_bytes.max(1))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-
-    use super::*;
-
-    #[test]
-    fn an_arrival_says_whether_it_came_by_the_sockets_own_interface() {
-        let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
-        socket.date_arrivals();
-        let mut recv_batch = RecvBatch::new(SharedHeap::create(1).unwrap().0);
-        for interface in [None, Some("lo")] {
-            socket.leave_by(interface);
-            socket.udp.send_to(&[0], socket.address().unwrap()).unwrap();
-            poll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE).unwrap();
-            socket.receive(&mut recv_batch);
-            let mut arrivals = Vec::new();
-            recv_batch.drain(|it| arrivals.push((it.at.is_some(), socket.leaves_by(it.interface))));
-            assert_eq!(arrivals, [(true, interface.is_some())]);
-        }
     }
 }

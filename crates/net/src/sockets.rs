@@ -22,6 +22,7 @@ use super::{Carriers, Destination, NicConfig, UdpNic};
 
 pub struct SocketSet {
     map: Arc<NicMap>,
+    rank: Rank,
     route: Destination,
     /// In the order of the rank's endpoints.
     nics: Vec<UdpNic>,
@@ -41,7 +42,8 @@ impl SocketSet {
         wiring: NicConfig,
         heap: &SharedHeap,
     ) -> std::io::Result<Self> {
-        let endpoints = map.endpoints_of(map.rank_of(wiring.endpoint));
+        let rank = map.rank_of(wiring.endpoint);
+        let endpoints = map.endpoints_of(rank);
         let others = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         let (mut nics, mut preferred) = (Vec::new(), 0);
         for (index, (socket, &endpoint)) in sockets.into_iter().zip(endpoints).enumerate() {
@@ -51,8 +53,27 @@ impl SocketSet {
             }
             nics.push(UdpNic::new(socket, &route, NicConfig { endpoint, ..wiring }, heap.clone()));
         }
-        let ready = vec![EpollEvent::empty(); nics.len() - 1];
-        Ok(Self { map, route, nics, ofi_nics: Vec::new(), preferred, others, ready })
+        let (ofi_nics, ready) = Default::default();
+        let mut set = Self { map, rank, route, nics, ofi_nics, preferred, others, ready };
+        (0..set.nics.len()).try_for_each(|index| set.open_lanes(index))?;
+        Ok(set)
+    }
+
+    /// Gives the NIC of this `index` its lanes, if it is one that the rank uses while all is well.
+    fn open_lanes(&mut self, index: usize) -> std::io::Result<()> {
+        let nic = self.map.nic_of(self.map.endpoints_of(self.rank)[index]);
+        let is_home = !self.has_leaf() && self.map.homes_of(self.rank).contains(&nic);
+        for lane in &self.nics[index].lanes {
+            let _ = self.others.delete(lane);
+        }
+        self.nics[index].open_lanes(if is_home { self.map.ranks().servers() as usize } else { 0 });
+        for (lane, socket) in (1..).zip(&self.nics[index].lanes) {
+            self.others
+                .add(socket, EpollEvent::new(EpollFlags::EPOLLIN, lane << 32 | index as u64))?;
+        }
+        let sockets: usize = self.nics.iter().map(|it| 1 + it.lanes.len()).sum();
+        self.ready.resize(sockets - 1, EpollEvent::empty());
+        Ok(())
     }
 
     /// Sends by these `endpoints`, one for each socket, unless there are none.
@@ -130,10 +151,11 @@ impl SocketSet {
                 self.others.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, index as u64))?;
                 let _ = self.others.delete(&nic.socket);
             }
-            (nic.socket, nic.overflows) = (socket, 0);
+            nic.socket = socket;
             nic.source_ports.move_to(ip);
+            self.open_lanes(index)?;
         }
-        Ok((ip, nic.socket.address()?.port()).into())
+        Ok((ip, self.nics[index].socket.address()?.port()).into())
     }
 
     /// Puts `endpoint` in the place of libfabric's of this `index`, and returns where it listens.
@@ -156,14 +178,15 @@ impl SocketSet {
     /// is little.
     pub fn receive(&mut self, engine: &mut impl Carriers, hurry_at: Time) -> (Time, bool) {
         let allowance = |shares: usize| ReadAllowance { shares: shares as u32, hurry_at };
-        let mut read = |index: usize, shares| {
-            self.nics[index].receive(&self.route, engine.carrier(index), allowance(shares))
+        let mut read = |index: usize, lane: usize, shares| {
+            self.nics[index].receive(&self.route, engine.carrier(index), lane, allowance(shares))
         };
-        let (time, mut any) = read(self.preferred, 1 + usize::from(!self.ready.is_empty()));
+        let (time, mut any) = read(self.preferred, 0, 1 + usize::from(!self.ready.is_empty()));
         if !self.ready.is_empty() {
             let count = self.others.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
             for event in &self.ready[..count] {
-                any |= read(event.data() as usize, 2 * count).1;
+                any |=
+                    read(event.data() as u32 as usize, (event.data() >> 32) as usize, 2 * count).1;
             }
         }
         let allowance = allowance(self.ofi_nics.len());

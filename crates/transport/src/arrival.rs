@@ -70,8 +70,11 @@ impl Arrival {
     /// With how many samples `cargo` agrees if it belongs at `start`; `None` if any differs.
     fn agreements(&self, start: usize, cargo: &[u8]) -> Option<usize> {
         let within = |it: Range<usize>| cargo.get(it.start.checked_sub(start)?..it.end - start);
-        sampled(&self.manifest)
-            .zip(&self.samples)
+        let frame_bytes = usize::from(self.manifest.frame_bytes);
+        // Only those at the ends of the frames that it touches can lie within it.
+        let (first, last) = (start / frame_bytes, (start + cargo.len()).div_ceil(frame_bytes));
+        sampled(&self.manifest, first..last + 1)
+            .zip(self.samples.get(first..).unwrap_or_default())
             .filter_map(|(range, sample)| Some(sample_of(within(range)?) == *sample))
             .try_fold(0, |count, agrees| agrees.then_some(count + 1))
     }

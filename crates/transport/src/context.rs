@@ -8,6 +8,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::backoff::Backoff;
 use crate::coupled::CoupledWindow;
+use crate::departures::Departures;
 use crate::detour::Detours;
 use crate::mtu::PathMtu;
 use crate::outage::Outage;
@@ -23,10 +24,13 @@ pub(crate) struct FlowContext {
     pub signer: Signer,
     pub digests: Digests,
     pub heap: Arc<dyn Heap>,
-    pub shares: CreditAllocator,
+    /// One for each of the NIC's receive buffers, and the index of the one that held the present frame.
+    pub shares: Vec<CreditAllocator>,
+    pub lane: usize,
     pub events: VecDeque<TransportEvent>,
     pub counters: Counters,
     pub link_free_at: Time,
+    pub departures: Departures,
     pub tally: Tally,
     pub streams: u32,
     pub backoff: Backoff,
@@ -49,6 +53,17 @@ impl FlowContext {
     /// The most payload that the path to `peer` carries in a frame.
     pub fn frame_bytes_to(&self, peer: Rank) -> usize {
         self.mtus.get(&peer).map_or(self.config.frame_bytes, |mtu| mtu.limit_bytes)
+    }
+
+    /// Whether every flow meets a queue in the network.
+    pub fn has_standing_queue(&self) -> bool {
+        self.coupled.queueing() >= self.config.queue_time() / 4
+    }
+
+    /// Whether the link is so fast that a whole piece at once is no burden to its queues.
+    pub fn has_fast_link(&self) -> bool {
+        self.config
+            .is_fast(self.coupled.whole_bytes(), self.allows_trains && !self.has_standing_queue())
     }
 
     /// Tells the search for the path's MTU what has arrived at `peer`, and what has not.

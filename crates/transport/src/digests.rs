@@ -43,8 +43,7 @@ struct Digested(Bytes, Digests);
 
 impl Digests {
     pub(crate) fn new(config: &TransportConfig) -> Self {
-        let half = |half| u128::from(config.key.tag("cargo key", &[&[half]]));
-        let digests = Self { key: (half(0) << 64 | half(1)).to_le_bytes(), state: Arc::default() };
+        let digests = Self { key: config.key.derive("cargo key"), state: Arc::default() };
         digests.salt(&config.key, u64::from(config.rank) << 32 | u64::from(config.incarnation));
         digests
     }

@@ -112,10 +112,12 @@ impl Endpoint {
                 signer: Signer::new(config.key),
                 digests: Digests::new(&config),
                 heap,
-                shares: CreditAllocator::new(&config),
+                shares: vec![CreditAllocator::new(&config)],
+                lane: 0,
                 events: VecDeque::new(),
                 counters: Counters::default(),
                 link_free_at: Time::ZERO,
+                departures: Default::default(),
                 tally: Tally::default(),
                 streams: 0,
                 backoff: Backoff::new(&config),
@@ -498,9 +500,22 @@ impl Endpoint {
         self.context.link_free_at = time;
     }
 
+    /// Learns that the frames which were to leave when their batch `began` had all reached the kernel when it `ended`.
+    pub fn handle_batch(&mut self, began: Time, ended: Time) {
+        self.context.departures.handle_batch(began, ended);
+    }
+
     /// Learns when the kernel received the frames that follow. Their wait in a socket is then not taken for congestion.
     pub fn set_arrived_at(&mut self, time: Time) {
         self.context.arrived_at = time;
+    }
+
+    /// Learns which of the NIC's receive buffers held the frames that follow. Each buffer holds the configured
+    /// `queue_bytes`, and is shared out among only those senders whose frames wait in it.
+    pub fn set_lane(&mut self, lane: usize) {
+        let FlowContext { shares, config, .. } = &mut self.context;
+        shares.extend((shares.len()..=lane).map(|_| CreditAllocator::new(config)));
+        self.context.lane = lane;
     }
 
     /// The most payload that a frame to `peer` carries, if the path's MTU makes that less than a full frame's.
@@ -510,7 +525,7 @@ impl Endpoint {
 
     /// Whether every flow meets a queue in the network.
     pub fn has_standing_queue(&self) -> bool {
-        self.context.coupled.queueing() >= self.context.config.queue_time() / 4
+        self.context.has_standing_queue()
     }
 
     /// How long input can wait while a queue keeps the link busy. Flows that take turns often leave some port's
@@ -543,6 +558,9 @@ impl Endpoint {
     pub fn next_wake(&self, data: bool) -> Time {
         if !self.acks_due.is_empty() || self.context.detours.has_output() {
             return Time::ZERO;
+        }
+        if self.is_drained() {
+            return self.held.next_wake();
         }
         let deadline = self.next_deadline().map_or(Time::NEVER, |(deadline, _)| deadline);
         let turns = self.next_turns().into_iter().flatten().map(|(at, _)| at);

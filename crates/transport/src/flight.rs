@@ -9,6 +9,7 @@
 //! again, and go-back-N sends everything from there on, since its receiver has kept none of it.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use graywire_wire::Time;
 
@@ -41,6 +42,7 @@ struct Transmission {
     place: u64,
     at: Time,
     departs: Time,
+    ends_train: bool,
 }
 
 /// What one acknowledgement revealed.
@@ -52,6 +54,8 @@ pub(crate) struct AckSummary {
     pub echoed: Option<Time>,
     /// When it left the NIC.
     pub departed: Time,
+    /// How much later than that it may have been.
+    pub doubt: Duration,
     /// Segments found missing. Go-back-N learns of one for each rewind.
     pub lost: u32,
     pub lost_bytes: usize,
@@ -62,6 +66,8 @@ pub(crate) struct AckSummary {
     /// The runs of several losses, and the losses that only followed from the first of a train.
     pub long_runs: u32,
     pub lost_with_trains: u32,
+    /// Whether the echoed frame was the last of a train.
+    pub ends_train: bool,
     /// Segments that were taken for lost, and have arrived before their repair could.
     pub late: u32,
 }
@@ -128,7 +134,7 @@ impl Scoreboard {
     /// Records a transmission of the segment at `place`, and returns its cut and serial.
     pub fn transmit(&mut self, now: Time, departs: Time, place: u64) -> (SegmentRef, u16) {
         let serial = self.first_serial + self.log.len() as u64;
-        self.log.push_back(Transmission { place, at: now, departs });
+        self.log.push_back(Transmission { place, at: now, departs, ends_train: false });
         let index = (place - self.first_place) as usize;
         self.set_state(index, State::Flying(serial));
         self.prune_repairs();
@@ -138,6 +144,7 @@ impl Scoreboard {
     /// Learns that the transmissions so far end in a train.
     pub fn end_train(&mut self) {
         self.trains_end = self.first_serial + self.log.len() as u64;
+        self.log.back_mut().into_iter().for_each(|it| it.ends_train = true);
     }
 
     /// The serial of the latest transmission.
@@ -173,6 +180,7 @@ impl Scoreboard {
         }
         if let Some(transmission) = self.log.get(echoed) {
             (news.echoed, news.departed) = (Some(transmission.at), transmission.departs);
+            news.ends_train = transmission.ends_train;
             let mut run = 0;
             for _ in 0..=echoed {
                 let lost_bytes = self.retire_transmission(recovery);

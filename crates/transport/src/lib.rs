@@ -13,12 +13,13 @@
 //! | Module | Mechanism |
 //! |---|---|
 //! | `segment`, `ack`, `signer` | The two frames, and how they are authenticated |
-//! | `train` | A whole message at once, under one tag |
+//! | `train`, `probation` | A whole message at once, under one tag |
 //! | `outbox` | Cuts messages into segments |
 //! | `outbound` | Spares a large payload the copy into its frame |
 //! | `heap` | Where arriving messages are put |
 //! | `flight` | Finds the lost ones, under either [`Recovery`] |
 //! | `rtt`, `base_rtt` | Round trips: when to probe, and how much fills the path |
+//! | `departures` | The sender's own delays, which are no queue |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
 //! | `throttle`, `heavy_loss`, `queue_target` | How a window answers to delay and loss |
 //! | `coupled` | One more window, over all of a NIC's flows |
@@ -43,6 +44,7 @@ mod config;
 mod context;
 mod counters;
 mod coupled;
+mod departures;
 mod detour;
 mod digests;
 mod endpoint;
@@ -57,6 +59,7 @@ mod outbound;
 mod outbox;
 mod pace;
 mod path;
+mod probation;
 mod queue;
 mod queue_target;
 mod receiver;

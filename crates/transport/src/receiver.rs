@@ -73,6 +73,8 @@ pub(crate) struct Receiver {
     largest_bytes: usize,
     /// The weight of the messages completed since then.
     unanswered_bytes: usize,
+    /// The receive buffer that its frames wait in, and its part in the tallies of that.
+    lane: usize,
     claim: Claim,
     ack_due: bool,
     /// Whether the latest frame asked for copies of acknowledgements.
@@ -97,6 +99,7 @@ impl Receiver {
             marked: 0,
             largest_bytes: 0,
             unanswered_bytes: 0,
+            lane: context.lane,
             claim: Claim::default(),
             ack_due: false,
             wants_detour: false,
@@ -110,6 +113,7 @@ impl Receiver {
     /// Drops what it has of the present stream, in favour of a later one.
     pub fn follow(&mut self, context: &FlowContext, stream: StreamId) {
         *self = Self {
+            lane: self.lane,
             claim: std::mem::take(&mut self.claim),
             ack_due: self.ack_due,
             ..Self::new(context, stream, self.urgent)
@@ -227,8 +231,11 @@ impl Receiver {
         self.largest_bytes = self.largest_bytes.max(segment.payload.len());
         self.arrivals = self.arrivals.saturating_add(frames.into());
         self.marked = self.marked.saturating_add(marked.into());
+        if std::mem::replace(&mut self.lane, context.lane) != context.lane {
+            self.claim = Claim::default();
+        }
         if !self.urgent {
-            context.shares.count(now, &mut self.claim, bytes, segment.backlogged);
+            context.shares[self.lane].count(now, &mut self.claim, bytes, segment.backlogged);
         }
         skipped
     }
@@ -357,10 +364,10 @@ impl Receiver {
             grant: if self.urgent {
                 Grant::even(PRESUMED_SENDERS / 2)
             } else {
-                context.shares.grant(&self.claim)
+                context.shares[self.lane].grant(&self.claim)
             },
             marked: (255 * u64::from(self.marked)).div_ceil(self.arrivals.max(1).into()) as u8,
-            rate: context.shares.peak_rate(),
+            rate: context.shares[self.lane].peak_rate(),
             largest_bytes: std::mem::take(&mut self.largest_bytes).try_into().unwrap_or(u16::MAX),
             held: &held[..self.early.len().div_ceil(8)],
         };

@@ -13,6 +13,7 @@ use crate::flight::Scoreboard;
 use crate::mtu::MAX_PROBES;
 use crate::outbox::{BULK, Outbox, QueuedMessage, SegmentRef, UNCOUPLED};
 use crate::path::PathSelector;
+use crate::probation::Probation;
 use crate::rtt::RttEstimator;
 use crate::segment::{MessageHeader, Segment};
 use crate::signer::StreamId;
@@ -93,8 +94,7 @@ pub(crate) struct Sender {
     delay_wait: Duration,
     /// Whether it has been [hurried](Self::hurry) since its last answer.
     was_hurried: bool,
-    /// How many more frames must go one by one, with no loss, before a train may.
-    probation_frames: u32,
+    probation: Probation,
 }
 
 impl Sender {
@@ -118,7 +118,7 @@ impl Sender {
             least_wait: Duration::ZERO,
             delay_wait: Duration::ZERO,
             was_hurried: false,
-            probation_frames: 0,
+            probation: Probation::default(),
         }
     }
 
@@ -282,7 +282,7 @@ impl Sender {
         let (cut, serial) =
             self.progress.flight.transmit(now, now.max(context.link_free_at), place);
         self.active_at = now;
-        self.interleaved = config.interleaved_messages(context.coupled.whole_bytes());
+        self.interleaved = config.interleaved_messages(context.has_fast_link());
         self.window.pace.charge(now, weight_bytes(config, cut));
         if self.is_coupled {
             context.coupled.handle_sent(now, weight_bytes(config, cut));
@@ -311,7 +311,7 @@ impl Sender {
         };
         context.counters.frames_sent += 1;
         self.repeats += (f32::from(reason == Reason::Repair) - self.repeats) / 1024.0;
-        self.probation_frames = self.probation_frames.saturating_sub(1);
+        self.probation.handle_frame();
         match reason {
             Reason::New => context.counters.bytes_sent += u64::from(cut.bytes),
             Reason::Repair | Reason::Probe => context.counters.frames_resent += u64::from(!bare),
@@ -335,13 +335,13 @@ impl Sender {
     /// Whether its turn can be a whole message, as a train. That takes a flow on which nothing is amiss,
     /// and windows beside which a message is small.
     pub fn has_train(&self, now: Time, context: &FlowContext) -> bool {
-        let (config, StreamState { flight, receiver, unanswered_probes, .. }) =
-            (&context.config, &self.progress);
+        let (config, StreamState { flight, receiver, .. }) = (&context.config, &self.progress);
         let is_sound = context.allows_trains
             && !self.id.urgent
             && config.recovery == Recovery::Selective
-            && config.interleaved_messages(context.coupled.whole_bytes()) == 0
-            && (self.probation_frames, *unanswered_probes, self.probe_due) == (0, 0, false)
+            && context.has_fast_link()
+            && self.probation.is_over()
+            && !self.probe_due
             && receiver.is_some()
             && flight.repair().is_none()
             && !context.outage.is_on(now)
@@ -349,8 +349,11 @@ impl Sender {
         is_sound
             && self.outbox.unbegun().is_some_and(|it| {
                 let (bytes, (first, end)) = (it.message.body.len(), flight.places());
-                let most_bytes =
-                    (self.window.bytes().min(context.coupled.bytes()) / 2).min(train::MOST_BYTES);
+                let most_bytes = self
+                    .window
+                    .train_bytes()
+                    .min(context.coupled.bytes() / 2)
+                    .min(train::MOST_BYTES);
                 it.kind == FrameKind::Data
                     && (config.frame_bytes + 1..=most_bytes).contains(&bytes)
                     && (end - first) as usize + bytes / config.frame_bytes < span_segments(config)
@@ -520,10 +523,14 @@ impl Sender {
     fn advance(&mut self, now: Time, context: &mut FlowContext, expected: u64, ack: &Ack<'_>) {
         let flight = &mut self.progress.flight;
         let flying_bytes = flight.flying_bytes();
-        let news = flight.acknowledge(expected, ack, context.config.recovery);
+        let mut news = flight.acknowledge(expected, ack, context.config.recovery);
+        news.doubt = context.departures.doubt(news.departed);
         self.probe_due &= flight.flying_bytes() > 0;
         if news.lost > 0 {
-            self.probation_frames = train::CLEAN_FRAMES;
+            self.probation.handle_loss(news.lost_with_trains > 0);
+        }
+        if news.ends_train {
+            self.probation.handle_arrival();
         }
         for (token, queued_at) in (0..news.delivered).filter_map(|_| self.outbox.deliver()) {
             context.events.push_back(TransportEvent::Delivered(token));

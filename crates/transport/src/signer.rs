@@ -1,11 +1,14 @@
 //! Message authentication codes (SipHash), which tie frames to the job, the pair of NICs, the stream and its receiver.
 
+use aegis::aegis128x4::Aegis128X4Mac;
 use graywire_wire::{Key, Rank};
-use highway::{HighwayHash, HighwayHasher};
 use rustc_hash::FxHashMap;
 
 /// The size of a tag.
 pub(crate) const TAG_BYTES: usize = 8;
+
+/// SipHash has done with this much payload before AEGIS, which is far quicker on more, has begun.
+const SHORT_BYTES: usize = 256;
 
 /// How many of an endpoint's earlier processes are remembered. A forged frame is tried under each.
 const MOST_FORMER_SALTS: usize = 4;
@@ -46,7 +49,7 @@ impl Salted {
 /// Makes tags with the job's key.
 pub(crate) struct Signer {
     key: Key,
-    payload_key: [u64; 4],
+    payload_key: [u8; 16],
     /// Of the endpoints whose processes have one.
     pub salts: FxHashMap<Rank, u64>,
     /// Of the processes that those have replaced, the latest first.
@@ -55,7 +58,7 @@ pub(crate) struct Signer {
 
 impl Signer {
     pub fn new(key: Key) -> Self {
-        let payload_key = [0, 1, 2, 3].map(|word| key.tag("payload key", &[&[word]]));
+        let payload_key = key.derive("payload key");
         Self { key, payload_key, salts: FxHashMap::default(), former_salts: FxHashMap::default() }
     }
 
@@ -89,13 +92,13 @@ impl Signer {
 
     /// The tag of a segment's header and of as much payload as is to be covered.
     pub fn segment(&self, stream: Salted, header: &[u8], payload: &[u8]) -> [u8; TAG_BYTES] {
-        // SipHash is the quicker to start, and HighwayHash by far the quicker on a payload.
-        let digest = match payload {
-            [] => 0,
-            _ => HighwayHasher::new(highway::Key(self.payload_key)).hash64(payload),
-        };
-        let parts = [&stream.name()[..], header, &digest.to_le_bytes()];
-        self.key.tag("segment", &parts).to_le_bytes()
+        if payload.len() <= SHORT_BYTES {
+            return self.key.tag("segment", &[&stream.name(), header, payload]).to_le_bytes();
+        }
+        // As a MAC, AEGIS may be used many times with one nonce. Its result is not even sent.
+        let mut mac = Aegis128X4Mac::<16>::new(&self.payload_key);
+        mac.update(payload);
+        self.key.tag("long segment", &[&stream.name(), header, &mac.finalize()]).to_le_bytes()
     }
 
     /// The tag of a train's head, whose `fields` include the cargo's digest.

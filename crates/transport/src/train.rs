@@ -29,8 +29,6 @@ use crate::signer::{Salted, Signer, StreamId, TAG_BYTES};
 
 /// The largest message that goes as a train. A loss costs all of it.
 pub(crate) const MOST_BYTES: usize = 256 << 10;
-/// How many frames a flow sends one by one after a loss. At 0.5% it hardly ever gets so far.
-pub(crate) const CLEAN_FRAMES: u32 = 1024;
 /// The most that a flow sends in trains between requests for an acknowledgement.
 pub(crate) const MOST_UNASKED_BYTES: usize = 256 << 10;
 
@@ -108,7 +106,7 @@ impl Manifest {
         rest.put_slice(&self.message.head);
         rest.put_slice(&self.digest.nonce);
         rest.put_slice(&self.digest.tag);
-        sampled(self).for_each(|part| rest.put_slice(&sample_of(&cargo[part])));
+        sampled(self, 0..usize::MAX).for_each(|part| rest.put_slice(&sample_of(&cargo[part])));
         let length = room - rest.len();
         let tag = signer.train_head(signer.salted(stream), &body[..length]);
         body[length..][..tag.len()].copy_from_slice(&tag);
@@ -183,11 +181,16 @@ impl Manifest {
 pub(crate) type Sample = [u8; 4];
 
 /// The parts of a body that are sampled: its start and its segments' ends, until the samples fill a
-/// quarter of a frame.
-pub(crate) fn sampled(manifest: &Manifest) -> impl Iterator<Item = Range<usize>> {
+/// quarter of a frame. It gives those that have these `indices`.
+pub(crate) fn sampled(
+    manifest: &Manifest,
+    indices: Range<usize>,
+) -> impl Iterator<Item = Range<usize>> {
     let count =
         (manifest.frames() + 1).min(usize::from(manifest.frame_bytes) / 4 / size_of::<Sample>());
-    (0..count).map(|next| manifest.start_of(next).max(8)).map(|end| end - 8..end)
+    (indices.start..indices.end.min(count))
+        .map(|next| manifest.start_of(next).max(8))
+        .map(|end| end - 8..end)
 }
 
 pub(crate) fn sample_of(part: &[u8]) -> Sample {

@@ -112,15 +112,23 @@ impl TransportConfig {
         (4 * self.round_trip).clamp(Duration::from_micros(10), QUEUE_TIME / 2)
     }
 
+    /// Whether a NIC with this window has a fast link, since only a fast link needs a large one. But a window never
+    /// grows while the receivers' buffers or the processor hold it back. So if the link `seems_idle`, it need only be
+    /// as large as at first.
+    pub(crate) fn is_fast(&self, nic_window_bytes: usize, seems_idle: bool) -> bool {
+        let first_bytes = 14 * GRAIN_BYTES * usize::from(PRESUMED_SENDERS);
+        self.rate.is_none() && nic_window_bytes >= if seems_idle { first_bytes } else { 8 << 16 }
+    }
+
     /// How many messages a NIC works on at once. One at a time, each is a burst at line rate toward one port. But a
     /// kernel charges less for a long run to one peer, which it carries as one packet of up to 64 KiB, so it is given
-    /// those once the NIC's window has been found to hold several. Oversubscribed uplinks are idle until the first
+    /// those if its link [`is_fast`](Self::is_fast). Oversubscribed uplinks are idle until the first
     /// messages are whole, and overflow if many are whole at once.
-    pub(crate) fn interleaved_messages(&self, nic_window_bytes: usize) -> usize {
-        match (self.rate, self.oversubscribed) {
-            (None, _) if nic_window_bytes >= 8 << 16 => 0,
-            (_, Some(_)) => 4,
-            _ => 8,
+    pub(crate) fn interleaved_messages(&self, is_fast: bool) -> usize {
+        match self.oversubscribed {
+            _ if is_fast => 0,
+            Some(_) => 4,
+            None => 8,
         }
     }
 

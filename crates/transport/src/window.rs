@@ -40,6 +40,7 @@ struct Marks {
 /// One flow's allowance.
 pub(crate) struct CongestionWindow {
     bytes: usize,
+    granted_bytes: usize,
     even_bytes: usize,
     senders: u16,
     throttle: Common<Throttle>,
@@ -71,6 +72,7 @@ impl CongestionWindow {
         };
         let mut window = Self {
             bytes: 0,
+            granted_bytes: 0,
             even_bytes: 0,
             senders: PRESUMED_SENDERS,
             throttle,
@@ -90,6 +92,12 @@ impl CongestionWindow {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// The largest train. A window that only the receiver's buffer holds down says nothing against the path, so a
+    /// train may fill it.
+    pub fn train_bytes(&self) -> usize {
+        if self.bytes < self.granted_bytes { self.bytes / 2 } else { self.bytes }
     }
 
     /// Whether this flow may have so much in flight, beside what other threads have.
@@ -138,6 +146,7 @@ impl CongestionWindow {
         let part = self.throttle.part;
         self.whole_bytes = ((all_bytes * part) as usize).max(least_bytes);
         self.bytes = self.whole_bytes.min(granted_bytes.max(least_bytes));
+        self.granted_bytes = granted_bytes;
         let own_part = (part * self.threads as f32).clamp(config.assured_part(), 1.0);
         self.even_bytes = (even_bytes as f32 * own_part) as usize;
         // With no acknowledgements to space it out, what is not paced must fit the queue alone.
@@ -161,7 +170,10 @@ impl CongestionWindow {
         let sent = news.echoed?;
         let feedback = Feedback {
             sent,
-            queueing: self.base_rtt.sample(now, now - sent, news.departed, ack.arrived),
+            queueing: self
+                .base_rtt
+                .sample(now, now - sent, news.departed, ack.arrived)
+                .saturating_sub(news.doubt),
             length: self.base_rtt.length(),
             target,
             frames: news.retired,

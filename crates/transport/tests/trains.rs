@@ -11,9 +11,13 @@ use support::{MS, Peer, message};
 const PIECE: usize = 56 << 10;
 
 fn pair() -> [Peer; 2] {
-    [0, 1].map(|rank| {
-        let usual = Links::LONG.config(rank, Recovery::Selective);
-        let (rate, frame_bytes, queue_bytes) = (None, 1326, 4 << 20);
+    peers(4 << 20)
+}
+
+fn peers<const COUNT: usize>(queue_bytes: usize) -> [Peer; COUNT] {
+    std::array::from_fn(|rank| {
+        let usual = Links::LONG.config(rank as u32, Recovery::Selective);
+        let (rate, frame_bytes) = (None, 1326);
         let mut peer = Peer::new(TransportConfig {
             rate,
             frame_bytes,
@@ -105,6 +109,49 @@ fn a_clean_flow_goes_by_trains_and_repeats_nothing() {
     assert!(trains > 10 * single && trains + single <= 200 * 45, "{trains} and {single}");
 }
 
+/// Three peers send to one that reads its sockets once a millisecond. The kernel doubles the size that it is asked for,
+/// and charges for its overhead. Returns the share that went by trains, and the pieces for each reading.
+fn into_stock_sockets(lane_of: [usize; 3]) -> (f32, f32) {
+    const STOCK_BYTES: usize = 212_992;
+    let [mut receiver, mut senders @ ..] = peers::<4>(2 * STOCK_BYTES);
+    for (sender, token) in (0..300).flat_map(|it| [(0, it), (1, it), (2, it)]) {
+        senders[sender].endpoint.send(Time::ZERO, 0, token, message(token, PIECE), false);
+    }
+    let (mut lanes, mut sent) = ([const { Vec::new() }; 3], [0; 2]);
+    for tick in 0..5000 {
+        let now = Time::ZERO + tick * MS / 10;
+        for (sender, lane) in senders.iter_mut().zip(lane_of) {
+            lanes[lane].extend(output(sender, now).into_iter().map(|it| (now, it)));
+            let held_bytes: usize = lanes[lane].iter().map(|it| it.1.1.len() * 17 / 16).sum();
+            assert!(held_bytes < 2 * STOCK_BYTES, "a socket has overflowed");
+        }
+        for (lane, items) in lanes.iter_mut().enumerate().filter(|_| tick % 10 == 0) {
+            receiver.endpoint.set_lane(lane);
+            for (at, item) in items.drain(..) {
+                sent[usize::from(item.kind() == Some(FrameKind::Train))] += 1;
+                receiver.endpoint.set_arrived_at(at);
+                item.give_to(&mut receiver, now);
+            }
+        }
+        for ack in output(&mut receiver, now) {
+            let to = Frame::parse(&ack.1).unwrap().destination;
+            ack.give_to(&mut senders[to as usize - 1], now);
+        }
+        if receiver.received.len() == 900 {
+            return (sent[1] as f32 / (sent[0] + sent[1]) as f32, 9000.0 / tick as f32);
+        }
+    }
+    panic!("the flows have stalled");
+}
+
+#[test]
+fn a_stock_kernels_sockets_take_trains_and_each_lane_takes_a_window() {
+    let [(shared_trains, shared), (apart_trains, apart)] =
+        [[0, 0, 0], [0, 1, 2]].map(into_stock_sockets);
+    assert!(shared_trains > 0.9 && apart_trains > 0.9, "{shared_trains} and {apart_trains}");
+    assert!(shared > 3.0 && apart > 9.0, "{shared} and {apart}");
+}
+
 #[test]
 fn a_flow_that_begins_to_lose_frames_repairs_them_one_by_one() {
     for loss in [0.005, 0.05] {
@@ -116,6 +163,44 @@ fn a_flow_that_begins_to_lose_frames_repairs_them_one_by_one() {
         let repeated = (trains + single) as f32 / (600.0 * 44.0) - 1.0;
         assert!(trains > 1000 && repeated < loss + 0.05, "{repeated} at {loss}");
     }
+}
+
+/// As where the path's MTU is a little less than the interfaces'.
+#[test]
+fn a_path_that_carries_frames_and_no_cargo_is_sent_ever_fewer_trains() {
+    let ([trains, single], _) =
+        transfer(3000, |item| Vec::from_iter(item.0.is_none().then_some(item)));
+    assert!(trains > 0 && 16 * trains < single, "{trains} and {single}");
+}
+
+/// The link has no queue. In every turn the sender loses its core for 3 ms between dating its frames and sending them,
+/// and the receiver answers only after as long again. Returns the pieces that a turn carries in the end, and whether
+/// the sender then sees a queue.
+fn with_waits_for_a_core(is_told: bool) -> (usize, bool) {
+    let (mut peers, mut now, mut token, mut before) = (pair(), Time::ZERO, 0, 0);
+    for turn in 0..60 {
+        while token < peers[0].delivered.len() as u64 + 20 {
+            peers[0].endpoint.send(now, 1, token, message(token, PIECE), false);
+            token += 1;
+        }
+        let wait = if turn < 10 { MS / 100 } else { 3 * MS };
+        let (items, sent_at) = (output(&mut peers[0], now), now + wait);
+        if is_told {
+            peers[0].endpoint.handle_batch(now, sent_at);
+        }
+        (before, now) = (peers[1].received.len(), sent_at + wait);
+        peers[1].endpoint.set_arrived_at(sent_at);
+        items.iter().for_each(|it| it.give_to(&mut peers[1], now));
+        output(&mut peers[1], now + MS).iter().for_each(|it| it.give_to(&mut peers[0], now + MS));
+        now = now + MS;
+    }
+    (peers[1].received.len() - before, peers[0].endpoint.has_standing_queue())
+}
+
+#[test]
+fn a_senders_wait_for_a_core_is_no_queue() {
+    let [told, untold] = [true, false].map(with_waits_for_a_core);
+    assert!(told.0 >= 16 && !told.1 && untold.1, "{told:?} and {untold:?}");
 }
 
 /// A stranger sees each item, and gets a changed copy in first. A head's CRC is no obstacle.

@@ -23,6 +23,12 @@ impl Key {
         }
         hasher.finish()
     }
+
+    /// A key for another algorithm, which says nothing of this one.
+    pub fn derive(&self, purpose: &str) -> [u8; 16] {
+        let half = |half| u128::from(self.tag(purpose, &[&[half]]));
+        (half(0) << 64 | half(1)).to_le_bytes()
+    }
 }
 
 impl fmt::Debug for Key {

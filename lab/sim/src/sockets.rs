@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 
 use graywire_engine::{EndpointId, FrameCarrier, TrainId};
 use graywire_net::Carriers;
+use graywire_scenario::Direct;
 use graywire_wire::frame::{MAX_OVERHEAD_BYTES, path_of};
 use graywire_wire::{Frame, Rank, Time};
 
@@ -58,18 +59,23 @@ pub(crate) struct Sockets {
     is_direct: bool,
     allows_trains: bool,
     joins_cargo: bool,
+    /// Senders are told apart by so many lanes, though those share one buffer here.
+    lanes: usize,
     /// The latest train from each address, by the index of its socket.
     latest: BTreeMap<(usize, SocketAddr), TrainId>,
 }
 
 impl Sockets {
     pub fn new(setup: &Setup, rank: Rank) -> Self {
+        let (direct, servers) = (setup.scenario.fabric.direct, setup.map.ranks().servers());
+        let lanes = |it: Direct| graywire_net::lanes::count(it.socket_bytes, servers as usize);
         Self {
             endpoints: setup.map.endpoints_of(rank).into(),
             frame_bytes: setup.scenario.fabric.frame_bytes,
-            is_direct: setup.scenario.fabric.direct.is_some(),
+            is_direct: direct.is_some(),
             allows_trains: setup.threading.is_some(),
             joins_cargo: setup.threading.is_some_and(|it| it.joins_cargo),
+            lanes: direct.filter(|_| setup.threading.is_some()).map_or(1, lanes),
             latest: BTreeMap::new(),
         }
     }
@@ -102,6 +108,11 @@ impl Sockets {
             let train = from.and_then(|from| self.latest.get(&(index, from)).copied());
             if train != joined.train || !self.joins_cargo {
                 joined.give_to(now, carrier);
+            }
+            if self.lanes > 1 {
+                let head = || Frame::parse(entry).map(|it| it.source);
+                let source = cargo.as_ref().map(|it| it.ends[0]).or_else(head);
+                carrier.handle_lane(source.unwrap_or(0) as usize % self.lanes);
             }
             // The kernel dates what it receives.
             match self.is_direct {

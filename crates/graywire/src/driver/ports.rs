@@ -68,7 +68,8 @@ impl Ports {
             let mtu = present.map_or(Ok(usize::MAX), |it| socket.mtu_of(&it.name));
             let mtu = mtu.during("reading the MTU")?.min(settings.mtu.unwrap_or(usize::MAX));
             datagram_bytes = datagram_bytes.min(graywire_net::datagram_bytes(mtu, nics[index]));
-            queue_bytes = queue_bytes.min(socket.queue_bytes().during("sizing the NIC's socket")?);
+            queue_bytes =
+                queue_bytes.min(socket.offered_bytes().during("sizing the NIC's socket")?);
         }
         // Any user of the machine could reach a provider's listener.
         let is_exposed =
