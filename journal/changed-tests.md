@@ -1937,7 +1937,8 @@ The change of `no_rank_is_busy_in_a_recovery` was then undone, with the product'
 
 ## With `latest` for every `start`
 
-Not yet read by another.
+**Second reader.** Read against the differences of `66cd92aa` and `b37b242a`. One became looser: the test that the snapshot stays had lost its case with `every=4`, where a later snapshot than the first is at stake. That case is back, for both kills.
+A refusal for other bits no longer names a rank, which is a loss in the product and not in the test. Sixty-four slices give the weights the four that they had. The rest is as strict as before, or stricter.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1950,3 +1951,14 @@ Not yet read by another.
 | BK2's expected failures | They pass, have the global generator as a third case, and must name step 11 | Stricter |
 | The tests of slices | They use 64 slices for 4 | The number now counts the optimizer's slices, of which the weights have a sixteenth |
 | `test_an_old_call_is_told_of_the_upgrade_step` | A test that a call with no function is told what to pass | The code that knew the arguments from before `7b8df9d9` is deleted. Such a call still raises `TypeError` |
+
+## With no path that may differ
+
+Not yet read by another.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_td1_` (two) and `test_tg3_`, in `test_train_checkpoints.py` | A second start with a dated or numbered folder resumed. It must now be refused, and a third must resume at the same step with the very `ignore` that the refusal gave. The runs have a name, so that the miss erases nothing | [BK5](bugs/BK5-a-path-has-a-dated-namesake.md) deletes that excuse |
+| TH2's expected failure there | It passes in the same form | It is now the same case |
+| `test_tc5_` and `in_a_path_beside_a_dated_one`, in `test_snapshot_trials.py` | The dated folder is in `ignore` | The same |
+| BK5's expected failure | It passes, and has a drawn path as a second case | |

@@ -89,7 +89,7 @@ A recovery is inexact, with a warning, in one new case: two steps in a row write
 
 All that a step can reach must be as it was (`judge.py`). That replaces [the analysis](reading-the-script.md) of where the steps carry a value, and `flow.py` with it.
 
-The prototype let every path differ. But two trials may differ only in their data's folder, which `7b8df9d9` told apart if `build` passed it on. So a path may differ only if the script draws or numbers it, and TH2 stays open.
+The prototype let every path differ. But two trials may differ only in their data's folder, which `7b8df9d9` told apart if `build` passed it on. So a path could at first differ only if the script drew or numbered it. That [was still wrong](bugs/BK5-a-path-has-a-dated-namesake.md), and now none may.
 Five other trials resumed wrongly at `7b8df9d9` for reasons that the prototype does not touch, and now miss: a member that had gone from a dictionary, a longer list of objects, a `Fraction`, another literal in the step's code, and an environment variable.
 The new entries of a label count only if both labels have them, so the format is still of version 2.
 

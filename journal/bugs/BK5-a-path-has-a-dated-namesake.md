@@ -1,6 +1,6 @@
 # BK5: A chosen path passes for a dated one of the same name
 
-**State:** open.
+**State:** mended.
 
 **Found by.** [The attempt to make a snapshot resume wrongly](../checks.md#a-second-reading-of-bk1-and-scripts-against-the-judge), on `66cd92aa`.
 
@@ -8,8 +8,9 @@
 
 **Cause.** `sources.py` knows variables by their names, and not by their scopes. And a path that is drawn may differ, whatever it leads to.
 
-**Fix.** None. To let no path differ would end both and delete much of `sources.py`, but every script with a dated folder would miss until `ignore` named it. A restart from a checkpoint takes the old weights too.
+**Fix.** No path may differ unless `ignore` names it: not one that is dated, numbered or made from the local rank, nor one that `build` draws. A miss lists the values that differ, as the line to add.
+The source is still read for seeds, clocks and the local rank, and still by names. A clock's namesake must also be a `float` that is near the present.
 
-**Test.** Expected to fail: `in_a_path_with_a_dated_namesake`, in `test_snapshot_trials.py`.
+**Test.** `in_a_path_with_a_dated_namesake` and `in_a_drawn_path`, in `test_snapshot_trials.py`.
 
-**Cost.** None.
+**Cost.** A script whose steps can reach a dated folder misses until `ignore` names it, which undoes the fixes of [TD1](TD1-a-dated-folder-ends-the-run.md) and [TG3](TG3-a-numbered-folder-ends-the-run.md). If `build` makes that folder, a single replacement ends the run.

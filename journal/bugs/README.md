@@ -7,7 +7,6 @@ how it was fixed, which test shows it and what the fix cost.
 
 ## Open
 
-- [BK5: A chosen path passes for a dated one of the same name](BK5-a-path-has-a-dated-namesake.md).
 - [BU13: Three jobs on a loaded machine did not go on](BU13-jobs-on-a-loaded-machine-did-not-go-on.md). Open. A later stall of `groups-etcd` was put down to [CE3](CE3-a-damaged-entry-stops-a-client-for-good.md), which is mended, and may have been this one too.
 - [BU24: A GPU's message has no way but a queue pair](BU24-a-gpus-message-needs-a-queue-pair.md). Open. No fix has been tried, since it needs a GPU to test.
 - [BU25: About 5 direct seeds in 1,000 leave a healthy link](BU25-direct-seeds-that-leave-a-healthy-link.md). Open. It is traced, and no fix was tried.
@@ -112,7 +111,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [TB9: Some scripts with DDP fail only at the fault](TB9-ddp-scripts-fail-only-at-the-fault.md).
 - [TB11, TB15, TB19: Yet more sound scripts are refused](TB11-more-sound-scripts-are-refused.md).
 - [TC1: A hook waits beside another group's call](TC1-a-hook-waits-beside-another-groups-call.md).
-- [TG3, TH2: A numbered folder ends the run](TG3-a-numbered-folder-ends-the-run.md).
 - [X3: Hosts alone miss some losses of large frames](X3-large-frames-and-hosts-alone.md). Partly mended. A busy link that loses 5% or more is now mostly left in time. A light loss on a slow link is not.
 - [X1001: Hosts alone leave a link that loses nearly everything late, or never](X1001-a-link-that-loses-nearly-everything.md). Partly mended. It is in time on the model. With real ranks on busy cores it is now left, but may be late.
 - [X1405: One failure is given two causes](X1405-two-causes-for-one-failure.md). Partly mended. Ranks that reach most of the deciders are given one cause, and the rest is impossible. The outcome and the step are always the same.
@@ -195,6 +193,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [BK1: One kill puts a sweep out of step, if rank 0 serves PyTorch's store](BK1-a-kill-puts-a-sweep-out-of-step.md).
 - [BK3: The upgrade step said that clocks, dated folders and drawn seeds need nothing](BK3-the-upgrade-step-excuses-too-much.md).
 - [BK4: A setting passes for a clock's reading or a dated path](BK4-a-setting-passes-for-a-clock-or-a-dated-path.md).
+- [BK5: A chosen path passes for a dated one of the same name](BK5-a-path-has-a-dated-namesake.md).
 - [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
 - [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
 - [BU10, BU40, BU41: The README overstated, and fuzz targets lay in a patch](BU40-the-readme-overstated.md).
@@ -676,6 +675,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [TF1: A slow agent keeps a finished run's snapshots](TF1-a-slow-agent-keeps-a-finished-runs-snapshots.md).
 - [TG1: A recovery waits 5 s for each of a loader's workers](TG1-a-recovery-waits-for-each-worker.md).
 - [TG2: A killed rank's workers never end](TG2-a-killed-ranks-workers-never-end.md).
+- [TG3, TH2: A numbered folder ends the run](TG3-a-numbered-folder-ends-the-run.md).
 - [TG6: With a twin, a pause before a snapshot costs the join timeout](TG6-a-twin-makes-a-pause-cost-the-join-timeout.md).
 - [TS1: The test of a full switch times out if the switch shares its core](TS1-a-full-switch-needs-a-core.md). Mended, for root.
 - [TS2: Under a profiler, an interrupted asynchronous call lands after its exception](TS2-a-late-write-under-a-profiler.md). Mended. It came with `b2dca654`, and was never released.

@@ -12,4 +12,4 @@
 
 **Test.** `test_td1_` in `python/tests/test_train_checkpoints.py`.
 
-**Cost.** A name that differs, and is neither drawn nor [a numbered folder's](TG3-a-numbered-folder-ends-the-run.md), must still be in `ignore`.
+**Cost.** This let another trial's data pass for a log's folder. Since [BK5](BK5-a-path-has-a-dated-namesake.md), any name that differs must be in `ignore`, and the message gives that line.

@@ -1,6 +1,6 @@
 # TG3, TH2: A numbered folder ends the run
 
-**State:** partly mended.
+**State:** mended.
 
 **Found by.** The testing of `train` with a fresh batch of scripts, on `9bd2e6a9`.
 
@@ -12,6 +12,8 @@
 
 Left (TH2): a folder that takes the first free number, one that a helper makes and returns, and one of which only a subfolder is made by name. To excuse any directory that this process has made would cover those, but also a cache that is named after a setting.
 
-**Test.** `test_tg3_` in `python/tests/test_train_checkpoints.py`. `test_known_issue_or_by_the_first_number_that_is_free` there is expected to fail.
+Since [BK5](BK5-a-path-has-a-dated-namesake.md) no folder is excused. All of these miss, with the line of `ignore` that lets them resume. So this is closed as the contract, and not by making such scripts resume unchanged.
 
-**Cost.** Such a folder, or one that a library numbers, must still be in `ignore`.
+**Test.** `test_tg3_` and `test_th2_` in `python/tests/test_train_checkpoints.py`.
+
+**Cost.** Any numbered folder must be in `ignore`.

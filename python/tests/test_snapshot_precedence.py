@@ -93,10 +93,13 @@ def test_latest_is_refused_without_a_start(attempt, tmp_path):
 
 
 @pytest.mark.parametrize("last", [9, 10])
-def test_the_snapshot_stays_if_its_replay_writes_only_the_latest_again(attempt, tmp_path, last):
+@pytest.mark.parametrize(("every", "resumed"), [(4, 8), (50, 2)])
+def test_the_snapshot_stays_if_its_replay_writes_only_the_latest_again(
+    attempt, tmp_path, last, every, resumed
+):
     """The kill comes in the step that writes it, or before the next snapshot has committed."""
-    *_, found = starts(attempt, tmp_path, [("A", last), ("B", last + 1), ("A", 15)], every=50)
-    assert found == [2]
+    *_, found = starts(attempt, tmp_path, [("A", last), ("B", last + 1), ("A", 15)], every=every)
+    assert found == [resumed]
 
 
 def test_it_yields_to_the_second_of_two_checkpoints_in_a_row(attempt, tmp_path):

@@ -234,7 +234,7 @@ def test_tc4_a_drawn_name_beside_a_chosen_seed_does_not_hide_it(attempt, tmp_pat
     assert attempt(partial(script, 2)) == 0
 
 
-def add_up(memory, term, dies_at=-1):
+def add_up(memory, term, dies_at=-1, ignore=()):
     """Only the first step uses the term. Gives the first step that it has run."""
     seen = []
 
@@ -246,7 +246,7 @@ def add_up(memory, term, dies_at=-1):
                 raise KeyboardInterrupt
             total.add_(0 if n else term(n))
 
-        return Run(step, {"total": (total := torch.zeros(1))}, ignore=[seen, "dies_at"])
+        return Run(step, {"total": (total := torch.zeros(1))}, ignore=[seen, "dies_at", *ignore])
 
     with contextlib.suppress(KeyboardInterrupt):
         train(build, STEPS, every=2, memory=memory)
@@ -330,7 +330,7 @@ def in_a_path_beside_a_clock(memory, number, *end):
 
 def in_a_path_beside_a_dated_one(memory, number, *end):
     table = {"data": f"data/{number}", "out": f"runs/{time.time_ns()}"}
-    return add_up(memory, lambda n: int(table["data"][-1]), *end)
+    return add_up(memory, lambda n: int(table["data"][-1]), *end, ignore=["table.out"])
 
 
 def in_a_number_as_large_as_a_time(memory, number, *end):
@@ -363,8 +363,12 @@ def in_a_path_with_a_dated_namesake(memory, number, *end):
     return add_up(memory, lambda n: int(path[-1]), *end)
 
 
+def in_a_drawn_path(memory, number, *end):
+    path = f"data/{random.randint(number, number)}"
+    return add_up(memory, lambda n: int(path[-1]), *end)
+
+
 TODAY = time.time() // 1e5 * 1e5
-BY_NAME = pytest.mark.xfail(strict=True, reason="BK5: the source is read by names")
 
 
 @pytest.mark.parametrize(
@@ -376,7 +380,8 @@ BY_NAME = pytest.mark.xfail(strict=True, reason="BK5: the source is read by name
         in_a_date,
         in_the_order_of_numbers,
         in_a_librarys_module,
-        pytest.param(in_a_path_with_a_dated_namesake, marks=BY_NAME),
+        in_a_path_with_a_dated_namesake,
+        in_a_drawn_path,
         that_only_a_library_reads,
         in_a_librarys_object,
         in_a_member_that_has_gone,
@@ -401,7 +406,7 @@ def test_a_files_contents_are_the_callers_to_keep(attempt, tmp_path):
     assert [attempt(partial(script, *it)) for it in ((1, 7), (2, -1))] == [None, 6]
 
 
-def test_tc5_a_deadline_a_dated_folder_and_an_ignored_step_are_no_settings(attempt, tmp_path):
+def test_tc5_a_deadline_and_an_ignored_folder_and_step_are_no_settings(attempt, tmp_path):
     def script(done, dies_at):
         meta, deadline, seen = {"step": done}, time.time() + 3600, []
         folder = f"runs/{time.time_ns()}"
@@ -417,7 +422,8 @@ def test_tc5_a_deadline_a_dated_folder_and_an_ignored_step_are_no_settings(attem
                     model.eval(), print(folder), model.train()
 
             optimizer = torch.optim.SGD((model := torch.nn.Linear(1, 1)).parameters())
-            return Run(step, dict(model=model, optimizer=optimizer), ignore=[seen, meta, "dies_at"])
+            state = dict(model=model, optimizer=optimizer)
+            return Run(step, state, ignore=[seen, meta, "dies_at", "folder"])
 
         with contextlib.suppress(KeyboardInterrupt):
             train(build, STEPS, every=2, memory=tmp_path)

@@ -1,8 +1,10 @@
 """Scripts that write logs and checkpoints, and read those when they start again."""
 
 import argparse
+import ast
 import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -61,28 +63,39 @@ def fit(memory, make, *ignore):
     return seen[0]
 
 
-@pytest.mark.parametrize("kind", [Trainer, Saving])
-def test_td1_build_may_pass_a_dated_folder_on(attempt, tmp_path, kind):
-    def script(dies_at):
-        folder = f"runs/{time.time_ns()}"
-        return fit(
-            tmp_path, lambda seen: kind({"best": os.path.join(folder, "best")}, dies_at, seen)
-        )
+def advised(refusal):
+    """The names that a refusal says to ignore."""
+    return ast.literal_eval(re.search(r"`ignore=(\[.*\])`", refusal)[1])
 
-    assert [attempt(partial(script, it)) for it in (5, 7, -1)] == [0, 4, 6]
+
+@pytest.mark.parametrize("kind", [Trainer, Saving])
+def test_td1_build_may_pass_a_dated_folder_on_if_ignore_names_it(attempt, tmp_path, kind):
+    def script(dies_at, *ignore):
+        def make(seen):
+            return kind({"best": os.path.join(folder, "best")}, dies_at, seen)
+
+        folder = f"runs/{time.time_ns()}"
+        return fit(tmp_path, make, *ignore)
+
+    named = partial(attempt, GRAYWIRE_RUN="a")
+    assert named(partial(script, 5)) == 0
+    ignore = advised(named(partial(script, 7)))
+    assert [named(partial(script, it, *ignore)) for it in (7, -1)] == [4, 6]
 
 
 def test_td1_or_make_one(attempt, tmp_path):
-    def script(dies_at):
-        return fit(tmp_path, lambda seen: Trainer(f"runs/{os.getpid()}", dies_at, seen))
+    def script(dies_at, *ignore):
+        return fit(tmp_path, lambda seen: Trainer(f"runs/{os.getpid()}", dies_at, seen), *ignore)
 
-    assert [attempt(partial(script, it)) for it in (7, -1)] == [0, 6]
+    named = partial(attempt, GRAYWIRE_RUN="a")
+    assert named(partial(script, 7)) == 0
+    assert named(partial(script, -1, *advised(named(partial(script, -1))))) == 6
 
 
 NUMBERED = """
 import os, pathlib, sys, torch, torch.distributed as dist, graywire.torch
 dist.init_process_group("graywire", store=dist.HashStore(), rank=0, world_size=1)
-os.makedirs(counted := f"runs/{len(list(pathlib.Path().glob('runs/*'))):03d}")
+os.makedirs(counted := f"runs/{len(list(pathlib.Path().glob('runs/*'))):03d}", exist_ok=True)
 scheduled = pathlib.Path(os.environ["SLURM_JOB_ID"])
 scheduled.mkdir()
 
@@ -92,7 +105,7 @@ def build():
         print(n, flush=True), torch.save(n, best), torch.save(n, last)
         if n == 7:
             os._exit(0)
-    return graywire.torch.Run(step, {})
+    return graywire.torch.Run(step, {}, ignore=os.environ["GRAYWIRE_TEST_IGNORE"].split())
 
 graywire.torch.train(build, 9, every=2, memory="memory")
 """
@@ -102,18 +115,27 @@ def test_tg3_or_one_that_is_numbered_by_a_count_or_by_the_scheduler(tmp_path):
     assert_resumes(tmp_path, NUMBERED)
 
 
-@pytest.mark.xfail(strict=True, reason="TH2: only a listing shows that a folder is numbered")
-def test_known_issue_or_by_the_first_number_that_is_free(tmp_path):
+def test_th2_or_by_the_first_number_that_is_free(tmp_path):
     count = "len(list(pathlib.Path().glob('runs/*')))"
     assert_resumes(tmp_path, NUMBERED.replace(count, "int(os.path.exists('runs/000'))"))
 
 
 def assert_resumes(tmp_path, program):
     (tmp_path / "program.py").write_text(program)
-    for job, first in ("4711", b"0"), ("4712", b"6"):
-        variables = os.environ | {"GRAYWIRE_RUN": "a", "SLURM_JOB_ID": job}
-        options = dict(cwd=tmp_path, env=variables, timeout=PATIENCE_S)
-        assert subprocess.check_output([sys.executable, "program.py"], **options).startswith(first)
+
+    def start(job, ignore=()):
+        variables = {
+            "GRAYWIRE_RUN": "a",
+            "SLURM_JOB_ID": job,
+            "GRAYWIRE_TEST_IGNORE": " ".join(ignore),
+        }
+        options = dict(cwd=tmp_path, env=os.environ | variables, timeout=PATIENCE_S)
+        return subprocess.run(
+            [sys.executable, "program.py"], capture_output=True, text=True, **options
+        )
+
+    assert start("4711").stdout.startswith("0")
+    assert start("4713", advised(start("4712").stderr)).stdout.startswith("6")
 
 
 def test_tg6_a_later_snapshot_waits_no_longer_for_a_twins_sake(attempt, tmp_path):

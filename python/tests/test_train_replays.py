@@ -156,7 +156,7 @@ def whole_state():
 
 def session_of(objects):
     state = State(objects)
-    return types.SimpleNamespace(state=state, seal=Seal({}, (), state), former={})
+    return types.SimpleNamespace(state=state, seal=Seal({}, (), state), former={}, dropped={})
 
 
 CHANGES = {

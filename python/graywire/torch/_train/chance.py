@@ -1,6 +1,7 @@
 """The states of random generators."""
 
 import contextlib
+import functools
 import pickle
 import random
 from collections.abc import Iterator
@@ -12,10 +13,12 @@ import torch
 GENERATORS = torch.Generator, np.random.RandomState, np.random.Generator, random.Random
 #: The global generators of the host.
 GLOBAL = random.random.__self__, np.random.mtrand._rand, torch.default_generator  # type: ignore[attr-defined]
+#: With no GPU, PyTorch would search for the driver each time.
+_has_gpus = functools.cache(torch.cuda.is_available)
 
 
 def generators() -> Any:
-    gpus = torch.cuda.get_rng_state_all() if torch.cuda.is_available() else []
+    gpus = torch.cuda.get_rng_state_all() if _has_gpus() else []
     # As one array, Python's 625 numbers are pickled much sooner.
     version, numbers, gauss = random.getstate()
     return (version, np.array(numbers), gauss), np.random.get_state(), torch.get_rng_state(), gpus

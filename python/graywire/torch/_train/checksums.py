@@ -17,10 +17,9 @@ from torch.nn import Module
 
 from graywire._native import Memory, digest
 from graywire.torch._train import chance, loaders
-from graywire.torch._train.packing import local, pack, raw
+from graywire.torch._train.packing import local, raw
 from graywire.torch._train.parts import Inspector, is_value
 from graywire.torch._train.paths import Views, by_path, path_of, values, walk
-from graywire.torch._train.pieces import name_of
 from graywire.torch._train.seal import Seal
 from graywire.torch._train.session import Session
 
@@ -49,11 +48,10 @@ def checksum(session: Session, step: int, slices: int) -> tuple[int, int]:
     held = [x for it in state.tables() for x in (it.values() if isinstance(it, dict) else [it])]
     others = state.settings() + [it for it in held if not isinstance(it, torch.Tensor)]
     views = (reader := _Reader(session.seal, step, few)).read(others)
-    found = sorted(by_path(values(views), session.seal.names).items())
-    plain = [(it[0], session.former.get(it, it[1])) for it in found]
+    found = [*by_path(values(views), session.seal.names).items(), *session.dropped.values()]
+    plain = [(it[0], session.former.get(it, it[1])) for it in sorted(found)]
     flags = [it.training for it in state.layers], [it.requires_grad for it in state.tensors]
-    drawn = name_of(pack(chance.generators()))
-    memories, chosen, size = [Memory(repr((plain, flags, drawn)).encode())], [], reader.size
+    memories, chosen, size = [Memory(repr((plain, flags)).encode())], [], reader.size
     weights = [*state.tensors, *(it.grad for it in state.tensors if it.is_leaf)]
     arrays = [it[1] for it in sorted(views, key=lambda it: it[0])]
     # An array in a long container comes up only once in each round of slices.
@@ -88,6 +86,7 @@ class _Reader(Inspector):
         seal, selves = self.seal, self.seal.state.roots() | {"<optimizers>": others}
         views = [(k, it, self.parts(it)) for k, it in selves.items() if id(it) not in seal.ignored]
         roots = {path_of(path, k): x for path, _, parts in views for k, x in parts.items()}
+        views += walk({"<generators>": chance.generators()}, {}, self, ())
         seen: Any = collections.ChainMap({}, seal.seen)
         return views + walk(roots, seen, self, seal.names)
 

@@ -18,7 +18,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
-from graywire import Communicator, _last_barrier, _lease
+from graywire import _last_barrier, _lease
 from graywire.torch._train import runs, watcher
 from graywire.torch._train.folder import Folder, entries, locking
 
@@ -28,9 +28,9 @@ _FIRST_VERSION = "1"
 
 
 class Directory:
-    def __init__(self, memory: str | os.PathLike[str], job: str, world: Communicator) -> None:
+    def __init__(self, memory: str | os.PathLike[str], job: str, rank: int, size: int) -> None:
         self.base, self.name, self.launch = Path(memory).absolute(), runs.name(), runs.launch()
-        self.rank, self.size = world.rank, world.size
+        self.rank, self.size = rank, size
         self.stem = stem_of(self.launch.run or job)
         self.root = self.base / self.stem
         #: Why the last folder could not be made, if it could not.

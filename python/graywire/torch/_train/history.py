@@ -23,7 +23,7 @@ from graywire.torch._train.session import Session
 #: A state of up to so many bytes is digested whole, however long that takes.
 _FEW_BYTES = 2**23
 #: Each row's CRC starts from this. Raise it when digests change, so that no old row is believed.
-_FORM = 2
+_FORM = 3
 CAUSES = (
     "It depends on a clock, a file, another process, a library's own state, or a kernel that is "
     "not deterministic. For such kernels, `compare=False` drops only this comparison"

@@ -1,7 +1,7 @@
 """A snapshot is a cache, and misses on any doubt.
 
-All that a step can reach must be as it was, unless `ignore` has it, or it is a clock's reading, the
-rank's place, or a path that the script draws at each start. Nothing asks what steps do with it.
+All that a step can reach must be as it was, unless `ignore` has it, or it is a clock's reading or
+the rank's place. Nothing asks what steps do with it. A path is neither, as it may lead to other data.
 """
 
 import collections
@@ -10,8 +10,7 @@ import os
 import socket
 import time
 from collections.abc import Container, Iterator
-from pathlib import PosixPath
-from types import CodeType, FunctionType, ModuleType
+from types import CodeType, ModuleType
 from typing import Any
 
 import torch
@@ -24,12 +23,11 @@ from graywire.torch._train.session import Session
 from graywire.torch._train.sources import Origins, is_beside
 from graywire.torch._train.trust import is_trusted
 
-#: A shorter text may be a part of another by chance.
-_SHORTEST_NAME = 3
 #: A number that is within so many seconds of the present is a time, as a deadline is.
 _YEAR_S = 365 * 24 * 3600
 #: The monotonic clock at this import, and how much earlier a script may have read it.
 _IMPORTED, _IMPORTS_S = time.monotonic(), 600
+_COPIED = int, float, str
 #: A launcher sets these anew for each job.
 _LAUNCHERS = "TORCHELASTIC_", "GRAYWIRE_", "MASTER_", "LOCAL_", "GROUP_"
 
@@ -37,13 +35,12 @@ _LAUNCHERS = "TORCHELASTIC_", "GRAYWIRE_", "MASTER_", "LOCAL_", "GROUP_"
 class Judge:
     """Says which of the differences between two labels count."""
 
-    def __init__(self, origins: Origins, session: Session, build: Any) -> None:
+    def __init__(self, origins: Origins, session: Session) -> None:
         assert session.seal.outer
         self.origins, self.seal, self._reached = origins, session.seal, session.reached
         self._outer, self._unwatched = session.seal.outer, session.seal.unwatched()
         self._given = _by_path(self._outer.made)
         self._built = _by_path(session.seal.made + session.inside)
-        self._build = getattr(build, "func", getattr(build, "__func__", build))
         #: All that a step can reach, by path.
         self._values = {k: it for k, it, _ in self._reached if k} | _by_path(self._reached)
 
@@ -75,19 +72,16 @@ class Judge:
     def may_differ(
         self, path: str, sources: Container[str] | None = None, has_moved: bool = True
     ) -> bool:
-        """Whether `build` has drawn that value as a path, or made it from one that may differ.
+        """Whether `ignore` has that value of `build`'s, or it is a copy of one that may differ.
 
         ``sources`` narrows the latter to some paths.
         """
         if self._is_ignored(path.rpartition(" (")[0] or path):
             return True
-        it = self._built.get(path)
-        for source, given in self._given.items():
-            is_open = sources is None or source in sources or _is_a_time(it)
-            if is_open and _comes_from(it, given) and self._is_incidental(source, it, has_moved):
-                return True
-        is_readable = _is_a_path(it) and type(self._build) is FunctionType
-        return is_readable and Origins(self._build).is_drawn(last_name(path))
+        kind = type(it := self._built.get(path))
+        alike = (k for k, x in self._given.items() if type(x) is kind in _COPIED and x == it)
+        opened = (k for k in alike if sources is None or k in sources or _is_a_time(it))
+        return any(self._is_incidental(k, it, has_moved) for k in opened)
 
     def settings(self, paths: set[str], has_moved: bool) -> set[str]:
         """Of the values from before `build`: a chosen seed, and those that a step can reach.
@@ -99,7 +93,8 @@ class Judge:
 
     def choices(self, paths: set[str]) -> set[str]:
         """Those, and all others that a process does not draw for itself."""
-        chosen = (it for it in paths if not self.origins.is_drawn(last_name(it)))
+        drawn = {it for it in paths if self.origins.is_drawn(last_name(it))}
+        chosen = (it for it in paths if it not in drawn or _is_a_path(self._given.get(it)))
         kept = (it for it in chosen if not self._is_incidental(it, self._given.get(it), False))
         return {it for it in kept if not self._is_ignored(it)} | self.settings(paths, True)
 
@@ -123,11 +118,8 @@ class Judge:
 
     def _is_incidental(self, path: str, it: Any, has_moved: bool) -> bool:
         is_a_place = type(it) is torch.device or (type(it) is str and it == socket.gethostname())
-        if is_a_place or (has_moved and self.origins.is_a_place(last_name(path))):
-            return True
-        # Another chosen path may lead to other data, and files are never compared.
-        is_new = _is_a_path(it) and any(map(self.origins.is_a_new_folder, path.split(".")))
-        return is_new or ((_is_a_path(it) or _is_a_time(it)) and self.origins.is_drawn(path))
+        follows = has_moved and not _is_a_path(it) and self.origins.is_a_place(last_name(path))
+        return is_a_place or follows or (_is_a_time(it) and self.origins.is_drawn(path))
 
     def _is_ignored(self, path: str) -> bool:
         """The snapshot may be from before `ignore` had it."""
@@ -159,13 +151,6 @@ def _is_a_time(it: Any) -> bool:
         return False
     is_an_uptime = max(_IMPORTED - _IMPORTS_S, _IMPORTED / 2) < it < time.monotonic()
     return abs(it - time.time()) < _YEAR_S or (is_an_uptime and not it.is_integer())
-
-
-def _comes_from(it: Any, given: Any) -> bool:
-    if isinstance(it, str | os.PathLike):
-        is_a_name = type(given) in (str, int, PosixPath) and len(str(given)) >= _SHORTEST_NAME
-        return is_a_name and str(given) in str(it)
-    return type(it) is type(given) in (int, float) and bool(it == given)
 
 
 def _variables_in(code: CodeType) -> Iterator[str]:

@@ -145,7 +145,7 @@ class _Training:
         run, session, twin, saved = claimed
         # Later, a thread may be one that a step has started to write a checkpoint.
         complaint = "" if self.furthest >= 0 else session.seal.shared_with_a_thread()
-        may_differ = Judge(self.snapshots.origins, session, self.build).may_differ
+        may_differ = Judge(self.snapshots.origins, session).may_differ
         complaint = complaint or session.adopt(saved.built if saved else twin.built, may_differ)
         if saved and (known := self.snapshots.record):
             # A load makes collective calls, so all ranks must come to it.
@@ -192,8 +192,7 @@ class _Training:
             del second, other
             if not twin.session:
                 gc.collect()
-        judge = Judge(self.snapshots.origins, session, self.build)
-        if not self.snapshots.claim(made, self.given, judge):
+        if not self.snapshots.claim(made, self.given, Judge(self.snapshots.origins, session)):
             return None
         self.origin = origin
         return run, session, twin, saved

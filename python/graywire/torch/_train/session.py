@@ -126,6 +126,8 @@ class Session:
         self.had: dict[str, str] = {}
         #: What a log's name was in the snapshot, by its path and what it is in this process.
         self.former: dict[tuple[str, str], str] = {}
+        #: The snapshot's values that `ignore` has named since, by their places among its contents.
+        self.dropped: dict[int, tuple[str, str]] = {}
         #: Whether `build` has registered an operator's kernel.
         self.has_kernels = False
 
@@ -194,8 +196,10 @@ class Session:
         with naming("the state cannot be saved"):
             self.had = had = self.contents.living()
             complaint = lost(had, self.contents.copied(selves))
-            kept = {path: self.former.get((path, it), it) for path, it in had.items()}
-            tensors = self.state.save(kept)
+            kept = [(path, self.former.get((path, it), it)) for path, it in had.items()]
+            for place, entry in self.dropped.items():
+                kept.insert(place, entry)
+            tensors = self.state.save(dict(kept))
             internals = self.state.save_internals(self.slots.save(), self.contents.flats())
         if before is not None and (
             path := next((k for k in before | had if had.get(k) != before.get(k)), "")
@@ -236,7 +240,9 @@ class Session:
         for path, it in self.fresh.items() & has.items():
             if had.get(path, it) != it and may_differ(path):
                 self.former[path, it] = has[path] = had[path]
-        return lost(had, has)
+        gone = ((at, it) for at, it in enumerate(had.items()) if it[0] not in has)
+        self.dropped = {at: it for at, it in gone if it[0] in self.seal.names}
+        return lost(had, has | dict(self.dropped.values()))
 
     def comparable(self, table: list[list[Any]], recorded: list[list[Any]]) -> list[list[Any]]:
         """The names of all ranks' pieces after a replay, with the recorded ones where they may differ."""

@@ -7,6 +7,7 @@ import math
 import os
 import secrets
 import sys
+from collections.abc import Sequence
 from types import FrameType
 from typing import Any
 
@@ -34,6 +35,14 @@ _log = logging.getLogger("graywire")
 _MOST_SEARCHES = 5
 #: After this many steps optimizers have made their state, so snapshots have their full size.
 _GROWN = 2
+_MOST_NAMES = 32
+
+
+def _line(odds: Sequence[list[str]]) -> str:
+    """What would let the snapshot be used. A name with words in it stands for no variable."""
+    names = sorted({x for it in odds for x in it if " " not in x.partition(" (")[0]})
+    advice = f". If no weight depends on these, add `ignore={names[:_MOST_NAMES]}` to the `Run`"
+    return advice if names else ""
 
 
 class Snapshots:
@@ -135,10 +144,10 @@ class Snapshots:
             is_elsewhere = self.label.has_another_place(theirs)
             odd = {it for it in odd if not judge.may_differ(it, others, is_elsewhere)}
             odd |= judge.choices(others) if is_strict else judge.settings(others, is_elsewhere)
-            rows = gather_late((min(odd, default=None), is_second))
-            if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(rows) if it[0]]:
-                if all(it[1] for it in rows):
-                    self.reasons[lineage] = f"it may be another call's, as {words[0]}"
+            odds, seconds = zip(*gather_late((sorted(odd)[:_MOST_NAMES], is_second)), strict=True)
+            if words := [f"`{it[0]}` differs on rank {at}" for at, it in enumerate(odds) if it]:
+                if all(seconds):
+                    self.reasons[lineage] = f"it may be another call's, as {words[0]}{_line(odds)}"
                     self.lineages.standings[lineage] = Standing.FOREIGN
                 return False
         elif record:
@@ -237,12 +246,12 @@ class Snapshots:
             made, given = self.label.differences(theirs := identity.decode(self.offered))
             odd = judge.settings(given, self.label.has_another_place(theirs))
             odd |= {it for it in made & fixed.keys() if not judge.may_differ(it, given)}
-        for rank, path in enumerate(gather_late(min(odd, default=""))):
-            if path:
+        for rank, paths in enumerate(odds := gather_late(sorted(odd)[:_MOST_NAMES])):
+            if paths:
                 # This is no refusal, since a restart of all ranks would not meet it again.
                 raise GraywireError(
-                    f"the replacement of rank {rank} has another `{path}` than the lost rank had. "
-                    "If no weight depends on that value, name it in `ignore`"
+                    f"the replacement of rank {rank} has another `{paths[0]}` than the lost rank "
+                    f"had{_line(odds)}"
                 )
 
     def _exit(self, has_returned: bool) -> None:
@@ -281,7 +290,7 @@ class Snapshots:
                 )
         self.job, self.reached, self.is_untroubled = min(rows)[1], max(reached), all(are_new + calm)
         if not self.is_open:
-            self.directory = Directory(self.memory, self.job, self.world)
+            self.directory = Directory(self.memory, self.job, self.world.rank, self.world.size)
             self.lineages = Lineages(self.directory, scripts[0], members, self.call)
             self.history = History(self.directory)
             for lineage in self.previous.lineages.own() if self.previous else ():
@@ -303,8 +312,7 @@ class Snapshots:
                     raise Refused(
                         f"this run has the name of another. Its snapshot of step {head.step} is not "
                         f"loaded: {why}. Give each run a GRAYWIRE_RUN of its own, or remove "
-                        f"{self.directory.stem} from each host's `memory`. If this is the same run, "
-                        "and no weight depends on a value that differs, name that in `ignore`"
+                        f"{self.directory.stem} from each host's `memory`"
                     )
             if lineage not in self.lineages.past:
                 self._warn_once(

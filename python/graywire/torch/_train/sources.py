@@ -5,6 +5,7 @@ import builtins
 import contextlib
 import functools
 import linecache
+import traceback
 import types
 from collections import ChainMap
 from collections.abc import Iterable, Iterator, Mapping
@@ -22,9 +23,6 @@ _FRESH |= {"SystemRandom", "randbits", "randbelow", "token_bytes", "token_hex", 
 _UNSEEDED = {"default_rng", "Random", "RandomState", "SeedSequence", "seed"}
 #: These differ from one process to the next.
 _OWN = {"getpid", "getppid", "gethostname", "uname", "strftime", "mkdtemp", "TemporaryDirectory"}
-#: A run's folder is numbered by how many there are, or by the scheduler.
-_LISTINGS = {"glob", "listdir", "iterdir", "scandir"}
-_JOB_NUMBERS = {"SLURM_JOB_ID", "SLURM_JOBID", "PBS_JOBID", "LSB_JOBID", "JOB_ID"}
 _DRAWS = {"randint", "randrange", "getrandbits", "random"}
 #: Among the names that have been seen, this says that no record is told from its fields.
 _WHOLE = "."
@@ -47,7 +45,8 @@ class Body:
 
     @functools.cached_property
     def root(self) -> list[Any]:
-        return _definitions(self.code.co_filename).get(_key(self.code), [])
+        line = 0 if self.code.co_name == "<module>" else self.code.co_firstlineno
+        return _definitions(self.code.co_filename).get((self.code.co_name, line), [])
 
     @functools.cached_property
     def parents(self) -> dict[ast.AST, ast.AST]:
@@ -69,20 +68,13 @@ class Body:
 class Origins:
     """Where values come from, in the code that has led to a call and the functions that it calls."""
 
-    def __init__(self, caller: types.FrameType | types.FunctionType) -> None:
-        """A function stands for itself and those that it calls."""
-        frame: types.FrameType | None = None
-        if isinstance(caller, types.FunctionType):
-            own, bodies = caller.__code__, {caller.__code__: Body.of(caller)}
-        else:
-            own, bodies, frame = caller.f_code, {}, caller
-        while frame:
-            if not is_trusted(frame.f_globals.get("__name__")):
-                bodies[frame.f_code] = Body(frame.f_code, frame.f_locals, frame.f_globals)
-            frame = frame.f_back
+    def __init__(self, caller: types.FrameType) -> None:
+        frames = (it for it, _ in traceback.walk_stack(caller))
+        scripts = (it for it in frames if not is_trusted(it.f_globals.get("__name__")))
+        bodies = {it.f_code: Body(it.f_code, it.f_locals, it.f_globals) for it in scripts}
+        self.code = own = caller.f_code
         queue = [it for code, it in bodies.items() if is_beside(code, own)]
         self._calls: list[ast.Call] = []
-        self.code = own
         #: By name, what is assigned to a variable or given for a parameter, and only the latter.
         self._values: dict[str, list[ast.AST]] = {}
         self._arguments: dict[str, list[ast.AST]] = {}
@@ -114,13 +106,12 @@ class Origins:
                         self._arguments.setdefault(name, []).append(argument)
                     if it.__code__ not in bodies and is_beside(it.__code__, own):
                         queue.append(bodies.setdefault(it.__code__, Body.of(it)))
-        self._sources = _OWN
         # A generator that has been given a chosen seed draws nothing of the process's own.
         seeds = [it for it in self._calls if word(it.func) == "seed"]
         chosen = (it for it in seeds if not self._has(it, _OWN | _DRAWS, set()))
         parts = (part for it in chosen for part in ast.walk(it))
-        if not any(it in self._numbers or isinstance(it, ast.Constant) for it in parts):
-            self._sources = _OWN | _DRAWS
+        is_chosen = any(it in self._numbers or isinstance(it, ast.Constant) for it in parts)
+        self._sources = _OWN if is_chosen else _OWN | _DRAWS
 
     def is_seed_drawn(self) -> bool:
         """Whether something drawn is given to a function that seeds, or is given as a seed."""
@@ -153,14 +144,6 @@ class Origins:
         node: Any = functools.reduce(ast.Attribute, others, ast.Name(first))  # type: ignore[arg-type]
         return self._has(node, self._sources, set())
 
-    def is_a_new_folder(self, name: str) -> bool:
-        """Whether the script makes a folder of that name, and numbers it anew at each start."""
-        makers = (it for it in self._calls if word(it.func) in ("mkdir", "makedirs"))
-        if name not in (word(part) for it in makers for part in ast.walk(it)):
-            return False
-        root = ast.Name(name)
-        return self._has(root, _LISTINGS, set()) or self._has(root, _JOB_NUMBERS, set(), False)
-
     def is_a_place(self, name: str) -> bool:
         """Whether it follows from where the rank runs, as its GPU does."""
         return self._has(ast.Name(name), {"LOCAL_RANK", "local_rank"}, set(), are_calls=False)
@@ -169,7 +152,7 @@ class Origins:
         self, root: ast.AST, sources: set[str], seen: set[str], are_calls: bool = True
     ) -> bool:
         for it in (parts := [root]):
-            # The record that holds a chosen seed or path may hold a drawn name too.
+            # The record that holds a chosen value may hold a drawn name too.
             is_field = isinstance(it, ast.Attribute | ast.Subscript) and _WHOLE not in seen
             given = self._fields.get(word(it), ()) if is_field else ()
             is_chosen = given and not any(self._has(x, sources, {_WHOLE}, are_calls) for x in given)
@@ -177,12 +160,10 @@ class Origins:
             if not (is_chosen or is_seed) or isinstance(it, ast.Call):
                 parts += ast.iter_child_nodes(it)
             if isinstance(it, ast.Call) and are_calls:
+                name, owner = word(it.func), word(getattr(it.func, "value", it.func))
+                is_fresh = name in _FRESH or (name in _UNSEEDED and not (it.args or it.keywords))
                 # A generator of the script's own is drawn only if its seed is.
-                is_own = (
-                    word(it.func) in _DRAWS
-                    and word(getattr(it.func, "value", it.func)) not in _DRAWS
-                )
-                if is_fresh(it) or (word(it.func) in sources and not is_own):
+                if is_fresh or (name in sources and (name not in _DRAWS or owner in _DRAWS)):
                     return True
             elif (name := word(it)) and name not in seen:
                 seen.add(name)
@@ -256,12 +237,6 @@ def is_beside(code: types.CodeType, scripts: types.CodeType) -> bool:
     return its in ("", own)
 
 
-def is_fresh(call: ast.Call) -> bool:
-    """Whether it reads a clock or the system's entropy."""
-    name = word(call.func)
-    return name in _FRESH or (name in _UNSEEDED and not (call.args or call.keywords))
-
-
 def word(node: ast.AST) -> str:
     """The last name in `rate`, `options.rate` or `options["rate"]`."""
     match node:
@@ -309,10 +284,6 @@ def _unpacked(target: ast.AST, value: ast.AST) -> list[tuple[ast.AST, ast.AST]]:
     if isinstance(value, ast.Tuple) and len(value.elts) == len(parts):
         parts = value.elts
     return [it for pair in zip(target.elts, parts, strict=True) for it in _unpacked(*pair)]
-
-
-def _key(code: types.CodeType) -> tuple[str, int]:
-    return code.co_name, 0 if code.co_name == "<module>" else code.co_firstlineno
 
 
 @functools.lru_cache(1024)
