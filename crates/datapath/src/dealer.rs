@@ -82,6 +82,12 @@ impl Dealer {
         self.dataflow.skip_to(first);
     }
 
+    /// Takes the first call that is not [planned](Self::planned) to need no plan. Returns a member that has sent a
+    /// piece of it all the same.
+    pub fn pass(&mut self) -> Option<Member> {
+        self.dataflow.pass()
+    }
+
     /// Frees the room that it has grown.
     pub fn shed(&mut self) {
         self.dataflow.shed();

@@ -19,6 +19,7 @@
 //! The engine calls the first thread's parts inline, so a call of one round changes no thread.
 
 mod buffers;
+mod carried;
 pub mod compute;
 mod config;
 mod counters;
@@ -42,6 +43,7 @@ mod shared_buffer;
 mod worker;
 
 pub use buffers::Buffers;
+pub use carried::Carriage;
 pub use config::{CarrierKind, Config, Detection, Network, Policy, Uplinks};
 pub use counters::{NicCounters, Totals};
 pub use dataflow::ShareProgress;

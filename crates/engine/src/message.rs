@@ -9,7 +9,7 @@ use graywire_wire::{Rank, Time};
 
 use crate::GroupId;
 use crate::entry::encode;
-use crate::outcome::{CallDigest, CommitMessage, Instance};
+use crate::outcome::{CallDigest, Carried, CommitMessage, Instance};
 
 /// Another rank's message, by whatever route it has come.
 pub(crate) type Message = graywire_datapath::Message<MessageKind>;
@@ -24,6 +24,8 @@ pub(crate) enum MessageKind {
         number: u64,
     },
     CommitMessage(CommitMessage),
+    /// The same for a carried call, whose [`Cargo`] is the body. With a result comes its lag.
+    Laden(CommitMessage, u8),
     /// The body is an entry for the job's log, which cannot wait for the store. It names its own epoch.
     /// With it comes the time that the sender has to settle a call.
     Entry(Purpose, Option<Hurry>),
@@ -63,6 +65,30 @@ pub(crate) enum MessageKind {
     AskWait(Duration),
     /// The body, if any, says what has kept the sender's caller away for most of that time.
     AnswerWait,
+}
+
+/// What a commit message brings of a carried call.
+pub(crate) enum Cargo {
+    /// With a vote for this number, the inputs of the sender's subtree.
+    Part(u64, Bytes),
+    /// With a proposal or a commit, the result of its last number.
+    Result(Carried),
+}
+
+impl Cargo {
+    /// What is in the `body` of a message that [is laden](MessageKind::Laden).
+    pub fn of(message: CommitMessage, lag: u8, mut body: Bytes) -> Option<Self> {
+        match message {
+            CommitMessage::Propose(count, _) | CommitMessage::Commit(count) => {
+                Some(Self::Result(Carried { number: count.checked_sub(1)?, lag, bytes: body }))
+            }
+            CommitMessage::Vote(number, _, arbiter) => {
+                body.truncate(body.len().checked_sub(arbiter.map_or(0, |it| size_of_val(&it)))?);
+                Some(Self::Part(number, body))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// Why an entry is sent straight to a rank.
@@ -179,6 +205,11 @@ const SMALL_SEND_BYTES: u64 = 256 << 10;
 /// communicator or election has this number.
 const MESSAGES_STREAM: u64 = 4;
 
+/// A laden vote's arbiter, if it names one, follows its part.
+const LADEN_VOTE: u8 = 0x50;
+const LADEN_VOTE_WITH_ARBITER: u8 = 0x51;
+const LADEN_PROPOSAL: u8 = 0x52;
+const LADEN_COMMIT: u8 = 0x53;
 const ASK_WAIT: u8 = 0x23;
 const ANSWER_WAIT: u8 = 0x24;
 
@@ -198,6 +229,15 @@ impl MessageKind {
             }
             Self::CommitMessage(CommitMessage::Accept(count)) => (0x3e, 0, count, 0),
             Self::CommitMessage(CommitMessage::Made(count)) => (0x3f, 0, count, 0),
+            Self::Laden(CommitMessage::Vote(number, digest, arbiter), _) => {
+                let code = arbiter.map_or(LADEN_VOTE, |_| LADEN_VOTE_WITH_ARBITER);
+                (code, digest.lag.into(), number, digest.signature)
+            }
+            Self::Laden(message, lag) => {
+                let (_, _, count, arbiter) = Self::CommitMessage(message).pack();
+                let is_commit = matches!(message, CommitMessage::Commit(_));
+                (if is_commit { LADEN_COMMIT } else { LADEN_PROPOSAL }, lag.into(), count, arbiter)
+            }
             Self::Entry(purpose, hurry) => {
                 let spans = hurry.map(|it| [it.pace, it.left]).unwrap_or_default();
                 let [pace, left] = spans.map(|it| (Time::ZERO + it).0);
@@ -232,10 +272,22 @@ impl MessageKind {
 
     fn unpack_own((code, small, first, second): Words, body: &[u8]) -> Option<Self> {
         let time = || Duration::from_millis(small.into());
+        let (lag, signature) = (small as u8, second);
+        let laden_vote =
+            |it| CommitMessage::Vote(first, CallDigest { signature, balance: 0, lag }, it);
         Some(match code {
+            LADEN_VOTE => Self::Laden(laden_vote(None), 0),
+            LADEN_VOTE_WITH_ARBITER => {
+                let arbiter = Instance::new(u64::from_le_bytes(*body.last_chunk()?))?;
+                Self::Laden(laden_vote(Some(arbiter)), 0)
+            }
+            LADEN_PROPOSAL => {
+                Self::Laden(CommitMessage::Propose(first, Instance::new(second)), lag)
+            }
+            LADEN_COMMIT => Self::Laden(CommitMessage::Commit(first), lag),
             1 => Self::CommitMessage(CommitMessage::Vote(
                 first,
-                CallDigest { signature: second, balance: small },
+                CallDigest { signature, balance: small, lag: 0 },
                 postcard::from_bytes(body).ok(),
             )),
             2 => Self::CommitMessage(CommitMessage::Commit(first)),

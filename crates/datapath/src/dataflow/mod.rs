@@ -138,6 +138,12 @@ impl Dataflow {
         self.planned = self.planned.max(number);
     }
 
+    /// Expects no run for the next number, and returns a member whose piece of it has come.
+    pub fn pass(&mut self) -> Option<Member> {
+        self.planned += 1;
+        Some(self.early.get(&(self.planned - 1))?.front()?.0)
+    }
+
     fn index_of(&self, number: u64) -> Option<usize> {
         self.runs.binary_search_by_key(&number, |it| it.0).ok()
     }

@@ -42,6 +42,12 @@ impl Engine {
         self.effects.orders.demand = Demand::Proven;
     }
 
+    /// Gives even the smallest calls a plan, so that a test can reach the commit of large calls with a
+    /// few bytes. That must come before any other input, and every rank of the job must do the same.
+    pub fn plan_small_calls(&mut self) {
+        self.effects.plans_small_calls = true;
+    }
+
     /// The next order, and the worker that it is for, counted in the order in which they were made.
     pub fn poll_order(&mut self) -> Option<(usize, Order)> {
         self.effects.orders.pop()

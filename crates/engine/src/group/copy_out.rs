@@ -26,15 +26,11 @@ pub(super) struct CopyOut {
 
 impl CopyOut {
     pub fn push(&mut self, seq: u64, pending: PendingCall, effects: &mut Effects) {
-        let PendingCall { ticket, buffers, call, result, whole, workers, .. } = pending;
+        let PendingCall { ticket, buffers, result, whole, workers, .. } = pending;
         if let Some(whole) = whole {
             buffers.replace_shared(whole);
         }
-        effects.output.garbage.add(buffers.commit(if call.is_rendezvous() {
-            Pieces::new()
-        } else {
-            result
-        }));
+        effects.output.garbage.add(buffers.commit(result));
         // Whoever is running takes the next pieces, so a worker that is stuck holds none up.
         effects.orders.tell(workers, || Command::Write(buffers.claim().clone()));
         self.queue.push_back(Committed {

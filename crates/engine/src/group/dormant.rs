@@ -22,9 +22,21 @@ pub(crate) struct Counters {
     deadline: Time,
     free_since: Time,
     last_called_at: Time,
-    /// What its epochs' ends have left, if any has ended.
-    past: Option<Box<(Causes, Doubts)>>,
+    /// Unless it has been used only for collectives, none of which has failed.
+    past: Option<Box<Past>>,
+}
+
+#[derive(Default)]
+struct Past {
+    causes: Causes,
+    doubts: Doubts,
     point_to_point: Option<Box<PointToPoint>>,
+}
+
+impl Counters {
+    fn has_messages(&self) -> bool {
+        self.past.as_ref().is_some_and(|it| it.point_to_point.is_some())
+    }
 }
 
 impl Dormant {
@@ -38,15 +50,19 @@ impl Dormant {
             && !fence.is_up()
             && epoch.diagnosis.is_unused()
             && epoch.replan.is_unused()
-            && epoch.executor.is_empty();
+            && epoch.executor.is_empty()
+            && epoch.carrying.is_empty();
+        participant.shed();
         if !is_plain {
             epoch.executor.shed();
             epoch.replan.shed();
             return Self::Whole(group);
         }
-        participant.shed();
         let Group { membership, participant, epoch, causes, last_step, point_to_point, .. } =
             *group;
+        let point_to_point = (!point_to_point.is_unused()).then(|| Box::new(point_to_point));
+        let has_past = epoch.number > 0 || point_to_point.is_some();
+        let doubts = if epoch.number > 0 { group.doubts } else { Doubts::default() };
         Self::Counters(Box::new(Counters {
             membership,
             // A copy has none of the room that the original's collections have grown.
@@ -57,8 +73,7 @@ impl Dormant {
             deadline: epoch.termination.deadline.map_or(Time::NEVER, |it| Time::ZERO + it),
             free_since: epoch.diagnosis.probe.free_since.unwrap_or(Time::NEVER),
             last_called_at: epoch.diagnosis.probe.last_called_at,
-            past: (epoch.number > 0).then(|| Box::new((causes, group.doubts))),
-            point_to_point: (!point_to_point.is_unused()).then(|| Box::new(point_to_point)),
+            past: has_past.then(|| Box::new(Past { causes, doubts, point_to_point })),
         }))
     }
 
@@ -73,7 +88,7 @@ impl Dormant {
     pub fn require_step(&mut self) {
         match self {
             Self::Whole(group) => group.require_step(),
-            Self::Counters(it) if it.membership.size() > 1 || it.point_to_point.is_some() => {
+            Self::Counters(it) if it.membership.size() > 1 || it.has_messages() => {
                 it.participant.require_step()
             }
             Self::Counters(_) => {}
@@ -98,9 +113,10 @@ impl Dormant {
         group.epoch.diagnosis.probe.free_since =
             Some(results.free_since).filter(|&it| it < Time::NEVER);
         group.epoch.diagnosis.probe.last_called_at = results.last_called_at;
-        (group.causes, group.doubts) = *results.past.unwrap_or_default();
+        let Past { causes, doubts, point_to_point } = *results.past.unwrap_or_default();
+        (group.causes, group.doubts) = (causes, doubts);
         group.last_step = results.last_step;
-        if let Some(point_to_point) = results.point_to_point {
+        if let Some(point_to_point) = point_to_point {
             group.point_to_point = *point_to_point;
         }
         group

@@ -5,6 +5,7 @@
 //! | Part | Concern |
 //! |---|---|
 //! | [`executor`] | The open collectives, which the data path plans and runs |
+//! | [`carried`] | The smallest of them, which ride on the votes and the commit |
 //! | [`shares`] | Giving shares of it to workers, and taking what they have done |
 //! | [`replan`] | Which plan a collective runs |
 //! | [`crate::outcome`] | Whether it committed |
@@ -18,6 +19,7 @@
 //! | [`dormant`] | What is left of it once it is dropped |
 
 mod bypass;
+mod carried;
 mod causes;
 mod context;
 mod copy_out;
@@ -47,6 +49,7 @@ use graywire_plan::{DegradedServer, Member};
 use graywire_wire::{Rank, Time};
 
 use self::bypass::Bypass;
+use self::carried::Carrying;
 use self::causes::Causes;
 use self::context::SendContext;
 use self::copy_out::CopyOut;
@@ -64,8 +67,8 @@ pub(crate) use self::timing::store_patience;
 pub use self::timing::{alarm_after, settling_margin};
 use crate::effects::Effects;
 use crate::entry::{FaultReport, LogEntry};
-use crate::message::{Message, MessageKind};
-use crate::outcome::{CallDigest, MemberState, Output, Participant, Record, Start};
+use crate::message::{Cargo, Message, MessageKind};
+use crate::outcome::{CallDigest, CommitMessage, MemberState, Output, Participant, Record, Start};
 use crate::{Cause, Event, GroupSnapshot};
 
 /// Everything that is thrown away when an epoch ends.
@@ -76,6 +79,7 @@ struct Epoch {
     /// Its join, once another member has said that it committed.
     start: Option<Start>,
     executor: Executor,
+    carrying: Carrying,
     replan: Replan,
     termination: Termination,
     bypass: Bypass,
@@ -89,6 +93,7 @@ impl Epoch {
             first_seq: participant.ledger().earlier_collectives(),
             start: None,
             executor: Executor::new(resources.clone()),
+            carrying: Carrying::default(),
             replan: Replan::new(Arc::clone(&membership.layout), resources.options),
             termination: Termination::default(),
             bypass: Bypass::default(),
@@ -209,8 +214,12 @@ impl Group {
                 executor.handle_data((from, kind, message.body), &mut context.for_data())
             }
             MessageKind::Splits { number } => executor.handle_splits(from, number, &message.body),
-            MessageKind::CommitMessage(commit_message) => {
-                self.participant.handle_commit_message(from, message.epoch, commit_message)
+            MessageKind::CommitMessage(it) => self.handle_commit_message(from, it, effects),
+            MessageKind::Laden(it, lag) => {
+                Cargo::of(it, lag, message.body)
+                    .into_iter()
+                    .for_each(|it| self.handle_cargo(from, it));
+                self.handle_commit_message(from, it, effects)
             }
             MessageKind::Answer { .. } => {
                 diagnosis.probe.handle_answer(from, message.kind, &message.body, context)
@@ -279,6 +288,7 @@ impl Group {
                 }
             }
         }
+        self.announce_carried(effects.now);
         self.follow_outcome(effects);
 
         let Epoch { executor, termination, .. } = &mut self.epoch;
@@ -311,8 +321,9 @@ impl Group {
         if self.is_copying_out() {
             return Time::ZERO;
         }
-        let Epoch { diagnosis, executor, .. } = &self.epoch;
+        let Epoch { diagnosis, executor, carrying, .. } = &self.epoch;
         let diagnose = diagnosis.next_wake(executor, self.slots(), &self.membership);
+        let diagnose = diagnose.min(carrying.next_wake());
         let settle = match self.calm_until() < diagnose {
             true => self.terminate_at().min(self.bypass_at()).min(diagnose),
             false => diagnose,
@@ -417,6 +428,26 @@ impl Group {
         }
     }
 
+    fn handle_commit_message(
+        &mut self,
+        from: Member,
+        message: CommitMessage,
+        effects: &mut Effects,
+    ) {
+        self.participant.handle_commit_message(from, self.epoch.number, message);
+        if let CommitMessage::Vote(number, ..) = message {
+            self.compare_votes(number, effects);
+        }
+    }
+
+    /// Disputes a call for which a child has cast another's vote. If that one is carried, no piece would show it.
+    fn compare_votes(&mut self, number: u64, effects: &mut Effects) {
+        let own = self.epoch.executor.get(number).map(|it| it.digest.signature);
+        if let Some(child) = own.and_then(|it| self.participant.dissenter(number, it)) {
+            self.dispute(number, child, effects);
+        }
+    }
+
     fn dispute(&mut self, number: u64, with: Member, effects: &mut Effects) {
         if !self.epoch.diagnosis.has_mismatch() {
             self.freeze(
@@ -433,7 +464,18 @@ impl Group {
                     SendContext { membership: &self.membership, epoch, effects }
                         .say(to, MessageKind::CommitMessage(commit_message));
                 }
+                Output::SendPart(parent, vote) => self.send_part(parent, vote, effects),
+                Output::Carry(to, epoch, commit_message, result) => {
+                    SendContext { membership: &self.membership, epoch, effects }.send(
+                        to,
+                        MessageKind::Laden(commit_message, result.lag),
+                        result.bytes,
+                    );
+                }
+                Output::Sum(number, lag) => self.make_result(number, lag, effects),
+                Output::Result(number, result) => self.keep_result(number, &result, effects),
                 Output::Committed(count) => {
+                    self.epoch.carrying.handle_commit(effects.now, count);
                     while let Some((number, call)) =
                         self.epoch.executor.pop_below(count, &mut effects.output.garbage)
                     {

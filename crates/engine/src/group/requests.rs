@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use graywire_datapath::Loan;
 use graywire_wire::Time;
 
 use super::Group;
+use super::carried::CarriedCall;
 use super::executor::PendingCall;
 use crate::effects::Effects;
 use crate::entry::FaultReport;
@@ -134,13 +136,16 @@ impl Group {
         {
             // A member that has quit plans nothing more, so this only holds the call's place until the record.
             self.freeze(FaultReport::Invalid(problem), effects);
-            call = Call { step: call.step, ..Call::RENDEZVOUS };
+            call = Call { step: call.step, ..Call::BARRIER };
         }
-        let (seq, bytes) =
-            (self.epoch.seq(self.epoch.executor.next_number()), buffers.lengths()[0] as u64);
+        let number = self.epoch.executor.next_number();
+        let (seq, bytes) = (self.epoch.seq(number), buffers.lengths()[0] as u64);
         effects.report(Event::Called { group: self.membership.id, seq, step, bytes });
-        if !call.needs_every_input() {
-            self.participant.announce(self.epoch.executor.next_number());
+        let carriage = call.carriage(&self.membership, &self.resources);
+        let carriage = carriage.filter(|it| it.result_bytes() == 0 || !effects.plans_small_calls);
+        let is_carried = carriage.is_some();
+        if !is_carried && !call.needs_every_input() {
+            self.participant.announce(number);
         }
         let preface = effects.preface.as_ref().map(|it| format!("{it} {}", buffers.meaning()));
         let meaning = preface.as_deref().unwrap_or(buffers.meaning());
@@ -161,7 +166,12 @@ impl Group {
             unfinished_shares: 0,
             result: Vec::new(),
             whole: None,
+            carried: carriage.map(|carriage| CarriedCall { carriage, input: Bytes::new() }),
         });
+        self.compare_votes(number, effects);
+        if is_carried && !self.participant.has_quit() {
+            self.begin_carried(number, effects);
+        }
     }
 
     /// Counts a collective, and says whether it takes the epoch's next number.

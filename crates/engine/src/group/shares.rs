@@ -41,10 +41,15 @@ impl Group {
 
     /// Takes the end of a job that did not finish at once.
     pub fn handle_finished(&mut self, finished: Finished, effects: &mut Effects) {
-        let context =
-            &mut SendContext { membership: &self.membership, epoch: self.epoch.number, effects };
+        let epoch = self.epoch.number;
         match finished.id.purpose {
+            Purpose::Collective { epoch: its, number }
+                if its == epoch && self.epoch.executor.carried(number).is_some() =>
+            {
+                self.handle_input(number, finished, effects)
+            }
             Purpose::Collective { .. } => {
+                let context = &mut SendContext { membership: &self.membership, epoch, effects };
                 self.epoch.executor.dealer.handle_finished(finished, &mut context.for_data())
             }
             Purpose::Send(_) => self.point_to_point.handle_finished(finished),

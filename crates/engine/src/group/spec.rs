@@ -1,6 +1,6 @@
 //! Checks a call, and derives from it what the planner and the voter need.
 
-use graywire_datapath::Members;
+use graywire_datapath::{Carriage, Members, Resources};
 use graywire_plan::{Collective, Member, Shape};
 use graywire_sum::{Dtype, Op, Reduction, SumMode};
 use graywire_wire::Key;
@@ -32,21 +32,26 @@ impl Call {
         Ok(())
     }
 
-    /// Whether no member can have its result before every member has made the call.
+    /// Whether no member can have its result from a plan before every member has made the call.
     pub(super) fn needs_every_input(&self) -> bool {
-        matches!(self.collective, Collective::Barrier | Collective::AllReduce)
+        self.collective == Collective::AllReduce
     }
 
-    /// Whether it is such a call, but has no data. It then runs [`Self::RENDEZVOUS`].
-    pub(super) fn is_rendezvous(&self) -> bool {
-        self.collective == Collective::Barrier
-            || self.collective == Collective::AllReduce && self.elements == 0
+    /// How this member takes part in it, if it is [carried](super::carried).
+    pub(super) fn carriage(&self, members: &Members, resources: &Resources) -> Option<Carriage> {
+        Carriage::of(
+            &self.collective,
+            self.elements,
+            self.reduction(members),
+            members.me,
+            resources,
+        )
     }
 
-    /// An all-reduce of one byte, whose result is thrown away.
-    pub(super) const RENDEZVOUS: Self = Self {
-        collective: Collective::AllReduce,
-        elements: 1,
+    /// A call that has no data.
+    pub(super) const BARRIER: Self = Self {
+        collective: Collective::Barrier,
+        elements: 0,
         dtype: Dtype::U8,
         op: Op::Max,
         sum: SumMode::Ordered,
@@ -92,7 +97,7 @@ impl Call {
         };
         let signature =
             key.tag("call", &[&encode(&(collective, self.dtype, meaning, arithmetic, self.step))]);
-        CallDigest { signature, balance }
+        CallDigest { signature, balance, lag: 0 }
     }
 
     /// The call, as an error shows it: `all-reduce of f32[1024] (exact sum) for step 3`.

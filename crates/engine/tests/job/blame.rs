@@ -7,7 +7,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::counting::add;
-use crate::harness::{DEADLINE, Job, call, in_place};
+use crate::harness::{DEADLINE, Job, call, in_place, planned};
 use crate::heard::replace;
 use crate::shrinks::{assert_sums, resync, shrink};
 
@@ -39,6 +39,12 @@ fn cut_off((servers, nics): (u32, u32), server: u32, cut: Cut, lead: i64) -> Opt
     job.run_for(Duration::from_millis(lead.unsigned_abs()));
     tickets.extend(second.iter().map(|&rank| job.all_reduce(rank, 100)));
     tickets.retain(|it| healthy.contains(&it.0));
+    job.run_for(DEADLINE / 100);
+    if !job.plans_small_calls && cut == Cut::In && job.has_ended(tickets[0]) {
+        // Its input has got out, so this call is OK and the next fails.
+        tickets.drain(..).for_each(|it| _ = job.wait(it).result.unwrap());
+        tickets.extend(healthy.iter().map(|&rank| job.all_reduce(rank, 100)));
+    }
     tickets.into_iter().find_map(|ticket| match job.wait(ticket).result.unwrap_err() {
         Error::Failed { cause, .. } if cause.culprit().is_some_and(|it| it.server == server) => {
             None
@@ -54,7 +60,8 @@ fn a_server_that_is_cut_off_either_way_is_named_whenever_it_calls() {
         for server in [0, 1, servers - 1] {
             for cut in [Cut::In, Cut::Out, Cut::Both] {
                 let leads = [-100, 0, 20, 50, 100, 300, 1000];
-                wrong.extend(leads.into_iter().filter_map(|it| cut_off(layout, server, cut, it)));
+                let errors = || leads.map(|it| cut_off(layout, server, cut, it));
+                wrong.extend([planned(errors), errors()].into_iter().flatten().flatten());
             }
         }
     }

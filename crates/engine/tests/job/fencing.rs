@@ -5,7 +5,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::counting::{MOMENT, WORLD, add, assert_fails, assert_in_step};
-use crate::harness::{Job, buffers, call};
+use crate::harness::{Job, buffers, call, planned};
 
 #[track_caller]
 fn assert_fenced(job: &mut Job, rank: Rank) {
@@ -15,7 +15,7 @@ fn assert_fenced(job: &mut Job, rank: Rank) {
 
 /// Rank 1 has given up on two calls. It had voted for the first, which is OK on rank 0, and the second has failed.
 fn one_committed_and_one_failed() -> Job {
-    let mut job = Job::new(1, 2);
+    let mut job = planned(|| Job::new(1, 2));
     let first = [0, 1].map(|rank| add(&mut job, rank, WORLD, 1));
     while job.events.iter().all(|it| !matches!(it, (1, Event::Held { .. }))) {
         job.run_for(MOMENT / 1000);
@@ -77,7 +77,7 @@ fn a_resync_needs_no_acknowledgement_but_a_step_if_a_fenced_call_committed() {
 #[test]
 fn one_that_is_asked_for_at_once_waits_to_know_whether_the_call_committed() {
     for commits in [false, true] {
-        let mut job = Job::new(1, 2);
+        let mut job = planned(|| Job::new(1, 2));
         let others = commits.then(|| add(&mut job, 0, WORLD, 1));
         add(&mut job, 1, WORLD, 1);
         while commits && job.events.iter().all(|it| !matches!(it, (1, Event::Held { .. }))) {

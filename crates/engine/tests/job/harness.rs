@@ -24,6 +24,15 @@ const QUEUE_FRAMES: usize = 1000;
 
 thread_local! {
     static IS_LIKE_ETCD: Cell<bool> = const { Cell::new(false) };
+    static PLANS_SMALL_CALLS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs a test whose calls commit as large ones do, with every member holding its result before it votes.
+pub fn planned<T>(test: impl FnOnce() -> T) -> T {
+    PLANS_SMALL_CALLS.set(true);
+    let result = test();
+    PLANS_SMALL_CALLS.set(false);
+    result
 }
 
 /// Runs a test whose jobs have a store that can be no arbiter.
@@ -75,6 +84,8 @@ pub struct Job {
     pub appends: usize,
     /// The store's present process, unless it is like etcd.
     pub store_instance: Option<Instance>,
+    /// See [`planned`].
+    pub plans_small_calls: bool,
     /// Loses every write to the store.
     pub store_is_down: bool,
     /// Loses these ranks' writes.
@@ -205,6 +216,7 @@ impl Job {
             log: Vec::new(),
             appends: 0,
             store_instance: (!IS_LIKE_ETCD.get()).then_some(Instance::MIN),
+            plans_small_calls: PLANS_SMALL_CALLS.get(),
             store_is_down: false,
             storeless: BTreeSet::new(),
             lost_appends: Vec::new(),
@@ -244,6 +256,9 @@ impl Job {
         let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
         let mut engine =
             Engine::new(config, Arc::new(PrivateHeap), Arc::new(Revocable(memory)), self.now);
+        if self.plans_small_calls {
+            engine.plan_small_calls();
+        }
         let hire = |_| {
             let worker = engine.add_worker(Arc::new(PrivateHeap), self.now).unwrap();
             Hand { worker, orders: VecDeque::new(), inbox: VecDeque::new() }

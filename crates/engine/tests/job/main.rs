@@ -4,6 +4,7 @@ mod arbiter;
 mod arbiter_fuzz;
 mod blame;
 mod calls;
+mod carried;
 mod costs;
 mod count_fuzz;
 mod counting;

@@ -9,7 +9,7 @@ use graywire_engine::outcome::Tree;
 use graywire_wire::Rank;
 
 use crate::arbiter_fuzz::{HOP, Trial};
-use crate::harness::DEADLINE;
+use crate::harness::{DEADLINE, planned};
 
 struct Siege {
     trial: Trial,
@@ -120,6 +120,11 @@ impl Siege {
         }
         let results = self.trial.members.len() * self.trial.rng.usize(1..=calls);
         let is_held = |it: &&(Rank, Event)| matches!(it.1, Event::Held { .. });
+        // A carried call is proposed as soon as its inputs have come.
+        let results = if self.trial.job.plans_small_calls { results } else { 0 };
+        if results == 0 {
+            self.trial.run_for(HOP);
+        }
         while self.trial.job.events.iter().filter(is_held).count() < results {
             self.trial.run_for(HOP);
         }
@@ -171,12 +176,19 @@ fn contests(seeds: Range<u64>, spares_most: bool) -> usize {
 
 #[test]
 fn no_outcome_is_split() {
-    let contests = contests(0..200, false);
+    let contests = planned(|| contests(0..200, false));
+    assert!(contests > 15, "only {contests} calls were contested");
+}
+
+#[test]
+fn nor_is_that_of_a_carried_call() {
+    let contests = contests(0..300, false);
     assert!(contests > 15, "only {contests} calls were contested");
 }
 
 #[test]
 fn nobody_who_reaches_most_deciders_is_fenced() {
+    planned(|| contests(0..200, true));
     contests(0..200, true);
 }
 
@@ -199,19 +211,20 @@ fn series(seeds: Range<u64>) -> usize {
 
 #[test]
 fn nor_is_one_split_in_later_epochs() {
-    assert!(series(0..200) > 0);
+    assert!(planned(|| series(0..200)) > 0 && series(0..100) > 0);
 }
 
 /// The third decider is lost and the store fails, after the other two have each nominated a cause.
 #[test]
 fn two_deciders_that_stand_by_different_causes_fence_nobody() {
     for seed in [10_642, 501_584] {
-        series(seed..seed + 1);
+        planned(|| series(seed..seed + 1));
     }
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn nor_in_many_more_trials() {
-    assert!(contests(200..5000, false) + contests(200..5000, true) > 500);
+    let both = || contests(200..5000, false) + contests(200..5000, true);
+    assert!(planned(both) > 500 && both() > 500);
 }

@@ -7,7 +7,7 @@ use graywire_engine::{Cause, Error, Event, FailedRank, GroupId, Request, Ticket}
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
-use crate::harness::{DEADLINE, Job, buffers, call};
+use crate::harness::{DEADLINE, Job, buffers, call, planned};
 
 pub const SEVEN: FailedRank = FailedRank { rank: 7, server: 3 };
 /// How long a caller takes between two calls, and to act on an error.
@@ -255,7 +255,7 @@ fn ranks_that_wait_for_each_other_are_each_named_where_they_are_missing() {
 
 #[test]
 fn a_replan_names_a_server_by_the_jobs_number() {
-    let mut job = Job::new(4, 2);
+    let mut job = planned(|| Job::new(4, 2));
     let (ranks, now) = ([2, 3, 6, 7], job.now);
     let group = open(&mut job, &ranks);
     job.engine(7).drain(now, 7, true, 1);

@@ -8,7 +8,7 @@ use graywire_plan::Collective;
 use graywire_wire::Rank;
 
 use crate::failures::{assert_all_fail, start_all_but};
-use crate::harness::{DEADLINE, Ended, Job, buffers, call};
+use crate::harness::{DEADLINE, Ended, Job, buffers, call, planned};
 
 pub fn silent(rank: Rank) -> String {
     format!("step 0 failed: rank {rank} (server {rank}) stopped answering")
@@ -31,7 +31,7 @@ fn a_rank_that_can_send_but_not_hear_is_named_and_not_the_one_it_accuses() {
 #[test]
 fn a_rank_that_is_back_just_too_late_is_named() {
     for has_called in [false, true] {
-        let mut job = Job::new(3, 1);
+        let mut job = planned(|| Job::new(3, 1));
         let tickets = start_all_but(&mut job, &[1]);
         if has_called {
             job.all_reduce(1, 1000);

@@ -4,7 +4,7 @@ use graywire_plan::Layout;
 
 use crate::{AGREED, Bug, MADE_BY_ALL, NTH_AGREED, PAIRED, Protocol};
 
-fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
+pub fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
     let layout = Layout::new(servers.iter().map(|&server| (server, 0)));
     Protocol {
         layout,
@@ -18,6 +18,7 @@ fn protocol(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: boo
         asks: false,
         arbiter: None,
         rounds: None,
+        carried: &[],
         bug: None,
     }
 }
@@ -32,7 +33,7 @@ fn retries_and_a_restart() {
     assert_eq!(protocol(&[0, 1], 1, 2, 2, true).check(), [""; 0]);
 }
 
-fn unruly(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
+pub fn unruly(servers: &[u32], calls: u64, epochs: u32, freezes: u8, takeover: bool) -> Protocol {
     Protocol { unruly: true, ..protocol(servers, calls, epochs, freezes, takeover) }
 }
 
@@ -117,7 +118,7 @@ fn an_epoch_of_three_that_goes_on() {
     }
 }
 
-fn arbitrated(servers: &[u32], calls: u64, freezes: u8, offers: u8) -> Protocol {
+pub fn arbitrated(servers: &[u32], calls: u64, freezes: u8, offers: u8) -> Protocol {
     Protocol { arbiter: Some(offers), ..asking(servers, calls, freezes) }
 }
 

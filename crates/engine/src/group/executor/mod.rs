@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_datapath::{
-    Budget, Context, DataKind, Dealer, Garbage, Loan, Members, OpenCall, Pieces, Resources, Share,
-    ShareProgress,
+    Budget, Context, DataKind, Dealer, Garbage, Label, Loan, Members, OpenCall, Pieces, Resources,
+    Share, ShareProgress,
 };
 use graywire_plan::{Member, Planner};
 use graywire_transport::Block;
@@ -17,6 +17,7 @@ use graywire_wire::Time;
 use smallvec::SmallVec;
 
 use self::splits::Splits;
+use super::carried::CarriedCall;
 use crate::outcome::CallDigest;
 use crate::{Call, Ticket};
 
@@ -47,19 +48,19 @@ pub(super) struct PendingCall {
     pub result: Pieces,
     /// Likewise the result for a shared buffer, if it was gathered in one block.
     pub whole: Option<Box<dyn Block>>,
+    /// If it is carried, and so has no plan.
+    pub carried: Option<CarriedCall>,
 }
 
 impl PendingCall {
     /// What the data path needs of it, as the call of this `number` among these `members`.
     fn open(&self, number: u64, members: &Members) -> OpenCall<'_> {
-        let has_input = !self.call.is_rendezvous();
-        let call = if has_input { &self.call } else { &Call::RENDEZVOUS };
         OpenCall {
-            shape: call.shape(members, number),
-            reduction: call.reduction(members),
+            shape: self.call.shape(members, number),
+            reduction: self.call.reduction(members),
             signature: self.digest.signature,
             buffers: &self.buffers,
-            has_input,
+            has_input: true,
         }
     }
 }
@@ -130,6 +131,14 @@ impl Executor {
         self.pending.get(number.checked_sub(self.first)? as usize)
     }
 
+    pub fn get_mut(&mut self, number: u64) -> Option<&mut PendingCall> {
+        self.pending.get_mut(number.checked_sub(self.first)? as usize)
+    }
+
+    pub fn carried(&self, number: u64) -> Option<&CarriedCall> {
+        self.get(number)?.carried.as_ref()
+    }
+
     /// How many pieces of the oldest call's result are still to come from other members.
     pub fn awaited_pieces(&self) -> usize {
         self.dealer.awaited_pieces(self.first)
@@ -146,7 +155,18 @@ impl Executor {
         }
         self.pressing.push_back(self.next_number());
         self.pending.push_back(pending);
+        self.pass_carried();
         self.let_oldest_overwrite();
+    }
+
+    /// Has the dealer go past the carried calls that are next to be planned.
+    fn pass_carried(&mut self) {
+        while let number = self.dealer.planned()
+            && self.carried(number).is_some()
+        {
+            let sender = self.dealer.pass();
+            self.progress.extend(sender.map(|it| CallProgress::SizeMismatch(number, it)));
+        }
     }
 
     /// Only the oldest call may. Its deadline leaves time to copy its own buffer, and those of the
@@ -174,8 +194,10 @@ impl Executor {
         let (number, mut pending) =
             (self.first, self.pending.pop_front_if(|_| self.first < limit)?);
         let (own, whole) = self.dealer.end(number, garbage);
-        let others = std::mem::replace(&mut pending.result, own);
-        pending.result.extend(others);
+        if !own.is_empty() {
+            let others = std::mem::replace(&mut pending.result, own);
+            pending.result.extend(others);
+        }
         pending.whole = whole;
         self.first += 1;
         if self.first == limit {
@@ -213,11 +235,18 @@ impl Executor {
         };
         pending.workers = shares.iter().map(|&(worker, _)| worker).collect();
         pending.unfinished_shares = 1 + shares.len();
+        self.pass_carried();
         shares
     }
 
     /// Takes a member's message for the data path.
     pub fn handle_data(&mut self, message: (Member, DataKind, Bytes), context: &mut Context<'_>) {
+        if let (from, DataKind::Piece(Label { number, .. }) | DataKind::Offer { number, .. }, _) =
+            message
+            && self.carried(number).is_some()
+        {
+            return self.progress.push_back(CallProgress::SizeMismatch(number, from));
+        }
         let members = context.members;
         let find = |number: u64| {
             let pending = self.pending.get(number.checked_sub(self.first)? as usize)?;

@@ -46,8 +46,10 @@ impl Participant {
         own
     }
 
-    /// Frees its answers, if they are all about calls that have committed.
+    /// Frees its answers, if they are all about calls that have committed, and all that it can of its results.
     pub fn shed(&mut self) {
+        self.results.take_if(|it| it.is_empty());
+        self.results.iter_mut().for_each(|it| it.copy());
         let Evidence { proposed, committed, round, .. } = self.evidence;
         self.acceptor.take_if(|_| proposed <= committed && round.number == 0);
     }

@@ -1,0 +1,181 @@
+//! Calls so small that a member's input is its vote, and its result comes with the commit.
+
+use std::time::Duration;
+
+use graywire_engine::{Cause, Error, FencedCall, Request, Ticket};
+use graywire_plan::Collective;
+use graywire_wire::Rank;
+
+use crate::arbiter_fuzz::HOP;
+use crate::counting::{WORLD, add};
+use crate::failures::assert_recovers;
+use crate::harness::{DEADLINE, Job, buffers, call, like_etcd};
+
+/// Has every rank add `value` times its number plus one, and gives the tickets with the right sum.
+fn add_all(job: &mut Job, value: i32) -> (Vec<(Rank, Ticket)>, i32) {
+    let ranks = job.ranks();
+    let tickets = ranks.iter().map(|&rank| add(job, rank, WORLD, value * (rank as i32 + 1)));
+    (tickets.collect(), ranks.iter().map(|&rank| value * (rank as i32 + 1)).sum())
+}
+
+/// A job whose last call has only just ended.
+fn brisk(servers: u32, nics: u32) -> Job {
+    let mut job = Job::new(servers, nics);
+    add_all(&mut job, 1).0.into_iter().for_each(|it| _ = job.wait(it).result.unwrap());
+    job
+}
+
+#[test]
+fn a_call_takes_three_hops_among_a_few_servers_and_six_among_hundreds() {
+    for (servers, nics, hops) in
+        [(2, 1, 3), (3, 1, 3), (4, 1, 3), (2, 8, 5), (9, 1, 4), (200, 1, 6)]
+    {
+        let mut job = brisk(servers, nics);
+        let (began, (tickets, sum)) = (job.now, add_all(&mut job, 2));
+        for ticket in tickets {
+            let ended = job.wait(ticket);
+            assert_eq!(ended.output, [sum]);
+            assert!(ended.at - began < HOP * hops + HOP / 2, "{servers}: {:?}", ended.at - began);
+        }
+    }
+}
+
+/// The others must all have the sum of each call, or all an error and their buffers, and nobody may be fenced.
+#[test]
+fn whoever_is_lost_at_whatever_moment_the_rest_get_the_results_of_all_that_committed() {
+    let mut sums = 0;
+    for (servers, nics) in [(2, 1), (2, 2), (3, 1), (4, 1), (4, 2), (1, 6), (7, 1)] {
+        for (lost, hops, exits) in (0..servers * nics)
+            .flat_map(|lost| (0..6).flat_map(move |hops| [(lost, hops, false), (lost, hops, true)]))
+        {
+            let mut job = brisk(servers, nics);
+            let calls = [2, 3, 5].map(|value| add_all(&mut job, value));
+            job.run_for(HOP * hops + HOP / 2);
+            // What it has yet to send is lost with it.
+            job.cut.extend(job.ranks().into_iter().map(|to| (lost, to)));
+            if exits {
+                job.kill(lost)
+            } else {
+                job.set_paused(lost, true)
+            }
+            for (mut tickets, sum) in calls {
+                tickets.retain(|&it| it.0 != lost || job.has_ended(it));
+                let ends = Vec::from_iter(tickets.into_iter().map(|it| job.wait(it)));
+                let is_ok = ends[0].result.is_ok();
+                sums += usize::from(is_ok);
+                for ended in ends {
+                    let case = format!("{servers}x{nics}, {lost} after {hops}: {:?}", ended.result);
+                    assert!(matches!(ended.result, Ok(_) | Err(Error::Failed { .. })), "{case}");
+                    assert_eq!(ended.result.is_ok(), is_ok, "{case}");
+                    assert_eq!(ended.output, [if is_ok { sum } else { 0 }], "{case}");
+                }
+            }
+        }
+    }
+    assert!(sums > 100);
+}
+
+#[test]
+fn a_rank_that_hears_only_the_store_gets_its_result_there_and_is_named_in_the_next_call() {
+    for (servers, deaf) in [(2, 1), (3, 2), (4, 1), (4, 2), (10, 5)] {
+        let mut job = brisk(servers, 1);
+        job.deaf.insert(deaf);
+        let (tickets, sum) = add_all(&mut job, 2);
+        let others = job.ranks().into_iter().filter(|&it| it != deaf);
+        job.run_for(DEADLINE / 20);
+        let next = Vec::from_iter(others.map(|rank| add(&mut job, rank, WORLD, 1)));
+        let ends = Vec::from_iter(tickets.into_iter().map(|it| job.wait(it)));
+        assert!(ends.iter().all(|it| it.result.is_ok() && it.output == [sum]) || servers == 2);
+        assert!(ends.iter().all(|it| it.result == ends[0].result));
+        for ticket in next {
+            let Err(Error::Failed { cause, .. }) = job.wait(ticket).result else { panic!() };
+            assert!(cause.culprit().is_some_and(|it| it.rank == deaf) || servers == 2, "{cause}");
+        }
+    }
+}
+
+/// Nobody else could prove that the first call after a pause has failed.
+#[test]
+fn a_witness_saves_its_vote_for_a_root_that_it_has_not_just_heard_from() {
+    for (servers, lost) in [(2, &[0][..]), (3, &[0, 1]), (4, &[0, 3])] {
+        let mut job = like_etcd(|| brisk(servers, 1));
+        job.run_for(Duration::from_millis(2));
+        lost.iter().for_each(|&rank| job.power_off(rank));
+        let survivors = (0..servers).filter(|it| !lost.contains(it));
+        for ticket in Vec::from_iter(survivors.map(|rank| add(&mut job, rank, WORLD, 1))) {
+            assert!(matches!(job.wait(ticket).result, Err(Error::Failed { .. })));
+        }
+    }
+}
+
+#[test]
+fn a_late_witness_is_told_of_a_call_that_the_root_has_made_at_once() {
+    let mut job = brisk(3, 1);
+    let early = [0, 1].map(|rank| add(&mut job, rank, WORLD, 1));
+    job.run_for(Duration::from_millis(5));
+    let (began, late) = (job.now, add(&mut job, 2, WORLD, 1));
+    for ticket in early.into_iter().chain([late]) {
+        assert!(job.wait(ticket).at - began < HOP * 7 / 2);
+    }
+}
+
+#[test]
+fn many_calls_overlap_and_a_large_one_may_come_between() {
+    for (servers, nics) in [(2, 2), (4, 1), (6, 2)] {
+        let mut job = brisk(servers, nics);
+        let (began, ranks) = (job.now, job.ranks());
+        let sizes = (0..300).map(|it| [1, 1000, 2048, 2049][if it % 50 < 40 { 0 } else { it % 4 }]);
+        let start = |elements| Vec::from_iter(ranks.iter().map(|&it| job.all_reduce(it, elements)));
+        for (elements, tickets) in sizes.clone().zip(Vec::from_iter(sizes.map(start))) {
+            for ticket in tickets {
+                let sum = ranks.iter().sum::<u32>() as i32;
+                assert!(job.wait(ticket).output == vec![sum; elements]);
+            }
+        }
+        assert!(job.now - began < 300 * HOP, "{:?}", job.now - began);
+    }
+}
+
+#[test]
+fn a_call_that_is_carried_on_one_rank_and_planned_on_the_rest_fails_at_once() {
+    for (odd, [its, theirs]) in (0..3).flat_map(|it| [(it, [1, 100_000]), (it, [100_000, 1])]) {
+        let mut job = brisk(3, 1);
+        let began = job.now;
+        let tickets = [0, 1, 2].map(|it| job.all_reduce(it, if it == odd { its } else { theirs }));
+        for ended in tickets.map(|it| job.wait(it)) {
+            let Err(Error::Failed { cause: Cause::Mismatch { .. }, .. }) = ended.result else {
+                panic!("{:?}", ended.result)
+            };
+            assert!(ended.at - began < DEADLINE / 4);
+        }
+    }
+}
+
+#[test]
+fn broadcasts_from_two_roots_fail_though_the_first_member_is_away() {
+    let mut job = Job::new(3, 1);
+    job.set_paused(0, true);
+    let broadcast = |it| Request::Collective(call(Collective::Broadcast(it), 1), buffers(&[7], 0));
+    for ticket in [1, 2].map(|rank| job.submit(rank, WORLD, broadcast(rank))) {
+        assert!(matches!(job.wait(ticket).result, Err(Error::Failed { .. })));
+    }
+}
+
+#[test]
+fn a_caller_that_gives_up_after_its_input_has_left_is_told_that_the_call_committed() {
+    let mut job = brisk(4, 1);
+    let (tickets, sum) = add_all(&mut job, 2);
+    job.run_for(HOP * 5 / 2);
+    let now = job.now;
+    job.engine(2).abandon(now, WORLD);
+    for ticket in tickets {
+        let ended = job.wait(ticket);
+        assert_eq!(matches!(ended.result, Err(Error::Fenced { .. })), ticket.0 == 2);
+        assert_eq!(ended.output, [if ticket.0 == 2 { 0 } else { sum }], "{:?}", ended.result);
+    }
+    job.run_for(DEADLINE / 4);
+    job.join(WORLD, &job.ranks());
+    let committed = FencedCall { place: 1, step: 1, committed: Some(true) };
+    assert_eq!(job.engine(2).acknowledge(WORLD), Ok(vec![committed]));
+    assert_recovers(&mut job);
+}
