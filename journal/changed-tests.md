@@ -1962,3 +1962,13 @@ Not yet read by another.
 | TH2's expected failure there | It passes in the same form | It is now the same case |
 | `test_tc5_` and `in_a_path_beside_a_dated_one`, in `test_snapshot_trials.py` | The dated folder is in `ignore` | The same |
 | BK5's expected failure | It passes, and has a drawn path as a second case | |
+## With carried calls
+
+Not yet read by another. The engine's job tests use a few bytes, so [their calls are now carried](carried-calls.md). `planned` makes a job whose calls commit as large ones do, which is how all of them did before.
+
+| Test | Change | Why |
+|---|---|---|
+| Four in `fencing.rs`, `a_rank_that_is_back_just_too_late_is_named`, `a_replan_names_a_server_by_the_jobs_number`, `broadcasts_from_two_roots_fail_though_the_first_member_is_away` | They run under `planned`, and are otherwise the same | Each needs a moment or a message that only a planned call has: a result before the vote, a fourth hop, a plan, a piece between two ranks. `carried.rs` has carried forms of the first and the last |
+| `arbiter_fuzz.rs`, `majority_fuzz.rs` | The old trials run under `planned`, with the same seeds and limits. They also run with carried calls | Their cuts are timed by hops, and met too few carried calls in mid-commit. Stricter |
+| `a_server_that_is_cut_off_either_way_is_named_whenever_it_calls` | It runs both ways, and waits a hundredth of the deadline before it looks. If a deaf server's input has made a carried call OK, the next call must name it | Stricter |
+| `the_next_vote_names_the_new_instance` | A pause of 2 ms before the second call | Without it the vote leaves a hop sooner, and the kill comes after the proposal. The fault is now at the same point of the protocol as before |
