@@ -140,12 +140,11 @@ impl Group {
     }
 
     /// Keeps this member's output of a call until the call has committed.
-    pub(super) fn keep_result(&mut self, number: u64, result: &Bytes, effects: &mut Effects) {
+    pub(super) fn keep_result(&mut self, number: u64, result: &Bytes) {
         if let Some(call) = self.epoch.executor.get_mut(number)
             && let Some(carried) = &call.carried
         {
             call.result = carried.carriage.output(result);
-            effects.report(Event::Held { group: self.membership.id, seq: self.epoch.seq(number) });
         }
     }
 
@@ -154,9 +153,7 @@ impl Group {
         let Some(carried) = &mut call.carried else { return };
         carried.input = input;
         let (digest, bytes) = (call.digest, carried.carriage.result_bytes());
-        if bytes == 0 {
-            self.keep_result(number, &Bytes::new(), effects);
-        }
+        effects.report(Event::Held { group: self.membership.id, seq: self.epoch.seq(number) });
         let awaits_root = effects.now >= self.epoch.carrying.brisk_until;
         self.participant.contribute(number, digest, bytes, awaits_root);
     }

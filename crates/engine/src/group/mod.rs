@@ -473,7 +473,7 @@ impl Group {
                     );
                 }
                 Output::Sum(number, lag) => self.make_result(number, lag, effects),
-                Output::Result(number, result) => self.keep_result(number, &result, effects),
+                Output::Result(number, result) => self.keep_result(number, &result),
                 Output::Committed(count) => {
                     self.epoch.carrying.handle_commit(effects.now, count);
                     while let Some((number, call)) =
