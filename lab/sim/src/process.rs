@@ -93,6 +93,9 @@ impl Process {
     pub fn boot(host: &Boot<'_>, setup: &Setup, now: Time, output: &mut Output) -> Self {
         let config = setup.engine(host.rank, host.incarnation);
         let mut engine = Engine::new(config, Arc::new(DirtyHeap), host.neighbours.clone(), now);
+        if setup.plans_small_calls {
+            engine.plan_small_calls();
+        }
         let threads = DataThread::start_all(setup, (host.rank, host.incarnation), &mut engine, now);
         let home = host.neighbours.own % setup.map.endpoints_of(host.rank).len();
         engine.carrier(home).handle_carrier(now, host.carrier);

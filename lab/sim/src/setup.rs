@@ -34,6 +34,8 @@ pub(crate) struct Setup {
     pub script: Option<Script>,
     /// Whether the store may lose its latest entries whenever a fault begins or ends.
     pub store_forgets: bool,
+    /// See [`Engine::plan_small_calls`](graywire_engine::Engine::plan_small_calls).
+    pub plans_small_calls: bool,
     /// `None` if ranks have no workers and send no trains.
     pub threading: Option<Threading>,
     pub key: Key,
@@ -70,6 +72,7 @@ impl Setup {
             script: None,
             attempts: Attempts::default(),
             store_forgets: false,
+            plans_small_calls: false,
             threading: None,
             key: Key(rng::stream(scenario.seed, "key", &[]).u128(..).to_le_bytes()),
             sleep: match scale.stretch {

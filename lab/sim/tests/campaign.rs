@@ -5,8 +5,10 @@ use graywire_sim::campaign::{self, Family};
 #[track_caller]
 fn replay(family: Family, seeds: impl IntoIterator<Item = u64>) {
     for seed in seeds {
-        let tally = campaign::run_seed(family, seed);
-        assert!(tally.violations.is_empty(), "{tally}");
+        for run in [campaign::run_planned_seed, campaign::run_seed] {
+            let tally = run(family, seed);
+            assert!(tally.violations.is_empty(), "{tally}");
+        }
     }
 }
 

@@ -12,7 +12,8 @@ const LATE: FailedRank = FailedRank { rank: 5, server: 2 };
 const HEALTHY: FailedRank = FailedRank { rank: 0, server: 0 };
 
 fn late_rank() -> SeedRun {
-    let run = SeedRun::run(Family::Leisurely, 100).unwrap();
+    let run =
+        SeedRun::run_as(Family::Leisurely, 100, &scenario(Family::Leisurely, 100), true).unwrap();
     let names_it =
         |it: &Observation| matches!(it.event, Seen::Failed { cause: Cause::Late(LATE), .. });
     assert!(run.recording.observations.iter().any(names_it));
@@ -57,7 +58,7 @@ fn a_rank_with_a_call_in_flight_is_in_no_gap() {
 fn edited(seed: u64, old: &str, new: &str) -> SeedRun {
     let file = scenario(Family::Leisurely, seed);
     assert!(file.contains(old));
-    SeedRun::run_file(Family::Leisurely, seed, &file.replace(old, new)).unwrap()
+    SeedRun::run_as(Family::Leisurely, seed, &file.replace(old, new), true).unwrap()
 }
 
 /// A paused server's ranks are fenced in the catch-up of epoch 0, which commits, and the first recorded call fails for it.

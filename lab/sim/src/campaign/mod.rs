@@ -102,9 +102,20 @@ pub fn run(family: Family, seeds: Range<u64>, progress: &(dyn Fn(&Tally) + Sync)
 
 /// Runs one seed. A panic counts as a violation.
 pub fn run_seed(family: Family, seed: u64) -> Tally {
+    tally_seed(family, seed, false)
+}
+
+/// The same, with small calls that are planned and commit as large ones do. A seed that found a defect in that commit
+/// may need this in order to reach it.
+pub fn run_planned_seed(family: Family, seed: u64) -> Tally {
+    tally_seed(family, seed, true)
+}
+
+fn tally_seed(family: Family, seed: u64, is_planned: bool) -> Tally {
     let mut tally = Tally { seeds: 1, ..Tally::default() };
     let trial = || {
-        let trial = SeedRun::run(family, seed).map_err(|error| error.to_string())?;
+        let trial = SeedRun::run_as(family, seed, &scenario(family, seed), is_planned)
+            .map_err(|error| error.to_string())?;
         let late = late_reroutes(&trial.scenario, &trial.recording);
         if !late.is_empty() && trial.scenario.job.detection != Detection::Off {
             tally.speed_misses.push((seed, late.join("; ")));
@@ -149,6 +160,15 @@ impl SeedRun {
     }
 
     fn run_file(family: Family, seed: u64, file: &str) -> Result<Self, Box<dyn Error>> {
+        Self::run_as(family, seed, file, false)
+    }
+
+    fn run_as(
+        family: Family,
+        seed: u64,
+        file: &str,
+        is_planned: bool,
+    ) -> Result<Self, Box<dyn Error>> {
         let scenario = Scenario::parse(file, &Options::default())?;
         let is_unruly = matches!(family, Family::Unruly | Family::Rejoining);
         let beside = match family {
@@ -159,6 +179,7 @@ impl SeedRun {
         let mut setup = Setup::new(&scenario, &beside);
         let script = is_unruly.then(|| draw::script(family, &scenario));
         setup.script = script.clone();
+        setup.plans_small_calls = is_planned;
         setup.store_forgets = family == Family::Forgetful;
         setup.threading = (family == Family::Large).then(|| large::threading(seed));
         let memory = (seed % 2 == 1 && family != Family::Large).then(Memory::open).flatten();
