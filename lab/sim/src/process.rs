@@ -93,9 +93,7 @@ impl Process {
     pub fn boot(host: &Boot<'_>, setup: &Setup, now: Time, output: &mut Output) -> Self {
         let config = setup.engine(host.rank, host.incarnation);
         let mut engine = Engine::new(config, Arc::new(DirtyHeap), host.neighbours.clone(), now);
-        if setup.plans_small_calls {
-            engine.plan_small_calls();
-        }
+        engine.plan_small_calls(setup.plans_small_calls);
         let threads = DataThread::start_all(setup, (host.rank, host.incarnation), &mut engine, now);
         let home = host.neighbours.own % setup.map.endpoints_of(host.rank).len();
         engine.carrier(home).handle_carrier(now, host.carrier);
@@ -113,6 +111,7 @@ impl Process {
                 now,
                 engine: &mut engine,
                 job: &setup.scenario.job,
+                plans: [setup.plans_catch_up, setup.plans_small_calls],
                 attempts: setup.store_forgets.then_some(&setup.attempts),
                 extra_compute: host.extra_compute,
                 progress: &mut output.progress,
@@ -248,6 +247,7 @@ impl Process {
             now,
             engine: &mut self.engine,
             job: &setup.scenario.job,
+            plans: [setup.plans_catch_up, setup.plans_small_calls],
             attempts: setup.store_forgets.then_some(&setup.attempts),
             extra_compute: self.extra_compute,
             progress: &mut output.progress,

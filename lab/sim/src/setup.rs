@@ -36,6 +36,9 @@ pub(crate) struct Setup {
     pub store_forgets: bool,
     /// See [`Engine::plan_small_calls`](graywire_engine::Engine::plan_small_calls).
     pub plans_small_calls: bool,
+    /// The same for the call by which the ranks find their step after a join. A scenario plans it, since that call
+    /// decides how far apart the ranks start, and the recorded figures were taken so. The campaign carries it.
+    pub plans_catch_up: bool,
     /// `None` if ranks have no workers and send no trains.
     pub threading: Option<Threading>,
     pub key: Key,
@@ -73,6 +76,7 @@ impl Setup {
             attempts: Attempts::default(),
             store_forgets: false,
             plans_small_calls: false,
+            plans_catch_up: true,
             threading: None,
             key: Key(rng::stream(scenario.seed, "key", &[]).u128(..).to_le_bytes()),
             sleep: match scale.stretch {

@@ -32,6 +32,8 @@ pub(crate) struct Context<'a> {
     pub now: Time,
     pub engine: &'a mut Engine,
     pub job: &'a Job,
+    /// Whether the catch-up is planned, and whether other small calls are.
+    pub plans: [bool; 2],
     /// `None` if the store forgets nothing. An epoch that is joined twice is then a bug, which the judge must see.
     pub attempts: Option<&'a Attempts>,
     /// What stragglers add to each gap.
@@ -326,7 +328,9 @@ impl Worker {
             step: None,
         };
         let operands = Box::new(Operands { input, output: None });
+        context.engine.plan_small_calls(context.plans[0]);
         self.phase = Phase::CatchingUp(self.submit(Request::Collective(call, operands), context));
+        context.engine.plan_small_calls(context.plans[1]);
     }
 
     fn compute(&mut self, context: &mut Context<'_>) {

@@ -261,7 +261,7 @@ fn a_verdict_that_its_leafs_fault_hid_is_not_false() {
 #[should_panic(expected = "had two causes")]
 fn known_issue_a_store_that_forgets_leaves_a_failure_one_cause() {
     for seed in [93_002_924, 93_009_796, 93_010_695, 93_010_919, 93_011_403, 93_017_760] {
-        assert_eq!(campaign::run_seed(Family::Forgetful, seed).violations, []);
+        assert_eq!(campaign::run_planned_seed(Family::Forgetful, seed).violations, []);
     }
 }
 

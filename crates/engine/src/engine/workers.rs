@@ -42,10 +42,10 @@ impl Engine {
         self.effects.orders.demand = Demand::Proven;
     }
 
-    /// Gives even the smallest calls a plan, so that a test can reach the commit of large calls with a
-    /// few bytes. That must come before any other input, and every rank of the job must do the same.
-    pub fn plan_small_calls(&mut self) {
-        self.effects.plans_small_calls = true;
+    /// Says whether even the smallest calls get a plan from now on, so that a test can reach the commit
+    /// of large calls with a few bytes. Every rank must have said the same when it makes the same call.
+    pub fn plan_small_calls(&mut self, is_on: bool) {
+        self.effects.plans_small_calls = is_on;
     }
 
     /// The next order, and the worker that it is for, counted in the order in which they were made.

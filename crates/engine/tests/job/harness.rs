@@ -256,9 +256,7 @@ impl Job {
         let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
         let mut engine =
             Engine::new(config, Arc::new(PrivateHeap), Arc::new(Revocable(memory)), self.now);
-        if self.plans_small_calls {
-            engine.plan_small_calls();
-        }
+        engine.plan_small_calls(self.plans_small_calls);
         let hire = |_| {
             let worker = engine.add_worker(Arc::new(PrivateHeap), self.now).unwrap();
             Hand { worker, orders: VecDeque::new(), inbox: VecDeque::new() }

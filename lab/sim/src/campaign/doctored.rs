@@ -12,8 +12,7 @@ const LATE: FailedRank = FailedRank { rank: 5, server: 2 };
 const HEALTHY: FailedRank = FailedRank { rank: 0, server: 0 };
 
 fn late_rank() -> SeedRun {
-    let run =
-        SeedRun::run_as(Family::Leisurely, 100, &scenario(Family::Leisurely, 100), true).unwrap();
+    let run = edited(100, "step 0 + 2513us", "step 0 + 1500us");
     let names_it =
         |it: &Observation| matches!(it.event, Seen::Failed { cause: Cause::Late(LATE), .. });
     assert!(run.recording.observations.iter().any(names_it));

@@ -134,6 +134,8 @@ fn tally_seed(family: Family, seed: u64, is_planned: bool) -> Tally {
 /// One seed's run.
 struct SeedRun {
     family: Family,
+    /// See [`run_planned_seed`].
+    is_planned: bool,
     scenario: Scenario,
     recording: Recording,
     /// The other communicators' workloads, each with its history.
@@ -179,7 +181,7 @@ impl SeedRun {
         let mut setup = Setup::new(&scenario, &beside);
         let script = is_unruly.then(|| draw::script(family, &scenario));
         setup.script = script.clone();
-        setup.plans_small_calls = is_planned;
+        (setup.plans_small_calls, setup.plans_catch_up) = (is_planned, is_planned);
         setup.store_forgets = family == Family::Forgetful;
         setup.threading = (family == Family::Large).then(|| large::threading(seed));
         let memory = (seed % 2 == 1 && family != Family::Large).then(Memory::open).flatten();
@@ -198,6 +200,7 @@ impl SeedRun {
         let late_reads = memory.map_or(0, |it| it.late_reads());
         Ok(Self {
             family,
+            is_planned,
             scenario,
             recording,
             beside,

@@ -25,7 +25,9 @@ impl SeedRun {
         }
         let mut twin = self.scenario.clone();
         twin.events.clear();
-        let mut world = World::new(Setup::new(&twin, &[]))?;
+        let mut setup = Setup::new(&twin, &[]);
+        setup.plans_small_calls = self.is_planned;
+        let mut world = World::new(setup)?;
         world.timeline.handle_milestone(Time::ZERO, Milestone::Start);
         world.run(&|_| {})?;
         let expected: BTreeMap<_, _> = digests(&world.finish().0).collect();
