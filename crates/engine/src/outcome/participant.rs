@@ -187,13 +187,13 @@ impl Participant {
 
     /// Notes that this member has the whole result of its call `number`.
     pub fn hold(&mut self, number: u64, digest: CallDigest) {
-        self.contribute(number, digest, 0, false);
+        self.get_ready(number, digest, None, false);
     }
 
     /// As [`hold`](Self::hold), for a result that does not show that the root has made the call. Two witnesses
     /// save their votes until the root says so, and either can thus prove that the call failed if the root never does.
     pub fn hold_once_made(&mut self, number: u64, digest: CallDigest) {
-        self.contribute(number, digest, 0, true);
+        self.get_ready(number, digest, None, true);
     }
 
     /// Notes that this member has made such a call.
@@ -362,6 +362,18 @@ impl Participant {
         }
     }
 
+    fn get_ready(
+        &mut self,
+        number: u64,
+        digest: CallDigest,
+        carried: Option<usize>,
+        awaits_root: bool,
+    ) {
+        let awaits_root = awaits_root && self.tree.awaiting_root().any(|it| it == self.member);
+        self.voter.hold(number, digest, carried, awaits_root);
+        self.vote();
+    }
+
     fn vote(&mut self) {
         loop {
             let lag_for = |bytes| self.results.as_ref().map_or(Some(0), |it| it.lag_for(bytes));
@@ -416,7 +428,9 @@ impl Participant {
         for &child in Arc::clone(&self.tree).children.iter().filter(|it| !informed.contains(it)) {
             self.tell(child, numbers.clone(), CommitMessage::Commit);
         }
-        if let Some(to) = self.tree.bystander.filter(|_| self.tree.witnesses[0] == self.member) {
+        let tells_bystander =
+            |_: &_| self.voter.was_carried && self.tree.witnesses[0] == self.member;
+        if let Some(to) = self.tree.bystander.filter(tells_bystander) {
             self.tell(to, numbers, CommitMessage::Commit);
         }
         if self.member_state == MemberState::Joined {

@@ -20,8 +20,8 @@ pub struct Tree {
     pub witnesses: Box<[Member]>,
     /// Whether one loss takes both the root and the second witness, so that the first needs an arbiter.
     pub has_two_sides: bool,
-    /// Of four servers, the first member of the one that has no decider. The first witness tells it of a commit a hop
-    /// before the root can.
+    /// Of four servers, the first member of the one that has no decider. The first witness tells it of a carried
+    /// call's commit a hop before the root can.
     pub bystander: Option<Member>,
 }
 

@@ -57,6 +57,8 @@ pub(super) struct Voter {
     pub frozen: bool,
     /// The root is known to have made the calls below this.
     pub made: u64,
+    /// Whether its last vote was for a carried call.
+    pub was_carried: bool,
     uncast: BTreeMap<u64, Uncast>,
     disputed: bool,
 }
@@ -64,14 +66,20 @@ pub(super) struct Voter {
 /// What it has so far of one vote.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Uncast {
-    /// Its own call, the size of the result that it is to be sent, and whether it casts no vote until the root has made
+    /// Its own call, the size of the result if that is carried, and whether it casts no vote until the root has made
     /// the call.
-    own: Option<(CallDigest, usize, bool)>,
+    own: Option<(CallDigest, Option<usize>, bool)>,
     children: BTreeMap<Member, CallDigest>,
 }
 
 impl Voter {
-    pub fn hold(&mut self, number: u64, digest: CallDigest, bytes: usize, awaits_root: bool) {
+    pub fn hold(
+        &mut self,
+        number: u64,
+        digest: CallDigest,
+        bytes: Option<usize>,
+        awaits_root: bool,
+    ) {
         self.is_willing |= number == 0;
         if number >= self.voted && !self.frozen {
             self.uncast.entry(number).or_default().own = Some((digest, bytes, awaits_root));
@@ -113,7 +121,7 @@ impl Voter {
         if self.disputed || awaits_root && number >= self.made || votes.len() < children {
             return VoteCount::Waiting;
         }
-        let Some(lag) = lag_for(bytes) else { return VoteCount::Waiting };
+        let Some(lag) = lag_for(bytes.unwrap_or(0)) else { return VoteCount::Waiting };
         digest.lag = votes.values().map(|it| it.lag).fold(lag, u8::max);
         digest.balance =
             votes.values().map(|it| it.balance).fold(digest.balance, u32::wrapping_add);
@@ -127,6 +135,7 @@ impl Voter {
         }
         self.uncast.remove(&number);
         self.voted += 1;
-        VoteCount::Cast(number, digest, bytes)
+        self.was_carried = bytes.is_some();
+        VoteCount::Cast(number, digest, bytes.unwrap_or(0))
     }
 }

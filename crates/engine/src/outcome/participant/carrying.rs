@@ -12,9 +12,7 @@ impl Participant {
     /// Notes that this member has its input for the carried call `number`, whose result has so many `bytes`. That is
     /// all that its vote waits for, unless it `awaits_root` as in [`hold_once_made`](Self::hold_once_made).
     pub fn contribute(&mut self, number: u64, digest: CallDigest, bytes: usize, awaits_root: bool) {
-        let awaits_root = awaits_root && self.tree.awaiting_root().any(|it| it == self.member);
-        self.voter.hold(number, digest, bytes, awaits_root);
-        self.vote();
+        self.get_ready(number, digest, Some(bytes), awaits_root);
     }
 
     /// Takes a result of this `epoch` and `roster`. It must come before the message or the fact that has brought it.
