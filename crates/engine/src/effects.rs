@@ -33,7 +33,7 @@ pub(crate) struct Effects {
     pub round_trip: Duration,
     /// The instance of the store that entries now come from, if it is one process.
     pub store_instance: Option<Instance>,
-    /// Whether a call that has data is planned, however small it is.
+    /// Whether every call but a barrier is planned, however small it is.
     pub plans_small_calls: bool,
     /// The ranks with which no communicator may be joined for now.
     pub barred: BTreeSet<Rank>,

@@ -142,7 +142,7 @@ impl Group {
         let (seq, bytes) = (self.epoch.seq(number), buffers.lengths()[0] as u64);
         effects.report(Event::Called { group: self.membership.id, seq, step, bytes });
         let carriage = call.carriage(&self.membership, &self.resources);
-        let carriage = carriage.filter(|it| it.result_bytes() == 0 || !effects.plans_small_calls);
+        let carriage = carriage.filter(|_| !effects.plans_small_calls || call.is_rendezvous());
         let is_carried = carriage.is_some();
         if !is_carried && !call.needs_every_input() {
             self.participant.announce(number);

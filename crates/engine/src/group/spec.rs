@@ -37,6 +37,12 @@ impl Call {
         self.collective == Collective::AllReduce
     }
 
+    /// Whether it only waits for every member, which no plan could do.
+    pub(super) fn is_rendezvous(&self) -> bool {
+        self.collective == Collective::Barrier
+            || self.collective == Collective::AllReduce && self.elements == 0
+    }
+
     /// How this member takes part in it, if it is [carried](super::carried).
     pub(super) fn carriage(&self, members: &Members, resources: &Resources) -> Option<Carriage> {
         Carriage::of(
