@@ -1,0 +1,52 @@
+# Small calls that ride on the votes
+
+## The problem
+
+An all-reduce of 4 KiB took four to seven times Open MPI's time from Rust. It was six hops among four servers: inputs up, the sum down, votes up, a proposal, its acceptance, and the commit.
+On [500 machines](where-the-time-goes.md) the commit was 53% of such a call. [A profile](calm-turns.md) had shown that most of the work is paid for each message, so to skip the planner alone would gain a sixth.
+
+## The design
+
+A call whose result is 8 KiB or less is *carried*. A rank's input is its vote, each rank adds its children's inputs to its own, and the root's sum goes out with the proposal and the commit.
+The tree, the witnesses, the rounds of Paxos and the arbiter are as they were.
+
+That leaves one question: what of a rank that learns of a commit, and has not had the result? The root may have died between its witnesses and the rest. [The first design](outcome-protocol.md#options) rejected this protocol for that reason.
+
+| Option | Verdict |
+|---|---|
+| It fetches the result from a decider | Not built. A decider could accept a round to commit only once it had the result, so a root that reaches only the store would stall the rounds: its promise opposes a failure, and nobody can second the commit. And a rank that is cut off after its input has left would be fenced, where it used to get a plain failure |
+| **The result is the proposal's value, and goes with all evidence of it** | Chosen. Commit messages, evidence, motions and closes carry it, by the network or by the log. No rule of settling changes, and nobody is fenced for want of a result |
+
+The price is payload in the log after a failure, which must be bounded. Only the results that some member may lack are carried, so each vote says how far behind its subtree is.
+
+| How far a member may be behind | |
+|---|---|
+| Not at all | The simplest: one result, and no message can overtake it. But asynchronous calls would run one at a time |
+| Any number of calls that fit 16 KiB, and the last 16 KiB always go along | Nothing more on the wire. But a loop of blocking calls would put 16 KiB in each entry for 4,096 readers, where one result will do |
+| **The same, with the lag in the vote and the result** | Chosen. It is one byte |
+
+### The wait for the root
+
+A member that has not voted can prove by itself that a call has failed. It used to be that nobody voted for an all-reduce before all had made it. Now every rank that is waiting has voted, so
+if most of the deciders are lost meanwhile, the rest are in doubt. With etcd, the first of two ranks is most of them. No protocol of three hops can avoid that: a rank cannot tell a root that died before the call from one that committed it and then died.
+
+Broadcasts already had this problem, and two witnesses save their votes for them until the root says that it has made the call. Carried calls do the same. That costs a hop when the root is last, which in a tight loop it always is.
+So the witnesses skip the wait for 1 ms after a commit, and the root speaks only when that time is up. The first call after a pause is thus as safe as a broadcast was, and a loop is in mid-commit all the time, as it mostly was before.
+
+### Other choices
+
+- **Every collective but the all-to-all.** The root makes one result, and each member takes its own part. So a reduce-scatter is an all-reduce, and the rest is 60 lines. A barrier is a vote and nothing else.
+- **Four servers** have three deciders, and the fourth heard from the root a hop late. A witness now tells it too.
+- **Two hops,** in which every decider sums, gained nothing over three in a spike on bare sockets, and would have changed the arbiter's rules.
+- **The messages still go through the router and the transport.** They fail over as all others do, and the detector counts their frames.
+
+## The model check
+
+`crates/engine/tests/model/carried.rs` runs the shipped `Participant` with carried calls, alone and mixed with planned ones: overlapping calls, unruly callers, restarts, an arbiter, a store that forgets, and three to nine deciders.
+It has two more properties. Whoever learns that a call has been proposed has its result, and nobody is given another call's, epoch's or roster's. It catches five planted bugs:
+evidence, a close or a motion that leaves the results out, a lag that is always zero, and a result that outlives its epoch.
+
+## What went wrong
+
+- **The campaign ruled 1 seed in 400 needlessly fenced.** In each, most deciders were lost after a rank had voted. The judge takes `Held` for the vote, and that was at first reported when the result came.
+- **Three tests of the 15% failed, though they make no small call.** The simulator's first call, which finds the step, had moved the ranks' starts by microseconds, and the fourth server's early commit moved them again. [Those tests pass by their seeds](changed-tests.md#with-carried-calls).
