@@ -31,7 +31,9 @@ A member that has not voted can prove by itself that a call has failed. It used 
 if most of the deciders are lost meanwhile, the rest are in doubt. With etcd, the first of two ranks is most of them. No protocol of three hops can avoid that: a rank cannot tell a root that died before the call from one that committed it and then died.
 
 Broadcasts already had this problem, and two witnesses save their votes for them until the root says that it has made the call. Carried calls do the same. That costs a hop when the root is last, which in a tight loop it always is.
-So the witnesses skip the wait for 1 ms after a commit, and the root speaks only when that time is up. The first call after a pause is thus as safe as a broadcast was, and a loop is in mid-commit all the time, as it mostly was before.
+So the witnesses skip the wait once 16 commits have come under 1 ms apart, and the root then speaks only when that time is up. A step's few small calls are thus as safe as a broadcast was, and a tight loop is in mid-commit all the time, as it mostly was before.
+
+At first they skipped it after any commit. A test then showed the commonest case of all: two ranks of three finish a barrier and leave, and the third, which calls again at once, is fenced where it should get a plain failure.
 
 ### Other choices
 

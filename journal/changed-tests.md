@@ -1971,7 +1971,6 @@ Not yet read by another. The engine's job tests use a few bytes, so [their calls
 | Four in `fencing.rs`, `a_rank_that_is_back_just_too_late_is_named`, `a_replan_names_a_server_by_the_jobs_number`, `broadcasts_from_two_roots_fail_though_the_first_member_is_away` | They run under `planned`, and are otherwise the same | Each needs a moment or a message that only a planned call has: a result before the vote, a fourth hop, a plan, a piece between two ranks. `carried.rs` has carried forms of the first and the last |
 | `arbiter_fuzz.rs`, `majority_fuzz.rs` | The old trials run under `planned`, with the same seeds and limits. They also run with carried calls | Their cuts are timed by hops, and met too few carried calls in mid-commit. Stricter |
 | `a_server_that_is_cut_off_either_way_is_named_whenever_it_calls` | It runs both ways, and waits a hundredth of the deadline before it looks. If a deaf server's input has made a carried call OK, the next call must name it | Stricter |
-| `the_next_vote_names_the_new_instance` | A pause of 2 ms before the second call | Without it the vote leaves a hop sooner, and the kill comes after the proposal. The fault is now at the same point of the protocol as before |
 | The campaign's `replay` | Each seed runs with planned calls, as it was found, and with carried ones | Stricter |
 | `doctored.rs`, and `known_issue_a_store_that_forgets_leaves_a_failure_one_cause` | Their seeds run with planned calls. In seed 100 the pause begins 1 ms sooner | That seed's call has no elements, and now ends before the old pause began. The test asserts that the same rank is named as late |
 | The judge's allowance for a call in doubt (`campaign/fencing.rs`) | None in its text. But a rank now reports a carried call as held when it gives its input, so the allowance begins then | **Looser, as limit 3 now is.** It still needs the loss of most deciders. Without this, 1 seed in 400 is ruled needlessly fenced |

@@ -5,7 +5,7 @@
 //!
 //! A member that has voted cannot prove by itself that a call has failed. So, as for a broadcast, two witnesses save
 //! their votes until the root says that it has made the call: see [`Participant::hold_once_made`]. They skip that wait
-//! if the last call has only just committed, which shows as well that the root was running a moment ago.
+//! only in a tight loop, where it would add a hop to every call, and where some call is nearly always in mid-commit anyway.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,8 +25,10 @@ use crate::message::{Cargo, MessageKind};
 use crate::outcome::Participant;
 use crate::outcome::{Carried, CommitMessage};
 
-/// For how long after a commit the witnesses vote without waiting for the root.
-const BRISK: Duration = Duration::from_millis(1);
+/// Commits that are closer than this make a run.
+const RUN_GAP: Duration = Duration::from_millis(1);
+/// A run of so many is a tight loop. The root counts two more, since it may have seen the run begin sooner.
+const LOOP_COMMITS: u32 = 16;
 
 /// What an open call has, if it is carried.
 pub(super) struct CarriedCall {
@@ -40,9 +42,10 @@ pub(super) struct CarriedCall {
 pub(super) struct Carrying {
     /// What has come with each child's vote for each call, until this member has voted.
     parts: BTreeMap<(u64, Member), Bytes>,
-    /// Until when a call needs no word from the root.
-    brisk_until: Time,
-    /// The root's last call, if it has made that in such a time and not said so.
+    /// How many commits the present run has had, and when it ends if no other comes.
+    run: u32,
+    run_ends_at: Time,
+    /// The root's last call, if it has yet to say that it has made it.
     unannounced: Option<u64>,
 }
 
@@ -53,12 +56,18 @@ impl Carrying {
 
     /// Learns that the calls below `count` have committed.
     pub fn handle_commit(&mut self, now: Time, count: u64) {
-        self.brisk_until = now + BRISK;
+        self.run = if now < self.run_ends_at { self.run.saturating_add(1) } else { 1 };
+        self.run_ends_at = now + RUN_GAP;
         self.unannounced.take_if(|it| *it < count);
     }
 
     pub fn next_wake(&self) -> Time {
-        self.unannounced.map_or(Time::NEVER, |_| self.brisk_until)
+        self.unannounced.map_or(Time::NEVER, |_| self.loop_ends_at(LOOP_COMMITS + 2))
+    }
+
+    /// Until when it is in a loop of at least so many `commits`.
+    fn loop_ends_at(&self, commits: u32) -> Time {
+        if self.run >= commits { self.run_ends_at } else { Time::ZERO }
     }
 }
 
@@ -92,7 +101,8 @@ impl Group {
     /// Has the root say which calls it has made, once the witnesses may be waiting for that.
     pub(super) fn announce_carried(&mut self, now: Time) {
         let carrying = &mut self.epoch.carrying;
-        if let Some(number) = carrying.unannounced.take_if(|_| now >= carrying.brisk_until) {
+        let is_due = now >= carrying.next_wake();
+        if let Some(number) = carrying.unannounced.take_if(|_| is_due) {
             self.participant.announce(number);
         }
     }
@@ -154,7 +164,7 @@ impl Group {
         carried.input = input;
         let (digest, bytes) = (call.digest, carried.carriage.result_bytes());
         effects.report(Event::Held { group: self.membership.id, seq: self.epoch.seq(number) });
-        let awaits_root = effects.now >= self.epoch.carrying.brisk_until;
+        let awaits_root = effects.now >= self.epoch.carrying.loop_ends_at(LOOP_COMMITS);
         self.participant.contribute(number, digest, bytes, awaits_root);
     }
 

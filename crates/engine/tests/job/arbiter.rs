@@ -107,8 +107,6 @@ fn the_next_vote_names_the_new_instance() {
     let tickets = [0, 1].map(|rank| empty_broadcast(&mut job, rank));
     outcomes(&mut job, &tickets);
     job.wipe_store();
-    // After a pause the vote waits a hop for the root, as in the first call.
-    job.run_for(20 * HOP);
     let tickets = [0, 1].map(|rank| empty_broadcast(&mut job, rank));
     job.run_for(HOP * 3 / 2);
     job.kill(0);

@@ -18,10 +18,12 @@ fn add_all(job: &mut Job, value: i32) -> (Vec<(Rank, Ticket)>, i32) {
     (tickets.collect(), ranks.iter().map(|&rank| value * (rank as i32 + 1)).sum())
 }
 
-/// A job whose last call has only just ended.
+/// A job that is in a tight loop of calls, the last of which has only just ended.
 fn brisk(servers: u32, nics: u32) -> Job {
     let mut job = Job::new(servers, nics);
-    add_all(&mut job, 1).0.into_iter().for_each(|it| _ = job.wait(it).result.unwrap());
+    for _ in 0..20 {
+        add_all(&mut job, 1).0.into_iter().for_each(|it| _ = job.wait(it).result.unwrap());
+    }
     job
 }
 
@@ -94,12 +96,15 @@ fn a_rank_that_hears_only_the_store_gets_its_result_there_and_is_named_in_the_ne
     }
 }
 
-/// Nobody else could prove that the first call after a pause has failed.
+/// Nobody else could prove that the call has failed.
 #[test]
-fn a_witness_saves_its_vote_for_a_root_that_it_has_not_just_heard_from() {
+fn outside_a_tight_loop_a_witness_saves_its_vote_for_the_root() {
     for (servers, lost) in [(2, &[0][..]), (3, &[0, 1]), (4, &[0, 3])] {
         let mut job = like_etcd(|| brisk(servers, 1));
         job.run_for(Duration::from_millis(2));
+        for _ in 0..10 {
+            add_all(&mut job, 1).0.into_iter().for_each(|it| _ = job.wait(it).result.unwrap());
+        }
         lost.iter().for_each(|&rank| job.power_off(rank));
         let survivors = (0..servers).filter(|it| !lost.contains(it));
         for ticket in Vec::from_iter(survivors.map(|rank| add(&mut job, rank, WORLD, 1))) {
@@ -175,7 +180,7 @@ fn a_caller_that_gives_up_after_its_input_has_left_is_told_that_the_call_committ
     }
     job.run_for(DEADLINE / 4);
     job.join(WORLD, &job.ranks());
-    let committed = FencedCall { place: 1, step: 1, committed: Some(true) };
+    let committed = FencedCall { place: 20, step: 20, committed: Some(true) };
     assert_eq!(job.engine(2).acknowledge(WORLD), Ok(vec![committed]));
     assert_recovers(&mut job);
 }
