@@ -91,6 +91,7 @@ class Communicator:
         kind: str,
         tensors: tuple[Any, Any],
         options: Any,
+        runs: tuple[list[int], list[int]] | None,
         step: int | None,
         deadline: timedelta | None,
     ) -> Handle | None: ...

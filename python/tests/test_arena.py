@@ -45,7 +45,7 @@ def start(job, emulator):
             ctypes.CDLL(emulator)
             _arena._gpu_of, plain = lambda _: 0, _group.Group._run_plain
             # The extension module would see that the tensors are the CPU's.
-            _group.Group._run_plain = lambda *it: None if it[-1].asyncOp else plain(*it)
+            _group.Group._run_plain = lambda *it: None if it[4].asyncOp else plain(*it)
             _arena._bytes_at = lambda address, count, _: torch.frombuffer(
                 (ctypes.c_char * count).from_address(address), dtype=torch.uint8
             )

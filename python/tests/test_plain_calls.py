@@ -56,8 +56,19 @@ def test_ranks_may_differ_in_whether_a_call_needs_a_copy(job):
             tensor += rank + 1
             works = [dist.broadcast(tensor, 2, async_op=True), dist.barrier(async_op=True)]
             works.append(dist.all_reduce(tensor, async_op=True))
+            taken = torch.zeros(3 * (rank == 1) * 4)
+            takes = [3 * (rank == 1)] * 4
+            works.append(dist.all_to_all_single(taken, tensor, takes, [0, 3, 0, 0], async_op=True))
             dist.barrier()
             assert tensor.tolist() == [12] * 3 and all(it.is_completed() for it in works)
+            assert (taken == 12).all()
+
+        # Nothing is held back here, so the ranks with flat tensors make plain calls.
+        for strided in range(4):
+            given = torch.zeros(4, 2)[:, 0] if rank == strided else torch.zeros(4)
+            given += torch.arange(4) + 4 * rank
+            dist.all_to_all_single(taken := torch.zeros(4), given)
+            assert taken.tolist() == [rank + 4 * peer for peer in range(4)]
 
     job.run(main)
 

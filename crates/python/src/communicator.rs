@@ -273,16 +273,19 @@ impl Communicator {
 
     /// A collective of PyTorch's, from its input and its output, if it is valid and needs no copy.
     ///
+    /// An all-to-all has the lengths of the `runs` that it sends and of those that it receives.
     /// The `deadline` is the group's, and gives way to a timeout in the `options`.
     fn of_tensors(
         &self,
         kind: &str,
         tensors: [Bound<'_, PyAny>; 2],
         options: &Bound<'_, PyAny>,
+        runs: &Bound<'_, PyAny>,
         #[pyo3(from_py_with = in_range)] step: Option<u64>,
         deadline: &Bound<'_, PyAny>,
     ) -> PyResult<Option<Handle>> {
-        let collective = collective(kind, 0, Default::default())?;
+        let Ok(runs) = runs.extract::<Option<_>>() else { return Ok(None) };
+        let collective = collective(kind, 0, runs.unwrap_or_default())?;
         let mut request = tensors::request(&self.0, collective, &tensors, options, step)?;
         let Some(request) = request.take_if(|it| self.0.check(it).is_ok()) else { return Ok(None) };
         self.prepare(request, tensors::deadline(options, deadline)?).map(Some)

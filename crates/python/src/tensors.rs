@@ -54,8 +54,12 @@ pub fn request(
         *root = named;
         *(if named == communicator.rank() { &mut taken } else { &mut given }) = None;
     }
-    let block = if collective == Collective::ReduceScatter { output } else { input };
-    let elements = block.call_method0(intern!(py, "numel"))?.extract()?;
+    let count = |block: &Bound<'_, PyAny>| block.call_method0(intern!(py, "numel"))?.extract();
+    let elements = match collective {
+        Collective::AllToAll { .. } => 0,
+        Collective::ReduceScatter => count(output)?,
+        _ => count(input)?,
+    };
     let call = Call { collective, elements, dtype: parse(name.extract()?)?, op, sum, step };
     Ok(Some(Request::Collective(call, PinnedBuffers::new(given, taken)?)))
 }
