@@ -83,6 +83,8 @@ def take_turn(step: Step, count: int) -> dict[str, object]:
 def main(backend: str) -> None:
     torch.set_num_threads(1)
     dist.init_process_group(backend)
+    dist.barrier()
+    print("started", flush=True)
     prepared = None
     for name in map(str.strip, sys.stdin):
         if name != prepared:

@@ -5,7 +5,8 @@
 
 It needs root, and times the Graywire that is installed in the Python that runs it. A shape is
 HOSTSxRANKS, with one core a rank unless /CORES gives a host's cores. The entrants take turns of
-about a second, and each one's losses must agree with Gloo's.
+a few seconds on the same cores, and each one's losses must agree with Gloo's. Each rank of each
+entrant needs about 1 GB.
 
   median, p99   of the steps, each on its slowest rank. With under 100 steps, p99 is the slowest
   over Gloo's   the median of the ratios of paired turns, and their quartiles; under 1 is faster
@@ -22,13 +23,16 @@ import re
 import signal
 import statistics
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 from catalog import BACKGROUND, CALLS, TRAININGS
 from turns import Entrant, Hosts, Job, Turn
 
-#: For each work, each entrant's turns.
-Runs = dict[str, dict[str, list[Turn]]]
+#: Each entrant's turns at one work.
+Table = dict[str, list[Turn]]
+
+HEADING = "median ms  p99 ms  over Gloo's        at p99  others  wakes/s  packets/s"
 
 
 def options() -> argparse.ArgumentParser:
@@ -60,27 +64,34 @@ def entrants(args: argparse.Namespace) -> dict[str, Entrant]:
     return chosen
 
 
-def race(args: argparse.Namespace, shape: str) -> Runs:
-    """The order is reversed in every other turn. Each entrant's first at a work is not counted."""
+def race(args: argparse.Namespace, shape: str) -> Iterator[tuple[str, Table]]:
+    """Gives each work's turns, once its last launch has taken them.
+
+    The order is reversed in every other turn. Each entrant's first at a work is not counted.
+    """
     if not (parts := re.fullmatch(r"(\d+)x(\d+)(?:/(\d+))?", shape)):
         raise ValueError(f"{shape} is no shape: write 2x8, or 4x1/2 for hosts of two cores")
     count, ranks, cores = int(parts[1]), int(parts[2]), int(parts[3] or parts[2])
     everyone = entrants(args)
-    runs: Runs = {work: {name: [] for name in everyone} for work in args.work}
-    with Hosts(count, cores, args.nics, args.mtu, args.mbits) as hosts:
-        for launch in range(args.launches):
-            with contextlib.ExitStack() as stack:
-                jobs: dict[str, Job] = {}
-                for work in args.work:
-                    for turn in range(args.turns + 1):
-                        for name in list(everyone)[:: -1 if (launch + turn) % 2 else 1]:
-                            if name not in jobs:
-                                jobs[name] = stack.enter_context(Job(hosts, ranks, everyone[name]))
-                            taken = jobs[name].take_turn(work)
-                            runs[work][name] += [taken] if turn else []
-                for job in jobs.values():
-                    job.end()
-    return runs
+    tables: dict[str, Table] = {work: {name: [] for name in everyone} for work in args.work}
+    for launch in range(args.launches):
+        with contextlib.ExitStack() as stack:
+            jobs = {}
+            for name, entrant in everyone.items():
+                # The jobs of one host would share its links' probers.
+                hosts = stack.enter_context(Hosts(count, cores, args.nics, args.mtu, args.mbits))
+                jobs[name] = stack.enter_context(Job(hosts, ranks, entrant))
+            for job in jobs.values():
+                job.await_start()
+            for work, table in tables.items():
+                for turn in range(args.turns + 1):
+                    for name in list(jobs)[:: -1 if (launch + turn) % 2 else 1]:
+                        taken = jobs[name].take_turn(work)
+                        table[name] += [taken] if turn else []
+                if launch == args.launches - 1:
+                    yield work, table
+            for job in jobs.values():
+                job.end()
 
 
 def percentile(turns: list[Turn], percent: int) -> float:
@@ -106,15 +117,13 @@ def describe(turns: list[Turn], gloos: list[Turn], shows_threads: bool) -> str:
     )
 
 
-def report(shape: str, runs: Runs, shows_threads: bool) -> None:
-    print(f"\n{shape:24} median ms  p99 ms  over Gloo's        at p99  others  wakes/s  packets/s")
-    for work, table in runs.items():
-        gloos = table["gloo"]
-        for name, turns in table.items():
-            print(f"{work:14}{name:10}{describe(turns, gloos, shows_threads)}", flush=True)
-            pairs = zip(turns, gloos, strict=True)
-            if not all(math.isclose(it.loss, other.loss, rel_tol=1e-3) for it, other in pairs):
-                raise SystemExit(f"{name} has other losses than Gloo in {work}")
+def report(work: str, table: Table, shows_threads: bool) -> None:
+    gloos = table["gloo"]
+    for name, turns in table.items():
+        print(f"{work:14}{name:10}{describe(turns, gloos, shows_threads)}", flush=True)
+        pairs = zip(turns, gloos, strict=True)
+        if not all(math.isclose(it.loss, other.loss, rel_tol=1e-3) for it, other in pairs):
+            raise SystemExit(f"{name} has other losses than Gloo in {work}")
 
 
 def main() -> None:
@@ -123,15 +132,17 @@ def main() -> None:
     if os.geteuid():
         parser.error("network namespaces need root")
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
-    results = {}
-    for shape in args.shapes:
-        try:
-            results[shape] = race(args, shape)
-        except ValueError as error:
-            parser.error(str(error))
-        if args.json:
-            args.json.write_text(json.dumps(results, default=dataclasses.asdict))
-        report(shape, results[shape], args.threads)
+    results: dict[str, dict[str, Table]] = {shape: {} for shape in args.shapes}
+    try:
+        for shape, tables in results.items():
+            print(f"\n{shape:24} {HEADING}", flush=True)
+            for work, table in race(args, shape):
+                tables[work] = table
+                if args.json:
+                    args.json.write_text(json.dumps(results, default=dataclasses.asdict))
+                report(work, table, args.threads)
+    except ValueError as error:
+        parser.error(str(error))
 
 
 if __name__ == "__main__":

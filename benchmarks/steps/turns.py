@@ -75,15 +75,14 @@ class Job(contextlib.ExitStack):
             self._ranks.append(self.enter_context(process))
             self.callback(process.kill)
 
+    def await_start(self) -> None:
+        self._hear("its start")
+
     def take_turn(self, work: str) -> Turn:
         self._signal(signal.SIGCONT)
         for it in self._ranks:
             print(work, file=it.stdin, flush=True)
-        lines = [it.stdout.readline() for it in self._ranks if it.stdout]
-        if not all(lines):
-            raise SystemExit(f"a rank has failed in {work}: {[it.poll() for it in self._ranks]}")
-        self._signal(signal.SIGSTOP)
-        rows = list(map(json.loads, lines))
+        rows = list(map(json.loads, self._hear(work)))
         rates = [it["rates"] for it in rows]
         return Turn(
             [max(times) for times in zip(*(it["ms"] for it in rows), strict=True)],
@@ -98,6 +97,14 @@ class Job(contextlib.ExitStack):
             pipe.close()
         if any(codes := [it.wait(60) for it in self._ranks]):
             print(f"ranks ended with {codes} after their last turn", file=sys.stderr)
+
+    def _hear(self, doing: str) -> list[str]:
+        """Takes a line from each rank, and stops them."""
+        lines = [it.stdout.readline() for it in self._ranks if it.stdout]
+        if not all(lines):
+            raise SystemExit(f"a rank has failed in {doing}: {[it.poll() for it in self._ranks]}")
+        self._signal(signal.SIGSTOP)
+        return lines
 
     def _signal(self, number: int) -> None:
         for it in self._ranks:
