@@ -163,7 +163,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [carried-calls.md](carried-calls.md): a small call's input is its vote, and its result goes with all evidence of its commit, which makes three hops of six.
 - [calm-turns.md](calm-turns.md): failure handling was only 6% of a small call's instructions, and the transport and the router are over half.
 - [several-ranks.md](several-ranks.md): plain partial sums, staging first, and workers for neighbours and sends.
-- [calls-through-pytorch.md](calls-through-pytorch.md): what moving PyTorch's small calls into Rust gained.
+- [calls-through-pytorch.md](calls-through-pytorch.md): what moving PyTorch's calls into Rust gained, and that Python does not bound a training step.
 - [store-tree.md](store-tree.md): how thousands of ranks share one store.
 - [trees.md](trees.md): reports, excuses and shrinks by tree.
 - [real-ranks-at-size.md](real-ranks-at-size.md): two runs of 4,096 real ranks in direct mode.

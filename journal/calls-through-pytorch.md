@@ -76,7 +76,61 @@ It was the probes. Each host had four engines, each of which probed both links, 
 
 We had expected to need asynchronous calls in Rust. But the backend's own Python is about 5% of that step, and with no probes the step already beats Gloo's. [other-calls.md](other-calls.md) has the final figures.
 
+## One native path, blocking or not
+
+An asynchronous all-reduce and its wait made 115 Python calls, and woke a thread to complete the flight recorder's future. A barrier made 60.
+Now a *plain* call, which needs no copy and waits for no other's memory, is queued, started, awaited and finished in Rust (`3d9a28e1`).
+
+| Choice | Why, and what else was considered |
+|---|---|
+| A plain call sits in the stream's one queue, and looks like an `Operation` to the calls that are not plain | A second queue would have had to hand its calls over whenever a strided or CUDA tensor followed, from any thread |
+| The recorder's future is completed by whoever finds that the call has ended. One thread looks every 50 ms, for calls that nobody waits for | With no such thread, a finished call would look hung in a dump. A program that asks for that future itself still gets a prompt one |
+| A caller that waited for its last asynchronous call at once drives its next small one for up to 0.5 ms | Otherwise the engine's thread is woken to send, and then loses the engine to the waiter. To start a call only at its wait would deadlock a caller that never waits |
+| A blocking call that succeeds returns PyTorch's `FakeWork`, if the caller is a function of `torch.distributed`, which drops it | It is the one work made in C++ that tells the recorder of success, so it needs no shelter for signals. A program that holds the work gets ours, whose futures keep the callbacks' order |
+| The caller's frame is found in Rust | The walk is as deep as the stack |
+
+These were made together, and were not timed one by one. The table has a lone rank's processor time, the best of 30 batches on two cores of a busy machine.
+The old build, `9fe4f9d0`, had thin LTO and the new one had none. The counts include about 11 functions of PyTorch's own.
+
+| | Before, µs | After | Python calls before | After |
+|---|--:|--:|--:|--:|
+| Blocking all-reduce | 63, 73 | 38 | 29 | 22 |
+| Asynchronous, waited for at once | 158, 198 | 44 | 115 | 24 |
+| Eight asynchronous ones, then their waits; each | 182, 165 | 62 | 116 | 24 |
+| Asynchronous, with a future, as in DDP | 236, 255 | 67 | 136 | 37 |
+| Barrier | 89, 131 | 35 | 60 | 18 |
+| NumPy's all-reduce | 14.5, 15.3 | 12.1 | 24 | 13 |
+
+Between four hosts of one core on an idle machine, against the commit before, for 4 KiB:
+
+| Median ms | Before | After |
+|---|--:|--:|
+| `benchmarks/race`, three rounds: PyTorch | 0.46 (0.44 to 0.46) | 0.38 (0.35 to 0.39) |
+| The same: NumPy; Rust; Open MPI | 0.26; 0.22; 0.036 | 0.26; 0.22 |
+| `benchmarks/steps`, five turns: blocking | 0.46 | 0.44 |
+| Asynchronous; eight of them | 0.81; 5.0 | 0.46; 2.7 |
+| Broadcast; barrier | 0.54; 0.54 | 0.41; 0.38 |
+
+**The aim of 25 Python calls is met. That of 50 µs over Rust is missed: it is about 160, where it was 245.** NumPy's gain is lost in the noise.
+
+In that run of `benchmarks/steps`, the new build's 99th percentiles were 2 to 6 times the old one's, and in those turns its NICs sent 30,000 packets a second, not 8,000.
+A second job of the same build, in a like race, did not do that. The jobs shared their hosts, and we suspect the probers that the first job holds for them all.
+With hosts of its own for each entrant, as there now are, neither showed: on a busy machine the 99th percentile of an asynchronous call was 2.4 ms against 4.3, and a barrier's 2.0 against 2.4.
+
+## Whole steps
+
+With detection off on 4x1, one core's profile in a step of DDP with 51 MB of gradients is 41% the model, 25% the kernel, 18% Graywire's Rust and 8% idle.
+CPython has 3.3%, against 1.5% under Gloo. In FSDP2's step it has 8.2% against 5.9%, and the copies in and out are PyTorch's, on both backends. So Python is not what bounds these steps: the probes and the cost of each byte are.
+
+We guessed that DDP lost time because the thread that completes its futures drives the engine, and polls, beside the backward pass.
+[A patch](calls-through-pytorch-asleep.patch) has it sleep. In five turns on a busy machine the step took 1.20 (1.11 to 1.33) of Gloo's against 1.05 (1.02 to 1.52), and with more computing 1.40 against 1.38.
+The work only moved to the engine's thread. It was not kept, and has not been measured with a spare core.
+
 ## What is left
 
 - The library's profile is flat. A turn that handles one vote takes about 15 µs outside the kernel, and no function of its own has 1%.
-- For a lone rank an asynchronous call takes 420 µs of processor time, against Gloo's 67. The flight recorder's future, which needs a thread, is 120 of those.
+- A lone rank's 38 µs become about 160 between hosts. In a profile of that call, CPython and PyTorch have 16% of a core and the C library and the clock another 15%, in no one function.
+  We take the difference for cold caches, and for each rank's being late in turn, but have not shown it.
+- The watch on the caller's frame is a fifth of the 38 µs. CPython runs 32 pending calls at each of the four points on the way out, and each takes two locks.
+  A null entry would end its loop early, but nothing documents that. To begin the polls only when the work is dropped would put off the fence while a traceback is held.
+- Calls that need a copy, such as an all-gather into a list, sends and receives, and all calls under the profiler, still go through Python.
