@@ -16,9 +16,10 @@ mod netlink;
 pub mod ports;
 pub mod private_dir;
 mod process;
+pub mod spare;
 pub mod supervisor;
 pub mod tuning;
 
-pub use clock::now;
+pub use clock::{now, processor_time};
 pub use error::Error;
 pub use process::{Exit, Process};

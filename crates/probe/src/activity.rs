@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use graywire_wire::{Direction, Time};
 
+use crate::tolerance::ROUND;
+
 /// A job that has been quiet for this long has paused. It counts as at work for twice its usual pause.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
 /// How long others' calls may outlast this rank's.
@@ -27,6 +29,14 @@ const LONGEST_WAIT: Duration = Duration::from_millis(40);
 /// A process whose timers are this late on average has no processor time to spare.
 const CROWDED: Duration = Duration::from_micros(500);
 
+/// With fewer spare cores than the first, probes yield, until there are as many as the second.
+/// Their own cost is not spare, and a core that is idle but for the kernel's chores is a whole one.
+const SPARE_CORES: [f32; 2] = [0.65, 0.9];
+/// With so much of a core spare, thin payload may have all the probes that its link is owed.
+const AMPLE_CORES: f32 = 0.4;
+/// Reports open so many times fewer tests while probes yield.
+const YIELDING_RATION: u32 = 4;
+
 /// When trains of probes look for a loss that nothing has reported.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Watch {
@@ -42,11 +52,16 @@ pub enum Watch {
 #[derive(Default)]
 pub(crate) struct Activity {
     pub watch: Watch,
+    /// Whether no core is spare, so that the link is owed frames only while it carries payload.
+    is_yielding: bool,
+    /// When it last did.
+    carried_at: Time,
     active_at: Option<Time>,
     /// The job's last pauses, oldest first.
     pauses: [Duration; 8],
     usual_pause: Duration,
     payload_at: Time,
+    moved_at: Time,
     open_calls: u32,
     /// When a call last ended, and how long there was none before the latest.
     completed_at: Time,
@@ -65,9 +80,24 @@ pub(crate) struct Activity {
 }
 
 impl Activity {
-    pub fn is_resting(&self, now: Time) -> bool {
+    /// Whether the link is to be watched closely, if there is a core for that.
+    pub fn is_at_work(&self, now: Time) -> bool {
         let at_work = |at| now - at <= 2 * self.usual_pause.max(LEAST_PAUSE);
-        self.watch != Watch::Always && !self.active_at.is_some_and(at_work)
+        self.watch == Watch::Always || self.active_at.is_some_and(at_work)
+    }
+
+    pub fn is_resting(&self, now: Time) -> bool {
+        !self.is_at_work(now) || self.is_yielding && now - self.carried_at > 2 * ROUND
+    }
+
+    pub fn is_yielding(&self) -> bool {
+        self.is_yielding
+    }
+
+    /// Returns the part of their usual budget that background probes may have.
+    pub fn note_spare_cores(&mut self, cores: f32) -> f32 {
+        self.is_yielding = cores < SPARE_CORES[usize::from(self.is_yielding)];
+        (cores / AMPLE_CORES).min(1.0)
     }
 
     pub fn note_call(&mut self, now: Time) {
@@ -113,7 +143,8 @@ impl Activity {
     /// Whether the link must get what it is owed beside the payload. Where processes wait for a core, that would slow
     /// the job, whose fewer frames would then call for more probes still.
     pub fn cannot_wait(&self, now: Time) -> bool {
-        self.watch == Watch::Always && now - self.free_at > LONGEST_WAIT && !self.is_crowded()
+        let is_overdue = now - self.free_at > LONGEST_WAIT && !self.is_crowded();
+        self.watch == Watch::Always && (is_overdue || self.is_yielding)
     }
 
     /// Whether this process often waits for a core.
@@ -124,6 +155,7 @@ impl Activity {
     /// Notes a call, or payload. Says whether that ends a rest.
     pub fn note_work(&mut self, now: Time) -> bool {
         let was_resting = self.is_resting(now);
+        self.carried_at = self.carried_at.max(self.moved_at);
         let pause = self.active_at.replace(now).map(|at| now - at);
         if let Some(pause) = pause.filter(|it| (LEAST_PAUSE..LONGEST_PAUSE).contains(it)) {
             self.pauses.rotate_left(1);
@@ -132,14 +164,14 @@ impl Activity {
             sorted.sort_unstable();
             self.usual_pause = sorted[6];
         }
-        was_resting
+        was_resting && !self.is_resting(now)
     }
 
     /// Takes the transport's running total, and returns by how much it has grown.
     pub fn note_sent(&mut self, now: Time, total: u64) -> u64 {
         let frames = total - std::mem::replace(&mut self.frames_sent, total);
         if frames > 0 {
-            self.payload_at = now;
+            (self.payload_at, self.moved_at) = (now, now);
             self.unspent[0] += frames;
             self.note_load(now, frames);
         }
@@ -148,9 +180,16 @@ impl Activity {
 
     /// Notes a frame of payload. A virtual link may lose a whole message, so only its first frame is a chance of loss.
     pub fn note_received(&mut self, now: Time, is_first: bool) {
-        self.payload_at = now;
-        self.unspent[1] += u64::from(is_first);
+        (self.payload_at, self.moved_at) = (now, now);
+        self.unspent[1] += u64::from(is_first || self.is_yielding);
         self.note_load(now, 1);
+    }
+
+    /// Notes so many frames' worth of a train. A real wire loses those one by one, and to allow
+    /// for a virtual one is not worth a busy core's time.
+    pub fn note_cargo(&mut self, now: Time, frames: u64) {
+        self.moved_at = now;
+        self.unspent[1] += if self.is_yielding { frames } else { 0 };
     }
 
     fn note_load(&mut self, now: Time, frames: u64) {
@@ -165,7 +204,7 @@ impl Activity {
 
     /// Notes payload that is in no frame, of which so many `packets` would have had their loss reported.
     pub fn note_hidden_payload(&mut self, now: Time, direction: Direction, packets: u64) {
-        self.payload_at = now;
+        (self.payload_at, self.moved_at) = (now, now);
         self.unspent[usize::from(direction == Direction::Down)] += packets;
     }
 
@@ -173,7 +212,11 @@ impl Activity {
     pub fn shortfall(&mut self, now: Time) -> usize {
         let covered = self.unspent[0].min(self.unspent[1]);
         self.unspent = self.unspent.map(|it| (it - covered).min(MOST_OWED.into()));
-        self.note_probes(if self.is_heeded(now) { covered as usize } else { 0 });
+        self.note_probes(if self.is_heeded(now) || self.is_yielding {
+            covered as usize
+        } else {
+            0
+        });
         self.covered_until = self.covered_until.clamp(now - MOST_OWED * FRAME_INTERVAL, now);
         (now - self.covered_until).div_duration_f32(FRAME_INTERVAL) as usize
     }
@@ -184,12 +227,17 @@ impl Activity {
 
     /// Whether a report of loss may open a test.
     pub fn is_heeded(&self, now: Time) -> bool {
-        self.rationed_until - now < REPORT_BURST * REPORT_INTERVAL
+        self.rationed_until - now < REPORT_BURST * self.report_interval()
     }
 
     /// Notes that one has.
     pub fn note_test(&mut self, now: Time) {
-        self.rationed_until = (self.rationed_until.max(now) + REPORT_INTERVAL)
-            .min(now + (REPORT_BURST + 1) * REPORT_INTERVAL);
+        let interval = self.report_interval();
+        self.rationed_until =
+            (self.rationed_until.max(now) + interval).min(now + (REPORT_BURST + 1) * interval);
+    }
+
+    fn report_interval(&self) -> Duration {
+        REPORT_INTERVAL * if self.is_yielding { YIELDING_RATION } else { 1 }
     }
 }

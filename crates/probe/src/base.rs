@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use graywire_wire::Time;
 
-use crate::tolerance::{EXCESS, TO_RETURN, TOLERATED};
+use crate::tolerance::{FRAMES_TO_RETURN, TOLERATED};
 
 /// The least round trip is that of the last one or two such periods.
 const PERIOD: Duration = Duration::from_secs(30);
 /// A path may be twice as long as those of its server's other NICs, and this much more.
 const LONGEST_DETOUR: Duration = Duration::from_millis(4);
 /// So many probes in a row that are not lost show that no queue is full, as they clear a link.
-const CLEAN_RUN: usize = (TO_RETURN / EXCESS) as usize;
+const CLEAN_RUN: usize = FRAMES_TO_RETURN as usize;
 
 #[derive(Default)]
 pub(crate) struct BaseRoundTrip {

@@ -9,11 +9,15 @@ use std::time::Duration;
 use graywire_wire::{Rate, Time};
 
 use crate::signal::{SMALL_BYTES, Size};
+use crate::tolerance::{DEADLINE, EXCESS, TO_PASS};
 
 /// What one or two tests may take at once.
 const BURST: Duration = Duration::from_millis(200);
 /// No kernel takes less to send a datagram and to receive its echo.
 const LEAST_COST: Duration = Duration::from_micros(5);
+
+/// The part of the time that probes may always have.
+const LEAST_SHARE: f32 = 0.007;
 
 /// What decides how much of the time probes may take.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,11 +43,16 @@ pub(crate) struct Budget {
     pub costs: [Duration; 2],
     /// The part of its share that it gets, which is less while hosts are behind.
     pub pace: f32,
+    /// The part of that which is for probes that no test needs. It is less while cores are busy.
+    pub room: f32,
     /// How many times its cost a probe is charged.
     pub price: u32,
     /// The processor's time that sending one has lately taken. It limits only probes that no
     /// test needs, so that a slow machine still ends its tests, and takes a mended link back.
     sending: Duration,
+    /// How many times over that time is charged. A machine has one budget for it, which is that of
+    /// two links, and deals it evenly.
+    sharers: f32,
     is_measured: bool,
     has_timed_full: bool,
     /// How many small probes have the bytes of a full one.
@@ -55,13 +64,15 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub fn new(rate: Option<Rate>, full_bytes: usize) -> Self {
+    pub fn new(rate: Option<Rate>, full_bytes: usize, links: usize) -> Self {
         let on_wire = |rate: Rate| [SMALL_BYTES, full_bytes].map(|bytes| rate.time_for(bytes));
         Self {
             costs: rate.map_or([LEAST_COST, 2 * LEAST_COST], on_wire),
             pace: 1.0,
+            room: 1.0,
             price: 1,
             sending: Duration::ZERO,
+            sharers: (links as f32 / 2.0).max(1.0),
             is_measured: rate.is_none(),
             has_timed_full: false,
             small_in_full: (full_bytes / SMALL_BYTES) as u32,
@@ -97,7 +108,7 @@ impl Budget {
         // A processor also sends the echoes of others' probes and wakes for them, which takes as much again and more.
         self.share = self.pace
             * match (share, self.is_measured) {
-                (Share::BesidePayload, true) => 0.007,
+                (Share::BesidePayload, true) => LEAST_SHARE,
                 (Share::BesidePayload, false) => 0.02,
                 (Share::WithoutPause, _) => 0.06,
                 (Share::BetweenCalls, true) => 0.12,
@@ -113,6 +124,11 @@ impl Budget {
     /// wire.
     pub fn has_cheap_large(&self) -> bool {
         self.is_measured && self.costs[Size::Full as usize] <= 3 * self.costs[Size::Small as usize]
+    }
+
+    /// Whether a test with large probes would take over half of the deadline, even to pass.
+    pub fn has_dear_large(&self) -> bool {
+        self.is_measured && self.costs[Size::Full as usize].mul_f32(TO_PASS / EXCESS) > DEADLINE / 2
     }
 
     /// How far apart an idle link's probes must be, to take no more than 5% of a core. Each comes
@@ -139,9 +155,15 @@ impl Budget {
             Size::Small => 3.0 - 3.0 * spent,
             Size::Full => 1.0 - 8.0 * spent,
         };
-        let sending = if is_for_test { Duration::ZERO } else { self.sending };
+        let (sending, share) = match is_for_test {
+            true => (Duration::ZERO, self.share),
+            false => {
+                let share = (self.share * self.room).max(self.share.min(LEAST_SHARE));
+                (self.sending.mul_f32(self.sharers), share)
+            }
+        };
         let cost = self.costs[size as usize].max(sending).max(Duration::from_nanos(1));
-        part.clamp(0.0, 0.8) * self.share * interval.div_duration_f32(cost * self.price)
+        part.clamp(0.0, 0.8) * share * interval.div_duration_f32(cost * self.price)
     }
 
     /// Whether a test may hurry. Each priority leaves half of its part to those above.
@@ -165,11 +187,22 @@ impl Budget {
 
 #[test]
 fn slow_sending_takes_nothing_from_a_test_that_is_in_no_hurry() {
-    let mut budget = Budget::new(None, 1500);
+    let mut budget = Budget::new(None, 1500, 2);
     budget.refill(Time::ZERO, Share::BesidePayload);
     let allowance = |it: &Budget, is_for_test| it.allowance(Size::Small, BURST, is_for_test);
     let usual = allowance(&budget, false);
     (0..40).for_each(|_| budget.measure_sending(50 * LEAST_COST));
     assert!(allowance(&budget, false) < usual / 40.0);
     assert_eq!(allowance(&budget, true), usual);
+}
+
+#[test]
+fn a_machine_spends_no_more_on_sending_for_eight_links_than_for_two() {
+    let [two, eight] = [2, 8].map(|links| {
+        let mut budget = Budget::new(None, 1500, links);
+        budget.refill(Time::ZERO, Share::BetweenCalls);
+        (0..40).for_each(|_| budget.measure_sending(2 * LEAST_COST));
+        links as f32 * budget.allowance(Size::Small, BURST, false)
+    });
+    assert!((eight / two - 1.0).abs() < 0.01, "{two}, {eight}");
 }

@@ -28,6 +28,8 @@ mod backoff;
 mod base;
 mod budget;
 mod judge;
+mod ledger;
+mod link_judge;
 mod liveness_check;
 mod prober;
 mod reflector;
@@ -44,6 +46,9 @@ mod traffic;
 mod width;
 
 pub use activity::Watch;
+pub use graywire_transport::FrameCounts;
+pub use link_judge::LinkJudge;
 pub use prober::{Claim, Clues, Prober};
 pub use signal::{Batching, LIVENESS_CHECK_BYTES};
 pub use targets::Reachability;
+pub use tolerance::ROUND;

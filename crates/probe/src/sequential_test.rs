@@ -15,7 +15,7 @@ use graywire_wire::Time;
 use crate::session::Counts;
 use crate::siblings::{HEAVY_LOSS, LIGHT_LOSS, Siblings};
 use crate::targets::TARGETS;
-use crate::tolerance::{EXCESS, TO_PASS, TOLERATED};
+use crate::tolerance::{EXCESS, MANAGED_QUEUE, TO_PASS, TOLERATED};
 
 /// The log-likelihood ratio that the reflectors must reach, in equal parts. With the overshoot, one test in some
 /// 30,000 fails a link that loses exactly the tolerated share. At 0.5% it takes about 2,800 probes.
@@ -35,8 +35,6 @@ const PROMISING: [f32; 2] = [3.0, 6.0];
 /// this, and ends when they fall to the first bound below zero, or to the second if it has hurried.
 const TO_STAND_OUT: f32 = 1.1;
 const TO_FADE: [f32; 2] = [0.3, 1.5];
-/// From about this delay on, active queue management drops single frames (CoDel, RFC 8289).
-pub(crate) const MANAGED_QUEUE: Duration = Duration::from_millis(4);
 /// The most losses of one run that count against a pass.
 const LONGEST_RUN: f32 = 3.0;
 
@@ -50,7 +48,7 @@ pub(crate) struct Hypotheses {
     /// The ratio that the job's own frames have shown.
     credit: f32,
     /// The longest delay that explains no loss.
-    prompt: Duration,
+    pub prompt: Duration,
 }
 
 impl Hypotheses {
@@ -120,6 +118,8 @@ pub(crate) struct SequentialTest {
     pub is_precaution: bool,
     /// Whether payload has blamed the link. That outlasts the losses, which smaller frames may end.
     pub is_directed: bool,
+    /// Whether payload has shown enough for a verdict, so that it need only bear that out.
+    pub is_backed: bool,
     /// The delay at which small probes have passed meanwhile. A managed queue would have dropped those too.
     pub cleared_delay: Duration,
     /// Once large probes have failed with a lone reflector, how many small ones in a row that one has not lost.
@@ -138,6 +138,7 @@ impl SequentialTest {
             owed_probes: 0.0,
             is_precaution: false,
             is_directed: false,
+            is_backed: false,
             cleared_delay: Duration::ZERO,
             clean_small: None,
         }
@@ -240,7 +241,7 @@ impl SequentialTest {
         wanted.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(target, _)| target)
     }
 
-    fn probes(&self) -> f32 {
+    pub fn probes(&self) -> f32 {
         self.targets.iter().map(|it| it.1.all.probes).sum()
     }
 
@@ -262,6 +263,11 @@ impl SequentialTest {
 
     pub fn has_lost(&self) -> bool {
         self.targets.iter().any(|it| it.1.all.lost > 0.0)
+    }
+
+    /// Whether every reflector has lost a probe that no delay explains.
+    pub fn has_lost_with_all(&self, rates: Hypotheses) -> bool {
+        self.targets.iter().all(|it| it.1.loss_delay.is_some_and(|it| it <= rates.prompt))
     }
 
     /// Whether the evidence is well on the way to a verdict.

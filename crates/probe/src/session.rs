@@ -115,6 +115,8 @@ pub(crate) struct Session {
     crowded_out: Option<u32>,
     /// A moving average of the delay at which short trains have lost several probes, in this spell of congestion.
     overflow_delay: Option<Duration>,
+    /// The least delay at which a long queue has lately overflowed, and until when that is believed.
+    depth: (Duration, Time),
     /// The least time by which one large probe has held up the small one behind it.
     large_time: Duration,
     /// The last probes that were taken for lost, with when they were overtaken, and how late such ones have come.
@@ -147,6 +149,7 @@ impl Session {
             is_spell_of_large: false,
             crowded_out: None,
             overflow_delay: None,
+            depth: Default::default(),
             large_time: Duration::MAX,
             missing: VecDeque::new(),
             reordering: Stalls::default(),
@@ -183,14 +186,20 @@ impl Session {
 
     /// Whether a queue that does not mark may lately have been full.
     pub fn has_overflowed(&self, now: Time) -> bool {
-        now < self.congested_until && !self.queues_mark
+        now < self.congested_until.max(self.depth.1) && !self.queues_mark
     }
 
     /// Whether a queue may explain the loss of probes of this `size`.
     pub fn is_congested(&self, now: Time, size: Size) -> bool {
         now < self.congested_until
             && self.lone_losses.is_none()
-            && !(size == Size::Small && self.is_spell_of_large && self.loses_all_large())
+            && !(size == Size::Small
+                && self.is_spell_of_large
+                && (self.loses_all_large() || self.depth(now).is_some()))
+    }
+
+    fn depth(&self, now: Time) -> Option<Duration> {
+        (now < self.depth.1).then_some(self.depth.0)
     }
 
     /// Whether the only sign of congestion is that many large probes are lost.

@@ -16,6 +16,7 @@ use crate::backoff::Backoff;
 use crate::session::Counts;
 use crate::signal::{KINDS, LIVENESS_CHECK_BYTES};
 use crate::targets::nic_of;
+use crate::traffic::Record;
 use crate::width::Width;
 
 /// The averages are over about this many probes, and none much older than `MEMORY`. The first follows an onset, the
@@ -53,6 +54,7 @@ struct Report {
     /// Whether they have just begun to lose some that cannot be counted, so that the rates may be far too low.
     is_unsure: bool,
     is_choked: bool,
+    payload: Record,
 }
 
 #[derive(Default)]
@@ -65,6 +67,8 @@ pub(crate) struct Siblings {
     aged_at: Time,
     /// Of this NIC's paths.
     pub width: Width,
+    /// What has become of this NIC's payload.
+    pub payload: Record,
     /// A moving average of how long its trains have queued, and its fading peak.
     delay: Duration,
     peak_delay: Duration,
@@ -99,8 +103,9 @@ impl Siblings {
 
     /// Whether a report is owed, or the last has yet to fade. The others would believe it for ever.
     pub fn has_more_to_tell(&self) -> bool {
-        let Report { rates, delay, is_unsure, is_choked, .. } = self.told;
+        let Report { rates, delay, is_unsure, is_choked, payload, .. } = self.told;
         self.is_owed
+            || payload == Record::Losing
             || is_unsure
             || is_choked
             || delay >= 2
@@ -182,6 +187,11 @@ impl Siblings {
     /// Those out of service count too, since a jam may be what took them out.
     pub fn are_jammed(&self) -> bool {
         self.backoff.is_choked() && self.others.values().all(|it| it.0.is_choked)
+    }
+
+    /// Likewise, what has become of their payload.
+    pub fn usual_payload(&self) -> Record {
+        Record::ALL[self.lower_quartile(|it| f32::from(it.payload as u8)) as usize]
     }
 
     pub fn lose_any(&self) -> bool {
@@ -276,6 +286,7 @@ impl Siblings {
         let is_choked = self.backoff.is_choked();
         if !std::mem::take(&mut self.is_owed)
             && is_choked == self.told.is_choked
+            && self.payload == self.told.payload
             && self.asks == 0
             && base_bits == self.told.base_bits
             && !self.has_new_width()
@@ -285,7 +296,8 @@ impl Siblings {
         {
             return None;
         }
-        self.told = Report { rates, delay, base_bits, width: self.width, is_unsure, is_choked };
+        let Self { width, payload, .. } = *self;
+        self.told = Report { rates, delay, base_bits, width, is_unsure, is_choked, payload };
         let mut bytes = [REPORT; LIVENESS_CHECK_BYTES];
         let mut out = &mut bytes[..];
         out.put_u16_le(own as u16);
@@ -294,6 +306,7 @@ impl Siblings {
         out.put_u8(std::mem::take(&mut self.asks) | (self.width as u8) << WIDTH_SHIFT | flags);
         out.put_u16_le(delay);
         out.put_u8(base_bits);
+        out.put_u8(payload as u8);
         Some(bytes)
     }
 
@@ -302,7 +315,7 @@ impl Siblings {
         let mut rest = Some(&bytes[..]).filter(|it| it.last() == Some(&REPORT))?;
         let teller = rest.get_u16_le().into();
         let nic = nic_of(map, teller)?;
-        let (Report { rates, delay, base_bits, width, is_unsure, is_choked }, _) =
+        let (Report { rates, delay, base_bits, width, is_unsure, is_choked, payload }, _) =
             self.others.get_mut(&nic)?;
         if teller == nic {
             self.stand_ins.remove(&nic);
@@ -314,6 +327,7 @@ impl Siblings {
         *width = Width::ALL[usize::from(asks >> WIDTH_SHIFT)];
         *is_choked = asks & CHOKED != 0;
         (*is_unsure, *delay, *base_bits) = (asks & UNSURE != 0, rest.get_u16_le(), rest.get_u8());
+        *payload = Record::ALL.get(usize::from(rest.get_u8())).copied().unwrap_or_default();
         if self.is_network_lossy() {
             self.blame_network(self.aged_at, 0);
         }

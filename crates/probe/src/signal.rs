@@ -118,6 +118,11 @@ impl Probe {
     }
 }
 
+/// The place of one direction in [`WAYS`].
+pub(crate) fn way_of(direction: Direction) -> usize {
+    usize::from(direction == WAYS[1])
+}
+
 /// Whether to try `focus` is to try all of `direction`.
 pub(crate) fn covers(focus: Direction, direction: Direction) -> bool {
     focus == Direction::Both || focus == direction

@@ -256,3 +256,61 @@ fn known_issue_an_idle_nic_that_keeps_the_200_ms_is_not_cheap() {
     let frames = job.star.hosts[0].probed_at.len();
     assert!(frames <= 1200, "{frames} frames in a second");
 }
+
+fn without_a_spare_core(seed: u64, cores: f32) -> Job {
+    let mut job = Job::new(DIRECT, 4, seed);
+    for nic in &mut job.star.hosts {
+        nic.prober.never_rest();
+        nic.prober.handle_spare_cores(Time::ZERO, cores);
+    }
+    job.run(500 * MS);
+    job.star.hosts.iter_mut().for_each(|nic| nic.probed_at.clear());
+    job
+}
+
+#[test]
+fn with_no_spare_core_a_link_that_carries_nothing_is_hardly_probed_until_there_is_one() {
+    let mut job = without_a_spare_core(1, 0.0);
+    for _ in 0..200 {
+        job.star.hosts[0].prober.handle_call(job.star.now);
+        job.run(5 * MS);
+    }
+    let probed_at = &job.star.hosts[0].probed_at;
+    let wakes = probed_at.chunk_by(|&a, &b| b - a < MS).count();
+    assert!(wakes <= 10 && probed_at.len() <= 400, "{wakes}, {}", probed_at.len());
+    let now = job.star.now;
+    job.star.hosts.iter_mut().for_each(|nic| nic.prober.handle_spare_cores(now, 1.0));
+    assert!(job.detect(down(0.005)) < 200);
+}
+
+#[test]
+fn with_no_spare_core_a_link_is_left_in_time_from_its_first_payload() {
+    let faults = [down(0.005), up(0.005), down(1.0), up(1.0)];
+    for (seed, fault) in (0..24).zip(faults.into_iter().cycle()) {
+        // Thin payload needs probes beside it, and so some part of a core.
+        let (frames, cores) = if seed < 12 { (50, 0.0) } else { (1, 0.4) };
+        let mut job = without_a_spare_core(seed, cores);
+        job.star.faults[0] = fault;
+        for _ in 0..100 {
+            send_round_the_ring(&mut job, frames);
+            job.run(2 * MS);
+        }
+        assert_eq!(job.blamed(), [0].into(), "late on seed {seed}");
+    }
+}
+
+#[test]
+fn a_rare_loss_among_many_frames_draws_no_probes() {
+    let mut job = without_a_spare_core(1, 0.0);
+    job.star.faults.fill(Fault { loss_up: 5e-5, ..down(5e-5) });
+    for ms in 0..1500 {
+        if ms == 100 {
+            job.star.hosts[0].probed_at.clear();
+        }
+        send_round_the_ring(&mut job, 70);
+        job.run(MS);
+    }
+    let resent = job.star.hosts[0].transport.counters().frames_resent;
+    let probes = job.star.hosts[0].probed_at.len();
+    assert!(resent >= 5 && probes < 500, "{probes} probes for {resent} losses");
+}

@@ -47,7 +47,7 @@ pub fn machine(input: &[u8]) {
                         );
                     }
                 }
-                News::Claim(_) | News::Late => unreachable!("only an engine says so"),
+                News::Claim(_) | News::Late | News::Spare(_) => unreachable!("no election says so"),
             }
         }
         engine.advance(now);

@@ -50,6 +50,8 @@ pub enum News {
     Duty(bool),
     Words(Words),
     Clues(Clues),
+    /// From the election's thread, for all links: how many cores are spare, up to one.
+    Spare(f32),
 }
 
 #[derive(Default)]
@@ -152,7 +154,7 @@ impl Election {
                 self.clues.extend(holder.map(|it| (*it.0, Message::Clues(post.device, clues))));
             }
             News::Late => self.tell_all(now),
-            News::Words(_) | News::Duty(_) => {}
+            News::Words(_) | News::Duty(_) | News::Spare(_) => {}
         }
         if self.own.posts[index] != earlier {
             self.tell_all(now);
@@ -192,6 +194,11 @@ impl Election {
     pub fn relies_on(&self, peer: Peer) -> bool {
         let has_duty = |it: &Member| self.own.posts.iter().any(|own| it.is_on_duty(own.device));
         self.others.get(&peer).is_some_and(has_duty)
+    }
+
+    /// Whether this rank has a prober.
+    pub fn has_claims(&self) -> bool {
+        self.own.posts.iter().any(|it| it.claim.is_some())
     }
 
     /// The next thing to tell the engine, with the index of its link.

@@ -15,7 +15,9 @@ use std::sync::{Arc, mpsc};
 
 use graywire_os::fork::Unshared;
 use graywire_os::local;
+use graywire_os::spare::SpareCores;
 use graywire_os::tuning::RETRY;
+use graywire_wire::Time;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sys::socket::{
     self, AddressFamily, Backlog, ControlMessage, MsgFlags, SockFlag, SockType, UnixAddr,
@@ -31,6 +33,8 @@ use crate::{fresh_key, now};
 
 /// Enough for a notice about 64 links.
 const MAX_BYTES: usize = 8 << 10;
+/// A smaller change in the spare cores is within their measure's error.
+const CORES_TO_TELL: f32 = 0.07;
 
 pub struct Mesh {
     election: Election,
@@ -49,7 +53,7 @@ struct Connection {
 
 /// The number is that of the messages' format.
 fn prefix() -> String {
-    format!("graywire-links/1/{}/", nix::unistd::geteuid())
+    format!("graywire-links/2/{}/", nix::unistd::geteuid())
 }
 
 /// What the ranks that run already say of their links. One that is paused is not waited for long.
@@ -94,9 +98,15 @@ impl Mesh {
         for socket in names.iter().flat_map(|it| local::connect(it, SockType::SeqPacket)) {
             self.add(socket);
         }
-        let mut may_accept = true;
+        let (mut may_accept, mut spare, mut told_cores) = (true, SpareCores::default(), 1.0);
         loop {
-            let ready = self.wait(&eventfd, may_accept);
+            let is_probing = self.election.has_claims();
+            let ready = self.wait(&eventfd, may_accept, is_probing.then(|| spare.next_wake()));
+            let cores = is_probing.then(|| spare.poll(now())).flatten().map(|it| it.min(1.0));
+            if let Some(cores) = cores.filter(|it| (it - told_cores).abs() >= CORES_TO_TELL) {
+                told_cores = cores;
+                inbox.post(DriverInput::Machine(0, Box::new(News::Spare(cores))));
+            }
             let is_ready = |file: &dyn AsFd| ready.contains(&file.as_fd().as_raw_fd());
             let at = now();
             may_accept = !is_ready(&self.listener) || self.accept();
@@ -123,13 +133,13 @@ impl Mesh {
     }
 
     /// Returns the descriptors that are ready.
-    fn wait(&self, eventfd: &File, may_accept: bool) -> Vec<RawFd> {
+    fn wait(&self, eventfd: &File, may_accept: bool, until: Option<Time>) -> Vec<RawFd> {
         let holders = self.peers.iter().filter(|it| self.election.relies_on(*it.0));
         let sockets = ([self.listener.as_fd(), eventfd.as_fd()].into_iter())
             .chain(self.peers.values().map(|it| it.socket.as_fd()))
             .chain(holders.filter_map(|it| Some(it.1.lease.as_ref()?.as_fd())));
         let mut polled = Vec::from_iter(sockets.map(|it| PollFd::new(it, PollFlags::POLLIN)));
-        let mut timeout = self.election.next_wake() - now();
+        let mut timeout = self.election.next_wake().min(until.unwrap_or(Time::NEVER)) - now();
         if !may_accept {
             polled[0].set_events(PollFlags::empty());
             timeout = timeout.min(TURN);

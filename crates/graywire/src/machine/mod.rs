@@ -132,6 +132,11 @@ impl Machine {
         match news {
             News::Duty(is_on_duty) => carrier.set_duty(now, is_on_duty),
             News::Clues(clues) => _ = carrier.prober().map(|it| it.handle_clues(now, clues)),
+            News::Spare(cores) => {
+                for index in 0..self.links.len() {
+                    _ = engine.carrier(index).prober().map(|it| it.handle_spare_cores(now, cores));
+                }
+            }
             News::Words(words) if self.links[index].words.merge(words) => {
                 self.tell_job(now, engine, index);
             }

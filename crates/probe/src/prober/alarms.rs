@@ -5,12 +5,12 @@ use std::time::Duration;
 use graywire_detect::Finding;
 use graywire_wire::{Direction, Symptom, Time};
 
-use super::schedule::ROUND;
 use super::{MOST_QUEUED, Prober};
 use crate::liveness_check::LivenessCheck;
 use crate::session::Session;
 use crate::signal::{LIVENESS_CHECK_BYTES, Purpose, Signal, Size};
 use crate::targets::{EACH_KIND, TARGETS};
+use crate::tolerance::ROUND;
 
 /// From this round of a silence on, a long rail asks other rails too.
 const BYSTANDER_ROUND: usize = 6;

@@ -1,24 +1,27 @@
 //! One prober of a machine is *on duty* for each link, and the others stand by.
 //!
 //! Each endpoint of each job has a prober. One that stands by echoes, relays liveness checks and
-//! serves as a control, but begins no test and gives no verdict. The losses that it sees go as
+//! serves as a control, but begins no test and gives no verdict. What becomes of its frames goes as
 //! *clues* to the prober on duty. Unless its driver says otherwise, the NIC's owner is on duty.
 //!
 //! The duty goes to the best [`Claim`]. A job of two servers cannot tell which end of a path is
 //! faulty, so its claim falls as soon as it doubts the path. Another job that reaches other servers
 //! then takes over, and the link is blamed only if that job finds it faulty too.
 
+use graywire_transport::FrameCounts;
 use graywire_wire::{Direction, LinkFault, Time};
 use serde::{Deserialize, Serialize};
 
 use super::Prober;
-use super::schedule::ROUND;
 use crate::session::Session;
-use crate::signal::{Size, WAYS, covers};
+use crate::signal::Size;
 use crate::targets::TARGETS;
+use crate::tolerance::ROUND;
 
-/// More losses than this in one round say nothing new.
-const MOST_CLUES: usize = 16;
+/// So many fit in one message.
+const MOST_CLUES: usize = 128;
+/// Fewer frames than this, if none was lost, are not worth a message.
+const LEAST_FRAMES: u64 = 256;
 
 /// How well a prober can judge its link. The greater is the better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,18 +40,49 @@ pub struct Claim {
 
 /// What a prober that stands by has lately seen of its link.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Clues {
-    /// Frames of payload in each of [`WAYS`].
-    pub(super) frames: [u64; 2],
-    losses: Vec<Clue>,
-}
+pub struct Clues(Vec<Clue>);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Clue {
-    pub direction: Direction,
-    pub size: Size,
-    /// If it was payload that was lost, with which server and how many frames.
-    pub payload: Option<(u32, u32)>,
+pub(super) enum Clue {
+    Payload {
+        server: u32,
+        direction: Direction,
+        counts: FrameCounts,
+    },
+    /// Grounds for a test, and no evidence.
+    Hint {
+        direction: Direction,
+        size: Size,
+    },
+}
+
+impl Clues {
+    fn add(&mut self, clue: Clue) {
+        if let Clue::Payload { server, direction, counts } = clue {
+            for earlier in &mut self.0 {
+                if let Clue::Payload { server: its_server, direction: way, counts: sum } = earlier
+                    && (*its_server, *way) == (server, direction)
+                {
+                    return *sum += counts;
+                }
+            }
+        }
+        self.0.extend((self.0.len() < MOST_CLUES).then_some(clue));
+    }
+
+    /// How many rounds after the last ones they are worth passing on, if at all.
+    fn patience(&self) -> Option<u32> {
+        let mut frames = 0;
+        for clue in &self.0 {
+            match clue {
+                Clue::Payload { counts, .. } if counts.lost == 0 => {
+                    frames += u64::from(counts.frames);
+                }
+                _ => return Some(1),
+            }
+        }
+        (frames >= LEAST_FRAMES).then_some(4)
+    }
 }
 
 impl Prober {
@@ -88,7 +122,7 @@ impl Prober {
         Some(Claim {
             is_owner: self.nic == self.config.rank,
             has_view: running > usize::from(has_doubts),
-            is_watchful: !self.activity.is_resting(now),
+            is_watchful: self.activity.is_at_work(now),
             has_witnesses: running > 1,
             servers: servers(&|_| true).min(TARGETS) as u8,
         })
@@ -112,53 +146,34 @@ impl Prober {
     }
 
     /// What to pass to the prober on duty, at most once in a round.
+    #[inline]
     pub fn poll_clues(&mut self, now: Time) -> Option<Clues> {
-        (!self.clues.losses.is_empty() && now >= self.clues_at).then(|| {
-            self.clues_at = now + ROUND;
+        let clues = Some(&self.clues).filter(|_| now >= self.clues_at + ROUND);
+        let patience = clues?.patience()?;
+        // The frames that follow a loss may make up for it.
+        (self.has_told_loss || now >= self.clues_at + ROUND * patience).then(|| {
+            (self.clues_at, self.has_told_loss) = (now, patience == 1);
             std::mem::take(&mut self.clues)
         })
     }
 
     /// Takes what another prober of this link gave out by [`poll_clues`](Self::poll_clues).
     pub fn handle_clues(&mut self, now: Time, clues: Clues) {
-        if self.is_on_duty() {
-            WAYS.into_iter().zip(clues.frames).for_each(|(way, it)| self.note_frames(way, it));
-            clues.losses.into_iter().for_each(|clue| self.note_clue(now, clue));
+        for clue in clues.0.into_iter().take(if self.is_on_duty() { MOST_CLUES } else { 0 }) {
+            if let Clue::Payload { direction, counts, .. } = clue {
+                self.cover(now, direction, counts.frames);
+            }
+            self.note_clue(now, clue);
         }
     }
 
-    #[inline]
-    pub(super) fn note_frames(&mut self, direction: Direction, frames: u64) {
-        match self.is_on_duty() {
-            true => self.judge.traffic.note_frames(direction, frames),
-            false => self.clues.frames[usize::from(direction == WAYS[1])] += frames,
-        }
-    }
-
-    pub(super) fn note_clue(&mut self, now: Time, clue @ Clue { direction, size, payload }: Clue) {
-        if !self.is_on_duty() {
-            return self
-                .clues
-                .losses
-                .extend((self.clues.losses.len() < MOST_CLUES).then_some(clue));
-        }
-        let Some((server, frames)) = payload else { return self.suspect(now, size, direction) };
-        self.judge.traffic.note_loss(server, direction, frames, size);
-        // Background probes are small, so the ration goes first to what only this can find.
-        let is_large = size == Size::Full;
-        if self.judge.traffic.loses_large(direction)
-            || is_large && self.budget.has_cheap_large() && !self.judge.is_routine(now, size)
-        {
-            self.suspect(now, Size::Full, direction);
-        }
-        // A test of small probes goes first, so one after another would keep the large ones
-        // waiting.
-        let is_cleared = self.judge.is_routine(now, Size::Small) && self.budget.has_cheap_large();
-        if !(is_large
-            && is_cleared
-            && self.judge.focus(size).is_some_and(|it| covers(it, direction)))
-        {
-            self.suspect(now, Size::Small, direction);
+    pub(super) fn note_clue(&mut self, now: Time, clue: Clue) {
+        match clue {
+            _ if !self.is_on_duty() => self.clues.add(clue),
+            Clue::Hint { direction, size } => self.suspect(now, size, direction),
+            Clue::Payload { server, direction, counts } => {
+                self.weigh_payload(now, server, direction, counts);
+            }
         }
     }
 }

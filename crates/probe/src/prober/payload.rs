@@ -1,4 +1,7 @@
-//! What a prober learns from the carriers that move the job's payload.
+//! What a prober learns from the job's own frames.
+//!
+//! Every thread of every rank that uses the link gives it the same thing: for each peer and
+//! direction, what became of the frames. A loss that the next frames make up for costs no probe.
 
 use std::time::Duration;
 
@@ -7,46 +10,109 @@ use graywire_wire::{Direction, Time};
 
 use super::Prober;
 use super::duty::Clue;
-use crate::signal::{Size, WAYS};
+use crate::signal::{Size, WAYS, covers, way_of};
+use crate::targets::Scope;
+use crate::tolerance::{MANAGED_QUEUE, ROUND};
+use crate::traffic::PATIENCE;
 
 /// A loss of less payload is no reason for full-size probes.
 const LEAST_LARGE_BYTES: u32 = 256;
 
 impl Prober {
-    /// Takes what the transport has seen since the last call.
+    /// Takes what this thread's transport has seen since the last call.
+    #[inline]
     pub fn observe(&mut self, now: Time, transport: &mut Endpoint) {
         let sent = self.activity.note_sent(now, transport.counters().frames_sent);
         if sent > 0 {
-            self.note_frames(Direction::Up, sent);
             self.note_work(now);
         }
-        while transport.tally().has_losses()
-            && let Some(counts) = transport.tally().poll()
+        let is_due = now >= self.judge.traffic.ticked_at + ROUND;
+        while (is_due || transport.tally().has_losses())
+            && let Some(path) = transport.tally().poll()
         {
-            self.handle_counts(now, counts);
+            self.count(now, path);
+        }
+        if is_due {
+            self.review_payload(now);
         }
     }
 
-    /// Learns of payload that the rank's other threads have sent and received by this link.
-    pub fn handle_others_payload(&mut self, now: Time, bytes: [u64; 2]) {
-        for (direction, bytes) in WAYS.into_iter().zip(bytes).filter(|it| it.1 > 0) {
-            let frames = bytes.div_ceil(self.config.frame_bytes.max(1) as u64);
-            self.note_frames(direction, frames);
-            // No packet holds more than this, and a virtual link may lose one whole.
-            self.handle_hidden_payload(now, direction, bytes.div_ceil(u16::MAX.into()));
-        }
+    /// Takes what another thread's transport has seen.
+    pub fn handle_counts(&mut self, now: Time, path: PathCounts) {
+        self.cover(now, path.direction, path.counts.frames);
+        self.count(now, path);
     }
 
-    /// Learns what has become of the payload of any of the rank's threads.
-    pub fn handle_counts(&mut self, now: Time, PathCounts { peer, direction, counts }: PathCounts) {
-        let FrameCounts { lost: frames, lost_bytes: bytes, .. } = counts;
+    /// Has frames that another thread or rank has moved stand in for probes.
+    pub(super) fn cover(&mut self, now: Time, direction: Direction, frames: u32) {
+        // No packet holds more than this, and a virtual link may lose one whole.
+        let most = (usize::from(u16::MAX) / self.config.frame_bytes.max(1)).max(1) as u32;
+        let chances = if self.activity.is_yielding() { frames } else { frames.div_ceil(most) };
+        self.handle_hidden_payload(now, direction, chances.into());
+    }
+
+    fn count(&mut self, now: Time, PathCounts { peer, direction, counts }: PathCounts) {
         let nic = self.map.nic_of(peer);
-        if frames == 0 || self.excluded.contains(&nic) {
-            return;
+        if !self.excluded.contains(&nic) {
+            let server = self.map.nics().server_of(nic);
+            self.note_clue(now, Clue::Payload { server, direction, counts });
         }
-        let size = if bytes < LEAST_LARGE_BYTES { Size::Small } else { Size::Full };
-        let payload = Some((self.map.nics().server_of(nic), frames));
-        self.note_clue(now, Clue { direction, size, payload });
+    }
+
+    /// Weighs what became of some payload, as the prober on duty.
+    pub(super) fn weigh_payload(
+        &mut self,
+        now: Time,
+        server: u32,
+        direction: Direction,
+        counts: FrameCounts,
+    ) {
+        let size = if counts.lost_bytes < LEAST_LARGE_BYTES { Size::Small } else { Size::Full };
+        // Only a sender knows how long its frames queued, but probes meet the same queues.
+        let has_queued = match direction {
+            Direction::Up => counts.queueing > MANAGED_QUEUE.saturating_mul(counts.runs),
+            _ => self.silences[Scope::Everybody as usize].queueing(now) > MANAGED_QUEUE,
+        };
+        if self.judge.traffic.ways[way_of(direction)].add(now, server, counts, size, has_queued) {
+            self.doubt(now, size, direction);
+        } else if counts.lost > 0 {
+            self.resume_rounds(now + PATIENCE);
+            if has_queued && self.judge.traffic.blames_link() {
+                self.suspect(now, Size::Full, direction);
+            }
+        }
+    }
+
+    /// Once a round, tests the link for the losses that payload was to make up for and has not.
+    fn review_payload(&mut self, now: Time) {
+        for (size, direction) in self.judge.traffic.tick(now).into_iter().zip(WAYS) {
+            size.into_iter().for_each(|size| self.doubt(now, size, direction));
+        }
+        self.judge.review_payload(now, self.budget.has_dear_large());
+        let record = self.judge.traffic.record();
+        if std::mem::replace(&mut self.judge.siblings.payload, record) != record {
+            self.tell_siblings(now);
+        }
+    }
+
+    /// Opens the tests that a loss of payload of this `size` calls for.
+    fn doubt(&mut self, now: Time, size: Size, direction: Direction) {
+        // Background probes are small, so the ration goes first to what only this can find.
+        let is_large = size == Size::Full;
+        if self.judge.traffic.loses_large(direction)
+            || is_large && self.budget.has_cheap_large() && !self.judge.is_routine(now, size)
+        {
+            self.suspect(now, Size::Full, direction);
+        }
+        // A test of small probes goes first, so one after another would keep the large ones
+        // waiting.
+        let is_cleared = self.judge.is_routine(now, Size::Small) && self.budget.has_cheap_large();
+        if !(is_large
+            && is_cleared
+            && self.judge.focus(size).is_some_and(|it| covers(it, direction)))
+        {
+            self.suspect(now, Size::Small, direction);
+        }
     }
 
     /// Learns of payload that has crossed the link in no frame, as RDMA's does. So many of its `packets`
@@ -61,11 +127,19 @@ impl Prober {
         self.budget.measure_sending(each);
     }
 
+    /// Learns how many cores the process could use without taking them from other work.
+    pub fn handle_spare_cores(&mut self, now: Time, cores: f32) {
+        self.budget.room = self.activity.note_spare_cores(cores);
+        if !self.activity.is_resting(now) {
+            self.resume_rounds(now + ROUND);
+        }
+    }
+
     /// Learns of a loss that the transport cannot see, as an RDMA port's counters show it. Those count
     /// every path of the port and its queues' drops too, so they only open a test.
     pub fn handle_hidden_loss(&mut self, now: Time, direction: Direction) {
         for size in Size::BOTH {
-            self.note_clue(now, Clue { direction, size, payload: None });
+            self.note_clue(now, Clue::Hint { direction, size });
         }
     }
 }

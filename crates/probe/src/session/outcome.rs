@@ -4,7 +4,7 @@
 //! tail or a crowd. For a while the trains are then short, and a probe counts only if it met empty queues, since a
 //! wire's losses are independent of delay and a queue's are not (Cen, Cosman and Voelker, 2003).
 //! A queue may be shorter than a long path's jitter, so *empty* also means far below the delay at which trains overflow,
-//! as in their Spike scheme.
+//! as in their Spike scheme. A queue of many milliseconds needs no short trains, and explains no loss well below that delay.
 //!
 //! A busy link's queues are never empty, and a wire that loses many large frames looks like a full
 //! queue that counts bytes. So while only large probes are lost, each goes amid *ballast*: small
@@ -23,6 +23,7 @@ use super::{
     way_of_loss,
 };
 use crate::signal::{Size, WAYS, covers};
+use crate::tolerance::MANAGED_QUEUE;
 
 /// A full queue spares the ballast up to half of the time, so this many losses amid it do not count.
 const SPARED: u32 = 4;
@@ -143,6 +144,7 @@ impl Session {
             && (length > SHORT_TRAIN || *size == Size::Full && !was_congested)
             && (pairs().any(is_overflow)
                 || echoed.last().is_some_and(|it| is_crowd || it.0 + RUN < length));
+        let is_deep = is_crowded && self.note_depth(now, &echoed) && *size == Size::Small;
         if !self.is_congested(now, Size::Full) {
             self.overflow_delay = None;
         } else if let Some(met) = least_delay.filter(|_| lost > 1) {
@@ -167,6 +169,7 @@ impl Session {
         let is_cut_short = tail + 1 < length
             && train.replies[tail].is_none()
             && !matches!(echoed[..], [(0, head), _] if is_empty(0, &head));
+        let depth = self.depth(now);
         let is_believed = |place: usize, reply: &Reply| match size {
             _ if *is_marked || *is_void || is_crowded || is_cut_short => false,
             Size::Full if had_ballast => false,
@@ -178,7 +181,7 @@ impl Session {
             // A long train that was on its way by then can overflow a queue that is shorter than the allowance for it.
             _ if was_congested && length > SHORT_TRAIN => false,
             _ if was_congested => is_alone || is_empty(place.min(tail), reply),
-            _ => true,
+            _ => depth.is_none_or(|it| 3 * delay(reply) < 2 * it),
         };
 
         let mut counts = [Counts::default(); 2];
@@ -201,6 +204,7 @@ impl Session {
         }
         let is_unexplained =
             lost > 0 && !is_marked && !is_void && counts.iter().all(|it| it.lost == 0.0);
+        let is_crowded = is_crowded && !is_deep;
         if is_crowded
             || *is_marked && self.queues_mark
             || was_congested && is_unexplained && (lost > 1 || is_cut_short)
@@ -232,6 +236,18 @@ impl Session {
                 && echoed.iter().filter(|it| it.1.is_first).count() == 1,
             spacing: spread.map(|spread| spread / (length as u32 - 1)),
         })
+    }
+
+    /// Takes the echoes of a train that has overflowed a queue, and says whether that is a long one.
+    /// The probe after a gap found it all but full. The last before a lost tail may not have.
+    fn note_depth(&mut self, now: Time, echoed: &[(usize, Reply)]) -> bool {
+        let delay = |it: &(usize, Reply)| it.1.round_trip.saturating_sub(self.base_round_trip());
+        let after_gaps = echoed.windows(2).filter(|it| it[1].0 > it[0].0 + 1).map(|it| &it[1]);
+        let met = after_gaps.map(delay).max().or(self.depth(now)).or(echoed.last().map(delay));
+        let met = met.filter(|&it| it > MANAGED_QUEUE && !self.base.is_doubtful());
+        let depth = met.map(|met| self.depth(now).map_or(met, |it| it.min(met)));
+        self.depth = depth.map(|it| (it, now + CONGESTED_FOR)).unwrap_or_default();
+        depth.is_some()
     }
 
     fn note_width(&mut self, now: Time, train: &Train) {

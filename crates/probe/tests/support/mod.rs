@@ -194,7 +194,10 @@ impl Job {
 
     fn load(&mut self, rank: usize) {
         let (now, ranks) = (self.star.now, self.star.hosts.len());
-        let transport = &mut self.star.hosts[rank].transport;
+        let Nic { transport, prober, .. } = &mut self.star.hosts[rank];
+        if self.star.faults[rank].paused_until <= now {
+            prober.observe(now, transport);
+        }
         // Half of each 200 ms is spent computing.
         let sending = self.busy && now.0 / 100_000_000 % 2 == 1;
         while sending && rank.is_multiple_of(2) && transport.backlog_bytes() < 1 << 19 {

@@ -1,0 +1,91 @@
+//! Verdicts from counts alone.
+
+use std::time::Duration;
+
+use graywire_probe::{FrameCounts, LinkJudge};
+use graywire_wire::{Direction, LinkFault, Time};
+
+/// Two links, each of which carries 25 frames a millisecond to each peer.
+struct Process {
+    judge: LinkJudge,
+    peers: u64,
+    ms: u64,
+    random: fastrand::Rng,
+    verdicts: Vec<(u64, usize, Option<LinkFault>)>,
+}
+
+impl Process {
+    fn new(peers: u64, seed: u64) -> Self {
+        let random = fastrand::Rng::with_seed(seed);
+        Self { judge: LinkJudge::new(2), peers, ms: 0, random, verdicts: Vec::new() }
+    }
+
+    /// `loss` gives the share lost for each millisecond, link and peer. `edit` may change the counts.
+    fn run(&mut self, ms: u64, loss: impl Fn(u64, usize, u64) -> f64, edit: fn(&mut FrameCounts)) {
+        for _ in 0..ms {
+            self.ms += 1;
+            let now = Time(self.ms * 1_000_000);
+            for (link, peer) in (0..self.peers).flat_map(|peer| [(0, peer), (1, peer)]) {
+                let (mut counts, mut run) = (FrameCounts { frames: 25, ..Default::default() }, 0);
+                for _ in 0..counts.frames {
+                    run = if self.random.f64() < loss(self.ms, link, peer) { run + 1 } else { 0 };
+                    counts.lost += u32::from(run > 0);
+                    counts.runs += u32::from(run == 1);
+                    counts.long_runs += u32::from(run == 2);
+                }
+                edit(&mut counts);
+                self.judge.count(now, link, peer, Direction::Up, counts);
+            }
+            while let Some((link, fault)) = self.judge.poll(now) {
+                self.verdicts.push((self.ms, link, fault));
+            }
+        }
+    }
+}
+
+fn on_first_link(share: f64) -> impl Fn(u64, usize, u64) -> f64 {
+    move |_, link, _| if link == 0 { share } else { 1e-5 }
+}
+
+#[test]
+fn a_gray_link_is_left_in_time_stays_out_and_returns_once_mended() {
+    let cases = [(4, 0.005), (40, 0.005), (3, 0.05), (1, 0.3)];
+    for (seed, (peers, share)) in (0..40).zip(cases.into_iter().cycle()) {
+        let mut process = Process::new(peers, seed);
+        process.run(1500, on_first_link(share), |_| {});
+        let [(ms, 0, Some(fault))] = process.verdicts[..] else { panic!("{:?}", process.verdicts) };
+        assert!(ms < 200, "seed {seed}: {ms} ms");
+        assert!((0.5..2.0).contains(&(f64::from(fault.loss_ppm) / 1e6 / share)), "{fault:?}");
+        process.run(1100, on_first_link(0.0), |_| {});
+        assert!(matches!(process.verdicts[1..], [(_, 0, None)]), "{:?}", process.verdicts);
+    }
+}
+
+#[track_caller]
+fn assert_none_left(peers: u64, loss: impl Fn(u64, usize, u64) -> f64, edit: fn(&mut FrameCounts)) {
+    let mut process = Process::new(peers, 1);
+    process.run(5000, loss, edit);
+    assert_eq!(process.verdicts, []);
+}
+
+#[test]
+fn a_loss_that_is_not_the_links_own_takes_it_not_out() {
+    assert_none_left(4, on_first_link(0.001), |_| {});
+    assert_none_left(4, |_, _, _| 0.01, |_| {});
+    assert_none_left(4, |_, link, peer| if (link, peer) == (0, 0) { 0.2 } else { 0.0 }, |_| {});
+    // Half of the flows cross a gray uplink.
+    assert_none_left(
+        40,
+        |_, link, peer| if (link, peer % 2) == (0, 0) { 0.05 } else { 0.0 },
+        |_| {},
+    );
+}
+
+#[test]
+fn nor_does_one_that_a_queue_or_disorder_explains() {
+    let gray = || on_first_link(0.01);
+    assert_none_left(4, gray(), |it| it.queueing = it.runs * Duration::from_millis(6));
+    assert_none_left(4, gray(), |it| it.long_runs = it.runs);
+    assert_none_left(4, gray(), |it| it.late = it.lost);
+    assert_none_left(4, |ms, link, _| if link == 0 && ms % 50 < 2 { 0.15 } else { 0.0 }, |_| {});
+}
