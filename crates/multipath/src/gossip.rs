@@ -14,6 +14,9 @@
 //! nine, and three hops are enough. Among few servers every rank tells those further on, by its own rail.
 //! Either way news enters a server on several rails, so a paused rank does not keep it from the others.
 //!
+//! Every hop waits for some rank to get a core. But only the few dozen ranks that send to a NIC can
+//! put anything on its link, so a rank first tells those directly, and the one that plans.
+//!
 //! A withdrawal, which is a verdict that a link is healthy again, is passed on by every rank that hears
 //! it, each on its own rail, since it often has to get past links that are still dead.
 //!
@@ -21,9 +24,9 @@
 //! that may be lost, so it is passed on like any other news. A dead leaf cannot speak, so a host's verdict is
 //! broadcast by the next two NICs of its server.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
-use graywire_topology::{Layout, NicMap};
+use graywire_topology::{Layout, NicId, NicMap};
 use graywire_wire::{Rank, VerdictSource};
 
 use crate::health::{Health, HealthUpdate};
@@ -33,6 +36,43 @@ const FEW_SERVERS: u32 = 16;
 
 /// How many NICs broadcast a host's verdict. A spine does not copy one back to the leaf that it came from.
 const BROADCASTERS: usize = 2;
+
+/// In the plan for 512 servers, at most 46 ranks send to one NIC.
+const MOST_SENDERS: usize = 64;
+
+/// The latest ranks of other servers to begin sending payload to this one.
+#[derive(Default)]
+pub(crate) struct Senders(VecDeque<Rank>);
+
+impl Senders {
+    #[inline]
+    pub fn note(&mut self, rank: Rank) {
+        if !self.0.contains(&rank) {
+            self.0.truncate(MOST_SENDERS - 1);
+            self.0.push_front(rank);
+        }
+    }
+
+    /// Those whom `rank` tells before its audience: its senders, if one of its links has failed,
+    /// and the first rank, which plans, if that link is the one that it speaks for.
+    pub fn first_told(
+        &self,
+        (map, rank): (&NicMap, Rank),
+        health: &Health,
+        news: &[HealthUpdate],
+    ) -> Vec<Rank> {
+        let is_used = |&link: &NicId| map.endpoint_on(rank, link).is_some();
+        let failures = news.iter().filter(|it| it.is_fresh && it.verdict.is_failure());
+        let links = Vec::from_iter(failures.map(|it| it.verdict.link).filter(is_used));
+        if links.is_empty() || map.ranks().servers() <= FEW_SERVERS {
+            return Vec::new();
+        }
+        let planner = (0..map.ranks().size()).find(|&it| health.takes_part(it));
+        let planner = planner.filter(|it| *it != rank && !self.0.contains(it));
+        let planner = planner.filter(|_| links.iter().any(|&it| map.rank_of(it) == rank));
+        self.0.iter().copied().chain(planner).filter(|it| !health.exited().contains(it)).collect()
+    }
+}
 
 /// Whether it falls to `rank` to have the switches broadcast this news.
 pub(crate) fn broadcasts(map: &NicMap, health: &Health, rank: Rank, news: &HealthUpdate) -> bool {

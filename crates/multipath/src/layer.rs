@@ -10,7 +10,7 @@ use std::time::Duration;
 use graywire_topology::{NicId, NicMap};
 use graywire_wire::{LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
 
-use crate::gossip::{self};
+use crate::gossip::{self, Senders};
 use crate::health::HealthUpdate;
 use crate::health::{Health, TOLD_FRESH_FOR};
 use crate::message::{HEADER_BYTES, Incarnation, RelayOp, Routed};
@@ -41,6 +41,7 @@ pub struct Multipath<C> {
     router: Router<C>,
     health: Health,
     news: News,
+    senders: Senders,
     events: VecDeque<LinkEvent>,
     /// Whether the links in service may have changed since the layer above last asked.
     has_changed: bool,
@@ -67,6 +68,7 @@ impl<C: Carrier> Multipath<C> {
             health: Health::new(Arc::clone(&config.map), config.incarnation > 0)
                 .with_go_back_n(config.goes_back),
             news: News::default(),
+            senders: Senders::default(),
             events: VecDeque::new(),
             has_changed: false,
             health_revision: 0,
@@ -216,10 +218,13 @@ impl<C: Carrier> Multipath<C> {
 
     /// The same, with the incarnation of the process that sent it, by whichever relays it has come.
     pub fn poll_received_from(&mut self, now: Time) -> Option<(PeerMessage, Incarnation)> {
-        while let Some(Routed { id, is_control, header, body, .. }) =
+        while let Some(Routed { id, is_control, is_urgent, header, body, .. }) =
             self.router.received.pop_front()
         {
             if !is_control {
+                if !is_urgent && !self.router.is_local(id.from) {
+                    self.senders.note(id.from);
+                }
                 return Some((PeerMessage { peer: id.from, header, body }, id.incarnation()));
             }
             match Control::decode(&body) {
@@ -401,7 +406,14 @@ impl<C: Carrier> Multipath<C> {
             HeardFrom::LocalPeer if !has_withdrawal => gossip::shortcuts,
             _ => gossip::audience,
         };
-        self.tell(now, audience(self.map.ranks(), &self.health, self.rank), news, false);
+        let mut ranks = match from {
+            HeardFrom::RemotePeer => Vec::new(),
+            _ => self.senders.first_told((&self.map, self.rank), &self.health, &news),
+        };
+        let mut others = audience(self.map.ranks(), &self.health, self.rank);
+        others.retain(|it| !ranks.contains(it));
+        ranks.append(&mut others);
+        self.tell(now, ranks, news, false);
         self.weigh_own_links(now);
     }
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use graywire_multipath::*;
 use graywire_topology::{Layout, NicMap};
-use graywire_wire::{Rank, Verdict, VerdictSource};
+use graywire_wire::{Direction, LinkFault, Rank, Symptom, Verdict, VerdictSource};
 use support::Network;
 
 const RANKS: u32 = 128;
@@ -73,4 +73,24 @@ fn verdicts_do_not_pile_up_for_peers_that_are_slow_to_take_them() {
     for rank in &network.ranks {
         assert_eq!(rank.health().verdicts().filter(|it| it.0.version == 10).count(), 50);
     }
+}
+
+/// No other server gets a core, so the flood goes nowhere.
+#[test]
+fn a_links_senders_and_the_planner_hear_of_its_fault_directly() {
+    let (mut network, mut rng) = (network(), Rng::with_seed(1));
+    let (victim, sender, bystander) = (20, 66, 70);
+    let message = PeerMessage { peer: victim, header: [0; HEADER_BYTES], body: vec![0; 8].into() };
+    network.ranks[sender].send(network.now, Class::Bulk(1), message);
+    (0..20).for_each(|_| network.tick(&[], &mut rng));
+    let (symptom, direction) = (Symptom::Lossy, Direction::Down);
+    let fault = Some(LinkFault { symptom, direction, loss_ppm: 5000, delay_us: 0, hold_ms: 1000 });
+    let verdict = Verdict { link: victim, judge: VerdictSource::Host, version: 1, fault };
+    network.ranks[victim as usize].handle_verdict(network.now, verdict);
+    let runs = |nic: u32| [0, victim / 2, sender as u32 / 2].contains(&(nic / 2));
+    for _ in 0..20 {
+        network.tick_with(|from, to| runs(from) && runs(to), &mut rng);
+    }
+    let knows = |rank: usize| !network.ranks[rank].health().is_in_service(victim);
+    assert_eq!([sender, 0, bystander].map(knows), [true, true, false]);
 }

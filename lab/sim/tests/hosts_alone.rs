@@ -245,7 +245,7 @@ fn links_that_all_begin_to_lose_alike_stay() {
 #[test]
 #[should_panic(expected = "a link was left")]
 fn known_issue_now_and_then_one_of_them_is_left() {
-    for (seed, rate) in (1..=90).zip([0.3, 0.05, 0.1].into_iter().cycle()) {
+    for (seed, rate) in (1..=600).zip([0.3, 0.05, 0.1].into_iter().cycle()) {
         let loss = format!(r#"at = "100ms", target = "access", kind = "loss", rate = {rate}"#);
         assert_none_left(seed, SMALL, &loss);
     }
