@@ -28,6 +28,9 @@ impl Layer {
 /// A layer of `f32`s.
 pub type Short = Layer<f32>;
 
+/// The same as little-endian bytes, which may lie anywhere, as in a partial.
+pub type Floats = [u8; 4 * BLOCK];
+
 /// The bits of a word. A number is encoded to the same bytes from either width.
 pub trait Word: Pod + PrimInt + WrappingAdd + WrappingSub + Into<u64> {
     const BITS: usize = 8 * size_of::<Self>();

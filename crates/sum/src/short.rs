@@ -6,7 +6,7 @@
 //! result. A few other elements are summed again, one at a time, in `f64`. A block that has many is
 //! left untouched, for the caller to sum as an expansion.
 
-use crate::block::{BLOCK, Layer, Short};
+use crate::block::{BLOCK, Floats, Layer, Short};
 use crate::doubts::{self, Doubts};
 use crate::element::Float;
 use crate::expansion::{counts, two_sum};
@@ -31,7 +31,7 @@ pub const PERIOD: usize = 16;
 pub struct Terms<'a> {
     isa: Isa,
     plain: &'a [&'a [u8]],
-    layers: &'a [Short],
+    layers: &'a [&'a Floats],
 }
 
 impl Terms<'_> {
@@ -71,7 +71,8 @@ impl Terms<'_> {
     fn of<T: Float>(self, at: u8) -> impl Iterator<Item = f64> + Clone {
         let at = usize::from(at);
         let plain = self.plain.iter().map(move |it| T::load_short(&it[at * T::BYTES..]));
-        plain.chain(self.layers.iter().map(move |it| it.0[at])).map(f64::from)
+        let words = self.layers.iter().map(move |it| f32::from_le_bytes(it.as_chunks().0[at]));
+        plain.chain(words).map(f64::from)
     }
 }
 
@@ -88,6 +89,8 @@ pub struct ShortSums<'a> {
     isa: Isa,
     /// Room for the partials' words, two layers for each.
     decoded: Vec<Short>,
+    /// The layers of the present block that need no decoding, and are read where they lie.
+    bare: Vec<&'a Floats>,
     /// What is left of each partial after the block that was tried last.
     rests: Vec<&'a [u8]>,
     /// Blocks on which trying lost time, less later ones on which it gained.
@@ -98,7 +101,14 @@ pub struct ShortSums<'a> {
 impl<'a> ShortSums<'a> {
     pub fn new(isa: Isa, partials: usize) -> Self {
         let decoded = vec![Layer([0.0; BLOCK]); 2 * partials];
-        Self { isa, decoded, rests: vec![&[]; partials], losses: 0, blocks: 0 }
+        Self {
+            isa,
+            decoded,
+            bare: Vec::with_capacity(partials),
+            rests: vec![&[]; partials],
+            losses: 0,
+            blocks: 0,
+        }
     }
 
     /// Gives `sum` the next whole block. If `sum` succeeds, moves the `encoded` operands past the
@@ -117,8 +127,14 @@ impl<'a> ShortSums<'a> {
         }
         let losses = self.losses.min(PATIENCE + 1);
         self.losses = losses + 1;
-        let Some((layers, splits)) = self.decode(encoded, scratch) else { return false };
-        if sum(Terms { isa: self.isa, plain, layers: &self.decoded[..layers] }).is_none() {
+        let Some((decoded, splits)) = self.decode(encoded, scratch) else { return false };
+        let mut all = Vec::new();
+        if decoded > 0 {
+            let layers = self.decoded[..decoded].iter().map(|it| bytemuck::cast_ref(&it.0));
+            all.extend(layers.chain(self.bare.iter().copied()));
+        }
+        let layers = if decoded > 0 { &all } else { &self.bare };
+        if sum(Terms { isa: self.isa, plain, layers }).is_none() {
             return false;
         }
         // Splitting most of the operands costs more than the rest saves.
@@ -131,13 +147,19 @@ impl<'a> ShortSums<'a> {
         true
     }
 
-    /// Reads each partial's block, if that is one sound layer. Counts the short layers made, and
+    /// Reads each partial's block, if that is one sound layer. Counts the layers decoded, and
     /// the partials that had to be read as long words and split.
     #[inline(always)]
     fn decode(&mut self, encoded: &[&'a [u8]], scratch: &mut Layer) -> Option<(usize, usize)> {
         let (mut layers, mut splits) = (0, 0);
+        self.bare.clear();
         for (input, rest) in encoded.iter().zip(&mut self.rests) {
             let input = input.strip_prefix(&[1])?;
+            if let Some((words, after)) = unpacked::split_bare(input) {
+                self.bare.push(words);
+                *rest = after;
+                continue;
+            }
             let [first, second] = self.decoded[layers..].first_chunk_mut()?;
             *rest = input;
             if let Some(made) = decode_short(self.isa, rest, first, second) {

@@ -3,7 +3,7 @@
 //! They are the *sparse*, *short* and *long* forms of `docs/partial-sums.md`.
 
 use crate::Malformed;
-use crate::block::{BLOCK, Word};
+use crate::block::{BLOCK, Floats, Word};
 
 const SPARSE: u8 = 0;
 const SHORT: u8 = 12;
@@ -92,6 +92,13 @@ fn put_entries(entries: impl Iterator<Item = Entry>, out: &mut [u8]) -> usize {
     }
     out[..2].copy_from_slice(&[SPARSE, (end / ENTRY_BYTES) as u8]);
     end
+}
+
+/// The words of a whole block's short layer that has no entries, and what follows it.
+#[inline(always)]
+pub fn split_bare(input: &[u8]) -> Option<(&Floats, &[u8])> {
+    let (words, rest) = input.strip_prefix(&[SHORT])?.split_first_chunk()?;
+    Some((words, rest.strip_prefix(&[SPARSE, 0])?))
 }
 
 /// As [`crate::layer::decode`], for a layer that has one of these forms.

@@ -1,6 +1,8 @@
 //! The kernels that AVX2's shuffles, byte comparisons and multipliers help with.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
+use std::sync::OnceLock;
 
 use bytemuck::cast;
 
@@ -10,72 +12,129 @@ pub use super::portable::{
 };
 use super::{Bytes, Codes};
 use crate::Dtype;
-use crate::block::{BLOCK, Short};
+use crate::block::{BLOCK, Floats, Short};
 use crate::doubts::Doubts;
-use crate::element::{Bf16, Float};
+use crate::element::Float;
 
 /// Elements at a time: as many as the registers hold.
 const TILE: usize = 32;
 type Tile = [__m256; TILE / 8];
 
+/// The tiles between two looks at [`INEXACT`], each of which takes as long as 100 additions.
+const RUN: usize = 4;
+
+/// The bit of MXCSR that stays set once any result has been rounded.
+const INEXACT: u32 = 1 << 5;
+
 #[inline]
 #[target_feature(enable = "avx2,fma,f16c")]
-fn estimate<T: Float>(inputs: &[&[u8]], layers: &[Short], estimates: &mut Estimates) {
-    // Two tiles in a row whose exponents are far apart show that the block's are.
-    let mut misses = 0;
-    for index in 0..BLOCK / TILE {
-        let of_layer = |layer: &Short| cast::<_, Tile>(layer.0.as_chunks::<TILE>().0[index]);
-        let may_be_close = T::DTYPE == Dtype::Bf16 && inputs.len() > 1 && misses < 2;
-        let close = if may_be_close { sum_if_close(inputs, index) } else { None };
-        misses = if close.is_some() { 0 } else { misses + 1 };
-        let (mut sums, inputs, layers) = match (close, inputs) {
-            (Some(sums), _) => (sums, &[][..], layers),
-            (None, [input, rest @ ..]) => (load::<T>(input, index), rest, layers),
-            (None, []) => (of_layer(&layers[0]), inputs, &layers[1..]),
+fn estimate<T: Float>(inputs: &[&[u8]], layers: &[&Floats], estimates: &mut Estimates) {
+    let sums = bytemuck::cast_slice_mut::<_, [Tile; RUN]>(&mut estimates.sums.0);
+    let slacks = bytemuck::cast_slice_mut::<_, [Tile; RUN]>(&mut estimates.slacks.0);
+    // Plain terms are short, so their sums are seldom rounded, and the processor notes if one is.
+    let mut exact_runs = 0;
+    if inputs.len() > 2 && notices_rounding() {
+        let zero = begin_watching();
+        for (run, sums) in sums.iter_mut().enumerate() {
+            sum_unchecked::<T>(zero, inputs, run, sums);
+            if has_rounded(sums) {
+                break;
+            }
+            exact_runs += 1;
+        }
+    }
+    let tiles = sums.as_flattened_mut().iter_mut().zip(slacks.as_flattened_mut());
+    for (index, (sum, slack)) in tiles.enumerate() {
+        let (mut sums, inputs, layers) = match inputs {
+            _ if index < exact_runs * RUN => (*sum, &[][..], layers),
+            [input, rest @ ..] => (load::<T>(input, index), rest, layers),
+            [] => (of_layer(layers[0], index), inputs, &layers[1..]),
         };
         // That is +0, or NaN for a term that is not finite.
-        let mut slacks = sums.map(|term| _mm256_sub_ps(term, term));
+        let mut slacks = sums;
+        slacks.iter_mut().for_each(|it| *it = _mm256_sub_ps(*it, *it));
         for input in inputs {
             add(&mut sums, &mut slacks, load::<T>(input, index));
         }
         for layer in layers {
-            add(&mut sums, &mut slacks, of_layer(layer));
+            add(&mut sums, &mut slacks, of_layer(layer, index));
         }
-        estimates.sums.0.as_chunks_mut::<TILE>().0[index] = cast(sums);
-        estimates.slacks.0.as_chunks_mut::<TILE>().0[index] = cast(slacks);
+        (*sum, *slack) = (sums, slacks);
     }
 }
 
-/// The sums of a tile of `bf16`s, if each one's terms are so close in size that an `f32` holds it or
-/// overflows. Comparing sizes takes a third of the operations that finding the errors does.
+/// Adds the tiles of this `run`, in a quarter of the operations that finding the errors takes.
 #[inline]
-#[target_feature(enable = "avx2")]
-fn sum_if_close(inputs: &[&[u8]], index: usize) -> Option<Tile> {
-    let zero = _mm256_setzero_si256();
-    let (mut most, mut below_least) = ([zero; 2], [_mm256_set1_epi16(-1); 2]);
-    let mut sums = [[_mm256_set1_ps(-0.0); 2]; 2];
-    for input in inputs {
-        let halves: [__m256i; 2] = cast(*tile_of(input, index));
-        for (at, terms) in halves.into_iter().enumerate() {
-            let sizes = _mm256_and_si256(terms, _mm256_set1_epi16(i16::MAX));
-            most[at] = _mm256_max_epu16(most[at], sizes);
-            // Zero wraps round, and so does not count as the least.
-            let below = _mm256_sub_epi16(sizes, _mm256_set1_epi16(1));
-            below_least[at] = _mm256_min_epu16(below_least[at], below);
-            let widened = [_mm256_unpacklo_epi16(zero, terms), _mm256_unpackhi_epi16(zero, terms)];
-            sums[at] = [0, 1].map(|it| _mm256_add_ps(sums[at][it], cast(widened[it])));
+#[target_feature(enable = "avx2,f16c")]
+fn sum_unchecked<T: Float>(start: __m256, inputs: &[&[u8]], run: usize, out: &mut [Tile; RUN]) {
+    // Two tiles at a time keep the adders busy.
+    for (pair, out) in out.as_chunks_mut::<2>().0.iter_mut().enumerate() {
+        let mut sums = [[start; TILE / 8]; 2];
+        for input in inputs {
+            let input = &input[2 * TILE * (run * RUN + 2 * pair)..][..4 * TILE];
+            let terms = [load::<T>(input, 0), load::<T>(input, 1)];
+            for (sum, &term) in sums.as_flattened_mut().iter_mut().zip(terms.as_flattened()) {
+                *sum = _mm256_add_ps(*sum, term);
+            }
         }
+        *out = sums;
     }
-    let carries = inputs.len().next_power_of_two().ilog2();
-    let binades = (f32::MANTISSA_DIGITS - 1 - Bf16::FRACTION_BITS).checked_sub(carries)?;
-    let [one, other] = [0, 1].map(|at| _mm256_subs_epu16(most[at], below_least[at]));
-    let limit = _mm256_set1_epi16((binades << Bf16::FRACTION_BITS) as i16);
-    let excess = _mm256_subs_epu16(_mm256_max_epu16(one, other), limit);
-    // Unpacking keeps to each half of a vector.
-    let in_order = |[low, high]: [__m256; 2]| {
-        [_mm256_permute2f128_ps::<0x20>(low, high), _mm256_permute2f128_ps::<0x31>(low, high)]
+}
+
+/// Clears [`INEXACT`], and returns -0. The compiler can move no sum that starts from that before it.
+#[inline]
+#[target_feature(enable = "avx")]
+fn begin_watching() -> __m256 {
+    let (mut zero, mut word) = (_mm256_set1_ps(-0.0), 0_u32);
+    // SAFETY: it writes only `word`, and a flag that the compiler does not rely on.
+    unsafe {
+        asm!(
+            "vstmxcsr [{word}] /* {zero} */",
+            "test dword ptr [{word}], {flag}",
+            "jz 2f",
+            "xor dword ptr [{word}], {flag}",
+            "vldmxcsr [{word}]",
+            "2:",
+            word = in(reg) &raw mut word,
+            zero = inout(ymm_reg) zero,
+            flag = const INEXACT,
+            options(nostack),
+        )
     };
-    (_mm256_testz_si256(excess, excess) == 1).then(|| cast([in_order(sums[0]), in_order(sums[1])]))
+    zero
+}
+
+/// Whether any result has been rounded since [`begin_watching`], up to these `sums` at least.
+#[inline]
+#[target_feature(enable = "avx")]
+fn has_rounded<S>(sums: &S) -> bool {
+    let mut word = 0_u32;
+    // SAFETY: it writes only `word`.
+    unsafe {
+        asm!("vstmxcsr [{}] /* {} */", in(reg) &raw mut word, in(reg) sums, options(nostack))
+    };
+    word & INEXACT != 0
+}
+
+/// Every processor does, but an emulator such as Valgrind keeps no flags.
+#[inline]
+#[target_feature(enable = "avx")]
+fn notices_rounding() -> bool {
+    static DOES: OnceLock<bool> = OnceLock::new();
+    *DOES.get_or_init(|| {
+        let one = _mm256_add_ps(begin_watching(), opaque_one());
+        has_rounded(&_mm256_add_ps(one, _mm256_set1_ps(f32::MIN_POSITIVE)))
+    })
+}
+
+#[inline]
+#[target_feature(enable = "sse")]
+fn of_layer(layer: &Floats, index: usize) -> Tile {
+    for line in [0, 64] {
+        let ahead = size_of::<Floats>() + size_of::<Tile>() * index + line;
+        _mm_prefetch::<_MM_HINT_T0>(layer.as_ptr().wrapping_add(ahead).cast());
+    }
+    cast(layer.as_chunks::<{ size_of::<Tile>() }>().0[index])
 }
 
 /// Adds `terms` by TwoSum, and the size of each error to its slack.
@@ -99,9 +158,7 @@ fn add(sums: &mut Tile, slacks: &mut Tile, terms: Tile) {
 fn opaque_one() -> __m256 {
     let mut one = _mm256_set1_ps(1.0);
     // SAFETY: there is no instruction.
-    unsafe {
-        std::arch::asm!("/* {} */", inout(ymm_reg) one, options(pure, nomem, nostack, preserves_flags))
-    };
+    unsafe { asm!("/* {} */", inout(ymm_reg) one, options(pure, nomem, nostack, preserves_flags)) };
     one
 }
 
@@ -109,7 +166,7 @@ fn opaque_one() -> __m256 {
 #[target_feature(enable = "avx2,fma,f16c")]
 pub fn sum_short<T: Float>(
     inputs: &[&[u8]],
-    layers: &[Short],
+    layers: &[&Floats],
     sums: &mut Short,
     doubts: &mut Doubts,
 ) {
@@ -147,7 +204,7 @@ fn load<T: Float>(input: &[u8], index: usize) -> Tile {
 #[target_feature(enable = "avx2,fma,f16c")]
 pub fn round_short<T: Float>(
     inputs: &[&[u8]],
-    layers: &[Short],
+    layers: &[&Floats],
     divisor: u32,
     out: &mut [u8],
     doubts: &mut Doubts,

@@ -28,7 +28,7 @@ mod avx512;
 mod portable;
 
 use crate::block::ExponentRange;
-use crate::block::{BLOCK, Layer, Short, Word};
+use crate::block::{BLOCK, Floats, Layer, Short, Word};
 use crate::cpu::{Isa, Level};
 use crate::doubts::Doubts;
 use crate::element::Float;
@@ -68,10 +68,10 @@ kernels! {
     fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool;
     /// Adds the first blocks of plain `inputs`, of 16 bits, and then `layers`: at least one operand
     /// in all. Each sum that it does not add to `doubts` is infinite or was never rounded.
-    fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[Short], sums: &mut Short, doubts: &mut Doubts) -> ();
+    fn sum_short<T: Float>(inputs: &[&[u8]], layers: &[&Floats], sums: &mut Short, doubts: &mut Doubts) -> ();
     /// Adds the same, and writes the sums over `divisor` as elements. Each that it does not add to
     /// `doubts` is the true quotient rounded once. `divisor` is at most [`crate::short::MAX_DIVISOR`].
-    fn round_short<T: Float>(inputs: &[&[u8]], layers: &[Short], divisor: u32, out: &mut [u8], doubts: &mut Doubts) -> ();
+    fn round_short<T: Float>(inputs: &[&[u8]], layers: &[&Floats], divisor: u32, out: &mut [u8], doubts: &mut Doubts) -> ();
     /// Adds some of the first `words` to `sums`, all exactly, and returns how many.
     fn add_while_exact(sums: &mut Layer, words: &Layer) -> usize;
     /// For each word, how many bits come before the zeros at its end.

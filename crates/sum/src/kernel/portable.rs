@@ -4,7 +4,7 @@ use num_traits::{Bounded, One, Saturating, WrappingSub, Zero};
 
 use super::{Body, Bytes, Codes};
 use crate::block::ExponentRange;
-use crate::block::{BLOCK, Layer, Short, Word};
+use crate::block::{BLOCK, Floats, Layer, Short, Word};
 use crate::doubts::Doubts;
 use crate::element::Float;
 use crate::expansion::two_sum;
@@ -84,7 +84,7 @@ impl Estimates {
 #[inline(always)]
 fn estimate<T: Float>(
     inputs: &[&[u8]],
-    layers: &[Short],
+    layers: &[&Floats],
     Estimates { sums, slacks }: &mut Estimates,
 ) {
     #[inline(always)]
@@ -101,14 +101,15 @@ fn estimate<T: Float>(
         add(sums, slacks, index == 0, elements.map(T::load_short));
     }
     for (index, layer) in layers.iter().enumerate() {
-        add(sums, slacks, inputs.len() + index == 0, layer.0.iter().copied());
+        let words = layer.as_chunks().0.iter().map(|&it| f32::from_le_bytes(it));
+        add(sums, slacks, inputs.len() + index == 0, words);
     }
 }
 
 #[inline(always)]
 pub fn sum_short<T: Float>(
     inputs: &[&[u8]],
-    layers: &[Short],
+    layers: &[&Floats],
     sums: &mut Short,
     doubts: &mut Doubts,
 ) {
@@ -120,7 +121,7 @@ pub fn sum_short<T: Float>(
 #[inline(always)]
 pub fn round_short<T: Float>(
     inputs: &[&[u8]],
-    layers: &[Short],
+    layers: &[&Floats],
     divisor: u32,
     out: &mut [u8],
     doubts: &mut Doubts,

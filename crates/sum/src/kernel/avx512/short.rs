@@ -6,7 +6,7 @@ use bytemuck::cast;
 
 use super::{DOWN, UP, prefetch, read};
 use crate::Dtype;
-use crate::block::{BLOCK, Short};
+use crate::block::{BLOCK, Floats, Short};
 use crate::doubts::Doubts;
 use crate::element::Float;
 
@@ -24,12 +24,14 @@ impl<const N: usize> Bounds<N> {
     /// Those of the elements from `first` on.
     #[inline]
     #[target_feature(enable = "avx512bw,avx512dq")]
-    pub fn of<T: Float>(inputs: &[&[u8]], layers: &[Short], first: usize) -> Self {
-        let of_layer =
-            |layer: &Short| read::<[__m512; N]>(bytemuck::cast_slice(&layer.0), 4 * first);
+    pub fn of<T: Float>(inputs: &[&[u8]], layers: &[&Floats], first: usize) -> Self {
+        let of_layer = |layer: &Floats| {
+            (0..N).for_each(|line| prefetch(layer, 4 * (BLOCK + first) + 64 * line));
+            read::<[__m512; N]>(layer, 4 * first)
+        };
         let (mut up, inputs, layers) = match inputs {
             [input, rest @ ..] => (load::<T, N>(input, first), rest, layers),
-            [] => (of_layer(&layers[0]), inputs, &layers[1..]),
+            [] => (of_layer(layers[0]), inputs, &layers[1..]),
         };
         let mut down = up;
         let mut add = |terms: [__m512; N]| {
@@ -87,7 +89,7 @@ fn load<T: Float, const N: usize>(input: &[u8], first: usize) -> [__m512; N] {
 #[target_feature(enable = "avx512bw,avx512dq")]
 pub fn sum_short<T: Float>(
     inputs: &[&[u8]],
-    layers: &[Short],
+    layers: &[&Floats],
     sums: &mut Short,
     doubts: &mut Doubts,
 ) {
@@ -105,7 +107,7 @@ pub fn sum_short<T: Float>(
 #[target_feature(enable = "avx512bw,avx512dq")]
 pub fn round_short<T: Float>(
     inputs: &[&[u8]],
-    layers: &[Short],
+    layers: &[&Floats],
     divisor: u32,
     out: &mut [u8],
     doubts: &mut Doubts,
