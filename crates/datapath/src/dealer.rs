@@ -29,8 +29,8 @@ use crate::shared_buffer::SharedBuffer;
 const PLANNED_AHEAD_TASKS: usize = 1000;
 /// A call with less than this for each owner is not cut into channels, and so uses one rail.
 const SMALL_CALL_BYTES: usize = 8 << 10;
-/// A call with this much for each rank of a server sends at least eight pieces by each link.
-const LONG_CALL_BYTES: usize = 1 << 20;
+/// A call with this much for each rank of a server would queue for a millisecond at 1 Gbit/s.
+const LONG_CALL_BYTES: usize = 128 << 10;
 /// A smaller result may well stay in the cache until it has committed.
 const LEAST_OVERWRITTEN_BYTES: usize = 1 << 20;
 /// In a larger job than this, a channel has two levels, and so fewer owners than servers.
@@ -66,6 +66,7 @@ pub struct Dealer {
     resources: Resources,
     dataflow: Dataflow,
     draft: Option<Box<Draft>>,
+    wants_replan_in: u64,
     /// The local peers that take offers.
     pub readers: BTreeSet<Member>,
 }
@@ -74,7 +75,7 @@ impl Dealer {
     /// One that has had no call.
     pub fn new(resources: Resources) -> Self {
         let dataflow = Dataflow::new(&resources.network);
-        Self { resources, dataflow, draft: None, readers: BTreeSet::new() }
+        Self { resources, dataflow, draft: None, wants_replan_in: 0, readers: BTreeSet::new() }
     }
 
     /// Has a new dealer number its calls from `first`.
@@ -118,6 +119,12 @@ impl Dealer {
         !self.is_planning() && self.dataflow.wants_plan(PLANNED_AHEAD_TASKS)
     }
 
+    /// At member 0, the latest call in which a server's remaining links were full and the plan did
+    /// not spare that server, or else 0.
+    pub fn wants_replan_in(&self) -> u64 {
+        self.wants_replan_in
+    }
+
     /// How many pieces of a call's result are still to come to this thread from other members.
     pub fn awaited_pieces(&self, number: u64) -> usize {
         self.dataflow.get(number).map_or(0, Run::awaited_pieces)
@@ -131,6 +138,9 @@ impl Dealer {
         context: &mut Context<'_>,
     ) {
         match kind {
+            DataKind::MissesLink { number } => {
+                self.wants_replan_in = self.wants_replan_in.max(number)
+            }
             DataKind::Reader => drop(self.readers.insert(from)),
             DataKind::Unreadable { number } => {
                 self.readers.remove(&from);
@@ -180,6 +190,12 @@ impl Dealer {
         let (shape, network) = (&mut call.shape, &self.resources.network);
         if shape.elements * shape.element_bytes < network.sizes().rooted_bytes {
             shape.turn = 0;
+        }
+        if budget.misses_link && draft.is_none() && !planner.knows_of_faults() {
+            match me {
+                0 => self.wants_replan_in = self.wants_replan_in.max(number),
+                _ => context.say(0, DataKind::MissesLink { number }),
+            }
         }
         // A scale model runs the plan of what it stands for.
         shape.element_bytes = network.scale.grow(shape.element_bytes);

@@ -117,7 +117,7 @@ impl Orders {
         &mut self,
         now: Time,
         config: &Config,
-        links: &Links,
+        links: &mut Links,
         output: &mut Output,
     ) {
         let threads = match self.demand {
@@ -134,5 +134,6 @@ impl Orders {
         };
         let found = self.meter.measure(now, (ranks * threads) as u32, load);
         self.demand = found.unwrap_or(self.demand);
+        links.are_proven = self.demand == Demand::Proven;
     }
 }

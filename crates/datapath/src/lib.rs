@@ -40,6 +40,7 @@ mod orders;
 mod output;
 mod resources;
 mod shared_buffer;
+mod strain;
 mod worker;
 
 pub use buffers::Buffers;

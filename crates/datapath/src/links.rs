@@ -17,6 +17,7 @@ use crate::message::{Header, Message, Words};
 use crate::names::GroupId;
 use crate::neighbours::Neighbours;
 use crate::output::Output;
+use crate::strain::Strain;
 
 /// Most of the work of a rank that shares its server is for neighbours. Its turns are so many times
 /// as long, or each would pay the sockets' system calls for a single piece.
@@ -32,6 +33,8 @@ pub struct Budget {
     pub packing: Packing,
     /// Whether processors are the limit, so that the local peers must never lack input.
     pub has_fast_links: bool,
+    /// Whether this server has lost a link, and those that are left are full.
+    pub misses_link: bool,
 }
 
 /// One thread's way to the same thread of every other rank.
@@ -39,6 +42,9 @@ pub struct Links {
     rank: Rank,
     /// With a carrier for each of the rank's endpoints.
     pub multipath: Multipath<Box<dyn RailCarrier>>,
+    /// Whether they have proved to keep up with the processor.
+    pub(crate) are_proven: bool,
+    strain: Strain,
 }
 
 impl Config {
@@ -114,7 +120,8 @@ impl Links {
         now: Time,
         carry: impl FnMut(usize, FrameCarrier) -> Box<dyn RailCarrier>,
     ) -> Self {
-        Self { rank: config.rank, multipath: config.multipath(heap, neighbours, now, carry) }
+        let multipath = config.multipath(heap, neighbours, now, carry);
+        Self { rank: config.rank, multipath, are_proven: false, strain: Strain::default() }
     }
 
     /// A worker's links, which judge nothing and follow the engine's.
@@ -127,7 +134,9 @@ impl Links {
         let carry =
             |_, frames: FrameCarrier| Box::new(frames.unmonitored()) as Box<dyn RailCarrier>;
         let multipath = config.multipath(heap, board, now, carry).following();
-        Self { rank: config.rank, multipath }
+        // Calls are dealt to workers only on fast links, unless those are emulated.
+        let are_proven = config.network.rate.is_none();
+        Self { rank: config.rank, multipath, are_proven, strain: Strain::default() }
     }
 
     /// An output whose sums and copies the processor does, in `heap`. All the carriers then use the
@@ -158,12 +167,15 @@ impl Links {
         let has_fast_links = are_fast || !config.network.has_wires;
         let is_alone = config.layout().members_of(config.layout().server_of(self.rank)).len() == 1;
         let factor = if has_fast_links && !is_alone { SHARED_TURN_FACTOR } else { 1 };
+        let is_out = |&endpoint| !health.is_in_service(config.map.nic_of(endpoint));
         Budget {
             has_fast_links,
+            misses_link: self.strain.is_lasting()
+                && config.map.endpoints_of(self.rank).iter().any(is_out),
             work_bytes: factor * sizes.turn_bytes,
             network_bytes: (windows * sizes.window_bytes).saturating_sub(undelivered_bytes),
             // Packing is worth its processor time only if the links may be the limit.
-            packing: match (self.is_link_bound(), has_fast_links) {
+            packing: match (self.may_be_full() && self.is_link_bound(), has_fast_links) {
                 (true, _) => Packing::Tight,
                 (false, false) => Packing::Quick,
                 (false, true) => Packing::Plain,
@@ -178,6 +190,9 @@ impl Links {
         config: &Config,
         mut awaited_pieces: impl Iterator<Item = usize>,
     ) -> Duration {
+        if !self.may_be_full() {
+            return Duration::ZERO;
+        }
         let (sizes, map) = (config.network.sizes(), &config.map);
         let is_busy = self.multipath.exceeds(2 * sizes.piece_bytes)
             || sizes.processor_bound
@@ -186,6 +201,10 @@ impl Links {
         let in_use = carriers
             .filter(|&(&it, _)| is_busy && map.homes_of(self.rank).contains(&map.nic_of(it)));
         in_use.map(|(_, carrier)| carrier.batch_interval()).min().unwrap_or_default()
+    }
+
+    fn may_be_full(&self) -> bool {
+        !self.are_proven || self.strain.is_lasting()
     }
 
     pub(crate) fn is_link_bound(&self) -> bool {
@@ -199,6 +218,9 @@ impl Links {
 
     /// Sends what the communicators have written.
     pub fn send(&mut self, now: Time, output: &mut Output) {
+        if let bytes @ 1.. = std::mem::take(&mut output.fed_bytes) {
+            self.strain.note(bytes, self.is_link_bound());
+        }
         for outgoing in output.messages.drain(..) {
             self.multipath.send(now, outgoing.class, outgoing.message);
         }

@@ -15,6 +15,7 @@ use crate::names::GroupId;
 const CREDIT: u8 = 0;
 const READER: u8 = 13;
 const OFFER: u8 = 14;
+const MISSES_LINK: u8 = 0x4f;
 const UNREADABLE: u8 = 0x49;
 /// The two flags below are added to it.
 const PIECE: u8 = 0x10;
@@ -118,6 +119,8 @@ pub enum DataKind {
     Piece(Label),
     /// The receiver may stage this many more bytes.
     Credit(u64),
+    /// For member 0: the sender's server has lost a link, and the others were full as this call began.
+    MissesLink { number: u64 },
     /// The sender can read the receiver's memory, and so takes offers.
     Reader,
     /// The body says where this call's staged pieces lie in the sender's memory.
@@ -150,6 +153,7 @@ impl DataKind {
                 (PIECE | flags, label.tag, label.number, label.signature)
             }
             Self::Credit(bytes) => (CREDIT, 0, bytes, 0),
+            Self::MissesLink { number } => (MISSES_LINK, 0, number, 0),
             Self::Reader => (READER, 0, 0, 0),
             Self::Offer { number, signature } => (OFFER, 0, number, signature),
             Self::Unreadable { number } => (UNREADABLE, 0, number, 0),
@@ -167,6 +171,7 @@ impl DataKind {
                 staged: code & STAGED != 0,
             }),
             CREDIT => Self::Credit(first),
+            MISSES_LINK => Self::MissesLink { number: first },
             READER => Self::Reader,
             OFFER => Self::Offer { number: first, signature: second },
             UNREADABLE => Self::Unreadable { number: first },

@@ -26,6 +26,8 @@ pub struct Output {
     pub stale_messages: u64,
     /// Whether a long call has had a piece for the network since the demand was last measured.
     pub(crate) has_fed_long_call: bool,
+    /// The bytes of such pieces that the links have yet to be told of.
+    pub(crate) fed_bytes: usize,
 }
 
 /// One epoch of a communicator, in one turn.

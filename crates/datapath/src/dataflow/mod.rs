@@ -203,6 +203,7 @@ impl Dataflow {
                 network_bytes: 0,
                 packing: Packing::Quick,
                 has_fast_links: false,
+                misses_link: false,
             };
             self.finish(index, task, outcome.map(Some), budget, context);
             self.runnable.kind(number, &self.runs[index].1);
@@ -352,6 +353,7 @@ impl Dataflow {
         for &to in task.to.iter().filter(|&&to| to != me) {
             if !staged && !context.members.is_local(to) {
                 context.output.has_fed_long_call |= run.terms.is_long;
+                context.output.fed_bytes += if run.terms.is_long { length } else { 0 };
                 if task.pace == FlowClass::Free && !product.partial && !is_small {
                     self.deferred.push(to, label, product.bytes.clone(), context.members);
                     continue;

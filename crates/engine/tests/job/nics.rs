@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use graywire_engine::{Detection, Done, Interfaces, NicMap, Request, Ticket};
+use graywire_engine::{Detection, Done, Engine, Event, Interfaces, NicMap, Request, Ticket};
 use graywire_plan::Collective;
 use graywire_wire::Rank;
 
@@ -122,4 +122,20 @@ fn a_third_server_forwards_by_a_link_that_is_out_if_no_other_can() {
     job.dead_links.extend([0, 3]);
     step(&mut job);
     assert!(step(&mut job) < Duration::from_millis(50));
+}
+
+#[test]
+fn a_lost_nic_changes_the_plan_only_if_the_links_may_be_the_limit() {
+    let replans = [Engine::reserve_workers, Engine::presume_fast_links].map(|start| {
+        let mut job = job(3, 1, 4, Detection::Off);
+        (0..3).for_each(|rank| start(job.engine(rank)));
+        let now = job.now;
+        job.engine(1).drain(now, 5, true, 1);
+        job.run_for(Duration::from_millis(100));
+        for ticket in [0, 1, 2].map(|rank| job.all_reduce(rank, N)) {
+            assert!(job.wait(ticket).output == vec![3; N]);
+        }
+        job.events.iter().any(|it| matches!(it.1, Event::Replanned { .. }))
+    });
+    assert_eq!(replans, [true, false]);
 }
