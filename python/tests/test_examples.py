@@ -45,3 +45,14 @@ def test_a_gray_link_a_dead_link_and_a_killed_rank_change_no_bit_of_the_weights(
     output = launch(faults, "resilient.py")
     assert re.search(r"recovering: .*step 2\d failed", output), output
     assert weights_in(output, ranks=4) == weights_in(launch(calm, "ddp.py"), ranks=4)
+
+
+def test_a_loop_of_its_own_goes_on_from_its_checkpoint(tmp_path):
+    def run(steps, folder):
+        launcher = "-m", "graywire.run", "--standalone", "--nproc-per-node=2"
+        script = EXAMPLES / "own_loop.py", f"--steps={steps}", f"--folder={tmp_path / folder}"
+        return output_of(*launcher, *script)
+
+    run(3, "a")
+    assert "goes on from step 3" in (output := run(6, "a"))
+    assert weights_in(output, ranks=2) == weights_in(run(6, "b"), ranks=2)

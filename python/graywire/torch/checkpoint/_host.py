@@ -1,0 +1,101 @@
+"""This process's part of its host's memory, which is in the same directory as ``train``'s snapshots.
+
+Each of the user's folders is a lineage there. Its copies have a link back to that folder, by which
+a later job can ask whether they are still needed.
+"""
+
+import atexit
+import contextlib
+import hashlib
+import logging
+import os
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import torch.distributed as dist
+
+from graywire import GraywireError
+from graywire._exit import has_raised
+from graywire.torch._train.directory import Directory
+from graywire.torch._train.folder import Folder
+from graywire.torch.checkpoint import _disk
+
+_log = logging.getLogger("graywire")
+
+_LINEAGE, _LINK = "checkpoint_", "of"
+_hosts: dict[Path, "Host"] = {}
+os.register_at_fork(after_in_child=_hosts.clear)
+
+
+def host_of(memory: Path) -> "Host":
+    if memory not in _hosts:
+        _hosts[memory] = Host(memory)
+    return _hosts[memory]
+
+
+def lineage_of(folder: Path) -> str:
+    return _LINEAGE + hashlib.sha256(bytes(folder)).hexdigest()[:32]
+
+
+class Host:
+    def __init__(self, memory: Path) -> None:
+        is_joined = dist.is_initialized()
+        rank, size = (dist.get_rank(), dist.get_world_size()) if is_joined else (0, 1)
+        self.directory, self._pid = Directory(memory, "checkpoints", rank, size), os.getpid()
+        self.boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+        #: Ranks with the same name may be lost together.
+        self.name = os.environ.get("GRAYWIRE_SERVER") or self.boot
+        #: The folder that was last saved or loaded.
+        self.latest: Path | None = None
+        #: For each folder that has been, whether its save is on disk as far as this rank knows.
+        self.is_on_disk: dict[Path, bool] = {}
+        self.has_warned = False
+        self._turn, self._lock = 0, threading.Lock()
+        atexit.register(self._exit)
+
+    def begin(self) -> int:
+        """Returns the turn of a new save or load. Any other thread's then fails."""
+        with self._lock:
+            self._turn += 1
+            return self._turn
+
+    @contextlib.contextmanager
+    def during(self, turn: int) -> Iterator[None]:
+        """Two saves at once would each take the other's pieces for those of a failed one."""
+        with self._lock:
+            if turn != self._turn:
+                raise GraywireError("another save or load has begun. Wait for each to end first")
+            yield
+
+    def copies(self, folder: Path) -> Folder:
+        own = self.directory.folder(lineage_of(folder))
+        with contextlib.suppress(OSError):
+            (own.path / _LINK).symlink_to(folder)
+        return own
+
+    def folders(self) -> set[Path]:
+        """Those of which any process has left copies on this host."""
+        found = set()
+        for lineage, _, path in self.directory.all_folders():
+            with contextlib.suppress(OSError):
+                found |= {(path / _LINK).readlink()} if lineage.startswith(_LINEAGE) else set()
+        return found
+
+    def _exit(self) -> None:
+        """After an error a restart may follow. A named run's copies would otherwise stay for ever."""
+        if os.getpid() != self._pid or has_raised():
+            return
+        for folder, is_on_disk in self.is_on_disk.items():
+            if is_on_disk and self.directory.name and is_spare(folder):
+                self.directory.erase([lineage_of(folder)])
+            elif not is_on_disk and self.directory.rank == 0:
+                _log.warning("the last save of %s is only in memory, and not on disk", folder)
+        self.directory.close()
+
+
+def is_spare(folder: Path) -> bool:
+    """Whether the folder's latest save needs no copy in memory."""
+    with contextlib.suppress(OSError, GraywireError):
+        return not _disk.look(folder).later
+    return False

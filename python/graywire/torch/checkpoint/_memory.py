@@ -1,0 +1,130 @@
+"""Keeps each piece of one folder's saves on two hosts. Every rank makes the same plan."""
+
+from collections import Counter
+from collections.abc import Collection, Iterable
+from pathlib import Path
+
+import numpy as np
+
+from graywire.torch._train.folder import is_sound
+from graywire.torch._train.pieces import Bytes, size_of
+from graywire.torch._train.placement import Placement
+from graywire.torch._train.records import Ranks as Holders
+from graywire.torch._train.records import ranks_by_name
+from graywire.torch.checkpoint._host import Host, lineage_of
+from graywire.torch.checkpoint._ranks import Ranks
+
+
+class Memory:
+    """All ranks make one, and call each method, together."""
+
+    def __init__(
+        self,
+        ranks: Ranks,
+        host: Host,
+        folder: Path,
+        wanted: Collection[str],
+        kept: Collection[str] | None = None,
+    ) -> None:
+        """Finds sound copies of the ``wanted`` pieces. Gives up all others, but those to be ``kept``.
+
+        A reader gives no ``kept``, and gives up nothing that it has just taken from a dead process.
+        """
+        self.ranks, self.host, self.folder = ranks, host, folder
+        self._paths: dict[str, Path] = {}
+        names, owned, seen = zip(*ranks.gather(self._look), strict=True)
+        numbers = {name: at for at, name in enumerate(dict.fromkeys(names))}
+        self.servers = [numbers[it] for it in names]
+        self.placement = Placement(self.servers)
+        # A second copy on the only host would outlive nothing that the first does not.
+        self.placement.copies = min(len(numbers), 2)
+        seers = ranks_by_name(seen)
+        orphans = enumerate(sorted(seers.keys() - set(owned)))
+        heirs = {key: seers[key][at % len(seers[key])] for at, key in orphans}
+
+        def take_stock() -> tuple[list[str], int, int]:
+            self._own.keep(needed := {*wanted, *(kept or ())})
+            for key in (it for it, heir in heirs.items() if heir == ranks.rank):
+                self._own.absorb(self._paths[key])
+            if kept is not None:
+                self._own.keep(needed)
+            return self._own.holdings(wanted), host.directory.room(), self._own.spent_bytes()
+
+        rows = ranks.gather(take_stock)
+        self.holders = ranks_by_name(it[0] for it in rows)
+        free, spent = dict[int, int](), Counter[int]()
+        for server, (_, its_free, its_spent) in zip(self.servers, rows, strict=True):
+            free[server] = min(its_free, free.get(server, its_free))
+            spent[server] += its_spent
+        self._room = {it: free[it] + spent[it] for it in free}
+
+    def copies(self, names: Iterable[str]) -> int:
+        """On how many hosts each of the pieces is, at the least, and up to two."""
+        hosts = ({self.servers[it] for it in self.holders.get(name, ())} for name in names)
+        return min([2, *map(len, hosts)])
+
+    def store(self, owners: Holders, own: dict[str, Bytes]) -> None:
+        """Copies new pieces from the ranks that have made them, if all of them fit."""
+        keepers = self.placement.keepers(owners, self.holders, self._room)
+        # A part of a save would only take the room of the job's other shared memory.
+        if all(keepers.values()):
+            have = {it: [*dict.fromkeys(owners[it] + self.holders.get(it, []))] for it in owners}
+            self._spread(have, keepers, {}, own)
+        self._recount()
+
+    def fetch(self, names: Collection[str], takers: Holders) -> dict[str, Bytes]:
+        """Makes the lost copies of ``names`` again. Returns this rank's pieces, if they came sound."""
+        have = {it: self.holders[it] for it in sorted(names)}
+        keepers = self.placement.keepers(have, have, self._room)
+        came = self._spread(have, keepers, takers, {})
+        self._recount()
+        wanted = (name for name, ranks in takers.items() if self.ranks.rank in ranks)
+        found = {it: came[it] if it in came else self._own.read(it) for it in wanted}
+        return {name: it for name, it in found.items() if it is not None}
+
+    def _look(self) -> tuple[str, str, list[str]]:
+        """Copies go by keys that are equal only for ranks that see the very same ones."""
+        self._own, own = self.host.copies(self.folder), ""
+        for lineage, _, path in self.host.directory.all_folders():
+            if lineage == lineage_of(self.folder):
+                # Its name has a random part.
+                self._paths[key := f"{self.host.boot} {path.name}"] = path
+                own = key if path.name == self._own.path.name else own
+        return self.host.name, own, list(self._paths)
+
+    def _spread(
+        self, have: Holders, keepers: Holders, takers: Holders, made: dict[str, Bytes]
+    ) -> dict[str, Bytes | None]:
+        rank, own = self.ranks.rank, self._own
+        came: dict[str, Bytes | None] = dict(made)
+        for name, piece in made.items():
+            is_new = rank in keepers[name] and rank not in self.holders.get(name, ())
+            if is_new and (copy := own.make(name)) is not None:
+                copy[:] = piece
+                own.filled(name)
+        wanted = {it: keepers[it] + takers.get(it, []) for it in have}
+        for moves in self.placement.rounds(have, wanted):
+            works, received = [], []
+            for name, giver, taker in moves:
+                if rank == giver:
+                    data = came[name] if name in came else own.read(name)
+                    # The taker finds zeros to be damaged.
+                    data = np.zeros(size_of(name), np.uint8) if data is None else data
+                    works.append(self.ranks.send(data, taker))
+                elif rank == taker:
+                    copy = own.make(name) if rank in keepers[name] else None
+                    came[name] = data = np.empty(size_of(name), np.uint8) if copy is None else copy
+                    works.append(self.ranks.receive(data, giver))
+                    received.append((name, copy is not None))
+            for work in works:
+                work.wait()
+            for name, is_kept in received:
+                if not is_sound(name, came[name]):
+                    came[name] = None
+                elif is_kept:
+                    own.filled(name)
+        return came
+
+    def _recount(self) -> None:
+        self._own.drop_spent()
+        self.holders = ranks_by_name(self.ranks.gather(self._own.holdings))

@@ -1,0 +1,160 @@
+"""A storage reader. It fetches the pieces that a rank needs, and PyTorch's own reads them as files."""
+
+import bisect
+import contextlib
+import io
+import itertools
+import logging
+import os
+import pickle
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import torch.distributed as dist
+from torch.distributed.checkpoint import FileSystemReader, LoadPlan, LoadPlanner, Metadata
+from torch.distributed.checkpoint.filesystem import FileSystem
+from torch.distributed.checkpoint.metadata import StorageMeta
+from torch.futures import Future
+
+from graywire import GraywireError
+from graywire.torch._train.pieces import Bytes, size_of
+from graywire.torch._train.records import ranks_by_name
+from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint._host import host_of
+from graywire.torch.checkpoint._memory import Memory
+from graywire.torch.checkpoint._ranks import Ranks
+
+_log = logging.getLogger("graywire")
+
+
+class Reader(FileSystemReader):
+    """Loads the folder's latest save from the hosts' memory if all of it is there, or else from disk.
+
+    All ranks of the ``process_group`` call each method together. It must be the one that
+    ``dcp.load`` is given, and ``memory`` must be the :class:`Writer`'s.
+    """
+
+    def __init__(
+        self,
+        folder: str | os.PathLike[str],
+        *,
+        memory: str | os.PathLike[str] = "/dev/shm",
+        process_group: dist.ProcessGroup | None = None,
+    ) -> None:
+        super().__init__(_disk.folder_of(folder))
+        self.memory, self.process_group = Path(memory).absolute(), process_group
+        #: Where this rank's last load has read the tensors.
+        self.source: Literal["memory", "disk"] | None = None
+        #: PyTorch's name for the save that was found.
+        self.save_id: str | None = None
+
+    def exists(self) -> bool:
+        """Whether the folder has a checkpoint. If it cannot be read, this raises."""
+        folder = Path(self.path)
+        return Ranks(self.process_group).broadcast(lambda: _disk.look(folder).on_disk is not None)
+
+    def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
+        super().reset(checkpoint_id and _disk.folder_of(checkpoint_id))
+
+    def read_metadata(self) -> Metadata:
+        ranks, host, own = (
+            Ranks(self.process_group),
+            host_of(self.memory),
+            Path(self.path).resolve(),
+        )
+        self._turn, self.source = host.begin(), None
+        # Only one rank looks, since a network's file system may show each another version.
+        folder, contents = ranks.broadcast(lambda: (own, _disk.look(own)))
+        if contents.on_disk is None:
+            raise FileNotFoundError(f"there is no checkpoint in {folder}")
+
+        def enter() -> None:
+            if own != folder:
+                raise ValueError(f"all ranks must give the same folder: {[str(folder), str(own)]}")
+            turn.enter_context(host.during(self._turn))
+
+        with contextlib.ExitStack() as turn:
+            ranks.gather(enter)
+            self._found = Memory(ranks, host, folder, contents.pieces())
+        if not self._found.copies(contents.pieces()):
+            if contents.later and ranks.rank == 0:
+                _log.warning(
+                    "the last save of %s was only in memory, and these hosts lack a part of it: "
+                    "loading the earlier one on disk",
+                    folder,
+                )
+            contents = _disk.Contents(contents.on_disk, None, {})
+        self._contents = contents
+        metadata: Metadata = pickle.loads(contents.later or contents.on_disk or b"")
+        metadata.storage_meta = getattr(metadata, "storage_meta", None) or StorageMeta()
+        metadata.storage_meta.load_id, self.save_id = self.load_id, metadata.storage_meta.save_id
+        return metadata
+
+    def read_data(self, plan: LoadPlan, planner: LoadPlanner) -> Future[None]:
+        memory, contents, needs = self._found, self._contents, set[str]()
+        offsets = {
+            k: [0, *itertools.accumulate(map(size_of, x))] for k, x in contents.files.items()
+        }
+
+        def ask() -> list[str]:
+            for it in (self.storage_data[item.storage_index] for item in plan.items):
+                first = bisect.bisect_right(offsets[it.relative_path], it.offset) - 1
+                end = bisect.bisect_left(offsets[it.relative_path], it.offset + it.length)
+                needs.update(contents.files[it.relative_path][first:end])
+            turn.enter_context(memory.host.during(self._turn))
+            return sorted(needs)
+
+        # The pieces may be the host's own, which another thread's save would use again.
+        with contextlib.ExitStack() as turn:
+            turn.callback(setattr, self, "fs", self.fs)
+            self.source = "disk"
+            if contents.files:
+                pieces = memory.fetch(contents.pieces(), ranks_by_name(memory.ranks.gather(ask)))
+                if needs <= pieces.keys():
+                    self.source, self.fs = "memory", _Files(contents.files, offsets, pieces)
+                elif contents.later:
+                    raise GraywireError(f"{self.memory} was damaged during this load. Load again")
+            if memory.ranks.rank == 0:
+                _log.info("loading %s from %s", memory.folder, self.source)
+            memory.host.latest = memory.folder
+            memory.host.is_on_disk[memory.folder] = not contents.later
+            return super().read_data(plan, planner)
+
+
+class _Files(FileSystem):
+    def __init__(
+        self, files: _disk.Files, offsets: dict[str, list[int]], pieces: dict[str, Bytes]
+    ) -> None:
+        self._files, self._offsets, self._pieces = files, offsets, pieces
+
+    @contextlib.contextmanager
+    def create_stream(self, path: Any, mode: str) -> Iterator[io.IOBase]:
+        name = Path(path).name
+        yield _File(self._files[name], self._offsets[name], self._pieces)
+
+
+class _File(io.RawIOBase):
+    """Only the pieces that are read need be there."""
+
+    def __init__(self, names: list[str], offsets: list[int], pieces: dict[str, Bytes]) -> None:
+        self._names, self._offsets, self._pieces, self._at = names, offsets, pieces, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._at = offset + (0, self._at, self._offsets[-1])[whence]
+        return self._at
+
+    def readinto(self, buffer: Any) -> int:
+        view, began = memoryview(buffer).cast("B"), self._at
+        while view and self._at < self._offsets[-1]:
+            index = bisect.bisect_right(self._offsets, self._at) - 1
+            part = self._pieces[self._names[index]][self._at - self._offsets[index] :][: len(view)]
+            view[: len(part)] = part.data
+            view, self._at = view[len(part) :], self._at + len(part)
+        return self._at - began

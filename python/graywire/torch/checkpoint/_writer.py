@@ -1,0 +1,198 @@
+"""A storage writer. PyTorch's own makes the files' bytes, and this decides where they go."""
+
+import contextlib
+import dataclasses
+import io
+import logging
+import os
+import secrets
+import types
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch.distributed as dist
+from torch.distributed.checkpoint import FileSystemWriter, Metadata, SavePlan, SavePlanner
+from torch.distributed.checkpoint.filesystem import FileSystem
+from torch.distributed.checkpoint.storage import WriteResult
+from torch.futures import Future
+
+from graywire import GraywireError, _lease
+from graywire.torch._train.pieces import Bytes, cut, name_of, size_of
+from graywire.torch._train.records import ranks_by_name
+from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint._host import Host, host_of, is_spare, lineage_of
+from graywire.torch.checkpoint._memory import Memory
+from graywire.torch.checkpoint._ranks import Ranks
+
+_log = logging.getLogger("graywire")
+
+_KEPT = "graywire_kept"
+
+
+class Kept(NamedTuple):
+    """Where a save is. At least one of the two holds."""
+
+    #: Every piece of it is in the memory of two hosts.
+    in_memory: bool
+    #: It is the folder's checkpoint, and all its files have been synced.
+    on_disk: bool
+
+
+def kept(metadata: Metadata) -> Kept:
+    """Takes what ``dcp.save`` has returned, so it cannot be asked before the save has ended."""
+    if _KEPT not in vars(metadata):
+        raise TypeError("kept() takes the result of a save with Graywire's Writer")
+    return Kept(*vars(metadata)[_KEPT])
+
+
+class _Order(NamedTuple):
+    """What the first rank tells the others. It is not in the plans, which a planner may cache."""
+
+    save: str
+    #: The pieces of the folder's latest save, which stay until this one has taken its place.
+    last: set[str]
+    #: The other folders whose copies may go.
+    spare: list[Path]
+    must_write: bool
+
+
+class Writer(FileSystemWriter):
+    """Saves to the memory of two hosts, and to ``folder``. A save that fails leaves the last one.
+
+    Args:
+        folder: All hosts must share it. It may be saved to again and again.
+        disk: If false, ``dcp.save`` returns once the save is in memory, and the folder keeps its
+            older checkpoint. The save still goes to disk if the folder has none, or if two hosts
+            cannot hold it. :func:`kept` tells.
+        memory: A directory of this host's, on a file system in memory.
+        process_group: The one that ``dcp.save`` is given.
+    """
+
+    def __init__(
+        self,
+        folder: str | os.PathLike[str],
+        *,
+        disk: bool = True,
+        memory: str | os.PathLike[str] = "/dev/shm",
+        process_group: dist.ProcessGroup | None = None,
+    ) -> None:
+        super().__init__(_disk.folder_of(folder), sync_files=False)
+        self.disk, self.memory, self.process_group = disk, Path(memory).absolute(), process_group
+        self.fs = self._buffers = _Buffers()
+
+    @property
+    def _host(self) -> Host:
+        return host_of(self.memory)
+
+    def reset(self, checkpoint_id: str | os.PathLike[str] | None = None) -> None:
+        super().reset(checkpoint_id and _disk.folder_of(checkpoint_id))
+
+    def prepare_local_plan(self, plan: SavePlan) -> SavePlan:
+        if not getattr(self, "use_collectives", True):
+            raise ValueError("Graywire's Writer cannot save with use_collectives=False")
+        self._ranks, self._turn = Ranks(self.process_group), self._host.begin()
+        self._folder = Path(self.path).resolve()
+        return plan
+
+    def prepare_global_plan(self, plans: list[SavePlan]) -> list[SavePlan]:
+        if (self._ranks.rank, self._ranks.size) != (0, len(plans)):
+            raise ValueError("give the Writer the same `process_group` as the save")
+        return plans
+
+    def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
+        host, folder, written = self._host, self._folder, Future[list[WriteResult]]()
+        seats = self._ranks.gather(lambda: (str(folder), bool(self.disk), host.folders()))
+        order = self._ranks.broadcast(lambda: self._order(seats))
+        # PyTorch's writer begins its file's name with this.
+        place = types.SimpleNamespace(prefix=_disk.prefix(self._ranks.rank, order.save))
+        plan = dataclasses.replace(plan, storage_data=place)
+        pieces: dict[str, Bytes] = {}
+        files: dict[str, Bytes] = {}
+
+        def serialize() -> _disk.Files:
+            written.set_result(FileSystemWriter.write_data(self, plan, planner).wait())
+            files.update(self._buffers.take())
+            named = {k: [(name_of(x), x[0]) for x in cut([it])] for k, it in files.items()}
+            pieces.update(x for it in named.values() for x in it)
+            turn.enter_context(host.during(self._turn))
+            host.directory.erase(list(map(lineage_of, order.spare)))
+            return {file: [name for name, _ in it] for file, it in named.items()}
+
+        with contextlib.ExitStack() as turn:
+            rows = self._ranks.gather(serialize)
+            self._files = {file: names for row in rows for file, names in row.items()}
+            owners = ranks_by_name(sorted({x for it in row.values() for x in it}) for row in rows)
+            memory = Memory(self._ranks, host, folder, owners, kept=order.last)
+            memory.store(owners, pieces)
+            is_safe = memory.copies(owners) == 2
+        self._kept = Kept(is_safe, order.must_write or not is_safe)
+        host.is_on_disk[folder] = self._kept.on_disk
+        self._warn(memory.copies(owners) < memory.placement.copies)
+        for name, data in files.items() if self._kept.on_disk else ():
+            _disk.write(folder / name, data.data)
+        return written
+
+    def finish(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
+        # A planner may give the same metadata again.
+        vars(metadata).pop(_KEPT, None)
+        super().finish(metadata, results)
+        folder, (pickled,) = self._folder, map(bytes, self._buffers.take().values())
+        if self._kept.on_disk:
+            _disk.check_files(folder, {k: sum(map(size_of, it)) for k, it in self._files.items()})
+            contents = _disk.Contents(pickled, None, self._files)
+        else:
+            contents = _disk.Contents(self._before.on_disk, pickled, self._files)
+        # This rank may have been paused while another job took its place.
+        _lease.hold()
+        with self._host.during(self._turn):
+            if _disk.look(folder) != self._before:
+                raise GraywireError(f"another job has saved to {folder} during this save")
+            _disk.commit(folder, self.save_id, contents)
+            self._host.latest = folder
+        vars(metadata)[_KEPT] = tuple(self._kept)
+
+    def _order(self, seats: list[tuple[str, bool, set[Path]]]) -> _Order:
+        if len(terms := {it[:2] for it in seats}) > 1:
+            raise ValueError(f"all ranks must give the same folder and `disk`: {sorted(terms)[:2]}")
+        _disk.make(self._folder)
+        self._before, self.save_id = _disk.look(self._folder), secrets.token_hex(16)
+        others = {x for it in seats for x in it[2]} - {self._folder, self._host.latest}
+        must_write = bool(self.disk) or not self._before.on_disk
+        return _Order(self.save_id, self._before.pieces(), [*filter(is_spare, others)], must_write)
+
+    def _warn(self, is_short: bool) -> None:
+        """Once for each spell."""
+        why = f"{self.memory} is full or cannot be used" if is_short else ""
+        why = why or "the job has only one host" * (not (self.disk or self._kept.in_memory))
+        if why and not (self._host.has_warned or self._ranks.rank):
+            _log.warning("saves of %s go to disk, and not to two hosts: %s", self._folder, why)
+        self._host.has_warned = not self._kept.in_memory and (self._host.has_warned or bool(why))
+
+
+class _Buffer(io.BytesIO):
+    def close(self) -> None:
+        pass
+
+
+class _Buffers(FileSystem):
+    """Catches what PyTorch's writer would put in files."""
+
+    def __init__(self) -> None:
+        self._files: dict[str, _Buffer] = {}
+
+    def take(self) -> dict[str, Bytes]:
+        files, self._files = self._files, {}
+        return {name: np.frombuffer(it.getbuffer(), np.uint8) for name, it in files.items()}
+
+    @contextlib.contextmanager
+    def create_stream(self, path: Any, mode: str) -> Iterator[io.IOBase]:
+        yield (buffer := _Buffer())
+        self._files[Path(path).name] = buffer
+
+    def exists(self, path: Any) -> bool:
+        return False
+
+    def rename(self, path: Any, new_path: Any) -> None:
+        pass
