@@ -34,8 +34,9 @@ def shape(network: namespaces.Network, args: argparse.Namespace, where: str, que
     for index, host in enumerate(network.hosts):
         places += [(host, "nic0")] * (where != "switch")
         places += [(network.switch, f"h{index}-nic0")] * (where != "host")
+    burst = "72k" if args.offload else "16k"
     for namespace, name in places:
-        shaper = f"qdisc add dev {name} root tbf rate {args.mbit}mbit burst 16k limit {queue}"
+        shaper = f"qdisc add dev {name} root tbf rate {args.mbit}mbit burst {burst} limit {queue}"
         namespace.run("tc", *shaper.split())
     return places
 
@@ -72,7 +73,7 @@ def totals(places: list, ranks: list[subprocess.Popen], host: namespaces.Namespa
 
 
 def measure(args: argparse.Namespace, where: str, queue: str, has_flow: bool) -> str:
-    with namespaces.Network(args.servers, 1) as network:
+    with namespaces.Network(args.servers, 1, offload=args.offload) as network:
         places, size = shape(network, args, where, queue), args.servers * args.ranks
         if args.in_order:
             keep_order(network)
@@ -132,6 +133,7 @@ def main() -> None:
     parser.add_argument("--where", nargs="+", default=["switch", "host", "both"])
     parser.add_argument("--queues", nargs="+", default=["64k", "256k", "1500k"])
     parser.add_argument("--alone", action="store_true", help="with no TCP flow")
+    parser.add_argument("--offload", action="store_true", help="links that carry bursts whole")
     parser.add_argument("--in-order", action="store_true", help="links that reorder nothing")
     args = parser.parse_args()
     print("capped  queue  TCP Mb/s  job Mb/s job lost %  % of a core")

@@ -72,13 +72,11 @@ def counts(hosts: Hosts) -> list[float]:
 
 
 def starve(ranks: list[subprocess.Popen[bytes]], mean_s: float) -> None:
-    """Takes the ranks' cores for half of the time, as a busy hypervisor does, until they end."""
-    draw = random.Random(1)
+    """Takes each rank's core for half of the time, as a crowded host does, until they end."""
+    draw, orders = random.Random(1), [signal.SIGSTOP, signal.SIGCONT]
     while any(it.poll() is None for it in ranks):
-        for order in signal.SIGSTOP, signal.SIGCONT:
-            for it in ranks:
-                it.send_signal(order)
-            time.sleep(draw.expovariate(1 / mean_s))
+        draw.choice(ranks).send_signal(draw.choice(orders))
+        time.sleep(draw.expovariate(2 * len(ranks) / mean_s))
 
 
 def run_job(args: argparse.Namespace, hosts: Hosts, program: str) -> list[float]:
@@ -97,7 +95,7 @@ def run_job(args: argparse.Namespace, hosts: Hosts, program: str) -> list[float]
     }
     if args.buffers:
         shared["LD_PRELOAD"] = str(hosts.folder / "buffers.so")
-    words = f"perf all-reduce -b {args.size} -e {args.size} -w 4 -n {args.calls} -d bfloat16 --json"
+    words = f"perf {args.collective} -b {args.size} -e {args.size} -w 4 -n {args.calls} -d bfloat16 --json"
     words += " -c 0" * args.unchecked
     places = [(host, local) for host, count in enumerate(shape) for local in range(count)]
     before, ranks = counts(hosts), []
@@ -157,11 +155,12 @@ def main() -> None:
         "--starve",
         type=float,
         metavar="MS",
-        help="the last host stops and runs for about so long in turn",
+        help="the last host's ranks stop and run for about so long in turn",
     )
     add("--no-offload", action="store_true", help="links carry single datagrams")
     add("--loss", type=float, help="the percent of its packets that every link loses")
     add("--buffers", type=size_bytes, help="the largest socket buffer; a stock kernel's is 208K")
+    add("--collective", default="all-reduce")
     add("--size", default="25M")
     add("--calls", type=int, default=30)
     add("--rounds", type=int, default=3)

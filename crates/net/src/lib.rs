@@ -25,11 +25,13 @@ mod source_ports;
 mod splice;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use graywire_engine::{
     Detection, EndpointId, Engine, FrameCarrier, Outbound, Policy, Striping, Worker,
 };
-use graywire_os::now;
+use graywire_os::{now, processor_time};
+use graywire_plan::Layout;
 use graywire_shm::heap::SharedHeap;
 use graywire_wire::datagram::{self, Addressee, CarrierStalls, Envelope, Gaps};
 use graywire_wire::frame::MAX_OVERHEAD_BYTES;
@@ -47,6 +49,8 @@ use source_ports::SourcePorts;
 /// What a datagram of one frame holds beside its payload, at most. A probe of the path's MTU has just this much.
 const LONGEST_HEADERS_BYTES: usize =
     datagram::ENVELOPE_BYTES + datagram::PREFIX_BYTES + graywire_engine::MAX_SEGMENT_OVERHEAD_BYTES;
+
+const LARGE_BATCH_BYTES: usize = 16 << 10;
 
 /// Whatever has a carrier for each of a rank's interfaces.
 pub trait Carriers {
@@ -157,9 +161,9 @@ impl UdpNic {
         }
     }
 
-    /// Opens the further lanes that its socket needs in a job of so many `servers`.
-    fn open_lanes(&mut self, servers: usize) {
-        self.lanes = lanes::open(&self.socket, servers);
+    /// Opens the further lanes that its socket needs in a job of these `ranks`, if it is in use.
+    fn open_lanes(&mut self, ranks: Option<&Layout>) {
+        self.lanes = ranks.map(|it| lanes::open(&self.socket, it)).unwrap_or_default();
         self.overflows = vec![0; 1 + self.lanes.len()];
     }
 
@@ -249,11 +253,15 @@ impl UdpNic {
                 Some((path, frame))
             });
         }
+        // The time that a small batch takes to send is not worth a system call.
+        let is_large = bytes >= LARGE_BATCH_BYTES;
+        let used_before = is_large.then(processor_time);
         if let Some(each) = timer.time(|| self.batch.send(&self.socket, &self.source_ports)) {
             engine.carrier(index).handle_sending_time(each);
         }
         if bytes > 0 && matches!(route, Destination::Direct(_)) {
-            engine.carrier(index).handle_departed(graywire_os::now());
+            let used = used_before.map_or(Duration::ZERO, |it| processor_time().saturating_sub(it));
+            engine.carrier(index).handle_departed(graywire_os::now() - used);
         }
         more || bytes >= most_bytes
     }
@@ -313,42 +321,5 @@ impl Cable {
     }
 }
 
-#[test]
-fn a_socket_is_left_unread_once_its_time_is_up() {
-    use graywire_engine::{Config, Network, NicMap};
-    use std::sync::Arc;
-
-    struct Alone;
-    impl graywire_engine::Neighbours for Alone {}
-    impl graywire_engine::Board for Alone {
-        fn publish(&self, _: usize, _: u64) {}
-        fn word_of(&self, _: Rank, _: usize) -> u64 {
-            0
-        }
-    }
-
-    let (key, (heap, _file)) = (Key([1; 16]), SharedHeap::create(1).unwrap());
-    let map = Arc::new(NicMap::one_each(Arc::new(graywire_plan::Layout::uniform(2, 1, 2))));
-    let network = Network {
-        fabric: None,
-        rate: None,
-        link_delay: std::time::Duration::from_micros(25),
-        frame_bytes: 1024,
-        queue_bytes: 1 << 20,
-        cross_rail: true,
-        uplinks: Default::default(),
-        has_wires: false,
-        scale: Default::default(),
-    };
-    let config = Config::first(0, map, key, Default::default(), network);
-    let mut engine = Engine::new(config, Arc::new(heap.clone()), Arc::new(Alone), now());
-    let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let stranger = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-    (0..50).for_each(|_| _ = stranger.send_to(&[0], socket.address().unwrap()).unwrap());
-    let wiring =
-        NicConfig { key, endpoint: 0, incarnation: 0, datagram_bytes: 1400, frame_bytes: 1024 };
-    let route = Destination::Direct(Vec::new());
-    let no_time = ReadAllowance { shares: u32::MAX, hurry_at: Time::ZERO };
-    UdpNic::new(socket, &route, wiring, heap).receive(&route, engine.carrier(0), 0, no_time);
-    assert!(engine.carrier(0).frames_invalid < 25);
-}
+#[cfg(test)]
+mod tests;

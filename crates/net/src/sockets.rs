@@ -66,7 +66,7 @@ impl SocketSet {
         for lane in &self.nics[index].lanes {
             let _ = self.others.delete(lane);
         }
-        self.nics[index].open_lanes(if is_home { self.map.ranks().servers() as usize } else { 0 });
+        self.nics[index].open_lanes(is_home.then(|| &**self.map.ranks()));
         for (lane, socket) in (1..).zip(&self.nics[index].lanes) {
             self.others
                 .add(socket, EpollEvent::new(EpollFlags::EPOLLIN, lane << 32 | index as u64))?;

@@ -1,4 +1,4 @@
-//! Batches of frames that were long in leaving, because their sender was slow or had lost its core.
+//! Batches of frames that were long in leaving, because their sender had lost its core.
 //!
 //! A frame is dated when its batch is begun, and its arrival is dated by the receiver's kernel. So a sender
 //! that waits for a core in between would read the wait as a queue on the link, and cut its windows. That is

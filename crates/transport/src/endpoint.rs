@@ -500,7 +500,7 @@ impl Endpoint {
         self.context.link_free_at = time;
     }
 
-    /// Learns that the frames which were to leave when their batch `began` had all reached the kernel when it `ended`.
+    /// Learns that the frames which were to leave when their batch `began` were held up, by a wait for a core, until it `ended`.
     pub fn handle_batch(&mut self, began: Time, ended: Time) {
         self.context.departures.handle_batch(began, ended);
     }

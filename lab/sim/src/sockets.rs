@@ -67,8 +67,8 @@ pub(crate) struct Sockets {
 
 impl Sockets {
     pub fn new(setup: &Setup, rank: Rank) -> Self {
-        let (direct, servers) = (setup.scenario.fabric.direct, setup.map.ranks().servers());
-        let lanes = |it: Direct| graywire_net::lanes::count(it.socket_bytes, servers as usize);
+        let direct = setup.scenario.fabric.direct;
+        let lanes = |it: Direct| graywire_net::lanes::count(it.socket_bytes, setup.map.ranks());
         Self {
             endpoints: setup.map.endpoints_of(rank).into(),
             frame_bytes: setup.scenario.fabric.frame_bytes,
