@@ -1978,7 +1978,7 @@ Not yet read by another. The engine's job tests use a few bytes, so [their calls
 | The judge's allowance for a call in doubt (`campaign/fencing.rs`) | None in its text. But a rank now reports a carried call as held when it gives its input, so the allowance begins then | **Looser, as limit 3 now is.** It still needs the loss of most deciders. Without this, 1 seed in 400 is ruled needlessly fenced |
 | Simulated scenarios | Their first call, which finds the step, stays planned | So they run as before. Carried, it moves the ranks' starts, and three tests of 15% in `gray_links.rs` then fail. Those pass by their seeds: on `9fe4f9d0`, `a_short_call_on_four_nics_is_cheap` gives 1.14 with its own and 1.18 to 1.22 with four others |
 
-| `exactly_these_seeds_miss_the_200_ms` | **Seed 751 joins 121 and 301** | All links lose 30% of their small frames there, and one loses 5% more. The old detector did not leave it either, and its verdicts were the same. But its job ended 185 ms after that onset, so the miss was not counted |
+| `exactly_these_seeds_miss_the_200_ms` | Seed 751 was added for a few commits, and the list is as it was again | All links lose 30% of their small frames there, and one loses 5% more, which no detector leaves. That counts as a miss only if the job outlasts the onset by 200 ms, and so moves with any change of timing |
 | `known_issue_now_and_then_one_of_them_is_left` | It tries up to 600 seeds, not 90, and stops at the first that shows it | None of the first 90 does now, and a later one does |
 | `time_to_a_verdict` | The snapshot is new | [The journal](frames-as-evidence.md) has both |
 | The model under `crates/probe/tests` | A prober looks at its transport every millisecond, and not only when a frame arrives | The engine does so in every turn. A deaf link's prober never learnt that payload was being sent |

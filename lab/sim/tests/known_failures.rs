@@ -12,7 +12,7 @@ use graywire_sim::campaign::{self, Family};
 fn exactly_these_seeds_miss_the_200_ms() {
     let misses = campaign::run(Family::Short, 0..1000, &|_| {}).speed_misses;
     let seeds = Vec::from_iter(misses.iter().map(|&(seed, _)| seed));
-    assert_eq!(seeds, [121, 301, 751], "{misses:#?}");
+    assert_eq!(seeds, [121, 301], "{misses:#?}");
 }
 
 /// In the first, the store is down and all ranks but one are paused. In the second, two calls differ while it is cut off.
