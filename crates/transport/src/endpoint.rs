@@ -5,28 +5,28 @@
 //! window is shut delays nobody. A message for a bottleneck counts as older than it is, so that the
 //! bottleneck is not left idle while others are served. An idle flow is in no list, and costs only its memory.
 
+mod input;
+mod scheduler;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES};
-use graywire_wire::{Frame, FrameKind, Rank, Time};
+use graywire_wire::{FrameKind, Rank, Time};
 use rustc_hash::FxHashMap;
 
-use crate::ack::Ack;
+use self::scheduler::{FlowEntry, Scheduler};
 use crate::backoff::Backoff;
 use crate::context::FlowContext;
 use crate::coupled::CoupledWindow;
-use crate::detour::{AckCopy, is_ack_copy};
+use crate::detour::AckCopy;
 use crate::held::DelayedAcks;
 use crate::outbox::{BULK, QueuedMessage, UNCOUPLED};
-use crate::receiver::{AckUrgency, Receiver};
-use crate::segment::Segment;
+use crate::receiver::Receiver;
 use crate::sender::Sender;
 use crate::shares::CreditAllocator;
-use crate::signer::{Signer, StreamId};
-use crate::train::{Manifest, TrainId};
+use crate::signer::Signer;
 use crate::{
     Counters, Digests, FlowId, Heap, MAX_BODY_BYTES, Outbound, Queue, Tally, TransportConfig,
     TransportEvent, TransportMessage,
@@ -34,61 +34,6 @@ use crate::{
 
 /// How many earlier messages one that is bound for a bottleneck may pass: about as many as a NIC ever holds.
 const HEAD_START: u64 = 64;
-
-/// A sender, and what the [`Scheduler`] has on file for it.
-struct FlowEntry {
-    sender: Sender,
-    turn: Option<u64>,
-    deadline: Option<Time>,
-    backlog_bytes: usize,
-    awaited_bytes: usize,
-}
-
-/// The busy senders. Each either may send or awaits an answer.
-#[derive(Default)]
-struct Scheduler {
-    ready: BTreeSet<(u64, FlowId)>,
-    waiting: BTreeSet<(Time, FlowId)>,
-    backlog_bytes: usize,
-}
-
-impl Scheduler {
-    /// Brings the lists up to date after anything has happened to a sender.
-    fn refile(&mut self, context: &mut FlowContext, id: FlowId, flow: &mut FlowEntry) {
-        let (config, awaited_bytes) = (&context.config, flow.sender.awaited_bytes());
-        context
-            .coupled
-            .recount(std::mem::replace(&mut flow.awaited_bytes, awaited_bytes), awaited_bytes);
-        flow.sender.publish();
-        let turn = flow.sender.turn(config);
-        let deadline = if turn.is_none() { flow.sender.deadline(config) } else { None };
-        relist(&mut self.ready, id, &mut flow.turn, turn);
-        relist(&mut self.waiting, id, &mut flow.deadline, deadline);
-        context.backoff.waiting_flows = self.waiting.len() as u32;
-        self.backlog_bytes -= flow.backlog_bytes;
-        flow.backlog_bytes = flow.sender.backlog_bytes();
-        self.backlog_bytes += flow.backlog_bytes;
-    }
-}
-
-/// The least key that a ready flow of this class can have.
-fn first_in(class: u64) -> (u64, FlowId) {
-    (class, FlowId { peer: 0, urgent: false })
-}
-
-fn relist<K: Ord + Copy>(
-    list: &mut BTreeSet<(K, FlowId)>,
-    id: FlowId,
-    filed: &mut Option<K>,
-    key: Option<K>,
-) {
-    if *filed != key {
-        if let Some(old) = std::mem::replace(filed, key) {
-            list.remove(&(old, id));
-        }
-        list.extend(key.map(|key| (key, id)));
-    }
-}
 
 /// All of one NIC's flows.
 pub struct Endpoint {
@@ -263,116 +208,6 @@ impl Endpoint {
         tokens
     }
 
-    /// Takes a `Data`, `Train` or `Ack` frame.
-    pub fn handle_frame(&mut self, now: Time, frame: &Frame<'_>) {
-        let taken = match frame.kind {
-            _ if frame.destination != self.context.config.rank => None,
-            FrameKind::Data | FrameKind::PathCheck => self.handle_segment(now, frame),
-            FrameKind::Train => self.open_train(frame),
-            FrameKind::Ack if is_ack_copy(frame.body) => self.handle_copy(now, frame.body),
-            FrameKind::Ack => self.handle_ack(now, frame.source, frame.body, true),
-            _ => None,
-        };
-        self.context.counters.frames_rejected += u64::from(taken.is_none());
-    }
-
-    /// Returns `None` if the frame is malformed.
-    fn handle_segment(&mut self, now: Time, frame: &Frame<'_>) -> Option<()> {
-        let context = &mut self.context;
-        let unverified = Segment::parse(&context.config, frame.body)?;
-        let segment = &unverified.segment;
-        let id = FlowId { peer: frame.source, urgent: segment.urgent };
-        let known = self.receivers.get(&id);
-        let stream = match (segment.stream, known) {
-            (Some(name), _) if known.is_none_or(|it| name >= it.stream().id) => {
-                StreamId { source: frame.source, destination: frame.destination, id: name }
-            }
-            (None, Some(it)) if it.recognises(context, segment) => it.stream(),
-            _ => {
-                context.counters.frames_discarded += 1;
-                return Some(());
-            }
-        };
-        if !context
-            .admits(stream, |it, salted| unverified.is_authentic(&it.config, &it.signer, salted))
-        {
-            return Some(());
-        }
-        let new = || Box::new(Receiver::new(context, stream, id.urgent));
-        let receiver = self.receivers.entry(id).or_insert_with(new);
-        if receiver.stream() != stream {
-            receiver.follow(context, stream);
-        }
-        let urgency = receiver.handle(now, context, segment, frame);
-        self.follow_arrival(now, id, urgency);
-        Some(())
-    }
-
-    /// Likewise. A train never begins a stream, so only a receiver that exists can want one.
-    fn open_train(&mut self, frame: &Frame<'_>) -> Option<()> {
-        let manifest = Manifest::parse(frame.body)?;
-        match self.receivers.get_mut(&FlowId { peer: frame.source, urgent: false }) {
-            Some(receiver) => receiver.open_train(&mut self.context, manifest, frame),
-            None => self.context.counters.frames_discarded += 1,
-        }
-        Some(())
-    }
-
-    /// Takes the next bytes that have followed the head of `train`.
-    pub fn handle_cargo(&mut self, now: Time, train: TrainId, cargo: &[u8]) {
-        let id = FlowId { peer: train.source, urgent: false };
-        let Some(receiver) = self.receivers.get_mut(&id) else { return };
-        let urgency = receiver.handle_cargo(now, &mut self.context, train, cargo);
-        if urgency != AckUrgency::Nothing {
-            self.follow_arrival(now, id, urgency);
-        }
-    }
-
-    fn follow_arrival(&mut self, now: Time, id: FlowId, urgency: AckUrgency) {
-        self.held.handle_segment(now);
-        let until = now + self.context.config.max_ack_delay();
-        match urgency {
-            AckUrgency::Nothing => {}
-            AckUrgency::Soon => self.held.hold(until, id, false),
-            AckUrgency::OnceIdle => self.held.hold(until, id, true),
-            AckUrgency::Now => self.acks_due.push_back(id),
-        }
-        if self.context.backoff.handle_heard(id.peer) {
-            for urgent in [true, false] {
-                self.with_sender(FlowId { urgent, ..id }, |sender, _| sender.hurry());
-            }
-        }
-    }
-
-    fn handle_ack(&mut self, now: Time, peer: Rank, body: &[u8], is_straight: bool) -> Option<()> {
-        let ack = Ack::parse(body)?;
-        let id = FlowId { peer, urgent: ack.urgent };
-        let known = self.with_sender(id, |sender, context| {
-            if sender.handle_ack(now, context, &ack, body) && is_straight {
-                context.detours.note_straight_answer(peer);
-            }
-        });
-        self.context.counters.frames_discarded += u64::from(known.is_none());
-        Some(())
-    }
-
-    fn handle_copy(&mut self, now: Time, body: &[u8]) -> Option<()> {
-        let AckCopy { from, to, ack } = AckCopy::parse(&self.context.signer, body)?;
-        if to == self.context.config.rank {
-            return self.handle_ack(now, from, ack, false);
-        }
-        self.context.events.push_back(TransportEvent::AckCopy(to, Bytes::copy_from_slice(body)));
-        Some(())
-    }
-
-    /// Sends another endpoint's [`TransportEvent::AckCopy`] to NIC `to`, once, or takes it if that is this one.
-    pub fn pass_ack(&mut self, now: Time, to: Rank, copy: Bytes) {
-        match to == self.context.config.rank {
-            true => _ = self.handle_copy(now, &copy),
-            false => self.context.detours.push(to, copy),
-        }
-    }
-
     /// Writes the next frame into `out` and returns its destination and length; also runs the timers.
     /// Without `data`, the link is full and only acknowledgements are made.
     ///
@@ -419,45 +254,6 @@ impl Endpoint {
             context.events.push_back(TransportEvent::AckCopy(to, copy));
         }
         Some((to, length).into())
-    }
-
-    /// Runs the timers, and returns the flow whose turn it is.
-    fn next_sender(&mut self, now: Time) -> Option<FlowId> {
-        while let Some((deadline, id)) = self.next_deadline()
-            && deadline <= now
-        {
-            self.with_sender(id, |sender, context| sender.expire(now, context))?;
-        }
-        let open = self.next_turns().into_iter().flatten().filter(|&(at, _)| at <= now);
-        open.map(|(_, (order, id))| (order & !UNCOUPLED, id)).min().map(|(_, id)| id)
-    }
-
-    /// The first timer to run out. While the coupled window is shut, a flow that could send awaits an answer too.
-    fn next_deadline(&self) -> Option<(Time, FlowId)> {
-        let first = self.scheduler.waiting.first().copied();
-        if self.context.coupled.opens_at() != Time::NEVER {
-            return first;
-        }
-        let shut_out = self.scheduler.ready.range(first_in(BULK)..first_in(BULK | UNCOUPLED));
-        let deadlines = shut_out.filter_map(|&(_, id)| {
-            let flow = self.senders.get(&id).filter(|flow| flow.awaited_bytes > 0)?;
-            Some((flow.sender.deadline(&self.context.config)?, id))
-        });
-        deadlines.chain(first).min()
-    }
-
-    /// The first flow that has something to send, and when it may. If that is a coupled one, also the first that is not.
-    fn next_turns(&self) -> [Option<(Time, (u64, FlowId))>; 2] {
-        let (ready, at_once) = (&self.scheduler.ready, |&key| (Time::ZERO, key));
-        match ready.first() {
-            Some(&key) if key.0 & (BULK | UNCOUPLED) == BULK => {
-                let has_both = self.context.config.oversubscribed.is_some();
-                let others = has_both.then(|| ready.range(first_in(BULK | UNCOUPLED)..));
-                let other = others.and_then(|mut it| it.next());
-                [Some((self.context.coupled.opens_at(), key)), other.map(at_once)]
-            }
-            first => [first.map(at_once), None],
-        }
     }
 
     fn with_sender<T>(

@@ -3,11 +3,14 @@
 //! The sender decides when it needs an acknowledgement, and asks: at the end of each message and a
 //! few times a window. No answer that it may be waiting for is held back by a NIC that is idle.
 
+mod answers;
+mod trains;
+
 use std::time::Duration;
 
-use graywire_wire::{Direction, FrameKind, Rank, Time};
+use graywire_wire::{FrameKind, Rank, Time};
 
-use crate::ack::{Ack, span_segments};
+use crate::ack::span_segments;
 use crate::context::FlowContext;
 use crate::flight::Scoreboard;
 use crate::mtu::MAX_PROBES;
@@ -17,10 +20,8 @@ use crate::probation::Probation;
 use crate::rtt::RttEstimator;
 use crate::segment::{MessageHeader, Segment};
 use crate::signer::StreamId;
-use crate::tally::{FrameCounts, PathCounts};
-use crate::train::{self, Manifest};
 use crate::window::CongestionWindow;
-use crate::{FlowId, HEAD_BYTES, Outbound, Recovery, TransportConfig, TransportEvent};
+use crate::{FlowId, HEAD_BYTES, Outbound, Recovery, TransportConfig};
 
 /// A flow whose oldest segment has been lost this often is getting nowhere, whatever else arrives. That is long after
 /// the search for the path's MTU would have made it smaller.
@@ -332,96 +333,6 @@ impl Sender {
         })
     }
 
-    /// Whether its turn can be a whole message, as a train. That takes a flow on which nothing is amiss,
-    /// and windows beside which a message is small.
-    pub fn has_train(&self, now: Time, context: &FlowContext) -> bool {
-        let (config, StreamState { flight, receiver, .. }) = (&context.config, &self.progress);
-        let is_sound = context.allows_trains
-            && !self.id.urgent
-            && config.recovery == Recovery::Selective
-            && context.has_fast_link()
-            && self.probation.is_over()
-            && !self.probe_due
-            && receiver.is_some()
-            && flight.repair().is_none()
-            && !context.outage.is_on(now)
-            && !context.mtus.contains_key(&self.id.peer);
-        is_sound
-            && self.outbox.unbegun().is_some_and(|it| {
-                let (bytes, (first, end)) = (it.message.body.len(), flight.places());
-                let most_bytes = self
-                    .window
-                    .train_bytes()
-                    .min(context.coupled.bytes() / 2)
-                    .min(train::MOST_BYTES);
-                it.kind == FrameKind::Data
-                    && (config.frame_bytes + 1..=most_bytes).contains(&bytes)
-                    && (end - first) as usize + bytes / config.frame_bytes < span_segments(config)
-            })
-    }
-
-    /// The path that its latest frame took.
-    pub fn path(&self) -> u8 {
-        self.path.current()
-    }
-
-    /// Writes the head of the train that it [has](Self::has_train).
-    pub fn poll_train(
-        &mut self,
-        now: Time,
-        context: &mut FlowContext,
-        out: &mut [u8],
-    ) -> Option<Outbound> {
-        let QueuedMessage { message, .. } = self.outbox.unbegun()?;
-        let (head, body) = (message.head, message.body.clone());
-        let (config, StreamState { stream, origin, flight, unasked_train_bytes, .. }) =
-            (&context.config, &mut self.progress);
-        if flight.flying_bytes() == 0 {
-            self.awaited_since = now;
-        }
-        let (mut first, mut frames, flying_bytes) = (None, 0, flight.flying_bytes());
-        while let Some(cut) = self.outbox.cut(config.frame_bytes, 0) {
-            let place = flight.push(cut, weight_bytes(config, cut));
-            let (_, serial) = flight.transmit(now, now.max(context.link_free_at), place);
-            first = first.or(Some((place, serial)));
-            frames += 1;
-            if cut.last {
-                break;
-            }
-        }
-        flight.end_train();
-        let ((place, serial), weight_bytes) = (first?, flight.flying_bytes() - flying_bytes);
-        *unasked_train_bytes = flying_bytes.min(*unasked_train_bytes) + weight_bytes;
-        let ask = *unasked_train_bytes > train::MOST_UNASKED_BYTES
-            || !self.window.admits(flight.flying_bytes() + 2 * weight_bytes)
-            || !context.coupled.admits(3 * weight_bytes);
-        *unasked_train_bytes *= usize::from(!ask);
-        let (stream, number) = (*stream, origin.wrapping_add(place));
-        let manifest = Manifest {
-            ask,
-            number,
-            serial,
-            stream: stream.id,
-            backlogged: flight.flying_bytes() + self.outbox.uncut_bytes()
-                > self.window.even_bytes(),
-            detour: context.detours.is_wanted(self.id.peer),
-            message: MessageHeader { body_bytes: body.len() as u32, head },
-            digest: context.digests.of(&body),
-            frame_bytes: config.frame_bytes as u16,
-        };
-        (self.active_at, self.interleaved, self.progress.unasked_bytes) = (now, 0, 0);
-        self.repeats *= 1.0 - (frames as f32 / 1024.0).min(1.0);
-        self.window.pace.charge(now, weight_bytes);
-        if self.is_coupled {
-            context.coupled.handle_sent(now, weight_bytes);
-        }
-        context.counters.frames_sent += frames;
-        context.counters.bytes_sent += body.len() as u64;
-        let path = if config.repath { self.path.choose(now, 0, &context.firewall) } else { 0 };
-        let length = manifest.write(&context.signer, stream, path, &body, out);
-        Some(Outbound { to: self.id.peer, length, payload: None, cargo: Some(body) })
-    }
-
     /// A padded frame, if the search for the path's MTU wants one. The next acknowledgement tells its fate.
     fn poll_mtu_probe(
         &mut self,
@@ -490,90 +401,6 @@ impl Sender {
             *unasked = 0;
         }
         ask
-    }
-
-    /// Takes `ack`, which was parsed from `body`, and says whether it is of the present stream.
-    pub fn handle_ack(
-        &mut self,
-        now: Time,
-        context: &mut FlowContext,
-        ack: &Ack<'_>,
-        body: &[u8],
-    ) -> bool {
-        let progress = &mut self.progress;
-        let expected = ack.expected.wrapping_sub(progress.origin);
-        let (first, end) = progress.flight.places();
-        if expected > end {
-            context.counters.frames_discarded += 1;
-        } else if !context
-            .admits(progress.stream, |it, salted| Ack::is_authentic(&it.signer, salted, body))
-        {
-            return false;
-        } else if ack.incarnation > *progress.receiver.get_or_insert(ack.incarnation) {
-            self.restart(context);
-        } else if progress.receiver != Some(ack.incarnation) || expected < first {
-            context.counters.frames_discarded += 1;
-        } else {
-            self.advance(now, context, expected, ack);
-            return true;
-        }
-        false
-    }
-
-    fn advance(&mut self, now: Time, context: &mut FlowContext, expected: u64, ack: &Ack<'_>) {
-        let flight = &mut self.progress.flight;
-        let flying_bytes = flight.flying_bytes();
-        let mut news = flight.acknowledge(expected, ack, context.config.recovery);
-        news.doubt = context.departures.doubt(news.departed);
-        self.probe_due &= flight.flying_bytes() > 0;
-        if news.lost > 0 {
-            self.probation.handle_loss(news.lost_with_trains > 0);
-        }
-        if news.ends_train {
-            self.probation.handle_arrival();
-        }
-        for (token, queued_at) in (0..news.delivered).filter_map(|_| self.outbox.deliver()) {
-            context.events.push_back(TransportEvent::Delivered(token));
-            if !self.id.urgent {
-                let waited = (now - queued_at).saturating_sub(self.rtt.least());
-                context.waiting = (7 * context.waiting + waited) / 8;
-            }
-        }
-        // A message's first frame has a longer header, so the same payload in another frame does not clear its size.
-        let is_set_back = flight.setbacks() > MAX_PROBES && flight.awaits_opening();
-        let arrived_bytes = if is_set_back { 0 } else { ack.largest_bytes.into() };
-        context.note_sizes(self.id.peer, arrived_bytes, news.lost_bytes);
-        let (peer, direction) = (self.id.peer, Direction::Up);
-        let mut counts =
-            FrameCounts { frames: news.retired, late: news.late, ..Default::default() };
-        let Some(sent) = news.echoed else {
-            return context.tally.add(PathCounts { peer, direction, counts });
-        };
-        self.rtt.sample(now - sent);
-        context.backoff.sample(now, now - sent);
-        (self.delay_wait, self.was_hurried) = (context.backoff.wait_after(now - sent), false);
-        (self.active_at, self.probe_due, self.least_wait) = (now, false, Duration::ZERO);
-        if !self.is_hopeless() {
-            self.awaited_since = now;
-        }
-        let probes = std::mem::take(&mut self.progress.unanswered_probes);
-        self.path.handle_answer(now, (sent, probes), &mut context.firewall);
-        let target = context.queue_target.update(now, &context.config, &news);
-        let feedback =
-            self.window.update(now, &context.config, &self.rtt, (ack, &news), flying_bytes, target);
-        if let Some(feedback) = feedback.filter(|_| self.is_coupled) {
-            context.coupled.update(now, &context.config, feedback, self.window.period);
-        }
-        if news.lost > 0 && self.window.is_congested(now, &self.rtt) {
-            counts.marked = news.lost;
-        } else if news.lost > 0 {
-            self.path.handle_loss(now, self.rtt.smoothed(), &context.firewall);
-            counts.lost = news.lost - news.lost_with_trains;
-            counts.lost_bytes = (news.lost_bytes / news.lost as usize) as u32 * counts.lost;
-            (counts.runs, counts.long_runs) = (news.lost - news.lost_in_runs, news.long_runs);
-            counts.queueing = feedback.map_or(Duration::ZERO, |it| it.queueing * counts.runs);
-        }
-        context.tally.add(PathCounts { peer, direction, counts });
     }
 }
 
