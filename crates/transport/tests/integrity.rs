@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use graywire_transport::Recovery;
 use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES, seal};
-use graywire_wire::{Frame, Key, Rank};
+use graywire_wire::{Frame, FrameKind, Key, Rank, Time};
 use proptest::prelude::*;
 use support::star::{Fault, Links, Star};
 use support::{BOTH, MS, Peer};
@@ -165,4 +165,28 @@ fn nothing_of_a_withdrawn_message_is_sent() {
     star.recording = Some(Vec::new());
     star.run(500 * MS);
     assert!(star.recording.unwrap().iter().all(|(to, _)| *to == 0));
+}
+
+/// Short payloads and long ones are tagged in different ways.
+#[test]
+fn a_tag_covers_every_byte_of_its_payload() {
+    for bytes in [1, 256, 257, 1000] {
+        let [mut sender, mut receiver] =
+            [0, 1].map(|rank| Peer::new(Links::LONG.config(rank, Recovery::Selective)));
+        sender.endpoint.send(Time::ZERO, 1, 0, support::message(0, bytes), true);
+        let mut frame = [0; 2048];
+        let (_, length) = sender.endpoint.poll_frame(Time::ZERO, true, &mut frame).unwrap();
+        let mut deliver = |frame: &[u8]| {
+            receiver.endpoint.handle_frame(Time::ZERO, &Frame::parse(&frame[..length]).unwrap());
+            receiver.take_events();
+            (receiver.endpoint.counters().frames_rejected, receiver.received.len())
+        };
+        for (count, at) in (1..).zip(length - TRAILER_BYTES - bytes..length - TRAILER_BYTES) {
+            let mut forged = frame;
+            forged[at] ^= 1;
+            seal(&mut forged, FrameKind::Data, 0, 1, length - HEADER_BYTES - TRAILER_BYTES);
+            assert_eq!(deliver(&forged), (count, 0));
+        }
+        assert_eq!(deliver(&frame), (bytes as u64, 1));
+    }
 }
