@@ -66,7 +66,7 @@ class Job:
                 words = f"-b {size} -e {size} -w {warm} -n {timed} -d {dtype} --json".split()
                 words += ["--buckets"] * (self.tensors == "backend")
                 test = case.operation.replace("_", "-")
-                (results[case],) = self._ranks([python, "-m", "graywire", "perf", test, *words])
+                (results[case],) = self.ranks([python, "-m", "graywire", "perf", test, *words])
         return results
 
     def python(self, python: str, library: str, cases: list[Case]) -> dict[Case, Result]:
@@ -77,7 +77,7 @@ class Job:
         command = [python, str(_HERE / "rank.py"), library, str(self.hosts.folder)]
         command += [*(it.name for it in cases), "--tensors", self.tensors]
         with self._striking() as words:
-            return dict(zip(cases, self._ranks(command + words), strict=True))
+            return dict(zip(cases, self.ranks(command + words), strict=True))
 
     def mpi(self, algorithm: str, cases: list[Case]) -> dict[Case, Result]:
         operations = {
@@ -86,10 +86,20 @@ class Job:
         }.get(algorithm, {"all_reduce", *STEPS})
         if not (cases := [it for it in cases if it.operation in operations]):
             return {}
-        program, agent = self.hosts.folder / "mpi_rank", self.hosts.folder / "enter"
+        words = [str(self.hosts.folder)]
+        for it in cases:
+            counts = it.share(self.size), it.batch, *it.turns, int(algorithm == "at once")
+            buckets = ",".join(map(str, it.buckets(self.size)))
+            operation = "buckets" if it.operation in STEPS else it.operation
+            words.append(":".join([operation, it.dtype, *map(str, counts), buckets]))
+        return dict(zip(cases, self.mpirun("mpi_rank", words, algorithm), strict=True))
+
+    def mpirun(self, name: str, words: list[str], algorithm: str = "default") -> list[Result]:
+        """Runs the C program of this `name` as every rank."""
+        program, agent = self.hosts.folder / name, self.hosts.folder / "enter"
         addresses = [f"10.0.0.{host + 1}" for host in range(len(self.hosts.hosts))]
         if not program.exists():
-            source, flags = _HERE / "mpi_rank.c", ["-O3", "-march=native", "-lm"]
+            source, flags = _HERE / f"{name}.c", ["-O3", "-march=native", "-lm"]
             subprocess.run(["mpicc", source, "-o", program, *flags], check=True)
             # mpirun starts each host's daemon through this script, as it would through ssh.
             choices = "".join(
@@ -114,13 +124,7 @@ class Job:
         # Its scratch buffers would otherwise be mapped and cleared afresh in every large call.
         command += ["-x", "MALLOC_MMAP_MAX_=0", "-x", f"MALLOC_TRIM_THRESHOLD_={1 << 32}"]
         command += [word for name, it in settings.items() for word in ("--mca", name, str(it))]
-        command += [str(program), str(self.hosts.folder)]
-        for it in cases:
-            counts = it.share(self.size), it.batch, *it.turns, int(algorithm == "at once")
-            buckets = ",".join(map(str, it.buckets(self.size)))
-            operation = "buckets" if it.operation in STEPS else it.operation
-            command.append(":".join([operation, it.dtype, *map(str, counts), buckets]))
-        return dict(zip(cases, self._run([(self.hosts.on(0) + command, {})]), strict=True))
+        return self._run([([*self.hosts.on(0), *command, str(program), *words], {})])
 
     @contextlib.contextmanager
     def _striking(self) -> Iterator[list[str]]:
@@ -141,7 +145,7 @@ class Job:
         finally:
             self.hosts.switch.mend()
 
-    def _ranks(self, command: list[str]) -> list[Result]:
+    def ranks(self, command: list[str]) -> list[Result]:
         interfaces = ",".join(self.hosts.interfaces)
         shared = {
             "MASTER_ADDR": self.hosts.master,

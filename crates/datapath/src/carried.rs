@@ -17,7 +17,7 @@ use crate::resources::Resources;
 
 /// The largest result that is carried. Beyond it the root's own link and processor cost more than the hops that are
 /// saved. See `journal/carried-calls.md`.
-const MOST_BYTES: usize = 8 << 10;
+pub const MOST_CARRIED_BYTES: usize = 8 << 10;
 
 /// In a gathered part, each input comes after its member's number.
 const MEMBER_BYTES: usize = size_of::<Member>();
@@ -69,7 +69,8 @@ impl Carriage {
         };
         // An emulated link is so slow that a root could not afford more than a frame for each child.
         let network = &resources.network;
-        let most_bytes = network.rate.map_or(MOST_BYTES, |_| network.frame_bytes.min(MOST_BYTES));
+        let most_bytes =
+            network.rate.map_or(usize::MAX, |_| network.frame_bytes).min(MOST_CARRIED_BYTES);
         (result_bytes <= most_bytes).then_some(Self {
             merge,
             me,

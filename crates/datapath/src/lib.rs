@@ -44,7 +44,7 @@ mod strain;
 mod worker;
 
 pub use buffers::Buffers;
-pub use carried::Carriage;
+pub use carried::{Carriage, MOST_CARRIED_BYTES};
 pub use config::{CarrierKind, Config, Detection, Network, Policy, Uplinks};
 pub use counters::{NicCounters, Totals};
 pub use dataflow::ShareProgress;

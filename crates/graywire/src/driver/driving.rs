@@ -3,7 +3,9 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
+use graywire_engine::{MOST_CARRIED_BYTES, Request};
 use graywire_wire::Time;
+use parking_lot::MutexGuard;
 
 use super::Driver;
 use super::core::Core;
@@ -15,6 +17,15 @@ use crate::{Error, now};
 /// A call that follows the last this closely is likely to be followed as closely itself. PyTorch
 /// alone may put a third of this between two calls.
 const BACK_TO_BACK_GAP: Duration = Duration::from_millis(1);
+
+/// A caller that is back this soon for its open calls has done nothing that they could overlap.
+const RETURN_GAP: Duration = Duration::from_micros(250);
+
+/// Whether it is a collective that takes less to run than to hand to another thread.
+pub fn is_small(request: &mut Request) -> bool {
+    let Request::Collective(_, buffers) = request else { return false };
+    buffers.lengths().into_iter().all(|it| it <= MOST_CARRIED_BYTES) && buffers.device().is_none()
+}
 
 /// The engine's thread. It never polls, since the application may be computing on its core, and it
 /// leaves the loop in order to sleep, so that a caller can take its place meanwhile.
@@ -100,15 +111,52 @@ impl Driver {
         }
         let mut guard = self.driver_lock.lock();
         let (poller, polling) = &mut *guard;
-        let is_back_to_back =
-            polling.is_ever_allowed() && now() - poller.left_at < BACK_TO_BACK_GAP;
+        let away = self.note_return(poller);
         // The thread may have ended the request in the turn that this caller has just waited for.
         let drove = match slot.is_done() {
             true => Ok(Time::ZERO),
             false => Caller { driver: self, poller, slot, until }.drive(polling),
         };
-        poller.left_at = now();
-        if is_back_to_back && self.with_core(|core| !core.has_requests()) == Ok(true) {
+        self.leave(guard, away, drove)
+    }
+
+    /// Takes one turn, unless another thread is driving.
+    pub(super) fn try_turn(&self) -> bool {
+        let guard = self.driver_lock.try_lock();
+        let Some(mut guard) = guard.filter(|_| self.outer_poller.claim()) else { return false };
+        let away = self.note_return(&mut guard.0);
+        self.leave(guard, away, self.with_core(|core| core.turn(&self.inbox, false).wake))
+    }
+
+    /// Says how long the callers have been away.
+    fn note_return(&self, poller: &mut Poller) -> Duration {
+        let away = now() - poller.left_at;
+        if poller.left_calls {
+            poller.comes_back =
+                away < RETURN_GAP && self.with_core(|it| it.has_requests()) == Ok(true);
+        }
+        away
+    }
+
+    /// Parks if the caller is likely to be back soon, and otherwise hands back to the thread. It had been `away` for so
+    /// long before it `drove`. Says whether the engine is still running.
+    fn leave(
+        &self,
+        mut guard: MutexGuard<'_, (Poller, Polling)>,
+        away: Duration,
+        drove: Result<Time, Error>,
+    ) -> bool {
+        let (poller, polling) = &mut *guard;
+        let open = self.with_core(|core| (core.has_requests(), core.has_large_requests()));
+        (poller.left_at, poller.left_calls) = (now(), open == Ok((true, false)));
+        let is_back_soon = match open {
+            Ok((false, _)) => away < BACK_TO_BACK_GAP,
+            Ok((true, false)) => {
+                poller.comes_back && drove.as_ref().is_ok_and(|&it| it > poller.left_at)
+            }
+            _ => false,
+        };
+        if is_back_soon && polling.is_ever_allowed() {
             self.outer_poller.park(poller);
             return true;
         }

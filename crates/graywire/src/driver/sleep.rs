@@ -29,6 +29,9 @@ pub struct Poller {
     set_for: Time,
     /// When a caller last left the driver lock.
     pub left_at: Time,
+    /// Whether it left small calls open then, and whether it was soon back for them when it had last done that.
+    pub left_calls: bool,
+    pub comes_back: bool,
     reminder_at: Time,
 }
 
@@ -82,6 +85,8 @@ pub fn create_pollers(
             alarm,
             set_for: Time::NEVER,
             left_at: Time::ZERO,
+            left_calls: false,
+            comes_back: false,
             reminder_at: Time::ZERO,
         },
         interest,
@@ -168,6 +173,10 @@ impl OuterPoller {
             self.assign(&mut duty, DriverRole::Thread);
         }
         *duty == DriverRole::Thread
+    }
+
+    pub fn is_parked(&self) -> bool {
+        *self.duty.lock() == DriverRole::Parked
     }
 
     pub fn is_threads_duty(&self) -> bool {
