@@ -178,3 +178,23 @@ fn a_blocking_call_before_the_first_join_is_refused_and_harms_nothing() {
         step(&group, 0, 10).unwrap();
     });
 }
+
+/// After so many calls that were awaited at once, the engine's thread is left asleep for the next.
+#[test]
+fn small_calls_end_though_their_caller_never_comes_back_for_them() {
+    Job::of(&[1, 1, 1]).run(|world| {
+        let start = |value: i32| world.start_all_reduce(vec![value], Op::Sum);
+        for has_callback in [false, true] {
+            (0..50).for_each(|value| assert_eq!(start(value).finish(), (vec![3 * value], Ok(()))));
+            let (open, (sender, ended)) = ([1, 2, 3].map(start), std::sync::mpsc::channel());
+            if has_callback {
+                open[2].on_done(move |result| sender.send(result).unwrap());
+                ended.recv().unwrap().unwrap();
+            }
+            while !open[2].is_done() {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            assert_eq!(open.map(|it| it.finish().0), [[3], [6], [9]]);
+        }
+    });
+}

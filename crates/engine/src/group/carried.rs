@@ -1,7 +1,7 @@
 //! Runs *carried* calls: those that are so small that the input is the member's vote, and the result comes with the
 //! proposal or the commit. Among a few servers that is three hops, where a plan and a commit after it take six.
 //!
-//! [`Carriage`] does the arithmetic, and [`crate::outcome`] sees to it that a result reaches whoever learns of its commit.
+//! [`Carriage`](graywire_datapath::Carriage) does the arithmetic, and [`crate::outcome`] sees to it that a result reaches whoever learns of its commit.
 //!
 //! A member that has voted cannot prove by itself that a call has failed. So, as for a broadcast, two witnesses save
 //! their votes until the root says that it has made the call: see [`Participant::hold_once_made`]. They skip that wait
@@ -11,12 +11,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_datapath::Carriage;
 use graywire_plan::Member;
 use graywire_wire::Time;
 use smallvec::SmallVec;
 
 use super::Group;
+use super::executor::CarriedCall;
 use crate::Event;
 use crate::compute::{Finished, JobId, Purpose};
 use crate::effects::Effects;
@@ -29,13 +29,6 @@ use crate::outcome::{Carried, CommitMessage};
 const RUN_GAP: Duration = Duration::from_millis(1);
 /// A run of so many is a tight loop. The root counts two more, since it may have seen the run begin sooner.
 const LOOP_COMMITS: u32 = 16;
-
-/// What an open call has, if it is carried.
-pub(super) struct CarriedCall {
-    pub carriage: Carriage,
-    /// A copy of this member's, once that has been made.
-    pub input: Bytes,
-}
 
 /// One epoch's carried calls.
 #[derive(Default)]

@@ -7,8 +7,7 @@ use graywire_datapath::Loan;
 use graywire_wire::Time;
 
 use super::Group;
-use super::carried::CarriedCall;
-use super::executor::PendingCall;
+use super::executor::{CarriedCall, PendingCall};
 use crate::effects::Effects;
 use crate::entry::FaultReport;
 use crate::outcome::{Admission, MemberState};

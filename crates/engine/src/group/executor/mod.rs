@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_datapath::{
-    Budget, Context, DataKind, Dealer, Garbage, Label, Loan, Members, OpenCall, Pieces, Resources,
-    Share, ShareProgress,
+    Budget, Carriage, Context, DataKind, Dealer, Garbage, Label, Loan, Members, OpenCall, Pieces,
+    Resources, Share, ShareProgress,
 };
 use graywire_plan::{Member, Planner};
 use graywire_transport::Block;
@@ -17,7 +17,6 @@ use graywire_wire::Time;
 use smallvec::SmallVec;
 
 use self::splits::Splits;
-use super::carried::CarriedCall;
 use crate::outcome::CallDigest;
 use crate::{Call, Ticket};
 
@@ -50,6 +49,13 @@ pub(super) struct PendingCall {
     pub whole: Option<Box<dyn Block>>,
     /// If it is carried, and so has no plan.
     pub carried: Option<CarriedCall>,
+}
+
+/// What an open call has, if it is carried.
+pub(super) struct CarriedCall {
+    pub carriage: Carriage,
+    /// A copy of this member's, once that has been made.
+    pub input: Bytes,
 }
 
 impl PendingCall {
