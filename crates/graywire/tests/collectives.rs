@@ -186,7 +186,7 @@ fn small_calls_end_though_their_caller_never_comes_back_for_them() {
         let start = |value: i32| world.start_all_reduce(vec![value], Op::Sum);
         for has_callback in [false, true] {
             (0..50).for_each(|value| assert_eq!(start(value).finish(), (vec![3 * value], Ok(()))));
-            let (open, (sender, ended)) = ([1, 2, 3].map(start), std::sync::mpsc::channel());
+            let (open, (sender, ended)) = ([1, 2, 3].map(start), mpsc::channel());
             if has_callback {
                 open[2].on_done(move |result| sender.send(result).unwrap());
                 ended.recv().unwrap().unwrap();

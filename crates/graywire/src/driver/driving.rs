@@ -3,7 +3,6 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 
-use graywire_engine::{MOST_CARRIED_BYTES, Request};
 use graywire_wire::Time;
 use parking_lot::MutexGuard;
 
@@ -20,12 +19,6 @@ const BACK_TO_BACK_GAP: Duration = Duration::from_millis(1);
 
 /// A caller that is back this soon for its open calls has done nothing that they could overlap.
 const RETURN_GAP: Duration = Duration::from_micros(250);
-
-/// Whether it is a collective that takes less to run than to hand to another thread.
-pub fn is_small(request: &mut Request) -> bool {
-    let Request::Collective(_, buffers) = request else { return false };
-    buffers.lengths().into_iter().all(|it| it <= MOST_CARRIED_BYTES) && buffers.device().is_none()
-}
 
 /// The engine's thread. It never polls, since the application may be computing on its core, and it
 /// leaves the loop in order to sleep, so that a caller can take its place meanwhile.

@@ -8,7 +8,7 @@
 //!
 //! A caller that makes calls in quick succession *parks* between them instead of handing back: its
 //! peers' next messages would otherwise wake the thread in every gap, to no purpose. A reminder
-//! wakes the thread if the next call does not come.
+//! wakes the thread if the next call does not come. It also parks with small calls open, if it was soon back for the last.
 
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
