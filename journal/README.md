@@ -176,6 +176,9 @@ The older entries use names that the code has since exchanged for the field's ow
 - [warnings.md](warnings.md): naming a lost server on busy machines.
 - [other-calls.md](other-calls.md): what holds back small calls, all-to-all, sends and training steps.
 - [plugin-over-verbs.md](plugin-over-verbs.md): NCCL's plugin on RDMA.
+- [plugin-turns.md](plugin-turns.md): the plugin sends on NCCL's own thread, and where its time goes.
+- [early-grants.md](early-grants.md): one RDMA write for each of NCCL's messages, and a stall that condemns nothing.
+- [plugin-verdicts.md](plugin-verdicts.md): how the plugin names a gray link with no agent, and whose link it is.
 - [a-device-for-each-nic.md](a-device-for-each-nic.md): that plugin under the released NCCL with no GPU, the near NIC and its standbys, LL128, a killed peer, and what is left to build.
 - [speed-and-its-costs.md](speed-and-its-costs.md): the new data path against the first release, and what got worse.
 - [fabric-at-size.md](fabric-at-size.md): the figures of the emulated fabric at 64 to 4,096 ranks.

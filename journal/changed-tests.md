@@ -1956,6 +1956,8 @@ A refusal for other bits no longer names a rank, which is a loss in the product 
 
 ## Payload that clears and blames a link
 
+## With the plugin's own verdicts
+
 Not yet read by another.
 
 | Test | Change | Why |
@@ -1982,3 +1984,7 @@ Not yet read by another. The engine's job tests use a few bytes, so [their calls
 | `known_issue_now_and_then_one_of_them_is_left` | It tries up to 600 seeds, not 90, and stops at the first that shows it | None of the first 90 does now, and a later one does |
 | `time_to_a_verdict` | The snapshot is new | [The journal](frames-as-evidence.md) has both |
 | The model under `crates/probe/tests` | A prober looks at its transport every millisecond, and not only when a frame arrives | The engine does so in every turn. A deaf link's prober never learnt that payload was being sent |
+
+| `a_dead_nic_is_shown_in_status_and_is_taken_back_when_repaired` | The dead NIC's own host must log it, and its two peers must log no verdict. It was a peer that had to. The refusal of a drain is no longer expected | Stricter: a peer's line blamed a sound link. Drains work, and have a test of their own |
+| `a_nic_that_hangs_with_its_socket_full_is_found_to_be_silent` | The line need not end in `hold_ms=0 peer=10.1.0.3` | The verdict is now of the link, and has a hold-down |
+| `crates/rdma/tests/carrier/rendezvous.rs` | Its trusted pairs grant early, have empty messages too, and get their receipts from the product. Each write that lands is checked | That is now what a trusted fabric does. No seed, fault or limit changed |

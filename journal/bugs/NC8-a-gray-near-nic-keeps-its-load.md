@@ -1,6 +1,6 @@
 # NC8: Over RDMA, the plugin's near NIC keeps its load while it is gray
 
-**State:** open.
+**State:** mended.
 
 **Found by.** Counting each rail's packets on Soft-RoCE, after the plugin was given [a device for each NIC](../a-device-for-each-nic.md).
 
@@ -8,8 +8,8 @@
 
 **Cause.** A rail is left only on a stall or an agent's verdict. A NIC can repair that loss without a stall, an agent cannot see RDMA's packets, and the plugin discards the port's loss counters.
 
-**Fix.** None yet. The plugin must follow the machine's verdicts, with probes to confirm what the counters suggest.
+**Fix.** The port's counters and stalls start probes, and [the plugin judges its links](../plugin-verdicts.md) by those. A link that is only slow is [NC9](NC9-a-slow-near-nic-keeps-its-load.md).
 
-**Test.** `known_issue_a_near_rail_that_is_slow_but_never_stalls_keeps_its_load` in `crates/rdma/tests/carrier/rendezvous.rs` is expected to fail. It slows the rail by a delay, since the simulated NIC stalls under loss.
+**Test.** `the_plugin_names_a_gray_link_and_takes_it_back` in `lab/rdma/tests/plugin.sh`, and the times in `crates/graywire/src/connections/links/tests.rs`.
 
-**Cost.** None.
+**Cost.** Probes, while a link is in doubt or out of service.

@@ -27,7 +27,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
-- [NC8: Over RDMA, the plugin's near NIC keeps its load while it is gray](NC8-a-gray-near-nic-keeps-its-load.md).
+- [NC9: Over RDMA, the plugin's near NIC keeps its load while it is slow](NC9-a-slow-near-nic-keeps-its-load.md).
 - [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md).
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
@@ -82,7 +82,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md). Partly mended. It remains in a job of two servers.
 - [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md). Partly mended. A burst still condemns if a sample cuts it evenly and the traffic then pauses.
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
-- [NC5: One failed RDMA device fails every registration](NC5-one-rdma-device-fails-every-registration.md). Partly mended. A device that has been reset is not opened again.
 - [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. Some jobs in other network namespaces are still not seen.
 - [OF3: A backoff never ends, and hides a link that loses half](OF3-a-backoff-never-ends.md). Partly mended. The backoff ends, but a gray link is left some 4 to 6 s late after one.
 - [OF7: An orderly end is a failure](OF7-an-orderly-end-is-a-failure.md).
@@ -412,8 +411,10 @@ how it was fixed, which test shows it and what the fix cost.
 - [NC2: NCCL is shown one device with no place, and plans for that](NC2-nccl-plans-for-one-device.md).
 - [NC3: The plugin notices a killed peer only at the deadline](NC3-a-killed-peer-waits-for-the-deadline.md).
 - [NC4: A NIC that has vanished stops the next start](NC4-a-vanished-nic-stops-the-start.md).
+- [NC5: One failed RDMA device fails every registration](NC5-one-rdma-device-fails-every-registration.md).
 - [NC6: The plugin asks for a flush that the GPU may not have](NC6-the-flush-is-unconditional.md).
 - [NC7: `NCCL_IB_TC=AUTO` stops the plugin](NC7-auto-stops-the-plugin.md).
+- [NC8: Over RDMA, the plugin's near NIC keeps its load while it is gray](NC8-a-gray-near-nic-keeps-its-load.md).
 - [O1 = A3 = L1 = K12: A store that comes back with less decides a call again](O1-a-store-that-forgets-decides-again.md).
 - [O2 = A4: A store with an old or empty disk never catches up](O2-a-store-never-catches-up.md). Mended. This is also the store's half of O1.
 - [O3 = O13: A fenced rank that skips or retries adds up different steps](O3-a-fenced-rank-guesses.md).

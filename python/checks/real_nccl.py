@@ -11,7 +11,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -43,6 +43,11 @@ def rank_library() -> Path:
     command = ["cargo", "build", "--locked", "--quiet", "-p", "graywire-nccl-rank"]
     subprocess.run([*command, "--target-dir", target], cwd=root, check=True)
     return target / "debug/libgraywire_nccl_rank.so"
+
+
+def rank_command() -> list[str]:
+    """All but a rank's options."""
+    return [sys.executable, "-S", "-c", RANK, str(rank_library()), "--", f"--library={library()}"]
 
 
 def topology() -> str:
@@ -100,8 +105,10 @@ class Rank:
 class Servers(Network):
     """Servers for one job at a time. It uses the `plugin` at this path, or else NCCL's sockets."""
 
-    def __init__(self, plugin: str | None, hosts: int = 2, nics: int = GPUS) -> None:
-        super().__init__(hosts, nics, mtu=9000)
+    def __init__(
+        self, plugin: str | None, hosts: int = 2, nics: int = GPUS, offload: bool = False
+    ) -> None:
+        super().__init__(hosts, nics, mtu=9000, offload=offload)
         # NCCL leaves files in /dev/shm if it is killed, so the ranks get another. That would hide
         # a TMPDIR there.
         self.folder = Path(self.enter_context(tempfile.TemporaryDirectory(dir="/tmp")))
@@ -149,22 +156,27 @@ class Servers(Network):
         (self.folder / "plan.xml").unlink(missing_ok=True)
         self._job = Path(tempfile.mkdtemp(dir=self.folder))
         size, self.ranks = each * len(self.hosts), []
-        given = {**os.environ, **self.variables, **variables}
-        common = {name: value for name, value in given.items() if value is not None}
-        mounts = f'mount --bind "$0" /sys/class && mount --bind {self._shm} /dev/shm && exec "$@"'
         for rank in range(size):
-            (host, gpu), path = divmod(rank, each), self._job / f"log{rank}"
-            with path.open("w") as log:
-                process = self.hosts[host].start(
-                    *("unshare", "--mount", "sh", "-c", mounts, self.folder / f"sys{host}/class"),
-                    *(sys.executable, "-S", "-c", RANK, rank_library(), "--", *options),
-                    *(f"--library={library()}", f"--folder={self._job}"),
-                    *(f"--rank={rank}", f"--size={size}", f"--gpu={gpu}"),
-                    env=common | {"NCCL_HOSTID": f"server{host}"},
-                    stdout=log,
-                    stderr=log,
-                )
-            self.ranks.append(Rank(process, path))
+            host, gpu = divmod(rank, each)
+            place = (f"--folder={self._job}", f"--rank={rank}", f"--size={size}", f"--gpu={gpu}")
+            command = (*rank_command(), *options, *place)
+            self.ranks.append(self.launch(host, command, self._job / f"log{rank}", variables))
+
+    def launch(
+        self, host: int, command: Sequence[object], path: Path, variables: Mapping[str, str | None]
+    ) -> Rank:
+        """Starts a program that sees this server's `/sys/class` and NCCL's variables."""
+        given = {**os.environ, **self.variables, "NCCL_HOSTID": f"server{host}", **variables}
+        mounts = f'mount --bind "$0" /sys/class && mount --bind {self._shm} /dev/shm && exec "$@"'
+        with path.open("w") as log:
+            process = self.hosts[host].start(
+                *("unshare", "--mount", "sh", "-c", mounts, self.folder / f"sys{host}/class"),
+                *command,
+                env={name: value for name, value in given.items() if value is not None},
+                stdout=log,
+                stderr=log,
+            )
+        return Rank(process, path)
 
     def until(self, what: str, is_so: Callable[[], object]) -> None:
         """Waits for it, while every rank must go on running."""

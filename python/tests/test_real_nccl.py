@@ -87,6 +87,24 @@ def test_payload_keeps_to_nccls_nic_unless_that_is_dead_or_slow(servers):
     servers.finish()
 
 
+def test_a_gray_link_is_named_and_left_with_no_agent_and_is_taken_back(servers):
+    servers.start(1, LARGE)
+    [near] = {ring[0].replace("net", "nic") for ring in servers.rings()[1]}
+    servers.step()
+    servers.switch.drop([f"h1-{near}"], 0.005)
+    said = f"link={near} judge=host state="
+    servers.until("it is named", lambda: f"{said}lossy" in servers.ranks[1].log())
+    assert f"({near}" in status(servers) or f":{near}" in status(servers)
+    # The link's own bytes are now probes, which go by the clock and not by the step.
+    standbys, before = set(servers.interfaces) - {near}, servers.hosts[1].sent()
+    servers.step(5)
+    assert sum(servers.hosts[1].sent()[it] - before[it] for it in standbys) >= 3 * 8_000_000
+    servers.switch.mend()
+    servers.until("it is fit", lambda: f"{said}fit" in servers.ranks[1].log())
+    await_share(servers, near, lambda it: it > 0.95)
+    servers.finish()
+
+
 def test_with_every_nic_cut_each_rank_has_an_error_and_can_abort(servers):
     servers.start(1, SIZES, variables={"GRAYWIRE_DEADLINE": "15"})
     servers.step()

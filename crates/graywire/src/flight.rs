@@ -107,12 +107,21 @@ impl Recorder {
     pub fn new(settings: &Settings, key: Key, own: Process, map: &NicMap) -> Self {
         // The lab fails steps on purpose, and records every event itself.
         let by_default = settings.fabric.is_none();
-        let directory = given_directory();
+        let mut it = Self::of_links(key, own.rank, 0);
+        (it.flight.incarnation, it.flight.server) =
+            (own.incarnation, map.ranks().server_of(own.rank));
+        it.links.extend(map.homes_of(own.rank).iter().filter(|&&nic| map.rank_of(nic) == own.rank));
+        it.writes_on_failure = given_directory().map_or(by_default, |given| given != "off");
+        it
+    }
+
+    /// For a process that has so many links and makes no calls, as under NCCL.
+    pub fn of_links(key: Key, rank: Rank, links: usize) -> Self {
         Self {
             flight: FlightRecord {
-                rank: own.rank,
-                incarnation: own.incarnation,
-                server: map.ranks().server_of(own.rank),
+                rank,
+                incarnation: 0,
+                server: 0,
                 clock_offset: Duration::ZERO,
                 taken: Time::ZERO,
                 events: VecDeque::with_capacity(MAX_EVENTS),
@@ -123,13 +132,8 @@ impl Recorder {
             open: (0, Time::ZERO),
             failed_after: BTreeMap::new(),
             outage: Outage::default(),
-            links: map
-                .homes_of(own.rank)
-                .iter()
-                .copied()
-                .filter(|&nic| map.rank_of(nic) == own.rank)
-                .collect(),
-            writes_on_failure: directory.map_or(by_default, |given| given != "off"),
+            links: (0..links as NicId).collect(),
+            writes_on_failure: false,
             writer: Background::new("graywire-flight", 1),
         }
     }

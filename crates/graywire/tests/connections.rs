@@ -86,6 +86,30 @@ fn a_short_buffer_a_close_and_a_departure_are_errors() {
 }
 
 #[test]
+#[allow(unsafe_code)]
+fn short_messages_are_done_once_copied_and_a_close_that_overtakes_them_loses_none() {
+    let [a, b] = [(); 2].map(|()| node(60_000, None));
+    let (mut sender, mut receiver) = connect(&a, &b);
+    for number in 0..100_u8 {
+        let mut message = [number; 40_000];
+        // SAFETY: it has arrived before it is dropped.
+        let mark = unsafe { sender.lend(&Buffer::new(message.as_mut_ptr(), 40_000, None), &mut 0) };
+        assert!(sender.has_arrived(mark.unwrap().unwrap()).unwrap());
+    }
+    drop(sender);
+    for number in 0..100_u8 {
+        let (mut buffer, mut filled, start) = ([!0; 40_000], 0, Instant::now());
+        while !receiver.read(&mut buffer, &mut filled).unwrap() {
+            assert!(start.elapsed().as_secs() < 60, "it hangs");
+            receiver.poll();
+        }
+        assert!(buffer == [number; 40_000]);
+    }
+    let end = until(|| receiver.read(&mut [], &mut 0));
+    assert_eq!(end.unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
 fn another_key_and_another_build_are_refused() {
     let (a, b) = (node(300, Some(Key([1; 16]))), node(300, Some(Key([2; 16]))));
     let (receiver, mut handle) = b.listen().unwrap();

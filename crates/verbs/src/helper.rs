@@ -88,12 +88,12 @@ impl Helper {
             if device.port.exists() {
                 return Ok(device);
             }
-            // Its channel has hung up, and would stay readable.
-            let _ = self.shared.poller.delete(device.channel());
             *self.shared.device.lock() = None;
         }
         let device = Arc::new(Device::open(&self.rail, self.arena.clone())?);
-        self.shared.poller.add(device.channel(), EpollEvent::new(EpollFlags::EPOLLIN, 0))?;
+        // After a reset the channel stays readable.
+        let events = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, 0);
+        self.shared.poller.add(device.channel(), events)?;
         let counters = self.counters.insert(LossCounters::of(&device.port));
         self.shared.counts_losses.store(counters.exist(), Relaxed);
         Ok(self.shared.device.lock().insert(device).clone())

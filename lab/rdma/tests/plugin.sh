@@ -2,7 +2,8 @@
 # late writes.
 
 SHORT+=(the_plugin_through_a_dead_and_a_late_link the_plugin_follows_a_nic_to_another_address)
-SHORT+=(the_plugin_on_a_trusted_fabric)
+SHORT+=(the_plugin_on_a_trusted_fabric the_plugin_names_a_gray_link_and_takes_it_back)
+SHORT+=(the_plugin_opens_a_device_again_after_its_reset)
 
 # start_ring [VARIABLE=VALUE]...: its two ranks use versions 11 and 12 of the API, and have a channel
 # on each rail.
@@ -38,6 +39,41 @@ test_the_plugin_through_other_faults() {
 test_the_plugin_on_a_trusted_fabric() {
     local SETTINGS="$SETTINGS GRAYWIRE_AUTHENTICATE_DATA=false"
     ring_through "dead 1 0" "late 1 1" "dead_to_rdma 0 1"
+}
+
+test_the_plugin_names_a_gray_link_and_takes_it_back() {
+    local SETTINGS="$SETTINGS GRAYWIRE_AUTHENTICATE_DATA=false" pause before
+    start_ring
+    await_rdma
+    for pause in 5 20 50; do
+        on 1 "tc qdisc change dev rail0 root netem limit 100000 slot ${pause}ms"
+        await_calls 1
+    done
+    on 1 "tc qdisc change dev rail0 root netem limit 100000 slot 0ms"
+    ! grep event=verdict "$JOB"/[01] || fail "a pause was taken for a fault"
+    lose 1 0 0.5
+    await_line 1 'link=rail0 judge=host state=lossy'
+    await_calls 1
+    before=$(arrived 0)
+    await_calls 2
+    (($(arrived 0) == before))
+    mend
+    await_line 1 'link=rail0 judge=host state=fit'
+    await_rdma 0
+    finish_ring
+}
+
+test_the_plugin_opens_a_device_again_after_its_reset() {
+    local SETTINGS="$SETTINGS GRAYWIRE_AUTHENTICATE_DATA=false RESET=$COMMON/reset"
+    cc -O2 -shared -fPIC -o "$COMMON/reset.so" lab/rdma/reset.c
+    start_ring "LD_PRELOAD=$COMMON/reset.so"
+    await_rdma
+    touch "$COMMON/reset"
+    await_line 0 'the device has been reset'
+    await_line 1 'the device has been reset'
+    await_calls 2
+    await_rdma 1
+    finish_ring
 }
 
 test_the_plugin_with_no_rdma_at_all() {

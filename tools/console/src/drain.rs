@@ -7,7 +7,7 @@ use std::io::{Error, ErrorKind, Result};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use graywire::control::{Job, Kept, Needs, OtherJob, Question, Reach, drain_version};
+use graywire::control::{Job, Kept, LinkUse, Needs, OtherJob, Question, Reach, drain_version};
 use graywire_scenario::Link;
 use graywire_wire::{Rank, VerdictSource};
 
@@ -87,9 +87,6 @@ fn refusal(why: impl Into<String>) -> Error {
 /// Refuses a drain to which this job objects, or another on the links' machines. Otherwise it says
 /// why it is not sure that those others have left the links, if it is not.
 fn check(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Option<String>> {
-    if survey.overview.is_under_nccl {
-        return Err(refusal("links cannot be drained under NCCL"));
-    }
     if !drained {
         return Ok(None);
     }
@@ -98,6 +95,19 @@ fn check(job: &Job, survey: &Survey, links: &[Rank], drained: bool) -> Result<Op
     }
     if survey.overview.topology.is_some() {
         return Ok(None);
+    }
+    // Only each process knows which rails it has in common with its peers.
+    if survey.overview.is_under_nccl {
+        let uses = job.ask::<Vec<LinkUse>>(&survey.observers(job), Question::Uses, FOLLOW_UP)?;
+        let asked =
+            uses.values().flat_map(|it| links.iter().filter_map(|&at| it.answer.get(at as usize)));
+        if let Some(objection) = asked.filter_map(|it| it.objection.clone()).next() {
+            return Err(refusal(objection));
+        } else if uses.len() < survey.located.len() {
+            return Err(refusal(
+                "one of its processes does not answer, so resume it or end it first",
+            ));
+        }
     }
     let (others, mut doubt) = (survey.ask_other_jobs(job, links.iter().copied())?, None);
     for &link in links {

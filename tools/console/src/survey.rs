@@ -10,10 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use graywire::GroupId;
-use graywire::control::{Host, Job, NicPlace, OtherJob, Overview, Question, Reply, Vitals};
+use graywire::control::{
+    Host, Job, NCCL_JOB, NicPlace, OtherJob, Overview, Question, Reply, Vitals,
+};
 use graywire_lab::monitor::Readings;
 use graywire_link::{PortTelemetry, SwitchId};
-use graywire_wire::{MAX_RANKS, Rank, Time};
+use graywire_wire::{MAX_RANKS, Rank, Time, VerdictSource};
 
 /// A rank that takes longer is called silent.
 const ROLL_CALL: Duration = Duration::from_millis(800);
@@ -126,7 +128,7 @@ impl Survey {
         let speakers = servers.into_iter().filter_map(|it| Some((self.speaker_for(job, it)?, it)));
         // Jobs on loopback share no cable.
         let (on_loopback, speakers): (BTreeMap<_, _>, _) =
-            speakers.partition(|it| it.0.ip().is_loopback());
+            speakers.partition(|it| it.0.ip().is_loopback() && !self.overview.is_under_nccl);
         let replies =
             job.ask(&Vec::from_iter(speakers.keys().copied()), Question::OtherJobs, ERRAND)?;
         let answers = replies.into_iter().map(|(from, it)| (speakers[&from], it.answer));
@@ -165,10 +167,14 @@ impl Survey {
     }
 
     /// Three ranks as far apart as can be, so that one cut-off server does not speak for the job.
+    /// Under NCCL each process knows only its own paths, so there it is all of them.
     pub(crate) fn observers(&self, job: &Job) -> Vec<SocketAddr> {
         let running =
             self.ranks.iter().filter(|it| it.1.answer.snapshot.is_some() && self.reaches(*it.0));
         let all: Vec<_> = running.filter_map(|(rank, _)| job.ranks.get(rank)).collect();
+        if self.name == NCCL_JOB {
+            return all.into_iter().copied().collect();
+        }
         let picks = [0, all.len() / 2, all.len().saturating_sub(1)];
         picks.into_iter().filter_map(|at| all.get(at).copied().copied()).collect()
     }
@@ -185,7 +191,10 @@ impl Survey {
             let own = claims(it);
             all.iter().map(|other| other.symmetric_difference(&own).count()).sum()
         };
-        self.overview = overviews.into_iter().min_by_key(dissent).unwrap_or_default();
+        self.overview = match overviews.iter().any(|it| it.is_under_nccl) {
+            true => combine(overviews),
+            false => overviews.into_iter().min_by_key(dissent).unwrap_or_default(),
+        };
         self.find_hosts();
     }
 
@@ -231,6 +240,29 @@ impl Survey {
             servers.entry(place.server).or_default().push(nic);
         }
         servers
+    }
+}
+
+/// One machine's links as all its processes under NCCL find them. A faulty link has been left once
+/// those that hold it faulty have left it, and a drained one once all have.
+fn combine(mut overviews: Vec<Overview>) -> Overview {
+    // Of one judge's verdicts on a link, the worst is kept.
+    let mut all = Vec::from_iter(overviews.iter().flat_map(|it| &it.faulty));
+    all.sort_by_key(|it| it.0.fault.map(|it| it.loss_ppm));
+    let faulty = BTreeMap::from_iter(all.into_iter().map(|&it| ((it.0.link, it.0.judge), it)));
+    let is_left = |&(link, judge): &(Rank, VerdictSource)| {
+        let knows = |it: &&Overview| it.faulty.iter().any(|it| it.0.link == link);
+        let mut bound = overviews.iter().filter(|it| judge == VerdictSource::Operator || knows(it));
+        bound.all(|it| it.excluded.contains(&link))
+    };
+    let (left, kept): (BTreeSet<_>, BTreeSet<_>) = faulty.keys().copied().partition(is_left);
+    let excluded = left.iter().map(|it| it.0).filter(|&link| kept.iter().all(|it| it.0 != link));
+    let excluded = Vec::from_iter(BTreeSet::from_iter(excluded));
+    overviews.sort_by_key(|it| it.homes.len());
+    Overview {
+        faulty: faulty.into_values().collect(),
+        excluded,
+        ..overviews.pop().unwrap_or_default()
     }
 }
 

@@ -8,7 +8,6 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use graywire_engine::Snapshot;
 use graywire_os::fork::ProcessLocal;
 use graywire_os::inbox::ring;
 use graywire_rdma::rendezvous::{Announcement, Loan};
@@ -18,14 +17,15 @@ use super::connection::{Connection, Connections, Message};
 use super::driver::Driver;
 use super::handshake::Target;
 
-pub enum Command {
+pub(super) enum Command {
     Connect(Target, Arc<Connection>),
     Send(Arc<Connection>, Message, Bytes),
     /// Lends the buffer of the piece of this number.
     Lend(Arc<Connection>, u64, Arc<Loan>, Role),
     /// Drops the sender once all has been delivered, after ending every session if so asked.
     Flush(bool, mpsc::Sender<()>),
-    Inspect(mpsc::Sender<Snapshot>),
+    /// An operator's question or order.
+    Ask(Box<dyn FnOnce(&mut Driver) + Send>),
 }
 
 pub enum Role {

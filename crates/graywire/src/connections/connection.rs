@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use graywire_rdma::rendezvous::{Note, PeerId};
-use graywire_wire::Key;
+use graywire_wire::{Direction, Key, Symptom};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,24 @@ pub(super) enum Message {
     Close(u64),
     /// The session ends.
     Goodbye,
+    /// The peer is to send so many probes by this rail.
+    Probe {
+        rail: u8,
+        frames: u32,
+    },
+    /// This rail has been silent through so many of the peer's answers by others. If only the way to
+    /// the peer is dead, nothing else shows it that.
+    Missed {
+        rail: u8,
+        misses: u32,
+    },
+    /// This rail is faulty, as the peer would see it, and either end may be to blame.
+    Blame {
+        rail: u8,
+        symptom: Symptom,
+        direction: Direction,
+        loss_ppm: u32,
+    },
 }
 
 /// What the body of a piece is.

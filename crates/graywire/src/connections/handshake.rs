@@ -189,7 +189,7 @@ impl Terms {
         };
         let authenticate_data = both.iter().any(|it| it.policy.authenticate_data);
         let has_rdma = both.iter().all(|it| it.policy.carrier == CarrierKind::Verbs);
-        // Probes between two hosts cannot tell whose link is at fault, and every session would spend a NIC's whole budget.
+        // A session cannot tell whose link is at fault, so the process judges them for all.
         let (key, policy) = (
             derive(key, &sender.token.to_le_bytes()),
             graywire_net::direct_policy(Policy { detection: Detection::Off, ..sender.policy }),

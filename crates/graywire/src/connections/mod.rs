@@ -3,9 +3,10 @@
 //!
 //! The connections from one process to another, of one class and one near rail, share a *session*, which is a job of two ranks as far as the
 //! multipath layer knows: it has a key and its own scheduler, and shares a socket on each NIC. So there is failover between NICs,
-//! but no relaying by a third process. Nor does it probe: verdicts come only from the agent.
+//! but no relaying by a third process. The process judges its links from all its sessions' frames, and follows
+//! its machine's verdicts too.
 //!
-//! A thread runs the sessions. [`Sender::write`] and [`Receiver::read`] copy on their callers' threads.
+//! A caller that polls runs the sessions, or else a thread does. [`Sender::write`] and [`Receiver::read`] copy on their callers' threads.
 //! With the verbs carrier, buffers can instead be lent, and RDMA NICs then read and write them.
 //!
 //! | Module | Mechanism |
@@ -15,15 +16,16 @@
 //! | `connection`, `commands` | What callers share with the thread |
 //! | `handshake` | The handle, and the two datagrams that start a session |
 //! | `session` | Sharing the multipath layer among connections, and giving up on a peer |
-//! | `driver` | Sockets, the event loop, and the lifelines that tell of a killed peer |
-//! | `rails`, `status` | What `graywire status` is told |
+//! | `links` | Which links are faulty, and when to probe them |
+//! | `driver` | Sockets, turns, verdicts, and the lifelines that tell of a killed peer |
+//! | `status` | What an operator is told, and may order |
 
 mod commands;
 mod connection;
 mod driver;
 mod handshake;
 mod lending;
-mod rails;
+mod links;
 mod session;
 mod status;
 mod stream;

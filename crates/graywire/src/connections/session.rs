@@ -3,6 +3,8 @@
 //! A peer that is only slow to call is no failure, so what the deadline times is its thread's acknowledgement of a
 //! keep-alive, as with TCP's user timeout (RFC 5482).
 
+mod rails;
+
 use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -10,20 +12,21 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::Duration;
 
 use bytes::Bytes;
+use graywire_detect::Finding;
 use graywire_engine::{
-    EndpointId, FrameCarrier, Heap, NicMap, Outbound, PrivateBoard, PrivateHeap,
+    EndpointId, FrameCarrier, Heap, NicCounters, NicMap, Outbound, PrivateBoard, PrivateHeap,
 };
-use graywire_multipath::{Class, HEADER_BYTES, LinkEvent, Multipath, PeerMessage};
+use graywire_multipath::{Class, HEADER_BYTES, Multipath, PeerMessage};
 use graywire_net::Carriers;
+use graywire_os::host;
 use graywire_rdma::rendezvous::{Announcement, Note, PeerConfig, PeerId};
-use graywire_wire::{Key, LinkFault, Rank, Time, Verdict, VerdictSource};
+use graywire_wire::{Key, Rank, Time, Verdict};
 use parking_lot::Mutex;
 
 use super::Rendezvous;
 use super::connection::{Connection, Connections, LINGER, Message, Name, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
-use super::rails::Rail;
-use crate::driver::log;
+use rails::Rail;
 
 /// The multipath layer's streams.
 const PIECES: u64 = 0;
@@ -40,12 +43,16 @@ pub(super) struct Session {
     map: Arc<NicMap>,
     pub route: Route,
     peer: Rank,
+    server: u64,
+    /// Whether it has been given something to send since its last turn.
+    pub has_news: bool,
+    frame_bytes: usize,
     window_bytes: usize,
     /// Pieces that wait for the window, so that their paths are chosen as late as can be.
     queue: VecDeque<PeerMessage>,
     deadline: Duration,
     review_at: Time,
-    /// When the last keep-alive was sent.
+    /// When no keep-alive was last unanswered.
     asked_at: Time,
     sent_pieces: u64,
     sent_bytes: u64,
@@ -64,7 +71,6 @@ pub(super) struct Session {
 impl Session {
     pub fn new(
         (number, terms): (PeerId, &Terms),
-        names: impl Iterator<Item = String>,
         deadline: Duration,
         heap: Arc<dyn Heap>,
         now: Time,
@@ -88,17 +94,13 @@ impl Session {
         Self {
             multipath: config.multipath(heap, Arc::new(board), now, |_, frames| frames),
             connections: Connections::default(),
-            rails: config
-                .map
-                .endpoints_of(config.rank)
-                .iter()
-                .copied()
-                .zip(names)
-                .map(Rail::new)
-                .collect(),
+            rails: config.map.endpoints_of(config.rank).iter().map(|&it| Rail::new(it)).collect(),
             map: config.map.clone(),
+            server: host::digest(route.peer.as_bytes()),
             route,
             peer,
+            has_news: false,
+            frame_bytes: config.network.frame_bytes,
             window_bytes: config.network.window_bytes(),
             queue: VecDeque::new(),
             deadline,
@@ -130,6 +132,7 @@ impl Session {
         // The longest is 27 bytes.
         let _ = postcard::to_slice(&(id, message), &mut header);
         let packed = PeerMessage { peer: self.peer, header, body };
+        self.has_news = true;
         match message {
             Message::Piece { .. } | Message::Note(Note::Payload(_)) => {
                 return self.queue.push_back(packed);
@@ -139,7 +142,7 @@ impl Session {
             }
             Message::Close(_) => drop(self.connections.remove(&id)),
             Message::Goodbye => self.ends_at = now + LINGER,
-            Message::Open | Message::Read(_) | Message::Note(_) => {}
+            _ => {}
         }
         self.multipath.send(now, Class::Urgent(CONTROL), packed);
     }
@@ -148,7 +151,7 @@ impl Session {
     pub fn doubt(&mut self, now: Time) {
         if self.ends_at == Time::NEVER {
             self.doubted_until = self.doubted_until.min(now + LINGER / 2);
-            self.send(now, (0, 0), Message::KeepAlive, Bytes::from_static(&[0]));
+            self.ask(now);
         }
     }
 
@@ -157,17 +160,15 @@ impl Session {
         self.map.endpoints_of(self.peer)
     }
 
-    /// Takes this machine's agent's verdict on the interface of this index.
-    pub fn handle_agent(
-        &mut self,
-        now: Time,
-        index: usize,
-        fault: Option<LinkFault>,
-        version: u64,
-    ) {
-        let verdict =
-            Verdict { link: self.rails[index].nic, judge: VerdictSource::Agent, version, fault };
-        self.multipath.handle_verdict(now, verdict);
+    /// Takes a verdict on the interface whose index is its link.
+    pub fn handle_verdict(&mut self, now: Time, verdict: Verdict) {
+        let link = self.rails[verdict.link as usize].nic;
+        self.multipath.handle_verdict(now, Verdict { link, ..verdict });
+    }
+
+    /// Those of each of this side's interfaces.
+    pub fn counters(&self) -> Vec<NicCounters> {
+        NicCounters::of_each(self.multipath.carriers().iter().map(|it| it as _))
     }
 
     /// Acts on all that has arrived, which may take connections from `listeners`.
@@ -177,22 +178,19 @@ impl Session {
             self.handle(now, message, listeners, lent);
         }
         if self.multipath.undelivered_bytes(KEEP_ALIVE) == 0 {
-            self.doubted_until = Time::NEVER;
+            (self.doubted_until, self.asked_at) = (Time::NEVER, now);
         } else if now >= self.doubted_until {
             let cause = format!("the process at {} has been killed", self.route.peer);
             self.connections.values().for_each(|it| drop(it.refusal.set(cause.clone())));
             self.handle_departure(now, lent);
         }
-        self.multipath.take_change();
-        while let Some(event) = self.multipath.poll_event() {
-            if let LinkEvent::Verdict(verdict, _) = event {
-                self.log(verdict);
+        while self.multipath.poll_event().is_some() {}
+        if self.multipath.take_change() {
+            let (health, far) = (self.multipath.health(), self.map.endpoints_of(self.peer));
+            for (index, (own, &far)) in self.rails.iter().zip(far).enumerate() {
+                let is_in_service = health.is_in_service(own.nic) && health.is_in_service(far);
+                lent.set_excluded(self.route.session, index, !is_in_service);
             }
-        }
-        let (health, far) = (self.multipath.health(), self.map.endpoints_of(self.peer));
-        for (index, (own, &far)) in self.rails.iter().zip(far).enumerate() {
-            let is_in_service = health.is_in_service(own.nic) && health.is_in_service(far);
-            lent.set_excluded(self.route.session, index, !is_in_service);
         }
     }
 
@@ -219,6 +217,7 @@ impl Session {
                 self.sent_pieces += 1;
             }
         }
+        self.send_probes(now);
         // Only the sender knows that no other connection is on its way.
         let is_unused =
             self.connections.is_empty() && (self.peer != SENDER || self.is_unreachable());
@@ -226,6 +225,7 @@ impl Session {
         if self.ends_at == Time::NEVER && (is_done || now >= self.leaves_by) {
             self.send(now, (0, 0), Message::Goodbye, Bytes::new());
         }
+        self.has_news = false;
     }
 
     fn handle(
@@ -248,6 +248,16 @@ impl Session {
         match (message, self.connections.get(&id)) {
             (Message::Goodbye, _) => self.handle_departure(now, lent),
             (Message::Note(note), _) => lent.handle_note(self.route.session, note, packed.body),
+            (Message::Probe { rail, frames }, _) => self.handle_probe_order(rail, frames),
+            (Message::Missed { rail, misses }, _) => {
+                let rail = self.rails.get_mut(usize::from(rail));
+                rail.into_iter().for_each(|it| it.far_misses = it.far_misses.max(misses));
+            }
+            (Message::Blame { rail, symptom, direction, loss_ppm }, _) => {
+                if let Some(rail) = self.rails.get_mut(usize::from(rail)) {
+                    rail.blame = Some(Finding { symptom, direction, loss_ppm });
+                }
+            }
             (Message::Open, None) => self.send(now, id, Message::Close(0), Bytes::new()),
             (Message::Piece { number, part }, Some(it)) if self.peer == SENDER => {
                 it.handle_piece(number, packed.body, part);
@@ -283,15 +293,8 @@ impl Session {
         let interval = (self.deadline / 20).clamp(Duration::from_millis(1), LINGER);
         self.review_at = now + interval;
         if self.multipath.undelivered_bytes(KEEP_ALIVE) == 0 && self.ends_at == Time::NEVER {
-            for index in 0..self.rails.len() {
-                let (carrier, far) =
-                    (&self.multipath.carriers()[index], self.map.endpoints_of(self.peer));
-                if self.rails[index].review(now, carrier, far) {
-                    self.log(self.rails[index].verdict());
-                }
-            }
             self.asked_at = now;
-            self.send(now, (0, 0), Message::KeepAlive, Bytes::from_static(&[0]));
+            self.ask(now);
         }
         // A path may carry small frames and lose every large one.
         let waiting_bytes = self.multipath.undelivered_bytes(PIECES) as u64;
@@ -304,12 +307,9 @@ impl Session {
         self.route.is_unreachable.store(is_unreachable, Release);
     }
 
-    /// Each side tells of its own links, for as long as anybody depends on them.
-    fn log(&self, verdict: Verdict) {
-        let own = self.rails.iter().find(|it| it.nic == verdict.link);
-        if let Some(rail) = own.filter(|_| self.is_in_use()) {
-            log::write_verdict(&rail.name, &self.route.peer, verdict);
-        }
+    /// Has the peer's transport answer, by any rail.
+    fn ask(&mut self, now: Time) {
+        self.send(now, (0, 0), Message::KeepAlive, Bytes::from_static(&[0]));
     }
 
     /// Says goodbye once the peer has all that it was told, or else at `latest`.
@@ -382,7 +382,7 @@ pub fn exercise(input: &[u8]) {
     let terms =
         Terms::agree(&Greeting { token: other.token ^ 1, nics, ..other.clone() }, &other, key);
     let (mut now, mut out) = (Time::ZERO, vec![0; 1 << 17]);
-    let mut session = Session::new((0, &terms), [].into_iter(), LINGER, Arc::new(PrivateHeap), now);
+    let mut session = Session::new((0, &terms), LINGER, Arc::new(PrivateHeap), now);
     let listeners = Mutex::new(Connections::from_iter([((1, 0), Connection::new((1, 0)))]));
     let mut lent = Rendezvous::new(Vec::new(), key);
     lent.add_peer(
@@ -405,4 +405,4 @@ pub fn exercise(input: &[u8]) {
 }
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

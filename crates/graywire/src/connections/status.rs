@@ -1,8 +1,7 @@
 //! Shows one machine's processes to `graywire status`, as a job of one server that is called `nccl`.
 //!
 //! They have no ranks and no key in common, so each takes the first free number in their runtime directory, and the key
-//! that the first of them left there. A session cannot tell which end of a rail is at fault, so an interface is shown
-//! as silent only if it works toward no peer, and as slow only if it is so toward all.
+//! that the first of them left there. A drain is the machine's, so one of them is told, and it tells the rest.
 
 use std::io;
 use std::net::Ipv4Addr;
@@ -13,68 +12,36 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use graywire_control::{
-    ControlEndpoint, ControlSocket, LinkUse, NCCL_JOB, NicPlace, Overview, Question, Vitals,
+    ControlEndpoint, ControlSocket, NCCL_JOB, NicPlace, Overview, Question, Vitals,
 };
-use graywire_engine::{GroupId, GroupSnapshot, NicCounters, NicLoad, Snapshot};
+use graywire_engine::{GroupId, GroupSnapshot};
 use graywire_net::interface::Interface;
 use graywire_os::fork::Unshared;
 use graywire_os::host;
 use graywire_os::private_dir::private_root;
+use graywire_os::tuning::LINGER;
 use graywire_watch::far_ends::far_ends;
-use graywire_wire::{Key, MAX_RANKS, Rank, Verdict};
+use graywire_wire::{Key, MAX_RANKS, Rank};
 
 use super::commands::{Command, Commands};
-use super::session::Session;
+use super::driver::Driver;
 use crate::{Settings, fresh_key, now};
 
 const PATIENCE: Duration = Duration::from_millis(200);
 
-/// The state of this process's interfaces, which are numbered from 0.
-pub(super) fn snapshot<'a>(
-    sessions: impl Iterator<Item = &'a Session>,
-    interfaces: usize,
-) -> Snapshot {
-    let sessions = Vec::from_iter(sessions.filter(|it| it.is_in_use()));
-    let loads = Vec::from_iter(sessions.iter().map(|it| it.multipath.loads(now())));
-    let mut snapshot = Snapshot::default();
-    for (index, link) in (0..interfaces).zip(0..) {
-        let rails = || sessions.iter().map(|it| &it.rails[index]);
-        let is_working = rails().any(|it| it.is_working);
-        let from_agent = sessions.iter().find_map(|session| {
-            let (health, own) = (session.multipath.health(), session.rails[index].nic);
-            let found = health.verdicts().find(|(it, _)| it.link == own && it.fault.is_some())?;
-            Some((found, health.is_in_service(own)))
-        });
-        let silence = rails().find_map(|it| Some(((it.verdict(), it.silent_since?), false)));
-        if let Some(((verdict, since), is_in_service)) =
-            from_agent.or(silence.filter(|_| !is_working))
-        {
-            snapshot.faulty.push((Verdict { link, ..verdict }, since));
-            snapshot.excluded.extend((!is_in_service).then_some(link));
-        }
-        let own = || loads.iter().map(|it| &it[index]);
-        let measured = own().filter(|it| !it.delivery_time.is_zero());
-        let is_slow =
-            measured.map(|it| it.troubled_paths.iter().any(|path| !path.1)).min() == Some(true);
-        snapshot.nics.push(NicLoad {
-            nic: link,
-            recent_bytes: own().map(|it| it.recent_bytes).sum(),
-            delivery_time: own().map(|it| it.delivery_time).max().unwrap_or_default(),
-            troubled_paths: Vec::from_iter(is_slow.then_some((link, false))),
-        });
-    }
-    sessions.iter().for_each(|it| {
-        snapshot.count(&NicCounters::of_each(it.multipath.carriers().iter().map(|it| it as _)))
-    });
-    snapshot
+/// Answers on loopback for as long as it is kept.
+pub(super) struct Control {
+    pub key: Key,
+    pub rank: Rank,
+    _endpoint: ControlEndpoint,
+    _place: Unshared<UnixDatagram>,
 }
 
-/// Answers on loopback for as long as the result is kept.
 pub(super) fn serve(
     settings: &Settings,
     interfaces: &[Interface],
     commands: Commands,
-) -> io::Result<(ControlEndpoint, Unshared<UnixDatagram>)> {
+) -> io::Result<Control> {
     let (key, rank, place) = enrol(settings)?;
     let own = Vitals {
         rank,
@@ -90,61 +57,70 @@ pub(super) fn serve(
     };
     let socket =
         ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "")?.with_interfaces(&own.interfaces);
-    let answer = move |question| {
-        let (reply, replies) = mpsc::channel();
-        commands.post(Command::Inspect(reply));
-        let mut snapshot = replies.recv_timeout(PATIENCE).ok()?;
-        match question {
-            Question::Vitals => {
-                snapshot.groups.push(GroupSnapshot {
-                    group: GroupId::WORLD,
-                    epoch: 0,
-                    joined: true,
-                    voted: true,
-                    called: 0,
-                    committed: 0,
-                    step: None,
-                    waiting_since: None,
-                    awaited_peer: None,
-                });
-                postcard::to_allocvec(&Vitals {
-                    far_ends: far_ends(),
-                    now: now(),
-                    snapshot: Some(snapshot),
-                    ..own.clone()
-                })
+    let answer = move |question| answer(&own, &commands, question);
+    let _endpoint = socket.open(Some(NCCL_JOB), Some(rank), key, String::new(), answer)?;
+    Ok(Control { key, rank, _endpoint, _place: place })
+}
+
+fn answer(own: &Vitals, commands: &Commands, question: Question) -> Option<Vec<u8>> {
+    match question {
+        Question::Vitals => {
+            let (mut snapshot, tally) = ask(commands, |it| it.snapshot())?;
+            snapshot.groups.push(GroupSnapshot {
+                group: GroupId::WORLD,
+                epoch: 0,
+                joined: true,
+                voted: true,
+                called: 0,
+                committed: 0,
+                step: None,
+                waiting_since: None,
+                awaited_peer: None,
+            });
+            let (far_ends, snapshot) = (far_ends(), Some(snapshot));
+            postcard::to_allocvec(&Vitals { far_ends, now: now(), snapshot, tally, ..own.clone() })
                 .ok()
-            }
-            Question::Overview => {
-                let place = |rail| NicPlace { server: 0, rail, owner: rank, interface: rail };
-                let overview = Overview {
-                    homes: vec![0; own.size as usize],
-                    nics: (0..own.interfaces.len() as u32).map(place).collect(),
-                    faulty: snapshot
-                        .faulty
-                        .iter()
-                        .map(|&(it, since)| (it, now() - since))
-                        .collect(),
-                    excluded: snapshot.excluded,
-                    spreads: true,
-                    is_under_nccl: true,
-                    ..Overview::default()
-                };
-                postcard::to_allocvec(&overview).ok()
-            }
-            Question::Uses => {
-                let mut uses =
-                    LinkUse::all_needed(&own.interfaces, "links cannot be drained under NCCL");
-                for (link, it) in (0..).zip(&mut uses) {
-                    it.is_used = !snapshot.excluded.contains(&link);
-                    it.objection.take_if(|_| !it.is_used);
-                }
-                postcard::to_allocvec(&uses).ok()
-            }
-            _ => None,
         }
-    };
-    Ok((socket.open(Some(NCCL_JOB), Some(rank), key, String::new(), answer)?, place))
+        Question::Overview => {
+            let (snapshot, _) = ask(commands, |it| it.snapshot())?;
+            let place = |rail| NicPlace { server: 0, rail, owner: own.rank, interface: rail };
+            let overview = Overview {
+                homes: vec![0; own.size as usize],
+                nics: (0..own.interfaces.len() as u32).map(place).collect(),
+                faulty: snapshot.faulty.iter().map(|&(it, since)| (it, now() - since)).collect(),
+                excluded: snapshot.excluded,
+                spreads: true,
+                is_under_nccl: true,
+                ..Overview::default()
+            };
+            postcard::to_allocvec(&overview).ok()
+        }
+        Question::Uses => postcard::to_allocvec(&ask(commands, |it| it.uses())?).ok(),
+        Question::Drain { link, drained, version } => {
+            ask(commands, move |it| it.drain(link as usize, drained, version)).map(|()| Vec::new())
+        }
+        Question::Keep { link } => {
+            let keeper = ask(commands, move |it| it.keeper(link as usize))?;
+            let kept = keeper.map(|keep| keep().map_err(|it| it.to_string())).transpose();
+            postcard::to_allocvec(&kept).ok()
+        }
+        Question::Record => {
+            let (report, written) = mpsc::channel();
+            ask(commands, |it| it.write_record(move |path| drop(report.send(path))))?;
+            let path = written.recv_timeout(LINGER).ok()?.map_err(|error| error.to_string());
+            postcard::to_allocvec(&path.map(|path| path.display().to_string())).ok()
+        }
+        _ => None,
+    }
+}
+
+fn ask<T: Send + 'static>(
+    commands: &Commands,
+    work: impl FnOnce(&mut Driver) -> T + Send + 'static,
+) -> Option<T> {
+    let (reply, replies) = mpsc::channel();
+    commands.post(Command::Ask(Box::new(move |driver| drop(reply.send(work(driver))))));
+    replies.recv_timeout(PATIENCE).ok()
 }
 
 /// The job's key on this machine, and a number that is this process's while it holds the socket.

@@ -39,19 +39,20 @@ impl Connection {
         if self.grants_early() { Err(Error::new(ErrorKind::InvalidInput, problem)) } else { Ok(()) }
     }
 
-    fn has_ended(&self) -> bool {
-        self.is_closed.load(Acquire) && self.read.load(Relaxed) >= self.owed.load(Relaxed)
-    }
-
     /// Why it is no use to wait. Callers ask this before they look for progress, which may have come just before.
     fn trouble(&self, commands: &Commands) -> Result<()> {
+        self.trouble_unless(commands, || self.read.load(Relaxed) < self.owed.load(Relaxed))
+    }
+
+    /// The same, but a close does not count while more `is_coming`.
+    fn trouble_unless(&self, commands: &Commands, is_coming: impl Fn() -> bool) -> Result<()> {
         let (kind, text) = match (self.route.get(), self.refusal.get()) {
             _ if commands.is_inherited() => (ErrorKind::InvalidInput, INHERITED.into()),
             _ if commands.has_stopped() => {
                 (ErrorKind::Other, "the network thread has stopped".into())
             }
             (_, Some(refusal)) => (ErrorKind::NotConnected, refusal.clone()),
-            (Some(Route { peer, .. }), _) if self.has_ended() => {
+            (Some(Route { peer, .. }), _) if self.is_closed.load(Acquire) && !is_coming() => {
                 (ErrorKind::ConnectionReset, format!("{peer} has closed the connection"))
             }
             (Some(Route { peer, is_unreachable, .. }), _) if is_unreachable.load(Acquire) => (
@@ -293,7 +294,9 @@ impl Receiver {
     /// Whether the message with this mark is in its buffer, and no NIC can write there any more.
     /// Its length may not have been known before, and is then left in `filled`.
     pub fn has_arrived(&mut self, mark: u64, filled: &mut usize) -> Result<bool> {
-        let (trouble, first) = (self.connection.trouble(&self.commands), self.loans.first_mark());
+        // A sender that has closed has taken back what it had lent, whatever else it owes.
+        let (trouble, first) =
+            (self.connection.trouble_unless(&self.commands, || false), self.loans.first_mark());
         if !self.loans.settle(mark, Some(filled), self.commands.shared.deadline)? {
             return trouble.map(|()| false);
         }

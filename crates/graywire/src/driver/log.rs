@@ -202,11 +202,13 @@ impl Log {
     }
 }
 
-/// Tells of a verdict on an interface's way to one peer, outside any job.
-pub fn write_verdict(interface: &str, peer: &str, verdict: Verdict) {
-    let fields = [describe(interface, verdict), vec![("peer", json!(peer))]].concat();
+/// Tells of a verdict on an interface, outside any job. With a `peer`, either end may be at fault.
+pub fn write_verdict(interface: &str, peer: Option<&str>, verdict: Verdict) {
+    let mut fields = describe(interface, verdict);
+    fields.extend(peer.map(|it| ("peer", json!(it))));
     let level = verdict.fault.map_or(Level::INFO, |_| Level::WARN);
-    SINK.with(|sink| sink.say(level, "verdict", fields));
+    let interface = Some(interface.into());
+    SINK.with(|sink| sink.say_with(level, "verdict", fields, || locate(interface)));
 }
 
 /// The same for a rail on which queue pairs keep failing.

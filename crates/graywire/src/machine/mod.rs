@@ -8,6 +8,7 @@
 mod device;
 #[doc(hidden)]
 pub mod election;
+mod guest;
 mod mesh;
 mod word;
 
@@ -31,6 +32,7 @@ use crate::driver::DriverInbox;
 use crate::now;
 pub use election::News;
 use election::{Election, Post, TURN};
+pub use guest::Guest;
 use mesh::Mesh;
 use word::{SOURCES, Word, Words};
 

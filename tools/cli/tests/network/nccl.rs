@@ -174,17 +174,52 @@ fn a_dead_nic_is_shown_in_status_and_is_taken_back_when_repaired() {
     ring.site.status_with(1, "job nccl is HEALTHY on this machine");
     ring.filter(&kill_link("h1-nic2"));
     assert_says(&ring.site.status_with(1, "link s0.n2 carries nothing"), "nic2");
-    assert_says(
-        &ring.site.hosts[1].attempt("$GRAYWIRE drain s0.n1").1,
-        "cannot be drained under NCCL",
-    );
     eventually("the rest share its load", || {
         ring.shares(&ranks).iter().enumerate().all(|(rail, &share)| (share > 0.2) == (rail != 2))
     });
-    ranks[0].says("link=nic2 judge=host state=silent");
+    ranks[1].says("link=nic2 judge=host state=silent");
+    assert!(!ranks[0].log().contains("event=verdict") && !ranks[2].log().contains("event=verdict"));
     assert_says(&ring.site.status_with(0, "job nccl is"), "HEALTHY");
     ring.filter("counter");
     eventually("it is used again", || ring.shares(&ranks)[2] > 0.15);
+    ring.finish(ranks);
+}
+
+#[test]
+fn a_gray_link_is_named_by_its_own_machine_alone_and_is_left_until_it_is_mended() {
+    let Some(ring) = Ring::new() else { return };
+    let ranks = ring.start("", 2 << 20);
+    ring.filter("oifname \"h1-nic2\" numgen random mod 1000 lt 5 drop");
+    ranks[1].says("link=nic2 judge=host state=lossy direction=down");
+    assert_says(&ring.site.status_with(1, "link s0.n2"), "nic2");
+    assert!(!ranks[0].log().contains("event=verdict") && !ranks[2].log().contains("event=verdict"));
+    let metrics = ring.site.hosts[1].shell("$GRAYWIRE metrics");
+    assert!(metrics.lines().any(|it| it.starts_with("graywire_link_sick") && it.contains("nic2")));
+    ring.filter("counter");
+    ranks[1].says("link=nic2 judge=host state=fit");
+    eventually("it is used again", || ring.shares(&ranks)[2] > 0.15);
+    let trace = ring.site.hosts[1].shell("$GRAYWIRE trace -o trace.json >&2; cat trace.json");
+    ["lossy", "excluded", "restored"].iter().for_each(|it| assert_says(&trace, it));
+    ring.finish(ranks);
+}
+
+#[test]
+fn a_drained_link_carries_nothing_for_this_job_or_the_next_until_it_is_undrained() {
+    let Some(ring) = Ring::new() else { return };
+    let (ranks, host) = (ring.start("", 2 << 20), &ring.site.hosts[1]);
+    assert_says(&host.shell("$GRAYWIRE drain s0.n1"), "is drained");
+    assert!(ring.shares(&ranks)[1] < 0.001);
+    assert_says(&host.attempt("$GRAYWIRE drain s0.n0,s0.n2,s0.n3").1, "no clean link");
+    ring.site.hosts[0].shell("$GRAYWIRE drain s0.n0,s0.n2");
+    assert_says(&host.attempt("$GRAYWIRE drain s0.n3").1, "no clean rail in common with 10.1.0.1");
+    ring.site.hosts[0].shell("$GRAYWIRE undrain s0.n0,s0.n2");
+    ring.finish(ranks);
+
+    ring.site.switch.shell("rm stop last handle-*");
+    let ranks = ring.start("", 2 << 20);
+    assert!(ring.shares(&ranks)[1] < 0.001);
+    assert_says(&host.shell("$GRAYWIRE undrain s0.n1"), "is in service");
+    eventually("it is used again", || ring.shares(&ranks)[1] > 0.15);
     ring.finish(ranks);
 }
 
@@ -200,8 +235,7 @@ fn a_nic_that_hangs_with_its_socket_full_is_found_to_be_silent() {
     step(&ranks, 2);
     shape(2, "rate 8kbit limit 10m");
     step(&ranks, 2);
-    ranks[1]
-        .says("link=nic2 judge=host state=silent direction=both loss=1.0 hold_ms=0 peer=10.1.0.3");
+    ranks[1].says("link=nic2 judge=host state=silent direction=both loss=1.0");
     ring.finish(ranks);
 }
 

@@ -219,13 +219,9 @@ impl Driver {
     ) -> &mut Peer {
         interface::follow_peer(&mut self.interfaces, &self.settings, &other.nics);
         let (number, terms) = (greeting.number, Terms::agree(&greeting, other, key));
-        let (names, heap) =
-            (self.interfaces.iter().map(|it| it.name.clone()), Arc::new(self.heap.clone()));
-        let mut session =
-            Session::new((number, &terms), names, self.settings.deadline, heap, now());
-        for (&index, &(fault, version)) in &self.verdicts {
-            session.handle_agent(now(), index, fault, version);
-        }
+        let heap = Arc::new(self.heap.clone());
+        let mut session = Session::new((number, &terms), self.settings.deadline, heap, now());
+        self.verdicts.values().for_each(|it| session.handle_verdict(now(), it.verdict));
         let (rails, class) = (other.nics.len(), greeting.traffic_class);
         let nearest = terms.near.map(|it| self.nearest_rails(it)).unwrap_or_default();
         let (tags, grants_early) = (session.route.key, terms.grants_early);

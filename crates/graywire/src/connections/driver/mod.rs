@@ -4,8 +4,11 @@ mod greeter;
 mod greetings;
 mod lifelines;
 mod pools;
+mod reports;
 mod thread;
+mod verdicts;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -13,6 +16,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use graywire_engine::{NicLoad, Snapshot};
 use graywire_net::interface::Interface;
 use graywire_net::pci::{self, Place};
 use graywire_net::shared::FarEnd;
@@ -23,29 +27,34 @@ use graywire_os::tuning::{SEND_RETRY, SWEEP_INTERVAL};
 use graywire_rdma::rendezvous::{Output, PeerId};
 use graywire_shm::heap::SharedHeap;
 use graywire_watch::CarrierMonitor;
-use graywire_wire::{Key, LinkFault, Time};
+use graywire_wire::{Key, Time, VerdictSource};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use rustc_hash::FxHashMap;
 
 use super::commands::{Command, Commands, DriverState, Reads, Role};
 use super::connection::{LINGER, Message};
 use super::handshake::{Greeting, Handle};
+use super::links::Links;
 use super::session::Session;
 use super::{Rendezvous, status};
 use crate::driver::{DriverInbox, DriverInput, log};
 use crate::event_loop::Turn;
+use crate::flight::Recorder;
+use crate::machine::Guest;
 use crate::{Error, Settings, fresh_key, now};
 use greeter::{Greeter, Rounds};
 use greetings::Proposal;
 use lifelines::Lifelines;
 use pools::Pool;
 use thread::Thread;
+use verdicts::Standing;
 
 /// What the poller calls its descriptors.
 const GREETINGS: u64 = 0;
 const COMMANDS: u64 = 1;
 const ADDRESSES: u64 = 2;
-const FIRST_SOCKET: u64 = 3;
+const NEWS: u64 = 3;
+const FIRST_SOCKET: u64 = 4;
 
 struct Peer {
     session: Session,
@@ -86,14 +95,19 @@ pub(super) struct Driver {
     proposals: FxHashMap<u64, Proposal>,
     peers: FxHashMap<PeerId, Peer>,
     carrier: Option<CarrierMonitor>,
-    /// Where that and the agent leave their news.
+    machine: Option<Guest>,
+    /// Where those two and the agent leave their news.
     news: Arc<DriverInbox>,
     inbox: mpsc::Receiver<Command>,
     /// When a turn is next due if no input comes, and when the heap is next swept.
     wake: Time,
     sweep_at: Time,
-    /// The agent's latest verdict on each interface, for sessions that start later.
-    verdicts: FxHashMap<usize, (Option<LinkFault>, u64)>,
+    links: Links,
+    /// By the index of the interface.
+    verdicts: BTreeMap<(usize, VerdictSource), Standing>,
+    recorder: Recorder,
+    /// The counters of the sessions that have ended.
+    retired: Snapshot,
     flushes: Vec<mpsc::Sender<()>>,
 }
 
@@ -112,6 +126,10 @@ pub(super) fn start(
         ports::bind_all(&addresses, settings.ports.as_ref(), bind).during("listening for peers")?;
     commands.shared.addresses.lock().clone_from(&addresses);
     let handle = Handle::new(fresh_key()?, port, addresses);
+    let news = Arc::new(DriverInbox::new().during("making an eventfd")?);
+    // The job must not fail for want of a temporary folder.
+    let control = status::serve(settings, &interfaces, commands.clone()).ok();
+    let (job, rank) = control.as_ref().map_or((Key([0; 16]), 0), |it| (it.key, it.rank));
     let mut driver = Driver {
         settings: settings.clone(),
         key: handle.key(settings.key),
@@ -128,11 +146,18 @@ pub(super) fn start(
         proposals: FxHashMap::default(),
         peers: FxHashMap::default(),
         carrier: CarrierMonitor::of(&interfaces),
-        news: Arc::new(DriverInbox::new().during("making an eventfd")?),
+        machine: Guest::join(&interfaces, news.clone()).during("joining the machine's ranks")?,
+        news,
         inbox,
         wake: Time::ZERO,
         sweep_at: now(),
-        verdicts: FxHashMap::default(),
+        links: Links::new(interfaces.len()),
+        verdicts: BTreeMap::new(),
+        recorder: Recorder::of_links(job, rank, interfaces.len()),
+        retired: Snapshot {
+            nics: vec![NicLoad::default(); interfaces.len()],
+            ..Snapshot::default()
+        },
         flushes: Vec::new(),
         places: interfaces.iter().map(|it| Place::of(pci::CLASSES.as_ref(), &it.name)).collect(),
         interfaces,
@@ -142,14 +167,14 @@ pub(super) fn start(
     }
     let sources = [(driver.lifelines.as_fd(), GREETINGS), (driver.state.eventfd.as_fd(), COMMANDS)]
         .into_iter()
+        .chain([(driver.news.eventfd.as_fd(), NEWS)])
         .chain(driver.carrier.iter().map(|it| (it.as_fd(), ADDRESSES)));
     for (source, token) in sources {
         driver.watch(source, token).during("setting up epoll")?;
     }
     // An address may have changed before there were notices of that.
     driver.read_addresses();
-    // The job must not fail for want of a temporary folder.
-    let control = status::serve(settings, &driver.interfaces, commands.clone()).ok();
+    driver.read_machine();
     let thread = Thread::new(driver, commands.clone()).during("setting up epoll")?;
     let run = move || {
         thread.run();
@@ -178,6 +203,9 @@ impl Driver {
         let due_by = if reads == Reads::All { began } else { Time::ZERO };
         had_input |= self.receive(began, due_by);
         if had_input || due_by >= self.wake {
+            if due_by >= self.links.wake {
+                self.review_links(began);
+            }
             if due_by >= self.sweep_at && self.heap.sweep() {
                 self.sweep_at = now() + SWEEP_INTERVAL;
             }
@@ -185,7 +213,10 @@ impl Driver {
                 .transmit((began, due_by), ack_delay)
                 .min(self.lent.next_wake())
                 .min(self.greet());
-            self.wake = wake.min(self.sweep_at);
+            if had_input {
+                self.links.stir(began);
+            }
+            self.wake = wake.min(self.sweep_at).min(self.links.wake);
         }
         Turn::ended(began, had_input, self.wake, Duration::ZERO)
     }
@@ -211,6 +242,7 @@ impl Driver {
                 }
             }
             COMMANDS => drop(io::Read::read(&mut &self.state.eventfd, &mut [0; 8])),
+            NEWS => drop(io::Read::read(&mut &*self.news.eventfd, &mut [0; 8])),
             ADDRESSES => self.read_addresses(),
             token => self.read_socket(began, token),
         }
@@ -232,9 +264,9 @@ impl Driver {
             let session = &mut peer.session;
             match output {
                 Output::Note(note, body) => session.send(now(), (0, 0), Message::Note(note), body),
-                Output::Stall(_) => {}
+                Output::Stall(rail) => self.links.suspect(rail),
                 Output::Trouble(rail, cause) => log::write_no_rdma(
-                    &session.rails[rail].name,
+                    &self.interfaces[rail].name,
                     &session.route.peer,
                     &cause.to_string(),
                 ),
@@ -271,6 +303,7 @@ impl Driver {
             };
             if session.has_ended(began) {
                 session.close_all(at, &mut self.lent);
+                self.retired.count(&session.counters());
                 self.peers.remove(&number);
                 self.lifelines.detach(number);
             }
@@ -291,13 +324,9 @@ impl Driver {
         let mut had_news = false;
         while let Some(news) = self.news.pop() {
             match news {
-                DriverInput::Agent(index, fault, version) => {
-                    self.verdicts.insert(index, (fault, version));
-                    for peer in self.peers.values_mut() {
-                        peer.session.handle_agent(now(), index, fault, version);
-                        peer.hasten();
-                    }
-                }
+                DriverInput::Agent(index, fault, _) => self.handle_agent(index, fault),
+                DriverInput::Machine(index, news) => self.handle_machine(index, *news),
+                DriverInput::Carrier(index, false) => self.links.handle_carrier_loss(index),
                 DriverInput::Renumbered(index, ip) => self.renumber(index, ip),
                 _ => {}
             }
@@ -374,13 +403,7 @@ impl Driver {
                 }
                 self.flushes.push(done);
             }
-            Command::Inspect(answer) => {
-                let sessions = self.peers.values().map(|it| &it.session);
-                let mut snapshot = status::snapshot(sessions, self.interfaces.len());
-                snapshot.transport =
-                    self.lent.counters().map(|it| it.0).chain([snapshot.transport]).sum();
-                let _ = answer.send(snapshot);
-            }
+            Command::Ask(ask) => ask(self),
         }
     }
 }

@@ -16,6 +16,8 @@ use super::{Driver, FIRST_SOCKET};
 /// A socket on each interface, for all sessions whose datagrams are marked and routed alike.
 pub(super) struct Pool {
     pub class: u8,
+    /// Whether its peers are on this machine, so that its datagrams cross no link.
+    pub is_local: bool,
     pub sockets: SharedSockets,
     pub addresses: Vec<SocketAddr>,
     pub datagram_bytes: usize,
@@ -50,7 +52,10 @@ impl Driver {
             addresses.push(socket.address()?);
         }
         let sockets = SharedSockets::new(sockets, datagram_bytes, &self.heap);
-        self.pools.insert(pool, Pool { class, sockets, addresses, datagram_bytes, queue_bytes });
+        self.pools.insert(
+            pool,
+            Pool { class, is_local, sockets, addresses, datagram_bytes, queue_bytes },
+        );
         Ok(pool)
     }
 

@@ -27,6 +27,15 @@ fn receive(receiver: &mut Receiver, bytes: usize) -> Result<()> {
 
 #[test]
 fn a_receive_from_a_sender_that_has_aborted_holds_up_no_other_connection() {
+    abort(false);
+}
+
+#[test]
+fn nor_does_it_hang_if_a_later_message_was_done() {
+    abort(true);
+}
+
+fn abort(has_short_message: bool) {
     let (interfaces, deadline) = (vec!["lo".into()], Duration::from_secs(30));
     let settings = Settings { interfaces, deadline, ..Settings::new(0, 1) };
     let [from, to] = [(); 2].map(|()| Node::start(&settings).unwrap());
@@ -35,6 +44,10 @@ fn a_receive_from_a_sender_that_has_aborted_holds_up_no_other_connection() {
         let mut sender = from.connect(&handle).unwrap();
         // SAFETY: as above.
         until(|| unsafe { sender.lend(&message, &mut 0) }).unwrap();
+        if has_short_message {
+            // SAFETY: as above.
+            until(|| unsafe { sender.lend(&buffer(1), &mut 0) }).unwrap();
+        }
         (sender, receiver)
     });
     from.flush();

@@ -4,8 +4,8 @@ use super::*;
 use crate::connections::connection::Part;
 use crate::{Settings, connections::handshake::RECEIVER};
 
-const RAILS: usize = 4;
-const NEAR: usize = 2;
+pub const RAILS: usize = 4;
+pub const NEAR: usize = 2;
 const TICK: Duration = Duration::from_micros(100);
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -20,33 +20,39 @@ struct Pair {
     pieces: u64,
 }
 
+/// A sender and a receiver on these `hosts`, with one connection.
+pub(in crate::connections) fn ends(hosts: [u8; 2]) -> [(Session, Arc<Connection>); 2] {
+    let greetings = [SENDER, RECEIVER].map(|rank| Greeting {
+        token: rank.into(),
+        number: 0,
+        nics: (0..RAILS as u8)
+            .map(|rail| ([10, rail, 0, hosts[rank as usize]], 1).into())
+            .collect(),
+        moves: 0,
+        answers: None,
+        port: 1,
+        prefix_bits: 24,
+        datagram_bytes: 8972,
+        queue_bytes: 4 << 20,
+        policy: Settings::new(0, 1).policy,
+        traffic_class: 0,
+        near: Some(NEAR as u8),
+    });
+    [0, 1].map(|end| {
+        let terms = Terms::agree(&greetings[end], &greetings[1 - end], Key([1; 16]));
+        let heap = Arc::new(PrivateHeap);
+        let mut session = Session::new((0, &terms), 300 * LINGER, heap, Time::ZERO);
+        let connection = Connection::new((1, 1));
+        session.attach(connection.clone());
+        (session, connection)
+    })
+}
+
 impl Pair {
     fn new() -> Self {
-        let greetings = [SENDER, RECEIVER].map(|rank| Greeting {
-            token: rank.into(),
-            number: 0,
-            nics: (0..RAILS as u8).map(|rail| ([10, rail, 0, rank as u8], 1).into()).collect(),
-            moves: 0,
-            answers: None,
-            port: 1,
-            prefix_bits: 24,
-            datagram_bytes: 8972,
-            queue_bytes: 4 << 20,
-            policy: Settings::new(0, 1).policy,
-            traffic_class: 0,
-            near: Some(NEAR as u8),
-        });
-        let ends = [0, 1].map(|end| {
-            let terms = Terms::agree(&greetings[end], &greetings[1 - end], Key([1; 16]));
-            let (names, heap) = ((0..RAILS).map(|it| it.to_string()), Arc::new(PrivateHeap));
-            let mut session = Session::new((0, &terms), names, 300 * LINGER, heap, Time::ZERO);
-            let connection = Connection::new((1, 1));
-            session.attach(connection.clone());
-            (session, connection)
-        });
         let mut pair = Self {
             now: Time::ZERO,
-            ends,
+            ends: ends([0, 1]),
             is_dead: [false; RAILS],
             slow: None,
             bytes: [0; RAILS],

@@ -1,0 +1,242 @@
+//! A ring of servers in virtual time, each of which sends to the next. A rail delivers in 100 µs.
+
+use bytes::Bytes;
+use fastrand::Rng;
+use graywire_net::Carriers;
+use graywire_wire::{Key, Verdict, VerdictSource};
+use parking_lot::Mutex;
+
+use super::*;
+use crate::connections::Rendezvous;
+use crate::connections::connection::{Message, Part};
+use crate::connections::session::tests::{NEAR, RAILS, ends};
+
+const STEP: Duration = Duration::from_micros(100);
+const MILLISECOND: Duration = Duration::from_millis(1);
+const PROMISED: Duration = Duration::from_millis(200);
+
+struct Server {
+    links: Links,
+    /// To the next server, and from the last.
+    sessions: Vec<Session>,
+    /// The shares that its near link loses, up and down.
+    loss: [f32; 2],
+    /// Until when that link holds its frames, and until when the process is stopped.
+    held_until: Time,
+    stopped_until: Time,
+    rulings: Vec<(Time, Ruling)>,
+    port_losses: u64,
+}
+
+struct Ring {
+    now: Time,
+    servers: Vec<Server>,
+    /// Whether payload goes by RDMA, at 25 GB/s, and so in no frame. If not, it is 0.4 GB/s.
+    is_hidden: bool,
+    random: Rng,
+    /// The bytes that the near rail has carried, and that all have.
+    bytes: [usize; 2],
+}
+
+impl Ring {
+    fn new(count: usize, is_hidden: bool, seed: u64) -> Self {
+        let pairs = (0..count).map(|at| ends([at, (at + 1) % count].map(|it| it as u8)));
+        let (senders, mut receivers): (Vec<_>, Vec<_>) = pairs.map(|[a, b]| (a.0, b.0)).unzip();
+        receivers.rotate_right(1);
+        let server = |(to, from)| {
+            let (loss, held_until, stopped_until, rulings, port_losses) = Default::default();
+            let (links, sessions) = (Links::new(RAILS), vec![to, from]);
+            Server { links, sessions, loss, held_until, stopped_until, rulings, port_losses }
+        };
+        let servers = senders.into_iter().zip(receivers).map(server).collect();
+        let random = Rng::with_seed(seed);
+        let mut ring = Self { now: Time::ZERO, servers, is_hidden, random, bytes: [0; 2] };
+        ring.run((50 + seed as u32 % 20) * MILLISECOND);
+        ring
+    }
+
+    fn run(&mut self, span: Duration) {
+        let (until, count) = (self.now + span, self.servers.len());
+        while self.now < until {
+            self.now = self.now + STEP;
+            (0..count).for_each(|at| self.turn(at));
+            for (at, rail) in (0..count).flat_map(|at| (0..RAILS).map(move |rail| (at, rail))) {
+                self.carry((at, 0), (at + 1) % count, rail);
+                self.carry((at, 1), (at + count - 1) % count, rail);
+            }
+        }
+    }
+
+    /// What the driver does.
+    fn turn(&mut self, at: usize) {
+        let (now, count) = (self.now, self.servers.len());
+        let [last, next] = [count - 1, 1].map(|it| self.servers[(at + it) % count].loss);
+        let Server { links, sessions, rulings, loss, port_losses, stopped_until, .. } =
+            &mut self.servers[at];
+        let (mut lent, micros) = (Rendezvous::new(Vec::new(), Key([2; 16])), now.0 / 1000);
+        if now < *stopped_until {
+            return;
+        } else if !self.is_hidden && sessions[0].is_flushed() && micros.is_multiple_of(500) {
+            let piece = Message::Piece { number: u64::MAX / 2, part: Part::Last };
+            (0..4).for_each(|_| {
+                sessions[0].send(now, (1, 1), piece, Bytes::from_static(&[7; 50_000]))
+            });
+        } else if self.is_hidden
+            && micros.is_multiple_of(20_000)
+            && links.judge.fault(NEAR).is_none()
+        {
+            // A port's counters are read this often, and show the losses of whole paths.
+            *port_losses += ((loss[0] + loss[1] + last[0] + next[1]) * 120_000.0) as u64;
+            links.handle_port(NEAR, *port_losses, micros * 50_000);
+        }
+        sessions.iter_mut().for_each(|it| it.receive(now, &Mutex::default(), &mut lent));
+        if now >= links.wake {
+            for ruling in links.review(now, &mut Vec::from_iter(sessions.iter_mut())) {
+                let (link, version) = (ruling.link as u32, rulings.len() as u64 + 1);
+                let verdict =
+                    Verdict { link, judge: VerdictSource::Host, version, fault: ruling.fault };
+                sessions.iter_mut().for_each(|it| it.handle_verdict(now, verdict));
+                rulings.push((now, ruling));
+            }
+        }
+        links.stir(now);
+        sessions.iter_mut().for_each(|it| it.advance(now));
+    }
+
+    fn carry(&mut self, (from, session): (usize, usize), to: usize, rail: usize) {
+        let (now, mut frame, ends) =
+            (self.now, [0; 9000], [&self.servers[from], &self.servers[to]]);
+        let is_held =
+            ends.iter().any(|it| now < it.stopped_until || rail == NEAR && now < it.held_until);
+        let loss = if rail == NEAR { ends[0].loss[0] + ends[1].loss[1] } else { 0.0 };
+        while !is_held
+            && let Some(outbound) =
+                self.servers[from].sessions[session].poll_outbound(now, rail, &mut frame)
+        {
+            let (_, length) = outbound.fill(&mut frame);
+            self.bytes =
+                [self.bytes[0] + usize::from(rail == NEAR) * length, self.bytes[1] + length];
+            if self.random.f32() >= loss {
+                self.servers[to].sessions[1 - session]
+                    .carrier(rail)
+                    .handle_frame(now, &frame[..length]);
+            }
+        }
+    }
+
+    fn rulings(&self) -> Vec<(usize, &(Time, Ruling))> {
+        let each = self.servers.iter().enumerate();
+        each.flat_map(|(at, it)| it.rulings.iter().map(move |it| (at, it))).collect()
+    }
+
+    /// For each server, whether it holds its near link faulty.
+    fn blamed(&self) -> Vec<bool> {
+        self.servers
+            .iter()
+            .map(|it| it.rulings.last().is_some_and(|it| it.1.fault.is_some()))
+            .collect()
+    }
+
+    /// Whether every path by server 1's near link is out of service, at both its ends.
+    fn has_left(&self) -> bool {
+        let ends = [(0, 0), (1, 1), (1, 0), (2 % self.servers.len(), 1)];
+        ends.iter().all(|&(at, session)| {
+            let mut health =
+                self.servers[at].sessions[session].multipath.health().excluded().iter();
+            health.any(|&link| link as usize % RAILS == NEAR)
+        })
+    }
+
+    /// Gives server 1's near link this `loss`, and returns how long it takes to be left.
+    fn strike(&mut self, loss: [f32; 2]) -> Duration {
+        let onset = self.now;
+        self.servers[1].loss = loss;
+        if self.is_hidden && loss.contains(&1.0) {
+            // No loss is counted, but its queue pairs stall.
+            self.run(5 * MILLISECOND);
+            self.servers[0].links.suspect(NEAR);
+        }
+        while !self.has_left() && self.now < onset + 10 * PROMISED {
+            self.run(MILLISECOND);
+        }
+        self.now - onset
+    }
+}
+
+#[test]
+fn a_gray_or_dead_link_is_left_within_200_ms_and_only_its_own_server_names_it() {
+    let seeds = std::env::var("GRAYWIRE_TEST_SEEDS").map_or(3, |it| it.parse().unwrap());
+    let losses = [[0.005, 0.0], [0.0, 0.005], [0.005; 2], [0.05; 2], [0.0, 1.0], [1.0; 2]];
+    for (is_hidden, loss) in [false, true].into_iter().flat_map(|it| losses.map(|loss| (it, loss)))
+    {
+        let mut spans = Vec::from_iter((0..seeds).map(|seed| {
+            let mut ring = Ring::new(3, is_hidden, seed);
+            let span = ring.strike(loss);
+            ring.run(PROMISED);
+            assert_eq!(ring.blamed(), [false, true, false], "{is_hidden} {loss:?} {seed}");
+            assert!(
+                ring.servers[1].rulings.iter().all(|it| it.1.peer.is_none() && it.1.link == NEAR)
+            );
+            span
+        }));
+        spans.sort();
+        let (median, longest) = (spans[spans.len() / 2], spans[spans.len() - 1]);
+        let late = spans.iter().filter(|&&it| it > PROMISED).count();
+        println!(
+            "by RDMA: {is_hidden}; {loss:?}: median {median:?}, longest {longest:?}, {late} late"
+        );
+        assert!(late <= spans.len() / 100);
+    }
+}
+
+#[test]
+fn two_servers_both_name_the_path_keep_off_it_and_take_it_back_when_it_is_mended() {
+    for (is_hidden, loss) in [(false, 0.005), (true, 0.005), (false, 1.0)] {
+        let mut ring = Ring::new(2, is_hidden, 1);
+        assert!(ring.strike([loss; 2]) <= PROMISED);
+        ring.run(15 * PROMISED);
+        for Server { rulings, .. } in &ring.servers {
+            assert!(!rulings.is_empty() && rulings.iter().all(|it| it.1.peer.is_some()));
+        }
+        ring.servers[1].loss = [0.0; 2];
+        ring.run(8 * PROMISED);
+        assert_eq!(ring.blamed(), [false; 2], "{is_hidden} {loss} {:?}", ring.rulings());
+        ring.bytes = [0; 2];
+        ring.run(PROMISED);
+        assert!(is_hidden || ring.bytes[0] > ring.bytes[1] / 100 * 95, "{:?}", ring.bytes);
+    }
+}
+
+#[test]
+fn a_lossy_link_that_dies_is_said_to_be_dead() {
+    let mut ring = Ring::new(3, false, 1);
+    ring.strike([0.1; 2]);
+    ring.servers[1].loss = [1.0; 2];
+    ring.run(PROMISED);
+    let said =
+        Vec::from_iter(ring.rulings().iter().map(|it| (it.0, it.1.1.fault.unwrap().symptom)));
+    assert_eq!(said, [(1, Symptom::Lossy), (1, Symptom::Silent)]);
+}
+
+#[test]
+fn a_pause_of_a_link_or_of_a_process_is_no_verdict() {
+    for (count, is_hidden) in [(2, false), (3, false), (2, true), (3, true)] {
+        let mut ring = Ring::new(count, is_hidden, 1);
+        for pause in [5, 10, 20, 50].map(|it| it * MILLISECOND) {
+            ring.servers[1].held_until = ring.now + pause;
+            ring.servers.iter_mut().filter(|_| is_hidden).for_each(|it| it.links.suspect(NEAR));
+            ring.run(PROMISED);
+            ring.servers[1].stopped_until = ring.now + 10 * pause;
+            ring.run(10 * pause + PROMISED);
+        }
+        assert!(ring.rulings().is_empty(), "{count} {is_hidden} {:?}", ring.rulings());
+    }
+}
+
+#[test]
+fn a_sound_link_is_not_probed_even_if_it_loses_a_packet_in_100_000() {
+    let mut ring = Ring::new(3, true, 1);
+    (ring.servers[1].loss, ring.bytes) = ([1e-5; 2], [0; 2]);
+    ring.run(10 * PROMISED);
+    assert!(ring.servers[1].port_losses > 100 && ring.bytes[1] < 10_000, "{:?}", ring.bytes);
+}
