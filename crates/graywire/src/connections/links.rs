@@ -24,6 +24,8 @@ const WITNESSES: usize = 3;
 const TEST_FRAMES: u32 = 512;
 /// Those for all witnesses while a link is out. They clear it within its shortest hold-down.
 const TRIAL_FRAMES: u32 = 32;
+/// A quarter as many go for so long after a loss, which is enough to show the next.
+const LOSSY_FOR: Duration = Duration::from_millis(250);
 /// What a suspicion that rests on no lost frame is tested with. They miss 0.5% once in 20,000 times.
 const HUNCH_FRAMES: u32 = 1024;
 /// Tests may send so many at once, and earn so many more in each tick.
@@ -46,6 +48,7 @@ struct Link {
     hunch_frames: u32,
     /// Whether it was out of service as this review began.
     was_out: bool,
+    lost_at: Time,
     /// Its RDMA port's losses, and this process's bytes by it, when the first last grew.
     port: (u64, u64),
 }
@@ -149,6 +152,9 @@ impl Links {
             (is_silent, blame) =
                 (is_silent || counts && rail.is_silent(), blame.or(rail.blame.take()));
         }
+        if has_losses {
+            self.links[link].lost_at = now;
+        }
         let is_tested = self.judge.is_suspect(link) || self.links[link].hunch_frames > 0;
         if !(is_out || is_silent || is_tested || blame.is_some()) {
             return;
@@ -177,6 +183,9 @@ impl Links {
             self.judge.fail(link, finding);
         }
         let frames = match is_out {
+            true if now < self.links[link].lost_at + LOSSY_FOR => {
+                (TRIAL_FRAMES / 4).div_ceil(witnesses.len() as u32)
+            }
             true => TRIAL_FRAMES.div_ceil(witnesses.len() as u32),
             false if is_tested => TEST_FRAMES.min(self.budget_frames / witnesses.len() as u32),
             false => 0,

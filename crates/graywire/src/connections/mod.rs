@@ -42,7 +42,8 @@ use graywire_verbs::{Access, Registrar};
 use parking_lot::Mutex;
 
 use crate::driver::log;
-use crate::{CarrierKind, Error, RdmaSettings, Settings, fresh_key};
+use crate::flight::Recorder;
+use crate::{CarrierKind, Error, Key, RdmaSettings, Settings, fresh_key};
 use commands::{Command, Commands, DriverState};
 use connection::{Connection, INHERITED, LINGER};
 use graywire_net::interface;
@@ -102,7 +103,7 @@ impl Node {
         let commands = Commands {
             queue,
             shared: Arc::new(ProcessLocal::new(DriverState {
-                driver: Mutex::default(),
+                try_turn: Default::default(),
                 nics_leased_until: 0.into(),
                 all_leased_until: 0.into(),
                 bulk_until: 0.into(),
@@ -115,8 +116,16 @@ impl Node {
             })),
         };
         let lent = Rendezvous::new(nics, fresh_key()?);
-        let names = interfaces.iter().map(|it| it.name.clone()).collect();
-        let handle = driver::start(settings, interfaces, (heap.clone(), lent), &commands, inbox)?;
+        let names = Vec::from_iter(interfaces.iter().map(|it| it.name.clone()));
+        // The job must not fail for want of a temporary folder.
+        let place = status::enrol(settings).ok();
+        let (job, rank) = place.as_ref().map_or((Key([0; 16]), 0), |it| (it.0, it.1));
+        let (memory, recorder) = ((heap.clone(), lent), Recorder::of_links(job, rank, names.len()));
+        let (driver, handle) =
+            driver::open(settings, interfaces, memory, &commands, inbox, recorder)?;
+        let driver = Arc::new(Mutex::new(driver));
+        let control = place.and_then(|it| status::serve(it, &names, driver.clone()).ok());
+        driver::thread::spawn(driver, commands.clone(), control).during("starting a thread")?;
         Ok(Self {
             commands,
             interfaces: names,

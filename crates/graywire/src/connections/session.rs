@@ -23,9 +23,9 @@ use graywire_rdma::rendezvous::{Announcement, Note, PeerConfig, PeerId};
 use graywire_wire::{Key, Rank, Time, Verdict};
 use parking_lot::Mutex;
 
-use super::Rendezvous;
 use super::connection::{Connection, Connections, LINGER, Message, Name, Route};
 use super::handshake::{Greeting, Handle, SENDER, Terms};
+use super::lending::Rendezvous;
 use rails::Rail;
 
 /// The multipath layer's streams.

@@ -8,47 +8,41 @@ use std::net::Ipv4Addr;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::symlink;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use graywire_control::{
     ControlEndpoint, ControlSocket, NCCL_JOB, NicPlace, Overview, Question, Vitals,
 };
 use graywire_engine::{GroupId, GroupSnapshot};
-use graywire_net::interface::Interface;
 use graywire_os::fork::Unshared;
 use graywire_os::host;
 use graywire_os::private_dir::private_root;
 use graywire_os::tuning::LINGER;
 use graywire_watch::far_ends::far_ends;
 use graywire_wire::{Key, MAX_RANKS, Rank};
+use parking_lot::Mutex;
 
-use super::commands::{Command, Commands};
 use super::driver::Driver;
 use crate::{Settings, fresh_key, now};
 
 const PATIENCE: Duration = Duration::from_millis(200);
 
-/// Answers on loopback for as long as it is kept.
-pub(super) struct Control {
-    pub key: Key,
-    pub rank: Rank,
-    _endpoint: ControlEndpoint,
-    _place: Unshared<UnixDatagram>,
-}
+/// The job's key on this machine, and a number that is this process's while it holds the socket.
+type Place = (Key, Rank, Unshared<UnixDatagram>);
 
+/// Answers on loopback for as long as the result is kept.
 pub(super) fn serve(
-    settings: &Settings,
-    interfaces: &[Interface],
-    commands: Commands,
-) -> io::Result<Control> {
-    let (key, rank, place) = enrol(settings)?;
+    (key, rank, place): Place,
+    interfaces: &[String],
+    driver: Arc<Mutex<Driver>>,
+) -> io::Result<(ControlEndpoint, Unshared<UnixDatagram>)> {
     let own = Vitals {
         rank,
         size: rank + 1,
         host: nix::unistd::gethostname()?.to_string_lossy().into(),
         pid: std::process::id(),
-        interfaces: interfaces.iter().map(|it| it.name.clone()).collect(),
+        interfaces: interfaces.into(),
         far_ends: Default::default(),
         monitor: None,
         now: now(),
@@ -57,15 +51,16 @@ pub(super) fn serve(
     };
     let socket =
         ControlSocket::bind(Ipv4Addr::LOCALHOST.into(), "")?.with_interfaces(&own.interfaces);
-    let answer = move |question| answer(&own, &commands, question);
-    let _endpoint = socket.open(Some(NCCL_JOB), Some(rank), key, String::new(), answer)?;
-    Ok(Control { key, rank, _endpoint, _place: place })
+    let answer = move |question| answer(&own, &driver, question);
+    Ok((socket.open(Some(NCCL_JOB), Some(rank), key, String::new(), answer)?, place))
 }
 
-fn answer(own: &Vitals, commands: &Commands, question: Question) -> Option<Vec<u8>> {
+/// The driver is held only for as long as it takes to copy its state.
+fn answer(own: &Vitals, driver: &Mutex<Driver>, question: Question) -> Option<Vec<u8>> {
+    let driver = || driver.try_lock_for(PATIENCE);
     match question {
         Question::Vitals => {
-            let (mut snapshot, tally) = ask(commands, |it| it.snapshot())?;
+            let (mut snapshot, tally) = driver()?.snapshot();
             snapshot.groups.push(GroupSnapshot {
                 group: GroupId::WORLD,
                 epoch: 0,
@@ -82,7 +77,7 @@ fn answer(own: &Vitals, commands: &Commands, question: Question) -> Option<Vec<u
                 .ok()
         }
         Question::Overview => {
-            let (snapshot, _) = ask(commands, |it| it.snapshot())?;
+            let (snapshot, _) = driver()?.snapshot();
             let place = |rail| NicPlace { server: 0, rail, owner: own.rank, interface: rail };
             let overview = Overview {
                 homes: vec![0; own.size as usize],
@@ -95,18 +90,19 @@ fn answer(own: &Vitals, commands: &Commands, question: Question) -> Option<Vec<u
             };
             postcard::to_allocvec(&overview).ok()
         }
-        Question::Uses => postcard::to_allocvec(&ask(commands, |it| it.uses())?).ok(),
+        Question::Uses => postcard::to_allocvec(&driver()?.uses()).ok(),
         Question::Drain { link, drained, version } => {
-            ask(commands, move |it| it.drain(link as usize, drained, version)).map(|()| Vec::new())
+            driver()?.drain(link as usize, drained, version);
+            Some(Vec::new())
         }
         Question::Keep { link } => {
-            let keeper = ask(commands, move |it| it.keeper(link as usize))?;
+            let keeper = driver()?.keeper(link as usize);
             let kept = keeper.map(|keep| keep().map_err(|it| it.to_string())).transpose();
             postcard::to_allocvec(&kept).ok()
         }
         Question::Record => {
             let (report, written) = mpsc::channel();
-            ask(commands, |it| it.write_record(move |path| drop(report.send(path))))?;
+            driver()?.write_record(move |path| drop(report.send(path)));
             let path = written.recv_timeout(LINGER).ok()?.map_err(|error| error.to_string());
             postcard::to_allocvec(&path.map(|path| path.display().to_string())).ok()
         }
@@ -114,17 +110,7 @@ fn answer(own: &Vitals, commands: &Commands, question: Question) -> Option<Vec<u
     }
 }
 
-fn ask<T: Send + 'static>(
-    commands: &Commands,
-    work: impl FnOnce(&mut Driver) -> T + Send + 'static,
-) -> Option<T> {
-    let (reply, replies) = mpsc::channel();
-    commands.post(Command::Ask(Box::new(move |driver| drop(reply.send(work(driver))))));
-    replies.recv_timeout(PATIENCE).ok()
-}
-
-/// The job's key on this machine, and a number that is this process's while it holds the socket.
-fn enrol(settings: &Settings) -> io::Result<(Key, Rank, Unshared<UnixDatagram>)> {
+pub(super) fn enrol(settings: &Settings) -> io::Result<Place> {
     let job = format!("{:?} {} {}", settings.job, settings.master_port, host::network_namespace());
     let secret = users_secret()?;
     let key = Key(bytemuck::cast(["nccl", "nccl 2"].map(|it| secret.tag(it, &[job.as_bytes()]))));

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use graywire_wire::Key;
 
-use super::lane::Port;
 use super::notes::{Note, PeerId};
+use super::port::Port;
 use crate::{Cause, LendingNic};
 
 /// What is agreed with a peer.

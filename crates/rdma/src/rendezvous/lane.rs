@@ -4,62 +4,17 @@
 
 #![allow(unsafe_code)]
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use graywire_transport::Counters;
 use graywire_wire::Time;
 
-use super::notes::{Outline, Remark, Says, Segment, Transfer};
+use super::notes::{Heard, PeerId, Remark, Says, Segment};
+use super::port::{Port, Request};
 use super::writes::Writes;
-use super::{Loan, PeerId};
 use crate::nic::PACKET_BYTES;
 use crate::stall::StallWatch;
-use crate::{Address, Cause, DEPTH, LendingNic, MOST_QUEUE_PAIRS, NicEvent, QueuePairId, Rights};
-
-/// What a request is for. The check, which proves a lane, is for nothing, and so is a note.
-pub(super) type Request = Option<(Segment, Arc<Loan>)>;
-
-/// What has come by a lane.
-pub(super) enum Heard {
-    /// So many bytes are in this segment's place.
-    Filled(Segment, usize),
-    /// The sender will not write this segment by this lane.
-    Declined(Segment, Outline),
-    /// The lane has a grant for this message.
-    Granted(Transfer),
-    Receipt(Transfer),
-}
-
-/// One NIC, and the fences that it has yet to finish.
-pub(super) struct Port<N> {
-    pub nic: N,
-    pub rail: usize,
-    /// Running totals of this process's, and of the losses that the port has counted.
-    pub counters: Counters,
-    pub losses: u64,
-    /// What was posted to each queue pair that is being destroyed.
-    fences: BTreeMap<QueuePairId, VecDeque<Request>>,
-    /// How many queue pairs there are, with those, and how many there have been.
-    queue_pairs: usize,
-    serial: u32,
-}
-
-impl<N: LendingNic> Port<N> {
-    pub fn new((rail, nic): (usize, N)) -> Self {
-        let (counters, losses, fences, queue_pairs, serial) = Default::default();
-        Self { nic, rail, counters, losses, fences, queue_pairs, serial }
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.queue_pairs >= 2 * MOST_QUEUE_PAIRS
-    }
-
-    pub fn handle_destroyed(&mut self, id: QueuePairId) -> VecDeque<Request> {
-        self.fences.remove(&id).inspect(|_| self.queue_pairs -= 1).unwrap_or_default()
-    }
-}
+use crate::{Address, Cause, DEPTH, LendingNic, NicEvent, QueuePairId, Rights};
 
 pub(super) struct Lane {
     pub id: QueuePairId,
@@ -88,10 +43,8 @@ impl Lane {
         offer: Option<(u32, Address)>,
         port: &mut Port<N>,
     ) -> Self {
-        let id = QueuePairId { peer, serial: port.serial };
-        (port.serial, port.queue_pairs) = (port.serial.wrapping_add(1), port.queue_pairs + 1);
         let rights = if offer.is_some() { Rights::Notes } else { Rights::Writes };
-        port.nic.create_with(id, if grants_early { rights } else { Rights::Sends });
+        let id = port.create(peer, if grants_early { rights } else { Rights::Sends });
         Self {
             id,
             name: offer.map_or(id.serial, |(name, _)| name),

@@ -23,7 +23,7 @@
 //! | `lane` | One queue pair, and its fence |
 //! | `writes` | Early grants, and the writes that answer them |
 //! | `incoming`, `outgoing` | Which segments have yet to come, and by which way; which messages have yet to go |
-//! | `context` | What peers share |
+//! | `context`, `port` | What peers share |
 //! | `loan`, `notes` | A caller's buffer, and the messages |
 
 mod ascending;
@@ -34,6 +34,7 @@ mod loan;
 mod notes;
 mod outgoing;
 mod peer;
+mod port;
 mod writes;
 
 use std::collections::BTreeMap;

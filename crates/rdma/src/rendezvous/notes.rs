@@ -112,3 +112,14 @@ pub(super) enum Says {
     /// One end has given the lane up.
     Closed,
 }
+
+/// What has come by a lane.
+pub(super) enum Heard {
+    /// So many bytes are in this segment's place.
+    Filled(Segment, usize),
+    /// The sender will not write this segment by this lane.
+    Declined(Segment, Outline),
+    /// The lane has a grant for this message.
+    Granted(Transfer),
+    Receipt(Transfer),
+}

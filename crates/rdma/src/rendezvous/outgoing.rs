@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use super::{Loan, Transfer};
+use super::loan::Loan;
+use super::notes::Transfer;
 
 #[derive(Default)]
 pub(super) struct Outgoing {

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use graywire_wire::Time;
 
 use super::incoming::{Health, Incoming, Way};
-use super::lane::{Heard, Lane, Port};
+use super::lane::Lane;
 use super::loan::WHOLE;
-use super::notes::{Note, Outline, Remark, Says, Segment};
+use super::notes::{Heard, Note, Outline, Remark, Says, Segment};
 use super::outgoing::Outgoing;
+use super::port::Port;
 use super::writes::Writes;
 use super::{Loan, Output, PeerConfig, PeerId, Shared};
 use crate::context::PATIENCE;

@@ -14,10 +14,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Loan;
-use super::lane::{Heard, Port, Request};
-use super::loan::WHOLE;
-use super::notes::{Outline, Segment, Transfer};
+use super::loan::{Loan, WHOLE};
+use super::notes::{Heard, Outline, Segment, Transfer};
+use super::port::{Port, Request};
 use crate::{Cause, DEPTH, LendingNic, NOTE_BYTES, QueuePairId, Span};
 
 /// A longer message goes in segments, whose completions show that the lane is moving.

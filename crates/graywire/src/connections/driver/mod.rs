@@ -5,7 +5,7 @@ mod greetings;
 mod lifelines;
 mod pools;
 mod reports;
-mod thread;
+pub mod thread;
 mod verdicts;
 
 use std::collections::BTreeMap;
@@ -34,9 +34,9 @@ use rustc_hash::FxHashMap;
 use super::commands::{Command, Commands, DriverState, Reads, Role};
 use super::connection::{LINGER, Message};
 use super::handshake::{Greeting, Handle};
+use super::lending::Rendezvous;
 use super::links::Links;
 use super::session::Session;
-use super::{Rendezvous, status};
 use crate::driver::{DriverInbox, DriverInput, log};
 use crate::event_loop::Turn;
 use crate::flight::Recorder;
@@ -46,7 +46,6 @@ use greeter::{Greeter, Rounds};
 use greetings::Proposal;
 use lifelines::Lifelines;
 use pools::Pool;
-use thread::Thread;
 use verdicts::Standing;
 
 /// What the poller calls its descriptors.
@@ -111,14 +110,15 @@ pub(super) struct Driver {
     flushes: Vec<mpsc::Sender<()>>,
 }
 
-/// Starts the thread, and returns the handle by which it is found.
-pub(super) fn start(
+/// Also returns the handle by which it is found.
+pub(super) fn open(
     settings: &Settings,
     interfaces: Vec<Interface>,
     (heap, lent): (SharedHeap, Rendezvous),
     commands: &Commands,
     inbox: mpsc::Receiver<Command>,
-) -> Result<Handle, Error> {
+    recorder: Recorder,
+) -> Result<(Driver, Handle), Error> {
     let addresses = interfaces.iter().map(|it| it.address);
     let addresses = Vec::from_iter(addresses.filter(|it| !it.is_unspecified()));
     let bind = |address| Greeter::bind(address, &interfaces);
@@ -127,9 +127,6 @@ pub(super) fn start(
     commands.shared.addresses.lock().clone_from(&addresses);
     let handle = Handle::new(fresh_key()?, port, addresses);
     let news = Arc::new(DriverInbox::new().during("making an eventfd")?);
-    // The job must not fail for want of a temporary folder.
-    let control = status::serve(settings, &interfaces, commands.clone()).ok();
-    let (job, rank) = control.as_ref().map_or((Key([0; 16]), 0), |it| (it.key, it.rank));
     let mut driver = Driver {
         settings: settings.clone(),
         key: handle.key(settings.key),
@@ -153,7 +150,7 @@ pub(super) fn start(
         sweep_at: now(),
         links: Links::new(interfaces.len()),
         verdicts: BTreeMap::new(),
-        recorder: Recorder::of_links(job, rank, interfaces.len()),
+        recorder,
         retired: Snapshot {
             nics: vec![NicLoad::default(); interfaces.len()],
             ..Snapshot::default()
@@ -175,13 +172,7 @@ pub(super) fn start(
     // An address may have changed before there were notices of that.
     driver.read_addresses();
     driver.read_machine();
-    let thread = Thread::new(driver, commands.clone()).during("setting up epoll")?;
-    let run = move || {
-        thread.run();
-        drop(control);
-    };
-    std::thread::Builder::new().name("graywire".into()).spawn(run).during("starting a thread")?;
-    Ok(handle)
+    Ok((driver, handle))
 }
 
 impl Driver {
@@ -403,7 +394,6 @@ impl Driver {
                 }
                 self.flushes.push(done);
             }
-            Command::Ask(ask) => ask(self),
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::now;
 
 impl Driver {
     /// The state of this process's interfaces, which are numbered from 0.
-    pub(in crate::connections) fn snapshot(&self) -> (Snapshot, EventCounts) {
+    pub fn snapshot(&self) -> (Snapshot, EventCounts) {
         let loads = Vec::from_iter(self.remote_sessions().map(|it| it.multipath.loads(now())));
         let faulty = self.verdicts.values().filter(|it| it.verdict.fault.is_some());
         let faulty =
@@ -42,7 +42,7 @@ impl Driver {
         (snapshot, self.recorder.tally.clone())
     }
 
-    pub(in crate::connections) fn uses(&self) -> Vec<LinkUse> {
+    pub fn uses(&self) -> Vec<LinkUse> {
         let describe = |(index, interface): (usize, &graywire_net::interface::Interface)| {
             let needs = |session: &&Session| {
                 let mut others = (0..self.interfaces.len()).filter(|&it| it != index);
@@ -57,17 +57,11 @@ impl Driver {
         self.interfaces.iter().enumerate().map(describe).collect()
     }
 
-    pub(in crate::connections) fn keeper(
-        &self,
-        link: usize,
-    ) -> Option<impl FnOnce() -> io::Result<bool> + use<>> {
+    pub fn keeper(&self, link: usize) -> Option<impl FnOnce() -> io::Result<bool> + use<>> {
         self.machine.as_ref()?.keeper(link)
     }
 
-    pub(in crate::connections) fn write_record(
-        &self,
-        report: impl FnOnce(io::Result<PathBuf>) + Send + 'static,
-    ) {
+    pub fn write_record(&self, report: impl FnOnce(io::Result<PathBuf>) + Send + 'static) {
         self.recorder.write_then(report);
     }
 

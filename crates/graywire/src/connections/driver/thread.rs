@@ -9,32 +9,28 @@
 use std::io;
 use std::ops::ControlFlow::{self, Continue};
 use std::os::fd::{AsFd, OwnedFd};
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use graywire_sum::with_default_floats;
 use graywire_watch::Agent;
 use graywire_wire::Time;
 use nix::poll::{PollFd, PollFlags, ppoll};
+use parking_lot::Mutex;
 
 use super::Driver;
-use crate::connections::commands::{Commands, DriverState, Reads};
+use crate::connections::commands::{Commands, Reads};
 use crate::driver::DriverInbox;
 use crate::event_loop::{self, Driven, Polling, Turn};
 use crate::now;
 
-/// An acknowledgement may wait this long anyway, so a caller that stops polling sets off no timer.
-const LEASE: Duration = Duration::from_micros(500);
 /// A caller first takes a message and passes it on, and only then acknowledges it.
 const ACK_DELAY: Duration = Duration::from_micros(200);
-/// For so long after a long message, callers leave the sockets to the thread.
-const BULK_SPAN: Duration = Duration::from_millis(2);
 /// A thread that never sleeps hears the agent this often.
 const AGENT_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(super) struct Thread {
+struct Thread {
+    driver: Arc<Mutex<Driver>>,
     commands: Commands,
     /// Duplicates of the driver's poller and of its NICs', since it sleeps without the lock.
     poller: OwnedFd,
@@ -44,71 +40,37 @@ pub(super) struct Thread {
     news: Arc<DriverInbox>,
 }
 
-impl Commands {
-    /// Takes a turn on the caller's thread, unless another is taking one.
-    pub fn drive(&self, reads: Reads) {
-        if self.is_inherited() {
-            return;
-        }
-        let (state, at) = (&**self.shared, now());
-        if reads == Reads::Nics || at.0 >= state.bulk_until.load(Relaxed) {
-            state.nics_leased_until.store((at + LEASE).0, Relaxed);
-            if reads == Reads::All {
-                state.all_leased_until.store((at + LEASE).0, Relaxed);
-            }
-        } else if at.0 >= state.all_leased_until.load(Relaxed) {
-            return;
-        }
-        if let Some(Some(driver)) = state.driver.try_lock().as_deref_mut() {
-            state.unless_stopped(|| _ = driver.turn(reads, ACK_DELAY));
-        }
-        // It must take over when the lease ends, since this turn may have set a timer.
-        state.wake_thread();
-    }
-
-    /// Learns that a caller is copying a long message.
-    pub fn note_bulk(&self) {
-        self.shared.bulk_until.store((now() + BULK_SPAN).0, Relaxed);
-    }
-}
-
-impl DriverState {
-    /// A panic stops the node, and so fails every connection.
-    fn unless_stopped(&self, work: impl FnOnce()) {
-        if !self.has_stopped.load(Relaxed)
-            && catch_unwind(AssertUnwindSafe(|| with_default_floats(work))).is_err()
-        {
-            self.has_stopped.store(true, Relaxed);
-        }
-    }
+/// Starts the thread, and gives `driver` to the node's callers too. If the node stops, `kept` is dropped.
+pub fn spawn(
+    driver: Arc<Mutex<Driver>>,
+    commands: Commands,
+    kept: impl Send + 'static,
+) -> io::Result<()> {
+    let (mut held, callers) = (driver.lock(), driver.clone());
+    let nics =
+        held.lent.nics().map(|it| it.as_fd().try_clone_to_owned()).collect::<io::Result<_>>()?;
+    let (poller, agent, news) =
+        (held.poller.0.try_clone()?, Agent::of(&held.interfaces), held.news.clone());
+    drop(held);
+    let try_turn = move |reads| _ = callers.try_lock().map(|mut it| it.turn(reads, ACK_DELAY));
+    let state = commands.shared.clone();
+    state.try_turn.get_or_init(|| Box::new(try_turn));
+    let mut thread = Thread { driver, commands, poller, nics, agent, agent_at: Time::ZERO, news };
+    let run = move || {
+        state.unless_stopped(|| event_loop::run(&mut thread, &mut Polling::of_plugin()));
+        drop(kept);
+    };
+    std::thread::Builder::new().name("graywire".into()).spawn(run).map(drop)
 }
 
 impl Thread {
-    /// Gives `driver` to the node's callers too.
-    pub fn new(mut driver: Driver, commands: Commands) -> io::Result<Self> {
-        let nics = driver.lent.nics().map(|it| it.as_fd().try_clone_to_owned());
-        let thread = Self {
-            nics: nics.collect::<io::Result<_>>()?,
-            poller: driver.poller.0.try_clone()?,
-            agent: Agent::of(&driver.interfaces),
-            agent_at: Time::ZERO,
-            news: driver.news.clone(),
-            commands,
-        };
-        *thread.commands.shared.driver.lock() = Some(driver);
-        Ok(thread)
-    }
-
-    /// Returns only if the node has stopped.
-    pub fn run(mut self) {
-        let state = self.commands.shared.clone();
-        state.unless_stopped(|| event_loop::run(&mut self, &mut Polling::of_plugin()));
-    }
-
     fn with_driver<T>(&self, work: impl FnOnce(&mut Driver) -> T) -> ControlFlow<(), T> {
-        let mut driver = self.commands.shared.driver.lock();
-        let driver = driver.as_mut().filter(|_| !self.commands.has_stopped());
-        driver.map_or(ControlFlow::Break(()), |it| Continue(work(it)))
+        let mut driver = self.driver.lock();
+        if self.commands.has_stopped() {
+            ControlFlow::Break(())
+        } else {
+            Continue(work(&mut driver))
+        }
     }
 
     /// Sleeps until one of the `sources` is readable, the agent speaks, or it is time to `wake`.

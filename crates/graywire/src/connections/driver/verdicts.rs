@@ -61,7 +61,7 @@ impl Driver {
     }
 
     /// Takes an operator's order, for the whole machine.
-    pub(in crate::connections) fn drain(&mut self, link: usize, is_drained: bool, version: u64) {
+    pub fn drain(&mut self, link: usize, is_drained: bool, version: u64) {
         let (symptom, direction) = (Symptom::Drained, Direction::Both);
         let fault = LinkFault { symptom, direction, loss_ppm: 0, delay_us: 0, hold_ms: 0 };
         let word @ (source, _, fault) =
@@ -71,6 +71,9 @@ impl Driver {
             if let Some(verdict) = self.obey_verdict(link, word, true) {
                 log::write_verdict(&self.interfaces[link].name, None, verdict);
             }
+            // No turn is under way, and the sessions must tell their peers.
+            self.wake = Time::ZERO;
+            self.state.wake_thread();
         }
     }
 

@@ -7,8 +7,8 @@ use graywire_wire::{Key, Verdict, VerdictSource};
 use parking_lot::Mutex;
 
 use super::*;
-use crate::connections::Rendezvous;
 use crate::connections::connection::{Message, Part};
+use crate::connections::lending::Rendezvous;
 use crate::connections::session::tests::{NEAR, RAILS, ends};
 
 const STEP: Duration = Duration::from_micros(100);
@@ -205,6 +205,20 @@ fn two_servers_both_name_the_path_keep_off_it_and_take_it_back_when_it_is_mended
         ring.run(PROMISED);
         assert!(is_hidden || ring.bytes[0] > ring.bytes[1] / 100 * 95, "{:?}", ring.bytes);
     }
+}
+
+#[test]
+fn a_link_that_stays_gray_one_way_stays_out() {
+    let seeds = std::env::var("GRAYWIRE_TEST_SEEDS").map_or(1, |it| it.parse().unwrap());
+    let returns = (0..seeds).map(|seed| {
+        let mut ring = Ring::new(3, true, seed);
+        ring.strike([0.005, 0.0]);
+        ring.run(50 * PROMISED);
+        ring.rulings().iter().filter(|it| it.1.1.fault.is_none()).count()
+    });
+    let returns: usize = returns.sum();
+    println!("{returns} returns in {} s", 10 * seeds);
+    assert!(returns <= seeds as usize / 10);
 }
 
 #[test]

@@ -25,7 +25,7 @@ static PADDING: [u8; 9000] = [0; _];
 
 /// One of this side's interfaces, as one session finds it.
 #[derive(Default)]
-pub(in crate::connections) struct Rail {
+pub struct Rail {
     pub nic: NicId,
     /// Whether it awaits an answer that is overdue, and how often since then the peer has answered by another.
     is_silent: bool,

@@ -21,7 +21,7 @@ struct Pair {
 }
 
 /// A sender and a receiver on these `hosts`, with one connection.
-pub(in crate::connections) fn ends(hosts: [u8; 2]) -> [(Session, Arc<Connection>); 2] {
+pub fn ends(hosts: [u8; 2]) -> [(Session, Arc<Connection>); 2] {
     let greetings = [SENDER, RECEIVER].map(|rank| Greeting {
         token: rank.into(),
         number: 0,
