@@ -130,18 +130,16 @@ impl Links {
 
     fn review_link(&mut self, now: Time, link: usize, sessions: &mut [&mut Session]) {
         let fault = self.judge.fault(link);
-        let (is_out, was_dead) =
-            (fault.is_some(), fault.is_some_and(|it| it.loss_ppm == 1_000_000));
+        let is_out = fault.is_some();
         self.links[link].was_out = is_out;
         let (mut is_silent, mut has_losses, mut blame) = (false, false, None);
         for session in sessions.iter_mut() {
             // A far link that has been blamed explains the path. But it may be a lone witness's.
             let (server, counts) = (session.server(), is_out || session.is_witness_for(link));
             while let Some(it) = session.poll_counts(link) {
-                // What a dead link has lost is counted only once it works again.
-                if counts && !(was_dead && it.counts.lost > 0) {
-                    has_losses |= it.counts.lost > 0;
-                    self.judge.count(now, link, server, it.direction, it.counts);
+                if counts && let Some(counts) = as_evidence(it.counts, fault) {
+                    has_losses |= counts.lost > 0;
+                    self.judge.count(now, link, server, it.direction, counts);
                 }
             }
             let probed = session.report_probes(now, link);
@@ -194,6 +192,16 @@ impl Links {
             sessions[at].probe(link, frames.max(is_silent.into()));
         }
         self.stir(now);
+    }
+}
+
+/// What a dead link has lost is counted only once it works again, in a few long runs. Each frame of
+/// those would take 400 more to make up for.
+fn as_evidence(counts: FrameCounts, fault: Option<LinkFault>) -> Option<FrameCounts> {
+    match fault.filter(|it| counts.lost > 0 && it.symptom != Symptom::Lossy) {
+        Some(it) if it.loss_ppm == 1_000_000 => None,
+        Some(_) => Some(FrameCounts { lost: counts.lost.min(counts.runs), ..counts }),
+        None => Some(counts),
     }
 }
 
