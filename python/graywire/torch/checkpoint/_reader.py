@@ -2,25 +2,23 @@
 
 import bisect
 import contextlib
-import io
 import itertools
 import logging
 import os
 import pickle
-from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Literal
+from typing import Literal
 
 import torch.distributed as dist
 from torch.distributed.checkpoint import FileSystemReader, LoadPlan, LoadPlanner, Metadata
-from torch.distributed.checkpoint.filesystem import FileSystem
 from torch.distributed.checkpoint.metadata import StorageMeta
 from torch.futures import Future
 
 from graywire import GraywireError
-from graywire.torch._train.pieces import Bytes, size_of
+from graywire.torch._train.pieces import size_of
 from graywire.torch._train.records import ranks_by_name
 from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint._files import Pieces
 from graywire.torch.checkpoint._host import host_of
 from graywire.torch.checkpoint._memory import Memory
 from graywire.torch.checkpoint._ranks import Ranks
@@ -112,7 +110,7 @@ class Reader(FileSystemReader):
             if contents.files:
                 pieces = memory.fetch(contents.pieces(), ranks_by_name(memory.ranks.gather(ask)))
                 if needs <= pieces.keys():
-                    self.source, self.fs = "memory", _Files(contents.files, offsets, pieces)
+                    self.source, self.fs = "memory", Pieces(contents.files, offsets, pieces)
                 elif contents.later:
                     raise GraywireError(f"{self.memory} was damaged during this load. Load again")
             if memory.ranks.rank == 0:
@@ -120,41 +118,3 @@ class Reader(FileSystemReader):
             memory.host.latest = memory.folder
             memory.host.is_on_disk[memory.folder] = not contents.later
             return super().read_data(plan, planner)
-
-
-class _Files(FileSystem):
-    def __init__(
-        self, files: _disk.Files, offsets: dict[str, list[int]], pieces: dict[str, Bytes]
-    ) -> None:
-        self._files, self._offsets, self._pieces = files, offsets, pieces
-
-    @contextlib.contextmanager
-    def create_stream(self, path: Any, mode: str) -> Iterator[io.IOBase]:
-        name = Path(path).name
-        yield _File(self._files[name], self._offsets[name], self._pieces)
-
-
-class _File(io.RawIOBase):
-    """Only the pieces that are read need be there."""
-
-    def __init__(self, names: list[str], offsets: list[int], pieces: dict[str, Bytes]) -> None:
-        self._names, self._offsets, self._pieces, self._at = names, offsets, pieces, 0
-
-    def readable(self) -> bool:
-        return True
-
-    def seekable(self) -> bool:
-        return True
-
-    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        self._at = offset + (0, self._at, self._offsets[-1])[whence]
-        return self._at
-
-    def readinto(self, buffer: Any) -> int:
-        view, began = memoryview(buffer).cast("B"), self._at
-        while view and self._at < self._offsets[-1]:
-            index = bisect.bisect_right(self._offsets, self._at) - 1
-            part = self._pieces[self._names[index]][self._at - self._offsets[index] :][: len(view)]
-            view[: len(part)] = part.data
-            view, self._at = view[len(part) :], self._at + len(part)
-        return self._at - began

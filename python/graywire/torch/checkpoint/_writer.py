@@ -2,19 +2,15 @@
 
 import contextlib
 import dataclasses
-import io
 import logging
 import os
 import secrets
 import types
-from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-import numpy as np
 import torch.distributed as dist
 from torch.distributed.checkpoint import FileSystemWriter, Metadata, SavePlan, SavePlanner
-from torch.distributed.checkpoint.filesystem import FileSystem
 from torch.distributed.checkpoint.storage import WriteResult
 from torch.futures import Future
 
@@ -22,6 +18,7 @@ from graywire import GraywireError, _lease
 from graywire.torch._train.pieces import Bytes, cut, name_of, size_of
 from graywire.torch._train.records import ranks_by_name
 from graywire.torch.checkpoint import _disk
+from graywire.torch.checkpoint._files import Buffers
 from graywire.torch.checkpoint._host import Host, host_of, is_spare, lineage_of
 from graywire.torch.checkpoint._memory import Memory
 from graywire.torch.checkpoint._ranks import Ranks
@@ -80,7 +77,7 @@ class Writer(FileSystemWriter):
     ) -> None:
         super().__init__(_disk.folder_of(folder), sync_files=False)
         self.disk, self.memory, self.process_group = disk, Path(memory).absolute(), process_group
-        self.fs = self._buffers = _Buffers()
+        self.fs = self._buffers = Buffers()
 
     @property
     def _host(self) -> Host:
@@ -112,6 +109,7 @@ class Writer(FileSystemWriter):
         files: dict[str, Bytes] = {}
 
         def serialize() -> _disk.Files:
+            self._buffers.expect(plan)
             written.set_result(FileSystemWriter.write_data(self, plan, planner).wait())
             files.update(self._buffers.take())
             named = {k: [(name_of(x), x[0]) for x in cut([it])] for k, it in files.items()}
@@ -169,30 +167,3 @@ class Writer(FileSystemWriter):
         if why and not (self._host.has_warned or self._ranks.rank):
             _log.warning("saves of %s go to disk, and not to two hosts: %s", self._folder, why)
         self._host.has_warned = not self._kept.in_memory and (self._host.has_warned or bool(why))
-
-
-class _Buffer(io.BytesIO):
-    def close(self) -> None:
-        pass
-
-
-class _Buffers(FileSystem):
-    """Catches what PyTorch's writer would put in files."""
-
-    def __init__(self) -> None:
-        self._files: dict[str, _Buffer] = {}
-
-    def take(self) -> dict[str, Bytes]:
-        files, self._files = self._files, {}
-        return {name: np.frombuffer(it.getbuffer(), np.uint8) for name, it in files.items()}
-
-    @contextlib.contextmanager
-    def create_stream(self, path: Any, mode: str) -> Iterator[io.IOBase]:
-        yield (buffer := _Buffer())
-        self._files[Path(path).name] = buffer
-
-    def exists(self, path: Any) -> bool:
-        return False
-
-    def rename(self, path: Any, new_path: Any) -> None:
-        pass
