@@ -1,12 +1,14 @@
 """Checkpoints in the hosts' memory: no save that has returned is lost, and no other is loaded."""
 
 import atexit
+import ctypes
 import itertools
 import logging
 import os
 import random
 import shutil
 import signal
+import subprocess
 import sys
 from functools import partial
 
@@ -24,6 +26,7 @@ from training import init
 from graywire.torch.checkpoint import Reader, Writer, _disk, _memory, kept
 
 ROWS = 1200
+NEW_MOUNTS = 0x20000
 
 
 def whole(step):
@@ -204,6 +207,23 @@ def test_a_save_that_two_hosts_cannot_hold_goes_to_disk(site):
         1,
     )
     assert site.on_disk() == 3
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, to mount a file system")
+@pytest.mark.parametrize(
+    ("limit", "places"),
+    [("size=40m", [BOTH, MEMORY, MEMORY]), ("size=5m", [DISK] * 3), ("nr_inodes=8", [DISK] * 3)],
+)
+def test_a_small_file_system_is_not_filled(site, limit, places):
+    def script():
+        assert not ctypes.CDLL(None).unshare(NEW_MOUNTS)
+        site.memory.mkdir()
+        mount = "mount --make-rprivate / && mount -t tmpfs -o $0 tmpfs $1"
+        subprocess.run(["sh", "-c", mount, limit, site.memory], check=True)
+        found = site.saves(1, 2, 3)(), site.load()[0]
+        return *found, bool(site.pieces(site.memory.name))
+
+    assert site.run("AB", script) == (places, 3, places[0] == BOTH)
 
 
 def test_so_does_a_save_on_one_host(site):

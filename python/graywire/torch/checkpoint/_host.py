@@ -9,6 +9,7 @@ import contextlib
 import hashlib
 import logging
 import os
+import shutil
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -24,6 +25,7 @@ from graywire.torch.checkpoint import _disk
 _log = logging.getLogger("graywire")
 
 _LINEAGE, _LINK = "checkpoint_", "of"
+_SLACK = 2**30
 _hosts: dict[Path, "Host"] = {}
 os.register_at_fork(after_in_child=_hosts.clear)
 
@@ -73,6 +75,12 @@ class Host:
         with contextlib.suppress(OSError):
             (own.path / _LINK).symlink_to(folder)
         return own
+
+    def room(self) -> int:
+        """Loaders' workers and the job's own rings need the same memory, so some is left."""
+        if not (free := self.directory.room()):
+            return 0
+        return max(free - min(shutil.disk_usage(self.directory.base).total // 10, _SLACK), 0)
 
     def folders(self) -> set[Path]:
         """Those of which any process has left copies on this host."""

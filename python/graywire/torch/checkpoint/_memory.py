@@ -32,6 +32,7 @@ class Memory:
         """
         self.ranks, self.host, self.folder = ranks, host, folder
         self._paths: dict[str, Path] = {}
+        self._kept = kept or ()
         names, owned, seen = zip(*ranks.gather(self._look), strict=True)
         numbers = {name: at for at, name in enumerate(dict.fromkeys(names))}
         self.servers = [numbers[it] for it in names]
@@ -43,12 +44,12 @@ class Memory:
         heirs = {key: seers[key][at % len(seers[key])] for at, key in orphans}
 
         def take_stock() -> tuple[list[str], int, int]:
-            self._own.keep(needed := {*wanted, *(kept or ())})
+            self._own.keep(needed := {*wanted, *self._kept})
             for key in (it for it, heir in heirs.items() if heir == ranks.rank):
                 self._own.absorb(self._paths[key])
             if kept is not None:
                 self._own.keep(needed)
-            return self._own.holdings(wanted), host.directory.room(), self._own.spent_bytes()
+            return self._own.holdings(wanted), host.room(), self._own.spent_bytes()
 
         rows = ranks.gather(take_stock)
         self.holders = ranks_by_name(it[0] for it in rows)
@@ -71,6 +72,9 @@ class Memory:
             have = {it: [*dict.fromkeys(owners[it] + self.holders.get(it, []))] for it in owners}
             self._spread(have, keepers, {}, own)
         self._recount()
+        if not self.copies(owners):
+            self._own.keep(self._kept)
+            self._own.drop_spent()
 
     def fetch(self, names: Collection[str], takers: Holders) -> dict[str, Bytes]:
         """Makes the lost copies of ``names`` again. Returns this rank's pieces, if they came sound."""
