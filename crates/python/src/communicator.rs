@@ -14,7 +14,7 @@ use crate::error::{in_range, parse, raise};
 use crate::handle::{Handle, SIGNAL_PERIOD, interruptibly};
 use crate::memory::{Memory, PinnedBuffers};
 use crate::standing::Standing;
-use crate::{suspects, tensors, unwinding, watch};
+use crate::{late, suspects, tensors, unwinding, watch};
 
 /// One rank's end of a group of ranks.
 #[pyclass(frozen)]
@@ -400,6 +400,10 @@ impl Communicator {
 
     fn report_suspects(&self, py: Python<'_>, pipe: PathBuf, template: String) -> PyResult<()> {
         Ok(py.detach(|| suspects::report(&self.0, &pipe, template))?)
+    }
+
+    fn explain_lateness(&self, py: Python<'_>) {
+        py.detach(|| late::explain(&self.0));
     }
 
     fn give_up(&self, py: Python<'_>) {

@@ -11,6 +11,7 @@ mod exit_status;
 mod handle;
 mod hooks;
 mod keys;
+mod late;
 mod launch;
 mod memory;
 mod pending;
