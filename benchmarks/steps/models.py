@@ -48,7 +48,7 @@ def _llama(training: Training) -> tuple[nn.Module, list[nn.Module]]:
         "num_key_value_heads": training.width // HEAD // 2,
         "use_cache": False,
     }
-    model = transformers.AutoModelForCausalLM.from_config(  # type: ignore[no-untyped-call]
+    model = transformers.AutoModelForCausalLM.from_config(
         transformers.AutoConfig.for_model("llama", **config)
     )
     return model, list(model.model.layers)
