@@ -10,10 +10,18 @@ Under NCCL an asynchronous call is a kernel, so code may synchronize the device 
 | **The host waits, inside PyTorch's `synchronize`** | Nothing waits on the device, so nothing can deadlock there. It can raise | Another library's `cudaDeviceSynchronize` does not cover the call |
 
 Neither gate can tell the program that a call has failed: the device would move on, and the program would read its input as a result. NCCL's answer is to end the process.
-So a gate would need the host's part as well. The deadlocks in the table are reasoned, and none was measured: `designs/stream-gate.py` is a trial of the first option's, and has never run.
+So a gate would need the host's part as well. The design was chosen with no GPU at hand, and `designs/stream-gate.py` later measured the first option's deadlocks on an H200.
+With one hardware queue the copy waited behind the gate in all five cases, until the trial opened it after 3 s. With eight it did so for a strided result, and while the program emptied PyTorch's cache.
 
-No GPU could be had, which also spoke for the design that leaves nothing waiting on the device. All of it has met only the stand-in for streams and events in `test_gpu_waits.py`.
-`test_cuda_synchronize.py` has never run. The two functions that are called in CUDA's runtime have been found there by name, and have never succeeded. Every call on a CUDA tensor now needs them, so run `scripts/test-gpu` before a release.
+On that GPU, with PyTorch 2.11 and `9fe4f9d0`:
+
+| Tests | Result |
+|---|---|
+| The kernel's | 17 passed |
+| `test_cuda*.py`, with those of `synchronize` and both of `train` | 24 passed. The three cases of [Z3202](bugs/README.md) failed, as before |
+| `test_arena.py`, `test_cuda.py` and `test_cuda_synchronize.py`, with sums on the GPU | 23 passed, 2 were skipped and one failed ([GP6](bugs/GP6-sums-on-the-gpu-spoil-a-capture.md)) |
+
+The rest of `scripts/test-gpu` was not run.
 
 The wrapper is on `torch._C._cuda_synchronize` and `_accelerator_synchronizeDevice`, since a program may have imported `synchronize` by name before the backend was loaded.
 
