@@ -194,6 +194,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [BK3: The upgrade step said that clocks, dated folders and drawn seeds need nothing](BK3-the-upgrade-step-excuses-too-much.md).
 - [BK4: A setting passes for a clock's reading or a dated path](BK4-a-setting-passes-for-a-clock-or-a-dated-path.md).
 - [BK5: A chosen path passes for a dated one of the same name](BK5-a-path-has-a-dated-namesake.md).
+- [BK6: A replacement cuts its digest otherwise, and the next recovery is refused](BK6-a-replacement-cuts-its-digest-otherwise.md).
 - [BU9: Another user keeps a keyless job's ranks apart](BU9-another-user-keeps-keyless-ranks-apart.md).
 - [BU23: No new host joins while the endpoint's host is down](BU23-no-host-joins-while-the-endpoint-is-down.md).
 - [BU10, BU40, BU41: The README overstated, and fuzz targets lay in a patch](BU40-the-readme-overstated.md).

@@ -15,7 +15,7 @@ import torch.distributed as dist
 from plain_loop import Trial
 from test_train_internals import fitting, layers
 from torch.nn.parallel import DistributedDataParallel
-from training import init
+from training import Drill, assert_same_bits, init
 
 import graywire.torch
 from graywire.torch import Refused, Run, train
@@ -250,3 +250,20 @@ def test_bk2_any_change_to_a_step_that_had_ended_is_refused(tmp_path, script):
     trial.run("harmed", stop=12)
     shutil.rmtree(tmp_path / "memory1")
     assert all("step 11 gave other bits" in str(it) for it in trial.run("harmed"))
+
+
+def test_ranks_that_a_recovery_has_joined_cut_their_digests_alike(tmp_path, monkeypatch):
+    """The survivors have come to a number of slices that stays, and a replacement begins with one."""
+
+    def script(trip):
+        def build():
+            def step(n):
+                trip("step", n), dist.barrier(), table.add_(1)
+
+            return Run(step, {"table": (table := torch.zeros(3 * 2**20))})
+
+        return build
+
+    monkeypatch.setattr("graywire.torch._train.loop._DIGESTS_SHARE", 1e-9)
+    scripts = {"sliced": (script, [(1, "step", 9, "rank"), (2, "step", 11, "host")])}
+    assert_same_bits(Drill(tmp_path, scripts).run()["sliced"])

@@ -57,6 +57,8 @@ class History:
         kinds = gather(hash(own := frozenset(kept.union(*rows))))
         told = gather(own if kinds.index(kinds[rank]) == rank else ())
         self.rows.clear()
+        # All ranks must cut their digests alike, and a replacement knows no earlier number.
+        self._slices = 1
         for it in (found := set[Row]().union(*told)):
             self.rows[it.step].add(it)
         if found - kept:
@@ -82,8 +84,8 @@ class History:
             self._append({row})
         if (excess := min(took / max(allowed, 1), size / few)) > 1:
             self._slices = slices * 2 ** math.ceil(math.log2(excess))
-        elif excess <= 0.5:
-            self._slices = max(slices // 2, 1)
+        else:
+            self._slices = slices if excess > 0.5 else max(slices // 2, 1)
         return saves > 0
 
     def forget(self, before: int) -> None:
