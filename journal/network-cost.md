@@ -26,3 +26,98 @@ Its 39,000 system calls were mostly the polls of ranks that had nothing to do. A
 The network takes 14 ms for 39.5 MB each way, which is 2.8 GB/s.
 
 **With a stock kernel's buffers a call took three times as long,** and on 2 x 8 five times (123 ms against 23). Three senders shared 104 KiB, so no train was ever sent.
+
+**A small call's cost is not the transport's.** The root of 4 x 1 spends 130 us on a call of 4 KiB: 38 in the kernel's sending, 7 in the transport and 1 on tags. On 2 x 8 the transport took 15 us of 218,
+mostly to ask eight NICs whether they had anything to send. An idle NIC is now passed over, which was not timed by itself.
+
+### The kernel's floor
+
+[`network-cost-floor.c`](network-cost-floor.c) sends bursts of eight packets across a bridge and reads them back, on one thread. The figures are us for each packet, sending and receiving.
+
+| | 100 bytes | 53 KB, MTU 9,000 | 60 KB, MTU 1,500 | The same with no offload |
+|---|--:|--:|--:|--:|
+| Copied | 6.7 + 0.8 | 10.1 + 3.2 | 12.8 + 3.9 | 145 + 39 |
+| Copied, by a connected socket | 6.2 + 0.8 | 9.7 + 3.5 | 10.2 + 3.7 | 137 + 37 |
+| **Spliced in three calls, as Graywire does** | | 10.2 + 3.0 | 10.8 + 3.4 | 131 + 42 |
+| Connected, with the head spliced too, and one `vmsplice` for the burst | | 8.2 + 2.9 | 8.8 + 3.3 | 136 + 45 |
+
+In a job a piece takes 11.2 + 5.8 us, since its receiver reads it from memory. So connected sockets could save 2 us of the 36 that a rank spends on each piece.
+They were not built. One that shares the NIC's port also takes its peer's arrivals, and each must then be read by itself. One on another port meets firewalls.
+
+## Removing the cliff
+
+| Option | For | Against |
+|---|---|---|
+| `SO_RCVBUFFORCE` | One line | It needs a privilege, which most users lack |
+| Smaller pieces, or trains of part of a piece | Any window will do | More packets, and a packet's fixed cost is 6 us of 10 |
+| A connected socket for each peer | A buffer each, as with TCP | Hundreds of descriptors, and a read for each |
+| **A few sockets on the port, chosen by the sender's address** | No privilege and no change on the wire. A sender's frames stay in order | Up to 12 more descriptors for each NIC in use and each thread. One sender still has one buffer |
+
+Those sockets are *lanes* (`net/src/lanes.rs`). The receiver shares each out by itself, so a grant is of one lane. Three more things were needed, and they were timed only together:
+
+- Senders may fill 208 KiB of a stock socket, and not 104. The kernel doubles what it is asked for, and a train has next to no overhead.
+- A train may fill a window that only the grant holds down. So three senders can share a lane.
+- Trains needed a NIC's window of 512 KiB, as a sign of a fast link. A window grows only while it is the limit, so behind small buffers it never did. 224 KiB, which is its first size, now does while no queue stands.
+
+With four senders in a lane a flow goes by single frames. Those had a HighwayHash each, at 6.7 GB/s. They now have AEGIS too, which the transport's only other MAC was.
+Cargo also fills its datagrams, for 9% fewer at MTU 1,500, and datagrams that come one by one are read 32 at a time.
+
+25 MiB on 32 idle cores of an EPYC with no AVX-512, with defaults and every element checked. These are the ms of three alternating runs, of `ebf65adf` and of `550f4fed` with idle switches. Whole runs differed by a third.
+
+| | Buffers | Before | After |
+|---|---|---|---|
+| 4 x 1, one core | 4 MiB | 40.2, 37.3, 35.7 | 31.9, 45.0, 37.5 |
+| | **208 KiB** | 84.7, 136, 99.5 | **32.8, 42.9, 37.6** |
+| The same at MTU 1,500 | 4 MiB | 43.3, 38.0, 45.5 | 33.1, 43.6, 38.0 |
+| | **208 KiB** | 131, 96.1, 99.3 | **34.4, 41.9, 38.7** |
+| 4 x 1, three cores | 4 MiB | | 16.9, 17.6, 18.0 |
+| | **208 KiB** | 57.8, 63.3, 54.1 | **17.1, 21.4, 15.8** |
+| 2 x 8, eight cores a host | 4 MiB | 37.9, 36.8, 40.2 | 28.6, 34.6, 35.4 |
+| | **208 KiB** | 97.7, 97.6, 97.9 | **30.8, 44.5, 30.7** |
+| The same at MTU 1,500 | 4 MiB | | 32.5, 31.3, 42.7 |
+| | **208 KiB** | 97.9, 99.7, 99.9 | **41.4, 33.5, 40.0** |
+| 16 x 1, one NIC | 4 MiB | | 74.0, 58.9, 59.7 |
+| | **208 KiB** | 579, 609, 573 | **62.7, 58.1, 61.7** |
+| 2 x 1, one NIC | 4 MiB | | 23.8, 24.9, 26.4 |
+| | **208 KiB** | | **24.5, 24.8, 23.9** |
+| 4 x 1, 12 MiB, MTU 1,500, no offload | 208 KiB | 112, 100, 140 | 77.1, 80.0, 88.4 |
+| 4 x 1, every link loses 0.5%, no offload or detector | 4 MiB | 72.6, 95.2, 70.9 | 69.0, 68.8, 72.7 |
+| 4 x 1, 12 MiB, links of 1 Gbit/s, no detector | 4 MiB | 80.5, 80.9, 80.4 | 80.9, 80.6, 80.3 |
+| 2 x 8, two cores a host, unchecked | 4 MiB | 94.3, 110, 106 | 90.7, 85.5, 113 |
+
+With no offload, a stock socket overflowed up to three times in a call's 14,000 datagrams, since small datagrams have more overhead. It had not before.
+
+## What gained nothing
+
+[`network-cost-variants.patch`](network-cost-variants.patch) has each. They ran in the same series.
+
+| Option | Without | With |
+|---|---|---|
+| Acknowledge at the end of the turn, and not in the next: 4 x 1, 208 KiB | 32.8, 42.9, 37.6 | 34.5, 51.2, 36.4, and 15% more packets |
+| Set "don't fragment", which spares the kernel a shared counter | 31.9, 45.0, 37.5 | 32.4, 41.6, 33.2. That may be 5%, but a path with a smaller MTU would then drop frames |
+| Copy, and do not splice | 31.9, 45.0, 37.5 | 31.4, 52.0, 42.2 |
+| Trains from a window of 128 KiB, queue or none: 1 Gbit/s | 80.9, 80.6, 80.3 | 80.5, 80.3, 80.0 |
+| No nap after a turn with no input: processor ms at 60 Mbit/s | 48, 46, 43 | 41, 42, 39 |
+| The same at 1 Gbit/s | 35, 34, 34 | 40, 39, 38 |
+
+## Ranks that are short of cores
+
+A frame is dated when its batch is begun. A sender that then lost its core read the wait as a queue. In `transport/tests/trains.rs`, 3 ms in every turn leave a standing queue, so sums are packed, workers stop and the thread naps.
+**The guess that windows collapse was wrong:** the throttle takes such a queue for another sender's, and undoes its cuts. The driver now says how long each batch was held up (`transport/src/departures.rs`).
+One unanswered probe also ended trains, so a receiver that was late was sent dearer frames. It no longer does.
+
+No storm of repeats was found here. Four ranks on each core took 4.7 times as long as one (4 x 4, 144 ms against 30.5), and sent the same bytes. With a host's ranks stopped at random for half of the time, 7% more were sent.
+The [second copies on 500 servers](where-the-time-goes.md) were not reproduced: there the kernel's own dates are late too, and this kernel has no `netem`.
+
+**The first form of that fix starved TCP.** It took all of a batch's time off the delay, and so also the processor's time for sending, which is 1 ms with no offload.
+Beside one TCP flow on such links of 1 Gbit/s, where processors and not links were the limit, the job then saw no queue and started its workers. The flow's 311, 309 and 325 Mbit/s became 136, 85 and 86.
+Only the wait for a core is taken off now. Where links were the limit neither form changed anything: at 200 Mbit/s the flow had 96, 101 and 97 before, and 114, 87 and 85 with the first form.
+
+## What stands in the way
+
+- **A packet's trip through the kernel:** 17 us of a piece's 36 on 4 x 1. UDP's packets end at 64 KiB, and connected sockets would save 2.
+- **With no offload,** 166 ms of 194 are the kernel's, at 5.5 us for each datagram. Gloo took three times as long on such links (16 MiB on 4 x 1: 865 ms against 280, one run).
+- **On slow links a rank wakes twice a millisecond,** since it aims for a queue of 2 ms. At 60 Mbit/s that is a fifth of a core, at 85 us for each cold turn. Longer naps need a longer queue.
+- **A train of two packets is copied together,** which is 1% of a call on 2 x 8. To receive it in place was not built.
+- **An all-to-all among more than four servers of several ranks** still puts each server's senders in one lane, and so goes by frames on a stock kernel. NCCL's plugin has no lanes.
+- **Bursts of large probes overflow a stock socket** whose rank is short of a core, 4 to 15 times in a call. They did so before, and never with the detector off.
