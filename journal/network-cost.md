@@ -59,7 +59,8 @@ Those sockets are *lanes* (`net/src/lanes.rs`). The receiver shares each out by 
 - A train may fill a window that only the grant holds down. So three senders can share a lane.
 - Trains needed a NIC's window of 512 KiB, as a sign of a fast link. A window grows only while it is the limit, so behind small buffers it never did. 224 KiB, which is its first size, now does while no queue stands.
 
-With four senders in a lane a flow goes by single frames. Those had a HighwayHash each, at 6.7 GB/s. They now have AEGIS too, which the transport's only other MAC was.
+With four senders in a lane a flow goes by single frames. Those had a HighwayHash each, at 6.7 GB/s. They now have AEGIS too, if their sender's processor has AES.
+At first AEGIS replaced HighwayHash outright. But its library needs AES and AVX, which virtual machines may hide, and emulated guests without AVX then sent 14 packets a second. Such a host now sends no trains either.
 Cargo also fills its datagrams, for 9% fewer at MTU 1,500, and datagrams that come one by one are read 32 at a time.
 
 25 MiB on 32 idle cores of an EPYC with no AVX-512, with defaults and every element checked. These are the ms of three alternating runs, of `ebf65adf` and of `550f4fed` with idle switches. Whole runs differed by a third.

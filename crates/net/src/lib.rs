@@ -125,6 +125,17 @@ pub fn datagram_bytes(mtu: usize, address: SocketAddr) -> usize {
     mtu.min(u16::MAX.into()).saturating_sub(headers)
 }
 
+/// Whether AEGIS has the instructions that it needs, which some virtual machines hide. Without them it is far
+/// slower than single frames are.
+fn has_quick_aes() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("aes") && is_x86_feature_detected!("avx");
+    #[cfg(target_arch = "aarch64")]
+    return std::arch::is_aarch64_feature_detected!("aes");
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+    false
+}
+
 impl UdpNic {
     fn new(
         socket: DatagramSocket,
@@ -232,7 +243,9 @@ impl UdpNic {
             if !self.is_blocked() && !engine.carrier(index).is_due(now) {
                 return false;
             }
-            engine.carrier(index).allow_trains();
+            if has_quick_aes() {
+                engine.carrier(index).allow_trains();
+            }
             engine.carrier(index).handle_departure(graywire_os::now());
         }
         if !self.is_blocked() {

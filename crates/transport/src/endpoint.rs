@@ -97,7 +97,8 @@ impl Endpoint {
         &mut self.context.digests
     }
 
-    /// Lets large messages go as trains, which only a driver that sends straight to the peer can carry.
+    /// Lets large messages go as trains, which only a driver that sends straight to the peer can carry. It
+    /// vouches that AES is quick here, so single frames are then digested by AEGIS too.
     pub fn allow_trains(&mut self) {
         self.context.allows_trains = true;
     }

@@ -24,6 +24,7 @@ const ASK: u8 = 1 << 3;
 const BACKLOGGED: u8 = 1 << 4;
 const BARE: u8 = 1 << 5;
 const DETOUR: u8 = 1 << 6;
+const AEGIS: u8 = 1 << 7;
 
 /// All of a frame that has none of the optional fields, but for its payload.
 const LEAST_OVERHEAD_BYTES: usize = HEADER_BYTES + 11 + TRAILER_BYTES;
@@ -63,6 +64,8 @@ pub(crate) struct Segment<'a> {
     pub bare: bool,
     /// Acknowledgements do not reach the sender, which wants copies by other NICs.
     pub detour: bool,
+    /// Which digest of the payload its tag takes.
+    pub by_aegis: bool,
     /// The stream's origin plus the segment's place in it.
     pub number: u64,
     /// Counts the stream's transmissions, repeats included.
@@ -98,7 +101,12 @@ impl<'a> Segment<'a> {
         let body = &mut out[HEADER_BYTES..];
         let mut length = self.write_header(body);
         if self.is_tagged(config) {
-            let tag = signer.segment(signer.salted(stream), &body[..length], self.covered(config));
+            let tag = signer.segment(
+                signer.salted(stream),
+                &body[..length],
+                self.covered(config),
+                self.by_aegis,
+            );
             body[length..][..TAG_BYTES].copy_from_slice(&tag);
             length += TAG_BYTES;
         }
@@ -119,7 +127,8 @@ impl<'a> Segment<'a> {
                 | flag(self.ask, ASK)
                 | flag(self.backlogged, BACKLOGGED)
                 | flag(self.bare, BARE)
-                | flag(self.detour, DETOUR),
+                | flag(self.detour, DETOUR)
+                | flag(self.by_aegis, AEGIS),
         );
         out.put_u64_le(self.number);
         out.put_u16_le(self.serial);
@@ -143,6 +152,7 @@ impl<'a> Segment<'a> {
             backlogged: flags & BACKLOGGED != 0,
             bare: flags & BARE != 0,
             detour: flags & DETOUR != 0,
+            by_aegis: flags & AEGIS != 0,
             number: rest.try_get_u64_le().ok()?,
             serial: rest.try_get_u16_le().ok()?,
             stream: None,
@@ -187,6 +197,8 @@ impl Unverified<'_> {
     /// Whether the tag, if one is due, was made for this segment of `stream`.
     pub fn is_authentic(&self, config: &TransportConfig, signer: &Signer, stream: Salted) -> bool {
         let covered = self.segment.covered(config);
-        self.tag.is_none_or(|tag| *tag == signer.segment(stream, self.header, covered))
+        self.tag.is_none_or(|tag| {
+            *tag == signer.segment(stream, self.header, covered, self.segment.by_aegis)
+        })
     }
 }

@@ -27,6 +27,9 @@ use crate::{FlowId, HEAD_BYTES, Outbound, Recovery, TransportConfig};
 /// the search for the path's MTU would have made it smaller.
 const HOPELESS_SETBACKS: u32 = 5 * MAX_PROBES;
 
+/// HighwayHash has done with less than this before AEGIS has begun.
+const LEAST_AEGIS_BYTES: usize = 1024;
+
 /// What a sender knows that dies with its stream.
 struct StreamState {
     stream: StreamId,
@@ -304,6 +307,7 @@ impl Sender {
             backlogged: flight.flying_bytes() + self.backlog_bytes() > self.window.even_bytes(),
             bare,
             detour: context.detours.is_wanted(self.id.peer),
+            by_aegis: context.allows_trains && payload.len() >= LEAST_AEGIS_BYTES,
             number: origin.wrapping_add(place),
             serial,
             stream: named.then_some(stream.id),
@@ -350,6 +354,7 @@ impl Sender {
             backlogged: false,
             bare: true,
             detour: context.detours.is_wanted(self.id.peer),
+            by_aegis: false,
             number: origin.wrapping_add(flight.places().0),
             serial: flight.latest_serial(),
             stream: Some(stream.id),

@@ -2,13 +2,11 @@
 
 use aegis::aegis128x4::Aegis128X4Mac;
 use graywire_wire::{Key, Rank};
+use highway::{HighwayHash, HighwayHasher};
 use rustc_hash::FxHashMap;
 
 /// The size of a tag.
 pub(crate) const TAG_BYTES: usize = 8;
-
-/// SipHash has done with this much payload before AEGIS, which is far quicker on more, has begun.
-const SHORT_BYTES: usize = 256;
 
 /// How many of an endpoint's earlier processes are remembered. A forged frame is tried under each.
 const MOST_FORMER_SALTS: usize = 4;
@@ -49,7 +47,8 @@ impl Salted {
 /// Makes tags with the job's key.
 pub(crate) struct Signer {
     key: Key,
-    payload_key: [u8; 16],
+    aegis_key: [u8; 16],
+    highway_key: [u64; 4],
     /// Of the endpoints whose processes have one.
     pub salts: FxHashMap<Rank, u64>,
     /// Of the processes that those have replaced, the latest first.
@@ -58,8 +57,14 @@ pub(crate) struct Signer {
 
 impl Signer {
     pub fn new(key: Key) -> Self {
-        let payload_key = key.derive("payload key");
-        Self { key, payload_key, salts: FxHashMap::default(), former_salts: FxHashMap::default() }
+        let highway_key = [0, 1, 2, 3].map(|word| key.tag("payload key", &[&[word]]));
+        Self {
+            key,
+            aegis_key: key.derive("segment key"),
+            highway_key,
+            salts: FxHashMap::default(),
+            former_salts: FxHashMap::default(),
+        }
     }
 
     /// The stream as it is between the present processes.
@@ -91,14 +96,31 @@ impl Signer {
     }
 
     /// The tag of a segment's header and of as much payload as is to be covered.
-    pub fn segment(&self, stream: Salted, header: &[u8], payload: &[u8]) -> [u8; TAG_BYTES] {
-        if payload.len() <= SHORT_BYTES {
-            return self.key.tag("segment", &[&stream.name(), header, payload]).to_le_bytes();
+    ///
+    /// SipHash is the quickest to start, and takes the payload's digest. AEGIS makes that several times as fast as
+    /// HighwayHash does, but only on a processor that has AES. The header says whether it is `by_aegis`.
+    pub fn segment(
+        &self,
+        stream: Salted,
+        header: &[u8],
+        payload: &[u8],
+        by_aegis: bool,
+    ) -> [u8; TAG_BYTES] {
+        let tag = |digest: &[u8]| {
+            self.key.tag("segment", &[&stream.name(), header, digest]).to_le_bytes()
+        };
+        match payload {
+            [] => tag(&[0; 8]),
+            _ if by_aegis => {
+                // As a MAC, AEGIS may be used many times with one nonce. Its result is not even sent.
+                let mut mac = Aegis128X4Mac::<16>::new(&self.aegis_key);
+                mac.update(payload);
+                tag(&mac.finalize())
+            }
+            _ => tag(&HighwayHasher::new(highway::Key(self.highway_key))
+                .hash64(payload)
+                .to_le_bytes()),
         }
-        // As a MAC, AEGIS may be used many times with one nonce. Its result is not even sent.
-        let mut mac = Aegis128X4Mac::<16>::new(&self.payload_key);
-        mac.update(payload);
-        self.key.tag("long segment", &[&stream.name(), header, &mac.finalize()]).to_le_bytes()
     }
 
     /// The tag of a train's head, whose `fields` include the cargo's digest.

@@ -168,6 +168,7 @@ impl Manifest {
             backlogged: self.backlogged,
             bare: false,
             detour: self.detour,
+            by_aegis: false,
             number: self.number.wrapping_add(index as u64),
             serial: self.serial.wrapping_add(index as u16),
             stream: Some(self.stream),

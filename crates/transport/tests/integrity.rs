@@ -167,15 +167,19 @@ fn nothing_of_a_withdrawn_message_is_sent() {
     assert!(star.recording.unwrap().iter().all(|(to, _)| *to == 0));
 }
 
-/// Short payloads and long ones are tagged in different ways.
+/// Long payloads have another digest where trains are allowed.
 #[test]
 fn a_tag_covers_every_byte_of_its_payload() {
-    for bytes in [1, 256, 257, 1000] {
+    for (bytes, has_trains) in [(1, false), (1024, false), (1023, true), (1024, true)] {
         let [mut sender, mut receiver] =
             [0, 1].map(|rank| Peer::new(Links::LONG.config(rank, Recovery::Selective)));
+        if has_trains {
+            sender.endpoint.allow_trains();
+        }
         sender.endpoint.send(Time::ZERO, 1, 0, support::message(0, bytes), true);
         let mut frame = [0; 2048];
         let (_, length) = sender.endpoint.poll_frame(Time::ZERO, true, &mut frame).unwrap();
+        assert_eq!(frame[HEADER_BYTES] >> 7 == 1, has_trains && bytes == 1024);
         let mut deliver = |frame: &[u8]| {
             receiver.endpoint.handle_frame(Time::ZERO, &Frame::parse(&frame[..length]).unwrap());
             receiver.take_events();

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use aegis::aegis128x4::Aegis128X4Mac;
 use graywire_wire::frame::{HEADER_BYTES, TRAILER_BYTES, seal_on_path};
 use graywire_wire::{Frame, FrameKind, Rank};
+use highway::{HighwayHash, HighwayHasher};
 
 /// Where a message is going.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +48,7 @@ const NO_SALT: [u8; 8] = [0; 8];
 const URGENT: u8 = 1;
 const NAMED: u8 = 2;
 const FIRST: u8 = 4;
+const AEGIS: u8 = 128;
 
 /// Signs frames. It remembers each flow's stream, since tags cover that and few frames name it.
 #[derive(Default)]
@@ -138,16 +140,20 @@ fn sign_segment(stream: Vec<u8>, body: &mut [u8]) -> Option<()> {
     let flags = body.first().filter(|&flags| flags & (NAMED | URGENT) != 0)?;
     let has = |flag| usize::from(flags & flag != 0);
     let (is_urgent, header_bytes) = (has(URGENT) == 1, 11 + 8 * has(NAMED) + 52 * has(FIRST));
+    let by_aegis = has(AEGIS) == 1;
     let (header, rest) = body.split_at_mut_checked(header_bytes)?;
     let (tag, payload) = rest.split_first_chunk_mut()?;
-    let payload = if is_urgent { &*payload } else { &[] };
-    let mut mac = Aegis128X4Mac::<16>::new(&KEY.derive("payload key"));
-    mac.update(payload);
-    *tag = match payload.len() {
-        ..=256 => KEY.tag("segment", &[&stream, header, payload]),
-        _ => KEY.tag("long segment", &[&stream, header, &mac.finalize()]),
-    }
-    .to_le_bytes();
+    let payload_key = highway::Key([0, 1, 2, 3].map(|word| KEY.tag("payload key", &[&[word]])));
+    let digest = match is_urgent && !payload.is_empty() {
+        true if by_aegis => {
+            let mut mac = Aegis128X4Mac::<16>::new(&KEY.derive("segment key"));
+            mac.update(payload);
+            mac.finalize().to_vec()
+        }
+        true => HighwayHasher::new(payload_key).hash64(payload).to_le_bytes().to_vec(),
+        false => vec![0; 8],
+    };
+    *tag = (KEY.tag("segment", &[&stream, header, &digest])).to_le_bytes();
     Some(())
 }
 
