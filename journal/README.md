@@ -207,6 +207,8 @@ The older entries use names that the code has since exchanged for the field's ow
 - [hints.md](hints.md): what an error says when every rank answered.
 - [reading-the-script.md](reading-the-script.md): which of a script's values are its settings.
 - [three-rules-of-recovery.md](three-rules-of-recovery.md): every replayed step is compared, a snapshot yields to a checkpoint, and it misses on any doubt.
+- [checkpoints-in-memory.md](checkpoints-in-memory.md): a file in the folder names a save's pieces by digest, so memory cannot supply the wrong one.
+- [late-ranks-stack.md](late-ranks-stack.md): the rank that makes a call miss its deadline logs where it is.
 - [leaving-last.md](leaving-last.md): when a Python process leaves its jobs.
 - [forks-and-buffers.md](forks-and-buffers.md): how a forked child gets whole outputs.
 - [free-cables.md](free-cables.md): who is asked before a cable is called free.

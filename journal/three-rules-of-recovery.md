@@ -47,6 +47,16 @@ Both had the release build of `9fe4f9d0`'s native code. Two ranks trained a Llam
 So the two fixes cost about 3.7 ms a step, whatever its length: 0.3% of a step of 1.2 s, and 9% of one of 42 ms. Snapshots now give way down to 1%, which keeps the sum at 3% for steps of 300 ms or more.
 The snapshot that each checkpoint brings on is outside that sum, and was not timed. It restarts the spacing, so it adds at most one snapshot for each checkpoint. In a profile the generators took 0.4 ms and the objects 0.2, and most of the rest is Python's time for each tensor, which a native loop could remove.
 
+The generators then went through the same walk as other objects, in the place of Python's pickler, and PyTorch was no longer asked at each step whether there is a GPU. With none, it searches for the driver each time.
+For a Llama of 2.5 MB, in milliseconds of processor time with the timers' own, these are medians of 100 steps. Three pairs ran side by side, with the same native code as above.
+
+| | The digest | The all-reduce | Both, with the row's write |
+|---|---|---|---|
+| Before | 4.6, 4.3, 5.1 | 1.5, 2.8, 1.6 | 6.7, 7.3, 7.1 |
+| After | 3.9, 3.5, 2.7 | 1.5, 1.6, 1.7 | 5.7, 5.5, 5.1 |
+
+That wins back about 1.5 ms of the 3.7. Two noisier pairs before these showed a gain in one and a loss in the other. The all-reduce stays a call of PyTorch's, since a direct one would lack the group's deadline. It was not timed again after small calls began to ride on the votes.
+
 ### What no comparison can see
 
 The argument was this. Let a step keep a value outside `state`, and first use it at step 11. Lose the host at step 10. The value is gone, and step 11 has no earlier result to compare with.
