@@ -21,8 +21,8 @@ One rank of 4 x 1 on one core, 25 MiB of `bf16` at MTU 9,000, at `9fe4f9d0` with
 | **The call** | **22.6** | **66.6** | **194** |
 | Packets sent | 670 | 2,737 | 30,024 |
 
-**With large buffers the guesses were wrong.** Of 670 packets, 641 are pieces, so acknowledgements already ride on trains: the 17,000 small packets of an earlier count were probes.
-Its 39,000 system calls were mostly the polls of ranks that had nothing to do. A rank that owns one NIC of eight sends by that one, and reads the others by one `epoll_wait`.
+**With large buffers the guesses were wrong.** Of 670 packets, 641 are pieces, so acknowledgements already ride on trains. On 2 x 8 a rank sent 94 packets with the detector off, and 621 with it on.
+System calls are three for each train, and beyond that mostly the polls of ranks that have nothing to do. A rank that owns one NIC of eight sends by that one, and reads the others by one `epoll_wait`.
 The network takes 14 ms for 39.5 MB each way, which is 2.8 GB/s.
 
 **With a stock kernel's buffers a call took three times as long,** and on 2 x 8 five times (123 ms against 23). Three senders shared 104 KiB, so no train was ever sent.
@@ -101,18 +101,56 @@ With no offload, a stock socket overflowed up to three times in a call's 14,000 
 | No nap after a turn with no input: processor ms at 60 Mbit/s | 48, 46, 43 | 41, 42, 39 |
 | The same at 1 Gbit/s | 35, 34, 34 | 40, 39, 38 |
 
+## A second series
+
+This is `e69a2820` with idle switches, which has others' work on the detector and the data path too. The machine was of the same kind, but its host was busy.
+
+| ms | Buffers of 4 MiB | Of 208 KiB |
+|---|---|---|
+| 4 x 1 | 39.9, 36.4, 40.6 | 44.6, 39.5, 38.8 |
+| The same at MTU 1,500 | | 46.2, 40.8, 50.3 |
+| 2 x 8 | 33.5, 31.3, 38.3 | 37.5, 43.1, 37.0 |
+| The same at MTU 1,500 | 32.3, 35.1, 38.6 | 39.3, 38.5, 36.6 |
+| 8 x 4 | 78.7, 140, 80.0 | 64.3, 97.9, 80.0 |
+| An all-to-all of 8 MiB on 2 x 8 | 10.0, 13.5, 12.6 | 12.6, 17.7, 14.5 |
+| The same with one lane | | 14.4, 15.3, 16.0 |
+
+Among up to four servers of several ranks, the kernel's own hash chooses the lane, so that a server's ranks are told apart. The last two rows show that this gains little, if anything.
+
+On 16 x 1 a rank sends 1,240 packets for 800 pieces, since an acknowledgement seldom finds a train to its peer within 0.5 ms. To wait 2 ms gave 1,050 packets, and 62.8, 62.2 and 59.5 ms against 63.9, 70.1 and 61.7.
+To wait 0.125 ms gave 1,440. The longer wait was not kept, since it also delays the repair of a lost tail, and that was not measured. It is the next thing to try, for trains alone.
+
 ## Ranks that are short of cores
 
-A frame is dated when its batch is begun. A sender that then lost its core read the wait as a queue. In `transport/tests/trains.rs`, 3 ms in every turn leave a standing queue, so sums are packed, workers stop and the thread naps.
-**The guess that windows collapse was wrong:** the throttle takes such a queue for another sender's, and undoes its cuts. The driver now says how long each batch was held up (`transport/src/departures.rs`).
-One unanswered probe also ended trains, so a receiver that was late was sent dearer frames. It no longer does.
+One unanswered probe ended trains, so a receiver that was late was sent dearer frames. It no longer does. That was not timed by itself.
 
-No storm of repeats was found here. Four ranks on each core took 4.7 times as long as one (4 x 4, 144 ms against 30.5), and sent the same bytes. With a host's ranks stopped at random for half of the time, 7% more were sent.
+No storm of repeats was found. Four ranks on each core took 4.7 times as long as one (4 x 4, 144 ms against 30.5), and sent the same bytes. With a host's ranks stopped at random for half of the time, 7% more were sent.
 The [second copies on 500 servers](where-the-time-goes.md) were not reproduced: there the kernel's own dates are late too, and this kernel has no `netem`.
 
-**The first form of that fix starved TCP.** It took all of a batch's time off the delay, and so also the processor's time for sending, which is 1 ms with no offload.
-Beside one TCP flow on such links of 1 Gbit/s, where processors and not links were the limit, the job then saw no queue and started its workers. The flow's 311, 309 and 325 Mbit/s became 136, 85 and 86.
-Only the wait for a core is taken off now. Where links were the limit neither form changed anything: at 200 Mbit/s the flow had 96, 101 and 97 before, and 114, 87 and 85 with the first form.
+**A fix that lost.** A frame is dated when its batch is begun, so a sender that then loses its core reads the wait as a queue. The guess was that windows collapse. They do not: the throttle takes such a queue for another
+sender's, and undoes its cuts. But the queue counts as standing, and [`network-cost-departures.patch`](network-cost-departures.patch) takes the wait off each frame's delay.
+
+| | Without it | Taking off the whole batch's time | Only the wait for a core |
+|---|---|---|---|
+| 2 x 8 on two cores a host: ms | 93, 120, 108 | | **115, 128, 129** |
+| Its packets | 334, 352, 326 | | 399, 402, 445 |
+| 4 x 1, no offload: ms | 72, 78, 80 | 73, 91, 86 | 66, 79, 76 |
+| A TCP flow on links of 1 Gbit/s with no offload: Mbit/s | 323, 359, 374 | **136, 85, 86**, in the first series | 332, 307, 298 |
+
+The first form also hid the processor's time for sending. The job then saw no queue and started its workers, where processors and not links were the limit. The second was slower on crowded cores, probably since a thread that sees a queue naps, and so reads in batches.
+Both were on the main line for a while, and the series above have them. Neither is kept.
+
+## Beside TCP
+
+`beside_tcp.py --in-order --where switch`, for 4 s. These are the flow's Mbit/s.
+
+| Link and queue | `ebf65adf` | After |
+|---|---|---|
+| 200 Mbit/s, 256 KB | 96, 101, 97 | 114, 87, 85, with that fix's first form |
+| 1 Gbit/s, 64 KB | 302, 322, 310 | 349, 367, 450 |
+| 1 Gbit/s, 1.5 MB | 306, 307, 305 | 323, 359, 374 |
+| 3 Gbit/s with offload, 256 KB | 886, 676, 622 | 831, 820, 719, with its second form |
+| 3 Gbit/s with offload, 1.5 MB | 1,677, 1,844, 1,731 | 1,927, 1,622, 1,795, likewise |
 
 ## What stands in the way
 
@@ -120,5 +158,5 @@ Only the wait for a core is taken off now. Where links were the limit neither fo
 - **With no offload,** 166 ms of 194 are the kernel's, at 5.5 us for each datagram. Gloo took three times as long on such links (16 MiB on 4 x 1: 865 ms against 280, one run).
 - **On slow links a rank wakes twice a millisecond,** since it aims for a queue of 2 ms. At 60 Mbit/s that is a fifth of a core, at 85 us for each cold turn. Longer naps need a longer queue.
 - **A train of two packets is copied together,** which is 1% of a call on 2 x 8. To receive it in place was not built.
-- **An all-to-all among more than four servers of several ranks** still puts each server's senders in one lane, and so goes by frames on a stock kernel. NCCL's plugin has no lanes.
+- **An all-to-all among more than four servers of several ranks** still puts each server's senders in one lane, and so goes by frames on a stock kernel. That was not timed. NCCL's plugin has no lanes.
 - **Bursts of large probes overflow a stock socket** whose rank is short of a core, 4 to 15 times in a call. They did so before, and never with the detector off.

@@ -130,6 +130,6 @@ The pieces touch different files, so they can be done side by side. The first th
 | 4 | **A lost NIC.** Keep cells whole ([`data-path-turns.patch`](data-path-turns.patch)), and re-plan only if a queue stands on the remaining NICs. Measure it again first: the false queues may have been part of its cost | `plan/src/{cut,planner}.rs`, `engine/src/group/replan.rs` | 1.15 times a healthy step |
 | 5 | **One message for many local pieces:** a lent block, and a list of the tags and ranges in it. That serves a run of staged pieces, a whole lent input, and a share's results. A batch may wait only for credit on chunks before its first, or plans can deadlock. Then halve the pieces of `bf16`, so that a partial sum is one packet | `datapath/src/dataflow/`, `message.rs`, `config.rs` | The machinery takes under 5% |
 | 6 | **Delete what buckets replace.** Let the laboratory's workers allocate buckets, and remove leases, `Reader`, `Unreadable` and `shm/src/reach.rs`. Scale models and half of the old seeds read by offers, so their runs change. GPUs keep their offers. `SharedBuffer` stays until piece 3, since it has no copy out | `datapath/src/{offer,dealer}.rs`, `lab/lab`, `lab/sim/src/{memory,view,deferred}.rs` | `GRAYWIRE_PTRACER` does nothing |
-| 7 | **The network's cost:** connected sockets, and fewer probes under load. Trains need a window of 512 KiB, which a stock kernel's sockets and crowded cores both prevent | `net/`, `transport/src/tuning.rs`, `probe/` | Sending and receiving take under 30 ms in the first table |
+| 7 | **The network's cost,** which [network-cost.md](network-cost.md) takes up: connected sockets, and fewer probes under load. Trains need a window of 512 KiB, which a stock kernel's sockets and crowded cores both prevent | `net/`, `transport/src/tuning.rs`, `probe/` | Sending and receiving take under 30 ms in the first table |
 
 Nothing here was measured for a lone rank, for reduce-scatter or all-gather, or on more than two servers.

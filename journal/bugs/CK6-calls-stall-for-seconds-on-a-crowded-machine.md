@@ -10,4 +10,6 @@ The second time the store was down. Seven calls ended up to 1.02 s after their d
 **Cause.** Not traced. The load's own process was slow at both times, taking 0.5 to 1 s to read `/proc` for twelve ranks, so the machine is the likelier cause. But a sentinel on each core was never kept waiting for over 0.17 s.
 The same seed held on `7b8df9d9` and on `d48c39c7`, once each.
 
+The transport showed [no collapse and no storm of repeats](../network-cost.md#ranks-that-are-short-of-cores) on crowded cores. Three servers of four ranks, with a core each at a load of 170, made 60 timed calls in each of three jobs, and the slowest took under 2.4 times the median.
+
 **Fix.** None was tried. Record each thread's state and its wait for a core during such a load, to tell a stall of the kernel's from one of Graywire's.

@@ -25,12 +25,11 @@ mod source_ports;
 mod splice;
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use graywire_engine::{
     Detection, EndpointId, Engine, FrameCarrier, Outbound, Policy, Striping, Worker,
 };
-use graywire_os::{now, processor_time};
+use graywire_os::now;
 use graywire_plan::Layout;
 use graywire_shm::heap::SharedHeap;
 use graywire_wire::datagram::{self, Addressee, CarrierStalls, Envelope, Gaps};
@@ -49,8 +48,6 @@ use source_ports::SourcePorts;
 /// What a datagram of one frame holds beside its payload, at most. A probe of the path's MTU has just this much.
 const LONGEST_HEADERS_BYTES: usize =
     datagram::ENVELOPE_BYTES + datagram::PREFIX_BYTES + graywire_engine::MAX_SEGMENT_OVERHEAD_BYTES;
-
-const LARGE_BATCH_BYTES: usize = 16 << 10;
 
 /// Whatever has a carrier for each of a rank's interfaces.
 pub trait Carriers {
@@ -266,15 +263,8 @@ impl UdpNic {
                 Some((path, frame))
             });
         }
-        // The time that a small batch takes to send is not worth a system call.
-        let is_large = bytes >= LARGE_BATCH_BYTES;
-        let used_before = is_large.then(processor_time);
         if let Some(each) = timer.time(|| self.batch.send(&self.socket, &self.source_ports)) {
             engine.carrier(index).handle_sending_time(each);
-        }
-        if bytes > 0 && matches!(route, Destination::Direct(_)) {
-            let used = used_before.map_or(Duration::ZERO, |it| processor_time().saturating_sub(it));
-            engine.carrier(index).handle_departed(graywire_os::now() - used);
         }
         more || bytes >= most_bytes
     }

@@ -1,5 +1,6 @@
 use std::net::UdpSocket;
 use std::sync::Arc;
+use std::time::Duration;
 
 use graywire_engine::{Config, Network, NicMap};
 use nix::sys::socket::{setsockopt, sockopt};

@@ -8,7 +8,6 @@ use graywire_wire::{Rank, Time};
 
 use crate::backoff::Backoff;
 use crate::coupled::CoupledWindow;
-use crate::departures::Departures;
 use crate::detour::Detours;
 use crate::mtu::PathMtu;
 use crate::outage::Outage;
@@ -30,7 +29,6 @@ pub(crate) struct FlowContext {
     pub events: VecDeque<TransportEvent>,
     pub counters: Counters,
     pub link_free_at: Time,
-    pub departures: Departures,
     pub tally: Tally,
     pub streams: u32,
     pub backoff: Backoff,

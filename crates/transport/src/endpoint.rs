@@ -62,7 +62,6 @@ impl Endpoint {
                 events: VecDeque::new(),
                 counters: Counters::default(),
                 link_free_at: Time::ZERO,
-                departures: Default::default(),
                 tally: Tally::default(),
                 streams: 0,
                 backoff: Backoff::new(&config),
@@ -295,11 +294,6 @@ impl Endpoint {
     /// Learns when the frames written so far will have left, in a NIC that runs ahead of its wire.
     pub fn set_link_free_at(&mut self, time: Time) {
         self.context.link_free_at = time;
-    }
-
-    /// Learns that the frames which were to leave when their batch `began` were held up, by a wait for a core, until it `ended`.
-    pub fn handle_batch(&mut self, began: Time, ended: Time) {
-        self.context.departures.handle_batch(began, ended);
     }
 
     /// Learns when the kernel received the frames that follow. Their wait in a socket is then not taken for congestion.

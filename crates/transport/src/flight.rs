@@ -9,7 +9,6 @@
 //! again, and go-back-N sends everything from there on, since its receiver has kept none of it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use graywire_wire::Time;
 
@@ -54,8 +53,6 @@ pub(crate) struct AckSummary {
     pub echoed: Option<Time>,
     /// When it left the NIC.
     pub departed: Time,
-    /// How much later than that it may have been.
-    pub doubt: Duration,
     /// Segments found missing. Go-back-N learns of one for each rewind.
     pub lost: u32,
     pub lost_bytes: usize,

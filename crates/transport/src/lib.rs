@@ -19,7 +19,6 @@
 //! | `heap` | Where arriving messages are put |
 //! | `flight` | Finds the lost ones, under either [`Recovery`] |
 //! | `rtt`, `base_rtt` | Round trips: when to probe, and how much fills the path |
-//! | `departures` | The sender's own delays, which are no queue |
 //! | `shares`, `window` | Congestion control: the receiver's half and the sender's |
 //! | `throttle`, `heavy_loss`, `queue_target` | How a window answers to delay and loss |
 //! | `coupled` | One more window, over all of a NIC's flows |
@@ -44,7 +43,6 @@ mod config;
 mod context;
 mod counters;
 mod coupled;
-mod departures;
 mod detour;
 mod digests;
 mod endpoint;

@@ -170,10 +170,7 @@ impl CongestionWindow {
         let sent = news.echoed?;
         let feedback = Feedback {
             sent,
-            queueing: self
-                .base_rtt
-                .sample(now, now - sent, news.departed, ack.arrived)
-                .saturating_sub(news.doubt),
+            queueing: self.base_rtt.sample(now, now - sent, news.departed, ack.arrived),
             length: self.base_rtt.length(),
             target,
             frames: news.retired,

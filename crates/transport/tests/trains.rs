@@ -173,36 +173,6 @@ fn a_path_that_carries_frames_and_no_cargo_is_sent_ever_fewer_trains() {
     assert!(trains > 0 && 16 * trains < single, "{trains} and {single}");
 }
 
-/// The link has no queue. In every turn the sender loses its core for 3 ms between dating its frames and sending them,
-/// and the receiver answers only after as long again. Returns the pieces that a turn carries in the end, and whether
-/// the sender then sees a queue.
-fn with_waits_for_a_core(is_told: bool) -> (usize, bool) {
-    let (mut peers, mut now, mut token, mut before) = (pair(), Time::ZERO, 0, 0);
-    for turn in 0..60 {
-        while token < peers[0].delivered.len() as u64 + 20 {
-            peers[0].endpoint.send(now, 1, token, message(token, PIECE), false);
-            token += 1;
-        }
-        let wait = if turn < 10 { MS / 100 } else { 3 * MS };
-        let (items, sent_at) = (output(&mut peers[0], now), now + wait);
-        if is_told {
-            peers[0].endpoint.handle_batch(now, sent_at);
-        }
-        (before, now) = (peers[1].received.len(), sent_at + wait);
-        peers[1].endpoint.set_arrived_at(sent_at);
-        items.iter().for_each(|it| it.give_to(&mut peers[1], now));
-        output(&mut peers[1], now + MS).iter().for_each(|it| it.give_to(&mut peers[0], now + MS));
-        now = now + MS;
-    }
-    (peers[1].received.len() - before, peers[0].endpoint.has_standing_queue())
-}
-
-#[test]
-fn a_senders_wait_for_a_core_is_no_queue() {
-    let [told, untold] = [true, false].map(with_waits_for_a_core);
-    assert!(told.0 >= 16 && !told.1 && untold.1, "{told:?} and {untold:?}");
-}
-
 /// A stranger sees each item, and gets a changed copy in first. A head's CRC is no obstacle.
 #[test]
 fn forged_frames_change_nothing_and_stall_nothing() {

@@ -43,8 +43,7 @@ impl Sender {
     fn advance(&mut self, now: Time, context: &mut FlowContext, expected: u64, ack: &Ack<'_>) {
         let flight = &mut self.progress.flight;
         let flying_bytes = flight.flying_bytes();
-        let mut news = flight.acknowledge(expected, ack, context.config.recovery);
-        news.doubt = context.departures.doubt(news.departed);
+        let news = flight.acknowledge(expected, ack, context.config.recovery);
         self.probe_due &= flight.flying_bytes() > 0;
         if news.lost > 0 {
             self.probation.handle_loss(news.lost_with_trains > 0);
