@@ -23,6 +23,11 @@ use crate::strain::Strain;
 /// as long, or each would pay the sockets' system calls for a single piece.
 const SHARED_TURN_FACTOR: usize = 4;
 
+/// A window keeps a fast link busy for about this long. A longer round trip needs more windows.
+const WINDOW_TIME: Duration = Duration::from_millis(2);
+/// That many take 10 MB of a rank's memory for each link.
+const MOST_WINDOWS: usize = 8;
+
 /// How much may be done in one turn.
 pub struct Budget {
     /// Bytes that may be copied or reduced.
@@ -35,6 +40,8 @@ pub struct Budget {
     pub has_fast_links: bool,
     /// Whether this server has lost a link, and those that are left are full.
     pub misses_link: bool,
+    /// How many times the usual bytes must be on their way, because the paths are long.
+    pub stretch: usize,
 }
 
 /// One thread's way to the same thread of every other rank.
@@ -45,6 +52,7 @@ pub struct Links {
     /// Whether they have proved to keep up with the processor.
     pub(crate) are_proven: bool,
     strain: Strain,
+    stretch: usize,
 }
 
 impl Config {
@@ -121,7 +129,13 @@ impl Links {
         carry: impl FnMut(usize, FrameCarrier) -> Box<dyn RailCarrier>,
     ) -> Self {
         let multipath = config.multipath(heap, neighbours, now, carry);
-        Self { rank: config.rank, multipath, are_proven: false, strain: Strain::default() }
+        Self {
+            rank: config.rank,
+            multipath,
+            are_proven: false,
+            strain: Strain::default(),
+            stretch: 1,
+        }
     }
 
     /// A worker's links, which judge nothing and follow the engine's.
@@ -136,7 +150,7 @@ impl Links {
         let multipath = config.multipath(heap, board, now, carry).following();
         // Calls are dealt to workers only on fast links, unless those are emulated.
         let are_proven = config.network.rate.is_none();
-        Self { rank: config.rank, multipath, are_proven, strain: Strain::default() }
+        Self { rank: config.rank, multipath, are_proven, strain: Strain::default(), stretch: 1 }
     }
 
     /// An output whose sums and copies the processor does, in `heap`. All the carriers then use the
@@ -167,13 +181,17 @@ impl Links {
         let has_fast_links = are_fast || !config.network.has_wires;
         let is_alone = config.layout().members_of(config.layout().server_of(self.rank)).len() == 1;
         let factor = if has_fast_links && !is_alone { SHARED_TURN_FACTOR } else { 1 };
+        // An emulated network declares its delays, and its window allows for them.
+        let stretch = if sizes.processor_bound { self.stretch } else { 1 };
         let is_out = |&endpoint| !health.is_in_service(config.map.nic_of(endpoint));
         Budget {
             has_fast_links,
+            stretch,
             misses_link: self.strain.is_lasting()
                 && config.map.endpoints_of(self.rank).iter().any(is_out),
             work_bytes: factor * sizes.turn_bytes,
-            network_bytes: (windows * sizes.window_bytes).saturating_sub(undelivered_bytes),
+            network_bytes: (windows * stretch * sizes.window_bytes)
+                .saturating_sub(undelivered_bytes),
             // Packing is worth its processor time only if the links may be the limit.
             packing: match (self.may_be_full() && self.is_link_bound(), has_fast_links) {
                 (true, _) => Packing::Tight,
@@ -219,7 +237,12 @@ impl Links {
     /// Sends what the communicators have written.
     pub fn send(&mut self, now: Time, output: &mut Output) {
         if let bytes @ 1.. = std::mem::take(&mut output.fed_bytes) {
-            self.strain.note(bytes, self.is_link_bound());
+            let has_queue = self.is_link_bound();
+            self.strain.note(bytes, has_queue);
+            // A queue lengthens the round trip too, but then the link is busy already.
+            let windows = self.multipath.round_trip(now).div_duration_f32(WINDOW_TIME) as usize;
+            let is_full = has_queue || self.strain.is_lasting();
+            self.stretch = if is_full { 1 } else { windows.clamp(1, MOST_WINDOWS) };
         }
         for outgoing in output.messages.drain(..) {
             self.multipath.send(now, outgoing.class, outgoing.message);

@@ -39,6 +39,7 @@ impl Job {
                 let layout = Arc::new(self.layout.clone());
                 let mut planner = Planner::new(layout, self.options, &self.degraded);
                 let start = Cursor::dealing(shares).holding(holders.rotate_right(member) & 1 == 1);
+                let start = start.leading((holders.rotate_left(member) >> 30) as usize);
                 let (mut tasks, mut rest) = (Vec::new(), Some(start));
                 while let Some(cursor) = rest {
                     let (part, next) = planner.plan_part(member, &shape, cursor);
