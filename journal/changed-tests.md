@@ -1988,3 +1988,11 @@ Not yet read by another. The engine's job tests use a few bytes, so [their calls
 | `a_dead_nic_is_shown_in_status_and_is_taken_back_when_repaired` | The dead NIC's own host must log it, and its two peers must log no verdict. It was a peer that had to. The refusal of a drain is no longer expected | Stricter: a peer's line blamed a sound link. Drains work, and have a test of their own |
 | `a_nic_that_hangs_with_its_socket_full_is_found_to_be_silent` | The line need not end in `hold_ms=0 peer=10.1.0.3` | The verdict is now of the link, and has a hold-down |
 | `crates/rdma/tests/carrier/rendezvous.rs` | Its trusted pairs grant early, have empty messages too, and get their receipts from the product. Each write that lands is checked | That is now what a trusted fabric does. No seed, fault or limit changed |
+
+## The planner's digest, for pieces that begin at whole blocks
+
+Not yet read by another.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `crates/plan/tests/rounding.rs`, `DIGEST` | The digest of 1,500 plans | That of the same calls' new plans | It pins plans against the machine and its rounding mode, and [the plans changed](passes-and-waits.md#pieces-begin-at-whole-blocks). A new test shows that ordered sums did not |

@@ -46,7 +46,7 @@ We infer that the virtual cores are spread unevenly over groups of cores, each w
 | Summing inputs where they lie | 16 to 17 |
 | Staging past the cache, and summing | 22 to 28 |
 | Staging by ordinary stores, in rings of 0.9 or 3.5 MB | 25 to 37 |
-| The same in a ring of 0.2 MB, which fits the core's own cache | 34 to 45 |
+| The same in a ring of 0.2 MB, which fits the core's own cache | 26 to 45 |
 | Copying out, with all ranks at one place; at different places | 12 to 16; 18 to 19 |
 
 So the passes alone need about 78 ms for 128 MiB there, and the product took 156 with one thread a rank, of which 77 were those passes. Staging that stays in the cache gains nothing, since its reader is on another group of cores as often as not.
@@ -71,3 +71,65 @@ Milan, at `2149a797`. Each cell is Graywire's ms and then Open MPI's best.
 | 4 x 1 | 20, 24 | 11, 38; 0.48, 0.28 | 9.9, 13; 0.51, 0.27 | 10, 19; 0.70, 0.38 | 11, 13; 0.48, 0.25 |
 
 The worst gaps are under 3 MiB, and with many servers. There the sockets take most of the time: 29 ms of 84 on 8 x 4, and 66 of 110 on 32 x 1. A job that had made only calls of 3 MiB or less had never proved its links fast, so it packed its sums and staged shallowly.
+
+## Options that gained nothing
+
+Each was one switch within a job. The product keeps none.
+
+| Option | Where | ms, against the usual | Why, as we infer |
+|---|---|---|---|
+| Staging by ordinary stores | 8 x 4 on Milan, 25 MiB; 2 x 8 on Turin | 81 against 77 to 85; staging takes 5.5 against 3.8 | The stores wait for the last reader's copy of each line |
+| Pieces of 26 or 30 KB, so that a partial sum is one packet | The same two | 79 and 85; tasks and rings take 5.8 against 2.9 | What the packets save, the pieces cost |
+| Pieces of 107 or 214 KB | Turin, 100 MiB | Tasks and rings take 10.6 and 7.6 against 13.3, and the sockets 31 and 37 against 28.5 | Messages must be put together |
+| A lead of 0.5 or 3 MB for each channel; staging two to eight times as deep; turns of a half or four times the length | 8 x 4 on Milan | 77 to 84 | Nobody waits for those |
+| Reading past the cache, no prefetching, or four streams in a copy | Turin | Staging takes 3.8 to 4.2 against 3.8 | Writes are the limit |
+| Copying out in the order of the buffer | Turin | 4.9 against 4.7 | Pieces come in nearly that order already |
+| **Results written in place at once, with the staged copies as the undo log** | Turin: 2 x 4, 25 and 128 MiB; 2 x 8 | 28 against 25, 120 against 125; 49 against 39, 273 against 234 | The copy only moves, and the log is eight times a rank's share of the result |
+| A lead for each level of the trees | 64 simulated servers with links of 1 ms; and with stalls of 4 ms | 114 against 116; 43 against 41 | The links' window was the limit: see below |
+
+**Huge pages for the heaps** took 25 MiB from 32.4 and 32.1 ms to 29.5 and 30.5 on Milan, and 128 MiB from 157 and 151 to 155 and 153. They are not in the product: `MADV_COLLAPSE` may compact memory for longer than a turn may last,
+and the heap gives back single blocks, which splits such pages. It would need a thread of its own, and to cool whole huge pages.
+
+**One message for many local pieces was not built.** The sizes of piece above put all the work for pieces at 5 us each, or 7% of a rank's time, and the profile shows it spread over dozens of functions. Only the rings' part of that could go.
+Results cannot be joined at all, since each lies where its packet landed.
+
+**Wrong guesses.** The ramp and drain of a short call, and the commit, were expected to matter: all waiting together is an eighth of a rank's time. A rank already stages nothing for its own channel, and a final sum already reads the local terms and the remote sum in one pass.
+And the first profile had two thirds of the time in sums, since that build had no LTO and worked out a shuffle's table in the innermost loop. The tables are now constants.
+
+## What changed
+
+### A lost NIC changes no plan while links keep up
+
+One NIC is dead from the start. Milan, at `2149a797`, in ms for 25 and 128 MiB:
+
+| | Healthy | With a re-plan | With none |
+|---|--:|--:|--:|
+| 4 x 1, four NICs | 17.4, 81 | 25.4, 115 | 18.5, 83 |
+| 2 x 4 | 23.3, 105 | 24.8, 119 | 24.1, 113 |
+| 4 x 4 | 39.7, 183 | 44.7, 220 | 43.5, 209 |
+
+Routing leaves the link at once either way. [The earlier patch](data-path-turns.patch) had owners take turns at whole cells, which still gives the other servers more to sum. To ignore the loss is simpler, but would cost a third where fast links are full, and the root cannot see another server's queues.
+So each thread keeps an average of how much it sends into a standing queue (`datapath/src/strain.rs`). A member whose server has lost a link, and whose average is over a quarter, tells the root as it plans each call, until the plan knows of faults.
+In the simulator 2 x 4 re-plans at 1 and 5 Gbit/s, and not at 400. A fast link that drops and never queues is not seen to be full.
+
+The same average keeps a thread on proven links from packing or napping for one sighting of a queue. On the busy machine, naps had taken up to 8 ms of a call of 128 MiB, and each ended the caller's polling for the rest of that call. That part was not timed alone.
+
+### Shorter calls prove links fast
+
+Calls of 128 KiB for each local rank now count, where they needed 1 MiB. Such a call queues for a millisecond at 1 Gbit/s, and in the simulator that link still gets no workers.
+
+### Long paths get more windows
+
+A rank had 1.2 MB on its way for each link, whatever the path. That is now multiplied by the round trip over 2 ms, up to eight times, unless a queue stands. So is its lead.
+On 64 simulated servers with links of 10 Gbit/s and 1 ms, a call of 12 MB went from 115 ms to 73, where the bytes need 19. With links of 50 us it takes 22.4 as before, and with stalls 40.5 against 41.0.
+So this explains nothing of [the 500 machines](where-the-time-goes.md), whose links carried less than a window in a round trip.
+
+### Pieces begin at whole blocks
+
+Every piece used to end within a block of 256 elements, which was summed the slow way, and its copies began and ended within cache lines. On Turin those were about 2% of all samples.
+A small server's ranks now also take turns at the channels that are left over: three ranks carried eight as three, three and two. Neither moves an ordered sum's bits, and a ring with a fixed order keeps its old bounds. Neither was timed alone.
+
+### AVX2 lets the processor notice rounding
+
+Plain terms are added with no check, and the sticky *inexact* flag says whether any sum was rounded. That replaces the comparison of sizes, which proved nothing for `f16` or over 16 binades. A partial's plain layer is also read where it lies.
+A look at the flag takes 14 ns on Turin, so a first form that looked twice for each 64 elements spent two fifths of its kernel's time there. It now looks three times a block. Valgrind keeps no flags, so the kernel first tries one addition that must round.
