@@ -1989,10 +1989,11 @@ Not yet read by another. The engine's job tests use a few bytes, so [their calls
 | `a_nic_that_hangs_with_its_socket_full_is_found_to_be_silent` | The line need not end in `hold_ms=0 peer=10.1.0.3` | The verdict is now of the link, and has a hold-down |
 | `crates/rdma/tests/carrier/rendezvous.rs` | Its trusted pairs grant early, have empty messages too, and get their receipts from the product. Each write that lands is checked | That is now what a trusted fabric does. No seed, fault or limit changed |
 
-## The planner's digest, for pieces that begin at whole blocks
+## The planner's digest, and a re-plan for the wrong link
 
 Not yet read by another.
 
 | Test | Old | New | Why |
 |---|---|---|---|
 | `crates/plan/tests/rounding.rs`, `DIGEST` | The digest of 1,500 plans | That of the same calls' new plans | It pins plans against the machine and its rounding mode, and [the plans changed](passes-and-waits.md#pieces-begin-at-whole-blocks). A new test shows that ordered sums did not |
+| `campaign/demand.rs`, `a_server_is_spared_for_a_lost_link_only_if_its_other_links_are_full` | Any re-plan for one degraded server counted | Only one for the link that the test cuts counts, both where it must come and where it must not. Rates, seed and workload are unchanged | Its seed also drains a link of the other server at 1.3 ms, before the links have proved fast, and a re-plan for that is right. It failed once that re-plan met a call |

@@ -108,9 +108,9 @@ One NIC is dead from the start. Milan, at `2149a797`, in ms for 25 and 128 MiB:
 | 2 x 4 | 23.3, 105 | 24.8, 119 | 24.1, 113 |
 | 4 x 4 | 39.7, 183 | 44.7, 220 | 43.5, 209 |
 
-Routing leaves the link at once either way. [The earlier patch](data-path-turns.patch) had owners take turns at whole cells, which still gives the other servers more to sum. To ignore the loss is simpler, but would cost a third where fast links are full, and the root cannot see another server's queues.
+The last column had a switch, and the finished code was not timed on an idle machine. Routing leaves the link at once either way. [The earlier patch](data-path-turns.patch) had owners take turns at whole cells, which still gives the other servers more to sum. To ignore the loss is simpler, but would cost a third where fast links are full, and the root cannot see another server's queues.
 So each thread keeps an average of how much it sends into a standing queue (`datapath/src/strain.rs`). A member whose server has lost a link, and whose average is over a quarter, tells the root as it plans each call, until the plan knows of faults.
-In the simulator 2 x 4 re-plans at 1 and 5 Gbit/s, and not at 400. A fast link that drops and never queues is not seen to be full.
+In the simulator 2 x 4 re-plans at 1 and 5 Gbit/s, and not at 400. A link that is out of service does not count, since it keeps the last queue that it saw. A fast link that drops and never queues is not seen to be full.
 
 The same average keeps a thread on proven links from packing or napping for one sighting of a queue. On the busy machine, naps had taken up to 8 ms of a call of 128 MiB, and each ended the caller's polling for the rest of that call. That part was not timed alone.
 
@@ -133,3 +133,24 @@ A small server's ranks now also take turns at the channels that are left over: t
 
 Plain terms are added with no check, and the sticky *inexact* flag says whether any sum was rounded. That replaces the comparison of sizes, which proved nothing for `f16` or over 16 binades. A partial's plain layer is also read where it lies.
 A look at the flag takes 14 ns on Turin, so a first form that looked twice for each 64 elements spent two fifths of its kernel's time there. It now looks three times a block. Valgrind keeps no flags, so the kernel first tries one addition that must round.
+
+## Bytes, where links are the limit
+
+A partial sum's size over a result's, for `bf16` gradients of distilgpt2, each rank having read other text:
+
+| Terms | 2 | 4 | 8 | 16 |
+|---|--:|--:|--:|--:|
+| Quick | 1.15 | 1.25 | 1.40 | 1.53 |
+| Tight | 1.07 | 1.16 | 1.28 | 1.39 |
+
+So servers of eight ranks that pack tightly send 1.14 times an ordered sum's payload with one level of trees. At 512 servers an eighth of the partial sums have 64 terms or more, which would make it about 1.17. Those are computed from the sizes, and no race on limited links was run.
+
+## What stands in the way
+
+| Gap | The measurement | What could close it |
+|---|---|---|
+| Two servers | Staging, sums and the copy out are three fifths of what a rank does besides polling, and take what the passes alone take | Only fewer passes: buckets, and no copy out. Huge pages might give 7% at 25 MiB |
+| Many servers, lone ranks, and calls under 1 MiB | The sockets take a third to three fifths. On 4 x 1, a call of six packets a rank took 0.48 ms, and one of twelve 1.0 | Cheaper packets. Two servers could exchange partial sums and both finish them, which halves a short call's packets and hops |
+| Unequal servers | Every rank has as many threads as the most crowded server allows, so three ranks carry a server's traffic on three of its eight cores | Shares that are paired with threads by a table, and not by their numbers |
+| All-to-all | Every byte is staged and copied out, since a failed call must leave both buffers as they were | Lending a bucket's slices, which needs readers to have copied them before the commit |
+| **A slow server** | [Six of 500 set the pace](where-the-time-goes.md), and nothing moves work off them | Not built. At the trees' first level, a partial sum depends only on its own server. So an owner can add up for how long each child was the last, and tell the root of one that costs a quarter of a call. The plan then gives it 400 permille, at which it owns nothing. It needs a hold-down, since a spared server looks well, and the judge must not count it as a false reroute |

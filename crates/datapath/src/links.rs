@@ -6,7 +6,7 @@ use std::time::Duration;
 use graywire_multipath::{Board, Carrier, Multipath, MultipathConfig};
 use graywire_nic::{FrameCarrier, Monitoring, RailCarrier, Reachability, Watch};
 use graywire_sum::Packing;
-use graywire_topology::EndpointId;
+use graywire_topology::{EndpointId, NicId};
 use graywire_transport::Heap;
 use graywire_wire::{Rank, Time};
 
@@ -51,6 +51,8 @@ pub struct Links {
     pub multipath: Multipath<Box<dyn RailCarrier>>,
     /// Whether they have proved to keep up with the processor.
     pub(crate) are_proven: bool,
+    /// Each carrier's.
+    nics: Box<[NicId]>,
     strain: Strain,
     stretch: usize,
 }
@@ -129,13 +131,7 @@ impl Links {
         carry: impl FnMut(usize, FrameCarrier) -> Box<dyn RailCarrier>,
     ) -> Self {
         let multipath = config.multipath(heap, neighbours, now, carry);
-        Self {
-            rank: config.rank,
-            multipath,
-            are_proven: false,
-            strain: Strain::default(),
-            stretch: 1,
-        }
+        Self::over(multipath, config, false)
     }
 
     /// A worker's links, which judge nothing and follow the engine's.
@@ -149,8 +145,13 @@ impl Links {
             |_, frames: FrameCarrier| Box::new(frames.unmonitored()) as Box<dyn RailCarrier>;
         let multipath = config.multipath(heap, board, now, carry).following();
         // Calls are dealt to workers only on fast links, unless those are emulated.
-        let are_proven = config.network.rate.is_none();
-        Self { rank: config.rank, multipath, are_proven, strain: Strain::default(), stretch: 1 }
+        Self::over(multipath, config, config.network.rate.is_none())
+    }
+
+    fn over(multipath: Multipath<Box<dyn RailCarrier>>, config: &Config, are_proven: bool) -> Self {
+        let Config { rank, ref map, .. } = *config;
+        let nics = map.endpoints_of(rank).iter().map(|&it| map.nic_of(it)).collect();
+        Self { rank, multipath, are_proven, nics, strain: Strain::default(), stretch: 1 }
     }
 
     /// An output whose sums and copies the processor does, in `heap`. All the carriers then use the
@@ -183,12 +184,11 @@ impl Links {
         let factor = if has_fast_links && !is_alone { SHARED_TURN_FACTOR } else { 1 };
         // An emulated network declares its delays, and its window allows for them.
         let stretch = if sizes.processor_bound { self.stretch } else { 1 };
-        let is_out = |&endpoint| !health.is_in_service(config.map.nic_of(endpoint));
         Budget {
             has_fast_links,
             stretch,
             misses_link: self.strain.is_lasting()
-                && config.map.endpoints_of(self.rank).iter().any(is_out),
+                && self.nics.iter().any(|&nic| !health.is_in_service(nic)),
             work_bytes: factor * sizes.turn_bytes,
             network_bytes: (windows * stretch * sizes.window_bytes)
                 .saturating_sub(undelivered_bytes),
@@ -226,7 +226,10 @@ impl Links {
     }
 
     pub(crate) fn is_link_bound(&self) -> bool {
-        self.multipath.carriers().iter().any(|it| it.is_link_bound())
+        // A link that has been left for others sends nothing, and so keeps the last queue that it saw.
+        let is_used = |nic| self.nics.len() == 1 || self.multipath.health().is_in_service(nic);
+        let mut each = self.multipath.carriers().iter().zip(&self.nics);
+        each.any(|(carrier, &nic)| carrier.is_link_bound() && is_used(nic))
     }
 
     /// Acts on all that has arrived, up to the next message.

@@ -37,8 +37,13 @@ fn a_server_is_spared_for_a_lost_link_only_if_its_other_links_are_full() {
         let events = "[[event]]\nat = \"step 3\"\ntarget = \"s1.n1\"\nkind = \"down\"\n";
         let run = run(rate, 5_000_000, events);
         let mut seen = run.recording.observations.iter().map(|it| &it.event);
-        let spares =
-            |it: &Event| matches!(it, Event::Replanned { degraded, .. } if degraded.len() == 1);
+        // The seed also drains a link of its own, before any has proved fast.
+        let spares = |it: &Event| match it {
+            Event::Replanned { degraded, .. } => {
+                degraded.iter().any(|it| (it.server, it.rails_out) == (1, 0b10))
+            }
+            _ => false,
+        };
         (run.bulk.worker_reports > 0, seen.any(spares))
     };
     assert_eq!(
