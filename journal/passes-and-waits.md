@@ -110,7 +110,7 @@ One NIC is dead from the start. Milan, at `2149a797`, in ms for 25 and 128 MiB:
 
 The last column had a switch, and the finished code was not timed on an idle machine. Routing leaves the link at once either way. [The earlier patch](data-path-turns.patch) had owners take turns at whole cells, which still gives the other servers more to sum. To ignore the loss is simpler, but would cost a third where fast links are full, and the root cannot see another server's queues.
 So each thread keeps an average of how much it sends into a standing queue (`datapath/src/strain.rs`). A member whose server has lost a link, and whose average is over a quarter, tells the root as it plans each call, until the plan knows of faults.
-In the simulator 2 x 4 re-plans at 1 and 5 Gbit/s, and not at 400. A link that is out of service does not count, since it keeps the last queue that it saw. A fast link that drops and never queues is not seen to be full.
+In the simulator 2 x 4 re-plans at 1 and 5 Gbit/s, and not at 400. The average was first of 8 MiB, and then took five calls to rise, since only the rank that lost its link sees the queue and each thread has little of a call. The test hid that by counting a re-plan for another link. It is now of 2 MiB. A link that is out of service does not count, since it keeps the last queue that it saw. A fast link that drops and never queues is not seen to be full.
 
 The same average keeps a thread on proven links from packing or napping for one sighting of a queue. On the busy machine, naps had taken up to 8 ms of a call of 128 MiB, and each ended the caller's polling for the rest of that call. That part was not timed alone.
 

@@ -4,8 +4,8 @@
 //! So one sighting of a queue is no reason to pack sums, to nap or to re-plan. See
 //! `journal/passes-and-waits.md`.
 
-/// How many of the latest bytes count. A full link of 10 Gbit/s shows within 2 ms.
-const MEMORY_BYTES: usize = 8 << 20;
+/// How many of the latest bytes count. A thread sends about so many for one bucket of 25 MiB.
+const MEMORY_BYTES: usize = 2 << 20;
 
 /// An exponentially weighted average, by bytes, of how much is sent into a standing queue.
 #[derive(Default)]
