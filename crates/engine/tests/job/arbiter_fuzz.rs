@@ -282,14 +282,14 @@ fn stores_that_run_at_once_split_no_outcome() {
 
 #[test]
 fn nor_that_of_a_carried_call() {
-    let contests = contests(0..3000);
+    let contests = contests(0..4000);
     assert!(contests > 50, "only {contests} calls were contested");
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn nor_in_many_more_trials() {
-    assert!(planned(|| contests(2000..50_000)) > 500 && contests(3000..50_000) > 500);
+    assert!(planned(|| contests(2000..50_000)) > 500 && contests(4000..50_000) > 500);
 }
 
 /// One side has its ruling and is gone. The other first reads that motion from a copy, where it carries nothing.
