@@ -42,6 +42,46 @@ At first they skipped it after any commit. A test then showed the commonest case
 - **Two hops,** in which every decider sums, gained nothing over three in a spike on bare sockets, and would have changed the arbiter's rules.
 - **The messages still go through the router and the transport.** They fail over as all others do, and the detector counts their frames.
 
+### Asynchronous calls
+
+A small asynchronous call takes one turn on its caller's thread, which saves waking the engine's thread to send it. If that caller was back within 250 µs the last time, the thread is left parked. A callback wakes it. This was not timed against a build without it.
+
+## Results
+
+All between network namespaces on one shared machine, with a core for each rank and an MTU of 9,000. Times are in µs.
+
+`graywire perf`, the medians of batches in each of two rounds, with the machine fairly quiet:
+
+| All-reduce of 4 KiB | Before | Carried | Open MPI | Ratio |
+|---|--:|--:|--:|--:|
+| 4 x 1 | 104 to 113 | 60 to 67 | 27 to 31 | 2.2 |
+| 2 x 8 | 173 to 664 | 95 to 103 | 60 to 70 | 1.5 |
+
+`benchmarks/race/small.py` times each call by its slowest rank. These are the medians of each of three rounds on 4 x 1, with the machine's other cores overloaded:
+
+| | Carried | Open MPI | Ratio of the middle rounds | p99, and Open MPI's |
+|---|--:|--:|--:|--:|
+| All-reduce of 4 KiB | 98 to 131 | 45 to 47 | 2.9 | 1,496; 211 |
+| Barrier | 82 to 97 | 44 to 48 | 1.9 | 320; 155 |
+| Broadcast of 4 KiB | 107 to 123 | 31 to 33 | 3.9 | 401; 136 |
+| One asynchronous all-reduce of 4 KiB | 132 to 141 | 66 to 69 | 2.0 | 455; 193 |
+| Eight of 4 bytes | 477 to 587 | 254 to 270 | 2.0 | 948; 468 |
+| All-reduce of 8,192 bytes | 131 to 191 | 75 to 82 | 2.0 | 564; 190 |
+| Of 8,448, which is planned | 210 to 274 | 79 to 86 | 2.9 | 529; 209 |
+
+**So the aim of 2.5 times is met on a quiet machine, and missed on a busy one.** On 2 x 8 that run was too noisy to use: the rounds of a barrier took 82, 294 and 2,650, against 29 to 37, and the all-reduce 117 to 271 against 67 to 73.
+
+In the simulator, with links of 100 Gbit/s and 5 µs, and detection off, 4 KiB takes:
+
+| Servers x ranks | 4 x 2 | 64 x 8 | 512 x 8 |
+|---|--:|--:|--:|
+| Before | 96 | 231 | 277 |
+| Carried | 53 | 130 | 162 |
+
+**At 512 servers ten hops of the network have become six, where the aim was four.** For fewer, the witnesses would send to hundreds of servers each, and by estimate so many sends in a row cost more than a hop.
+
+The first simulated step that a fault strikes took 5.1 ms for a dead NIC (10.1 before), 16.5 when large frames are lost (27.8), and 44 for a black hole of the MTU (59). A run with a link that is 20 ms late got slower, from 165 to 180 ms.
+
 ## The model check
 
 `crates/engine/tests/model/carried.rs` runs the shipped `Participant` with carried calls, alone and mixed with planned ones: overlapping calls, unruly callers, restarts, an arbiter, a store that forgets, and three to nine deciders.
@@ -52,3 +92,12 @@ evidence, a close or a motion that leaves the results out, a lag that is always 
 
 - **The campaign ruled 1 seed in 400 needlessly fenced.** In each, most deciders were lost after a rank had voted. The judge takes `Held` for the vote, and that was at first reported when the result came.
 - **Three tests of the 15% failed, though they make no small call.** The simulator's first call, which finds the step, had moved the ranks' starts by microseconds, and the fourth server's early commit moved them again. [Those tests pass by their seeds](changed-tests.md#with-carried-calls).
+
+## What is left
+
+- **The cost of a message and of a turn.** A call of four ranks is still about 480,000 instructions, from 556,000, and the profile is flat. The driver's turn and the hops through shared memory are as they were.
+- **The scenarios' first call is still planned,** which is not the product's path. Carry it, and find out why the three tests of the 15% then fail.
+- **The step at 8 KiB.** The limit could depend on the root's fan-in.
+- **A root that leaves could say farewell,** so that the rest of a tight loop fail plainly and are not fenced.
+- **Not measured:** small calls beside a large one, ranks that sleep, and calls through PyTorch. The commit of a large step's buckets is unchanged.
+- **Not run:** the model check's two long, ignored tests.
