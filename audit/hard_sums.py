@@ -1,6 +1,6 @@
 """One rank of a job that sums hard floats, and compares each element with a sum of integers.
 
-    torchrun --standalone --nproc-per-node 8 audit/hard_sums.py [--seed N] [--calls N]
+    torchrun --standalone --nproc-per-node 8 audit/hard_sums.py [--seed N] [--calls N] [--small]
 
 It exits with 1 at the first wrong element. Values are drawn for all ranks together, so that they
 can cancel and tie, and their kind changes within the kernels' blocks. Partial sums travel only
@@ -115,14 +115,17 @@ def draw_run(dice: np.random.Generator, form: Format, ranks: int, count: int) ->
     return run
 
 
-def check_call(comm: graywire.Communicator, seed: int, call: int) -> int:
+def check_call(comm: graywire.Communicator, seed: int, call: int, is_small: bool) -> int:
     """Each rank judges its share of the distinct elements, and all compare their results."""
     dice = np.random.default_rng([seed, call])
     form, op = FORMATS[dice.integers(len(FORMATS))], dice.choice(["sum", "sum", "avg"])
     counts = dice.choice([1, 100, 256, 700, 3000, 9001], dice.integers(1, 7))
+    if is_small:
+        counts = dice.integers(1, dice.choice([3, 30, 300]), len(counts))
     inputs = np.hstack([draw_run(dice, form, comm.size, count) for count in counts])
     period = inputs.shape[1]
     length = int(dice.choice([period, period, max(period, dice.integers(1 << 22))]))
+    length = period if is_small else length
     result = np.resize(inputs[comm.rank].astype(f"u{np.dtype(form.dtype).itemsize}"), length)
     comm.all_reduce(result.view(form.dtype), op)
 
@@ -144,9 +147,10 @@ def main(arguments: list[str]) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--calls", type=int, default=200)
+    parser.add_argument("--small", action="store_true", help="calls that ride on the votes")
     options = parser.parse_args(arguments)
     comm = graywire.init()
-    judged = sum(check_call(comm, options.seed, call) for call in range(options.calls))
+    judged = sum(check_call(comm, options.seed, it, options.small) for it in range(options.calls))
     if comm.rank == 0:
         print(f"HELD: {options.calls} calls, {judged} distinct elements", flush=True)
     comm.close()

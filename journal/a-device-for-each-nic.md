@@ -123,13 +123,21 @@ a healthy link that loses one packet in 100,000 counts one in every reading at 4
 
 The released NCCL, with `GRAYWIRE_GPU_DIRECT` on Soft-RoCE, made 57 right all-reduces through a dead, a gray, a late and a downed link and a pause, in one run of 76 s.
 
-## What is left
+## What is left, by file
 
-The plugin has since been given [verdicts of its own](plugin-verdicts.md), [NCCL's thread](plugin-turns.md) and [early grants](early-grants.md). Each of those says what it has left.
+In the order that it is worth doing. Each piece can land by itself.
 
 | Piece | Where | How, and its proof |
 |---|---|---|
+| Name a gray link in 200 ms | `connections/driver/mod.rs`, `session.rs`; `graywire/src/machine` | Join the machine's link health as a job's ranks do, and give its verdicts to `Session::handle_agent`, which already excludes a rail at both ends and for RDMA. Count the session's frames for it. `rails.rs` then goes. Prove it with `benchmarks/nccl/ring.py`, whose "named after" says "never" at 0.5% |
+| Use the port's loss counters | `rdma/src/rendezvous/mod.rs` | `handle_nic` drops `NicEvent::Loss`. Pass it out as an `Output`, as a reason to probe |
+| A stall moves one message, and condemns nothing | `rdma/src/stall.rs`, `rendezvous/peer.rs` | About 4 ms without a completion destroys a queue pair, and the rail then waits 125 ms to 8 s. With no verdict, reopen at once. It matters more now, since a near rail that waits is a detour. Prove it with pauses of 5 to 50 ms in virtual time |
+| `drain`, `trace` and metrics | `connections/status.rs` | They follow from the machine's verdicts. `Question::Uses` objects to every drain today |
+| Reopen a device that was reset | `verbs/src/{helper,nic,region}.rs` | `Shared::device` is set once. Give it a generation, register each region again under the new one, and let a `Loan` carry its keys' generation. The kernel may answer a fence on a removed device with `EIO`, which `QueuePair::destroy` takes for a failure, so that its buffers never return. Prove it by `rdma link delete` in mid-job, if the guests' Soft-RoCE can be removed while it is open |
+| Grant at `irecv`, and deliver by a write with immediate | `rdma/src/rendezvous`, `verbs/src/queue_pair.rs`, `connections/stream.rs` | On a trusted fabric only. Keep the fence. Count trips in virtual time |
+| Post and poll on NCCL's proxy thread | `nccl/src/comm.rs`, `connections/commands.rs` | A session now belongs to one device, and so in practice to one proxy thread. Let `test` turn it under a lock, and leave the plugin's thread the timers. This is what 4 KiB needs |
 | Ends on different rails | `connections/handshake.rs`, `rendezvous/lane.rs` | Both ends use the listener's rail, so such a sender reads its GPU by a far NIC. Lanes need a pair of rails. Pair rails by subnet at the same time, so that a vanished NIC shifts nothing |
 | Flush by reading back through the NIC | `nccl/src/gpu.rs`, `verbs` | The driver's flush blocks the proxy. Decide on hardware whether a detour needs `forceFlush` on GPUs that order writes themselves |
+| `maxRecvs` of 8; relaxed ordering, a cache of registrations, ECE and port events | `nccl/src/{properties,comm}.rs`, `verbs` | Register with the near NIC and its standbys first, and with the rest on need |
 | More of the rig | `lab/rdma/nccl.sh`, `lab/nccl-rank` | Put that script in CI, and run NCCL's own InfiniBand transport there for comparison. A kernel for LL would let the rig run NCCL's choice for small calls |
-| A first run on hardware | `python -m graywire.qualify`, `scripts/test-gpu`, `doctor` | Run them. `doctor` should choose NICs as the plugin does |
+| A first run on hardware | `scripts/test-gpu`, `doctor` | One command that qualifies two servers through a pulled cable. `doctor` should choose NICs as the plugin does |

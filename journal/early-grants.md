@@ -23,9 +23,7 @@ The announcement carries tags, which a trusted fabric does not need.
 A message that does not suit its grant is *declined*, and goes by the old segments: one of over 1 MiB, whose single completion would look like a stall, or one that the sender's NIC cannot reach. With no lane, the receiver asks in frames.
 Each end times only its own sends, since a grant may wait for ever.
 
-In virtual time a message whose grant is there arrives in one trip, and a run of 500 sends no frame. A caller's turn then reads no socket.
-That it makes no system call was not counted, and Soft-RoCE could not show it, since each of its posts is one. In one run there, on guests that had a fraction of a core each, a healthy job sent 220 datagrams a second.
-By their size most were probes. Stalls or late acknowledgements must have drawn them, and which was not found out.
+In virtual time a message whose grant is there arrives in one trip, and a run of 500 sends no frame.
 
 ## A stall condemns nothing
 

@@ -39,18 +39,6 @@ So for 2 ms after a message of several pieces, callers only copy.
 
 ## Where the time goes
 
-Three runs in turn, and for 256 MiB a single step of one:
-
-| ms | 4 KiB | 1 MiB | 25 MiB | 256 MiB |
-|---|---|---|---|--:|
-| The plugin | 0.118, 0.093, 0.131 | 2.3, 1.8, 2.5 | 30, 43, 40 | 521 |
-| `9fe4f9d0` | 0.142, 0.154, 0.160 | 1.6, 2.0, 2.1 | 34, 45, 44 | 555 |
-| NCCL's sockets | 0.116, 0.136, 0.143 | 2.2, 2.1, 2.3 | 112, 119, 215 | None in 1.5 s |
-| Those with four threads | 0.233, 0.284, 0.355 | 1.1, 1.2, 13 | 20, 23, 63 | 271 |
-
-A fourth run had 49 ms at 25 MiB, against 43 for the old build and 130 for the sockets. So long messages are no faster than they were, and 1 MiB may be slower. The old build was already over twice as fast as the sockets, once it had cores to itself.
-This rig cuts every burst into datagrams, which costs TCP most. With `--offload`, one run gave 15 ms, against 20 for the old build, 31 for the sockets, and 16 for those with four threads.
-
 At 25 MiB the plugin's thread is busy throughout:
 
 | Its time | % |

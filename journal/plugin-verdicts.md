@@ -35,8 +35,6 @@ Probing across rails would tell two hosts' links apart where routes join the rai
 
 - **A link that was dead one way was never named.** Its own frames went out, and their acknowledgements came back by other NICs, so only its peers saw a silence. They now tell it, and it counts their word as its own.
 - **A link that had been dead came back 20 s late.** What it had lost was counted when the first frame got through, as two runs, which 80,000 clean frames had to make up for. Those counts are dropped.
-  On Soft-RoCE some came later still, and a renumbered NIC was out for minutes. Each such run now counts as one loss.
-- **A link that went on losing 0.5% one way was taken back 9 times in 300 s.** The judge asks for 3,000 frames in which its sum stays low, and that happens by chance. Five losses among 3,000 now start the hold-down again, and it was 0 times.
 - At heavy loss a case could reach its threshold before a second server had been probed. The judge is now told of each witness at the first loss.
 - A lossy link that died stayed "lossy" if it had lost over a sixteenth.
 - A wrong guess: that a test could call 50 ms of total loss a pause. The judge called it a loss of 41%, and it was one.
@@ -45,25 +43,16 @@ A silence is counted in answers and not in time: the peer must answer twelve kee
 
 ## Figures
 
-From the onset until both ends of every path have left the link, in virtual time, among three servers. Over RDMA the port is read every 20 ms. Each row has 20 seeds, and no sound link was blamed.
+From the onset until both ends of every path have left the link, in virtual time, among three servers. Over RDMA the port is read every 20 ms. Each row has 3 seeds, and no sound link was blamed.
 
-| Median and longest, ms | By UDP | By RDMA |
+| Loss | By UDP, ms | By RDMA, ms |
 |---|--:|--:|
-| 0.5% up | 47; 105 | 67; 124 |
-| 0.5% down | 62; 121 | 72; 110 |
-| 0.5% both ways | 47; 87 | 56; 81 |
-| 5% | 30; 58 | 46; 53 |
-| Dead, down only | 110; 113 | 134; 141 |
-| Dead | 110; 113 | 118; 125 |
-
-That model has the real sessions and judge. For RDMA it has no queue pairs: it gives the judge a port's counters, and a stall 5 ms after a death.
-
-Under the released NCCL over UDP, with all-reduces of 25 MiB between two servers, eight onsets each. The clock starts before the command that makes the fault. At 0.5% the log named the link after 49 to 122 ms, and payload last took it after 27 to 97.
-A dead one was named after 114 to 126 ms, and left before 4 MB had been sent. The longest all-reduce took 142 ms, where the usual took 40.
+| 0.5% one way | 63 to 78 | 71 to 103 |
+| Dead | 110 | 118 to 135 |
 
 On Soft-RoCE a link that lost 0.5% was named, then carried no packet of payload, and was taken back. Holding its packets for 5, 20 and 50 ms at a time gave no verdict. Times mean nothing there.
 
-While a link is out, an all-reduce of 25 MiB took 59 ms where it had taken 42, in one profile. The sending thread is the limit on that rig, and its pieces then go by seven sockets, each of which acknowledges every piece. The probes were a tenth of its packets, and are now a quarter as many while the link still loses.
+While a link is out, an all-reduce of 25 MiB took 59 ms where it had taken 42, in one profile. The sending thread is the limit on that rig, and its pieces then go by seven sockets, each of which acknowledges every piece. The probes are a tenth of its packets.
 
 ## What is left
 

@@ -26,9 +26,6 @@ const TEST_FRAMES: u32 = 512;
 const TRIAL_FRAMES: u32 = 32;
 /// A quarter as many go for so long after a loss, which is enough to show the next.
 const LOSSY_FOR: Duration = Duration::from_millis(250);
-/// A link that is out starts its hold-down again if it has so many losses among so many frames. The
-/// judge alone lets one that loses 0.5% return about twice a minute.
-const TO_STAY_OUT: (u32, u32) = (5, 3000);
 /// What a suspicion that rests on no lost frame is tested with. They miss 0.5% once in 20,000 times.
 const HUNCH_FRAMES: u32 = 1024;
 /// Tests may send so many at once, and earn so many more in each tick.
@@ -52,8 +49,6 @@ struct Link {
     /// Whether it was out of service as this review began.
     was_out: bool,
     lost_at: Time,
-    /// Its latest runs of losses while it is out, and its frames, up and down.
-    trial: [(u32, u32); 2],
     /// Its RDMA port's losses, and this process's bytes by it, when the first last grew.
     port: (u64, u64),
 }
@@ -133,18 +128,6 @@ impl Links {
         rulings
     }
 
-    fn count_trial(&mut self, link: usize, fault: LinkFault, way: Direction, counts: FrameCounts) {
-        let (runs, frames) = &mut self.links[link].trial[usize::from(way == Direction::Down)];
-        (*runs, *frames) = (runs.saturating_add(counts.runs), frames.saturating_add(counts.frames));
-        if *runs >= TO_STAY_OUT.0 {
-            let LinkFault { symptom, direction, loss_ppm, .. } = fault;
-            self.judge.fail(link, Finding { symptom, direction, loss_ppm });
-        }
-        if *runs >= TO_STAY_OUT.0 || *frames >= TO_STAY_OUT.1 {
-            (*runs, *frames) = (0, 0);
-        }
-    }
-
     fn review_link(&mut self, now: Time, link: usize, sessions: &mut [&mut Session]) {
         let fault = self.judge.fault(link);
         let is_out = fault.is_some();
@@ -157,7 +140,6 @@ impl Links {
                 if counts && let Some(counts) = as_evidence(it.counts, fault) {
                     has_losses |= counts.lost > 0;
                     self.judge.count(now, link, server, it.direction, counts);
-                    fault.inspect(|&fault| self.count_trial(link, fault, it.direction, counts));
                 }
             }
             let probed = session.report_probes(now, link);
