@@ -1966,6 +1966,14 @@ Not yet read by another.
 | TH2's expected failure there | It passes in the same form | It is now the same case |
 | `test_tc5_` and `in_a_path_beside_a_dated_one`, in `test_snapshot_trials.py` | The dated folder is in `ignore` | The same |
 | BK5's expected failure | It passes, and has a drawn path as a second case | |
+
+## Checkpoints in memory
+
+Not yet read by another.
+
+| Test | Change | Why |
+|---|---|---|
+| `test_a_host_may_be_lost_at_any_line`, in `test_checkpoints.py` | A load could be from disk only if its save was newer than all that had returned or been loaded. Now it may be whenever its save never returned | Found by reading, and it had not failed. A save that is killed between its two renames is only on disk, for the next job and for one after that |
 ## With carried calls
 
 Not yet read by another. The engine's job tests use a few bytes, so [their calls are now carried](carried-calls.md). `planned` makes a job whose calls commit as large ones do, which is how all of them did before.

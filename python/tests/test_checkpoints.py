@@ -391,8 +391,9 @@ def test_a_host_may_be_lost_at_any_line(site, seed):
         finally:
             job.end()
         ((*_, found, source),) = (it.name.split() for it in site.path.glob(f"loaded {round_} *"))
-        # The save during which the last job ended may have taken effect.
-        assert source == "memory" or int(found) > saved
+        # A save during which a job ended may have taken effect, and only on disk.
+        has_returned = found == "0" or list(site.path.glob(f"saved {found} *"))
+        assert source == "memory" or not has_returned
         assert int(found) in (saved, saved + 1, 100 * round_ - 100) and int(found) >= saved
         returned = [it.name.split()[1:] for it in site.path.glob("saved *")]
         saved = max([int(found), *(int(step) for step, _ in returned)])
