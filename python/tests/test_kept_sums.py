@@ -11,6 +11,7 @@ from test_buckets import counting_buckets, needs_backend, train, wrap
 from test_torch_extras import init
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils.flop_counter import FlopCounterMode
 
 import graywire.torch
 from graywire.torch import _sums
@@ -75,6 +76,48 @@ def test_large_gradients_are_copied_once_and_small_ones_are_left_to_ddp(job):
         with counting_copies() as sizes:
             train(model)
         assert not sizes
+
+    job.run(main)
+
+
+def compiled(model):
+    """Dynamo then sees every frame that the backward pass runs."""
+    return torch.compile(lambda rows: model(rows).backward(), backend="aot_eager")
+
+
+def counted(model):
+    def step(rows):
+        with FlopCounterMode(display=False):
+            model(rows).backward()
+
+    return step
+
+
+def joined(model):
+    def step(rows):
+        with model.join():
+            for _ in range(1 + dist.get_rank() % 2):
+                model(rows).backward()
+
+    return step
+
+
+@pytest.mark.parametrize("stepper", [compiled, counted, joined])
+def test_other_ways_to_take_a_step_give_the_same_bits(job, stepper):
+    def gradients():
+        step = stepper(model := large())
+        for seed in range(3):
+            model.zero_grad()
+            step(torch.full((4, 301), seed + dist.get_rank() / 7))
+        return [it.grad.detach() for it in model.parameters()]
+
+    def main():
+        init()
+        with counting_buckets(are_given=False):
+            expected = gradients()
+        with counting_copies() as sizes:
+            assert all(map(torch.equal, gradients(), expected))
+        assert stepper is compiled or len(sizes) >= 6
 
     job.run(main)
 

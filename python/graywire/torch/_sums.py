@@ -105,6 +105,7 @@ class _Result:
         return not self._is_in_bucket
 
 
+@untraced
 class _Sum(Tensor):
     """Stands for a view of a bucket, as it would be if the result had been written there."""
 

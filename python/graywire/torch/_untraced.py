@@ -19,6 +19,7 @@ def untraced(it: T) -> T:
     members: Any = vars(it).values() if inspect.isclass(it) else [it]
     for member in members:
         function: Any = member.fget if isinstance(member, property) else member
+        function = getattr(function, "__func__", function)
         if inspect.isfunction(function):
             frames.set_code_exec_strategy(function.__code__, frames._FrameExecStrategy(skip, skip))
     return it

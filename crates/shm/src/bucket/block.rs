@@ -21,6 +21,8 @@ use parking_lot::Mutex;
 use crate::heap::SharedHeap;
 use crate::mapping::{HUGE_PAGE_BYTES, Mapping, STEP_BYTES, is_resident};
 
+/// A heap that `ulimit` has made smaller is left to the pieces, without which calls are far slower.
+const LEAST_HEAP_BYTES: usize = 256 << 30;
 /// How many lengths of freed buckets are remembered. FSDP2 has one for each kind of layer.
 const MOST_RECURRING: usize = 64;
 /// From Linux 6.1 on. It works on shared memory even where `shmem_enabled` is `never`.
@@ -54,7 +56,7 @@ pub struct Block {
 impl Stock {
     /// A block that begins on a huge page's boundary, if it could hold one.
     pub fn take(self: &Arc<Self>, heap: &SharedHeap, bytes: usize) -> Option<Arc<Block>> {
-        heap.file()?;
+        heap.file().filter(|_| heap.mapping().bytes() >= LEAST_HEAP_BYTES)?;
         self.reclaim();
         // The heap begins any block of a bucket's size on a small page. Untouched ones cost nothing.
         let alignment = if bytes < HUGE_PAGE_BYTES { 1 } else { HUGE_PAGE_BYTES };
