@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::loan::Pieces;
 use crate::lookout::Lookout;
 use crate::shared_buffer::SharedBuffer;
+
+/// Pieces of a result, each with its byte offset in the output. No two overlap.
+pub type Pieces = Vec<(usize, Bytes)>;
 
 /// The caller's memory, which the engine holds from a request until its completion.
 ///

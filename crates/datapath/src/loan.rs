@@ -22,12 +22,10 @@ use graywire_sum::copy_past_cache;
 use graywire_transport::Block;
 
 use crate::buffers::Buffers;
+pub use crate::buffers::Pieces;
 use crate::lookout::Lookout;
 
 mod halt;
-
-/// Pieces of a result, each with its byte offset in the output. No two overlap.
-pub type Pieces = Vec<(usize, Bytes)>;
 
 /// A result this large would not stay in a core's share of the cache anyway.
 const UNCACHED_BYTES: usize = 2 << 20;

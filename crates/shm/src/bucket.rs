@@ -22,12 +22,14 @@ use parking_lot::Mutex;
 use self::block::{Block, Stock};
 use self::kept::Keeper;
 pub use self::kept::{KeptResult, Uncopied};
+use self::pages::{Backing, Pages};
 use super::heap::{SharedHeap, WeakHeap};
 use super::mapping::Mapping;
 
 mod block;
 mod fork;
 mod kept;
+mod pages;
 
 /// A smaller input is staged as quickly.
 const LEAST_BYTES: usize = 256 << 10;
@@ -48,20 +50,6 @@ pub struct LentInput {
     pages: Arc<Pages>,
     bytes: Bytes,
     keeper: Weak<Keeper>,
-}
-
-struct Pages {
-    /// The bucket's own address space. It is unmapped before the block is given up.
-    place: Mapping,
-    backing: Mutex<Backing>,
-    /// What is to take the next call's result.
-    keeper: Mutex<Weak<Keeper>>,
-}
-
-struct Backing {
-    /// Each view that has been lent has a clone.
-    block: Arc<Block>,
-    is_attached: bool,
 }
 
 struct View {
@@ -156,27 +144,6 @@ impl LentInput {
         if backing.has_readers() {
             backing.detach(&pages.place).expect("a mapping can be replaced by one of its size");
         }
-    }
-}
-
-impl Backing {
-    fn has_readers(&self) -> bool {
-        Arc::strong_count(&self.block) > 1
-    }
-
-    fn detach(&mut self, place: &Mapping) -> std::io::Result<()> {
-        if self.is_attached {
-            self.block.detach(place)?;
-            self.is_attached = false;
-        }
-        Ok(())
-    }
-}
-
-impl Drop for Pages {
-    fn drop(&mut self) {
-        // With a reader left, the block's last holder may be the engine's thread, which has no time for this.
-        Arc::get_mut(&mut self.backing.get_mut().block).map(Block::discard_unless_recurring);
     }
 }
 

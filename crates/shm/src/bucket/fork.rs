@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
 
-use super::Pages;
+use super::pages::Pages;
 
 type Live = MutexGuard<'static, Vec<Weak<Pages>>>;
 
