@@ -2006,3 +2006,12 @@ Not yet read by another.
 |---|---|---|---|
 | `crates/plan/tests/rounding.rs`, `DIGEST` | The digest of 1,500 plans | That of the same calls' new plans | It pins plans against the machine and its rounding mode, and [the plans changed](passes-and-waits.md#pieces-begin-at-whole-blocks). A new test shows that ordered sums did not |
 | `campaign/demand.rs`, `a_server_is_spared_for_a_lost_link_only_if_its_other_links_are_full` | Any re-plan for one degraded server counted | Only one for the link that the test cuts counts, both where it must come and where it must not. Rates, seed and workload are unchanged | Its seed also drains a link of the other server at 1.3 ms, before the links have proved fast, and a re-plan for that is right. It failed once that re-plan met a call. The new form then failed at 5 Gbit/s, and the product was mended |
+
+## With buckets
+
+Not yet read by another.
+
+| Test | Change | Why |
+|---|---|---|
+| `a_limit_on_files_is_nothing_to_a_lone_rank` | It sums what is resident in shared mappings, where it read `RssShmem`. The limit is the same, and the next test shows that a rank with a neighbour passes it | `RssShmem` also counts the test's own program if that lies on a tmpfs. One binary failed from there, and passed from a disk |
+| `crates/graywire/tests/buckets.rs` | It uses the public `Communicator::bucket` | No assertion changed |

@@ -15,19 +15,30 @@ fn limit_files(bytes: u64) {
     }
 }
 
+/// What is resident in shared mappings. `RssShmem` would also count a program that lies on a tmpfs.
+fn shared_kib() -> u64 {
+    let smaps = std::fs::read_to_string("/proc/self/smaps").unwrap();
+    let fields = |name| smaps.lines().filter_map(move |it| it.strip_prefix(name));
+    let shared = fields("Rss:").zip(fields("VmFlags:")).filter(|it| it.1.contains(" ms "));
+    shared.map(|it| it.0.trim_end_matches("kB").trim().parse::<u64>().unwrap()).sum()
+}
+
 #[test]
 fn a_limit_on_files_is_nothing_to_a_lone_rank() {
     limit_files(8 << 20);
     Job::of(&[1, 1]).run(|world| {
         step(&world, 0, 4 << 20).unwrap();
-        assert!(status_of("RssShmem:", 10) < 1 << 10, "it has used its file");
+        assert!(shared_kib() < 1 << 10, "it has used its file");
     });
 }
 
 #[test]
 fn a_call_that_shared_memory_cannot_hold_succeeds() {
     limit_files(4 << 20);
-    Job::of(&[2]).run(|world| (0..2).for_each(|number| step(&world, number, 4 << 20).unwrap()));
+    Job::of(&[2]).run(|world| {
+        (0..2).for_each(|number| step(&world, number, 4 << 20).unwrap());
+        assert!(shared_kib() >= 1 << 10);
+    });
 }
 
 /// Leaves the rank's heap with no room for any block.
