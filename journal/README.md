@@ -215,3 +215,4 @@ The older entries use names that the code has since exchanged for the field's ow
 - [racing-servers.md](racing-servers.md): a seeming regression on servers of eight ranks was a lottery over whether a rank uses its second core.
 - [passes-and-waits.md](passes-and-waits.md): a large call is busy with memory and packets, and hardly waits; every shape beside Open MPI; and why a lost NIC changes no plan while links keep up.
 - [hard-elements.md](hard-elements.md): one hard element cost its whole block, and values of every exponent 300 times; now such elements are summed singly, or travel as their terms.
+- [buckets.md](buckets.md): gradients that are read where they lie, a forked child's view of them, and the rival ways to copy a result out.
