@@ -117,7 +117,8 @@ def test_other_ways_to_take_a_step_give_the_same_bits(job, stepper):
             expected = gradients()
         with counting_copies() as sizes:
             assert all(map(torch.equal, gradients(), expected))
-        assert stepper is compiled or len(sizes) >= 6
+        # A mode makes the call from Python, which may go on to read the bucket.
+        assert not sizes if stepper is counted else len(sizes) >= 6
 
     job.run(main)
 
