@@ -120,4 +120,3 @@ The other two, `no_rank_is_busy_in_a_shrink` and `arbiter_fuzz::nor_that_of_a_ca
   Try sorting them by offset, in a way that gives no turn of the engine work that grows with the call.
 - A bucket that is only ever summed in slices stays staged after a fork or a failure. A call could attach the whole pages that it has.
 - DDP before PyTorch 2.16 is staged. FSDP2's buckets were tested on 2.13 and 2.16, and the fallback on 2.8. FSDP2's gain was not timed.
-- `train` refuses a sound replay of the DDP in the last test of `test_buckets.py`, after a lost host: "step 8 gave other bits". It does so with no buckets too, and with `compare=False` the final bits are right. The cause is not known.

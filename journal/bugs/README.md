@@ -230,6 +230,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [CE2: A destroyed subgroup's receive outlasts a recovery](CE2-a-destroyed-groups-receive-outlasts-a-recovery.md).
 - [CE3: One damaged entry keeps a rank from the log for good](CE3-a-damaged-entry-stops-a-client-for-good.md).
 - [CK2: A collective that raised `TimedOut` leaves its rank unfenced](CK2-a-refused-call-leaves-its-caller-unfenced.md).
+- [CK8: DDP refuses complex parameters](CK8-ddp-refuses-complex-parameters.md).
 - [CN1: A polled buffer gets its flag before its data](CN1-a-polled-flag-before-its-data.md).
 - [CN2: The plugin's RDMA stays at a NIC's old address](CN2-rdma-stays-at-a-nics-old-address.md).
 - [CN3: Two verdicts of light loss stop a GPU's messages](CN3-verdicts-stop-a-gpus-messages.md).

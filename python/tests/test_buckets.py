@@ -129,6 +129,23 @@ def test_an_unchanged_script_gets_buckets_and_the_same_bits(job, kind):
     job.run(main)
 
 
+@needs_backend
+@pytest.mark.parametrize("views", [False, True])
+def test_ddp_trains_complex_parameters(job, views):
+    def main():
+        init()
+        layer = nn.Linear(400, 400, dtype=torch.complex64)
+        model = DistributedDataParallel(layer, gradient_as_bucket_view=views)
+        for _ in range(3):
+            model.zero_grad()
+            model(torch.full([400], 1 + 2j)).real.sum().backward()
+            assert torch.allclose(layer.weight.grad, torch.tensor(1 - 2j))
+        backend = dist.group.WORLD._get_backend(torch.device("cpu"))
+        assert backend.allocate_tensor(COUNT, torch.complex64, torch.device("cpu")).is_complex()
+
+    job.run(main)
+
+
 @needs_allocator
 def test_fsdp2_gets_buckets_if_it_is_imported_after_the_backend():
     done = run_python(
@@ -302,8 +319,5 @@ def test_training_in_buckets_outlives_lost_ranks_with_the_same_bits(tmp_path, ki
         return build
 
     scripts = {kind: (script, [(1, "backward", 5, "rank"), (2, "backward", 9, "host")])}
-    # `train` wrongly finds that this DDP's replay differs, in any memory: see `journal/buckets.md`.
-    drill = Drill(
-        tmp_path, scripts, compare=kind != "ddp", prepare=lambda: init_device_mesh("cpu", (4,))
-    )
+    drill = Drill(tmp_path, scripts, prepare=lambda: init_device_mesh("cpu", (4,)))
     assert_same_bits(drill.run()[kind])

@@ -1,5 +1,6 @@
 """A group as one device's backend in a process group of PyTorch's own, from PyTorch 2.16 on."""
 
+import sys
 from collections.abc import Callable
 from datetime import timedelta
 from typing import Any
@@ -47,6 +48,10 @@ class GraywireBackend(Backend):
     def allocate_tensor(self, size: int, dtype: torch.dtype, device: torch.device) -> torch.Tensor:
         # Until then an all-reduce is spared the question.
         self.allreduce = sparing(self.group.allreduce)
+        caller = sys._getframe().f_back
+        if dtype.is_complex and caller and caller.f_globals["__name__"].startswith("torch."):
+            # DDP's reducer needs complex numbers as pairs of reals, and makes only its own memory so.
+            size, dtype = 2 * size, dtype.to_real()
         return allocate(self.communicator, size, dtype, device)
 
     def split(self, _store: dist.Store, ranks: list[int], opts: Any) -> "GraywireBackend | None":
