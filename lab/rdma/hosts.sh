@@ -76,7 +76,7 @@ start_guest() {
     LD_LIBRARY_PATH=$tools/usr/lib/x86_64-linux-gnu:$tools/lib/x86_64-linux-gnu \
         QEMU_MODULE_DIR=$tools/usr/lib/x86_64-linux-gnu/qemu "$tools/usr/bin/qemu-system-x86_64" \
         -L "$tools/usr/share/qemu" -L "$tools/usr/share/seabios" -nodefaults -display none -no-reboot \
-        -accel tcg,thread=multi,tb-size=256 -machine q35 -cpu Westmere,+xsave,+avx -smp "$CPUS" -m "${MEMORY:-1536}" \
+        -accel tcg,thread=multi,tb-size=256 -machine q35 -cpu Westmere -smp "$CPUS" -m "${MEMORY:-1536}" \
         -daemonize -pidfile "$RUN/host$host.pid" -serial "file:$RUN/host$host.console" \
         -kernel "$RIG/image/vmlinuz" -initrd "$RUN/initrd" "${options[@]}" -append \
         "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable no_timer_check init_on_alloc=0
@@ -90,8 +90,6 @@ is_up() {
     on "$1" true 2>/dev/null
 }
 
-# Guests have AVX, without which frames' tags are made by AES in software, at a few packets a second.
-#
 # boot HOSTS RAILS [PROCESSORS]: tests have one processor a host. With more, QEMU 7.2 now and then
 # runs stale code while the guest's kernel patches itself, and that kernel dies of an `int3`.
 boot() {
