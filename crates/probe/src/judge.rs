@@ -1,5 +1,7 @@
 //! Keeps the open tests, and turns their outcomes into verdicts with flap damping (RFC 2439).
 
+mod payload;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -13,7 +15,7 @@ use crate::siblings::{HEAVY_LOSS, Siblings};
 use crate::signal::{KINDS, SMALL_UP, Size, WAYS, covers};
 use crate::targets;
 use crate::tolerance::{TO_PASS, TO_RETURN};
-use crate::traffic::{Record, TrafficEvidence};
+use crate::traffic::TrafficEvidence;
 use crate::width::Width;
 
 /// How long the server's other NICs have to show that they lose as much, on top of a few round trips.
@@ -25,8 +27,6 @@ const UNSURE_WAIT: Duration = Duration::from_millis(100);
 const CLEARED_FOR: Duration = Duration::from_millis(20);
 /// How many probes they send to show it.
 const CONTROL_PROBES: f32 = 1400.0;
-/// So many large probes would have shown a full queue, or a link that loses most large frames.
-const LARGE_PROBES: f32 = 24.0;
 /// After a test has passed, the next ones give way to payload for so long.
 const FALSE_ALARM_MEMORY: Duration = Duration::from_secs(1);
 /// The most ticks that one echo may credit to a hold-down, so that a pause does not serve it.
@@ -324,46 +324,6 @@ impl Judge {
             self.decide(now, kind);
         }
         opened
-    }
-
-    /// Gives the verdicts that payload supports, and ends the tests of large probes that it spares.
-    /// Where those are `dear` they could show little more than it does, and look only for heavy loss.
-    pub fn review_payload(&mut self, now: Time, are_dear: bool) {
-        for way in (0..2).filter(|_| self.is_on_duty && self.is_in_service()).collect::<Vec<_>>() {
-            self.traffic.ways[way].has_overflowed |=
-                self.sessions.iter().any(|it| it.has_overflowed(now));
-            let small = if self.has_loopback() { 0 } else { way };
-            let (payload, rates) = (&self.traffic.ways[way], self.hypotheses(small));
-            let is_spared = |it: &mut SequentialTest| {
-                let frames = it.probes() + payload.clean as f32;
-                let is_tried = it.probes() >= LARGE_PROBES && frames * HEAVY_LOSS >= 3.0;
-                are_dear && is_tried && !it.has_lost() && it.owed_probes <= 0.0
-            };
-            if self.tests[2 + small].take_if(is_spared).is_some() {
-                self.doubts_until[Size::Full as usize] = now + FALSE_ALARM_MEMORY;
-            }
-            let Some(loss_ppm) = payload.ledger.loss_ppm(2) else { continue };
-            // A short queue that counts bytes spares small probes too, but soon drops a crowd.
-            let (others, is_light) =
-                (self.siblings.usual_payload(), loss_ppm as f32 / 1e6 < HEAVY_LOSS);
-            let is_backed = others != Record::Losing;
-            self.tests[2 + small].iter_mut().for_each(|it| it.is_backed |= is_backed);
-            let bears_out = |it: &SequentialTest| it.has_lost_with_all(rates) && !self.is_lone(it);
-            let is_by_size = payload.spares_small && payload.large_probes >= LARGE_PROBES;
-            let kind = match &self.tests[small] {
-                Some(test) if bears_out(test) => small,
-                Some(test) if test.has_lost() => continue,
-                _ if self.tests[2 + small].as_ref().is_some_and(bears_out) => 2 + small,
-                _ if is_by_size && is_light && others == Record::Clean => 2 + small,
-                _ => continue,
-            };
-            let may_be_queued = payload.has_overflowed || self.siblings.own_delay() > rates.prompt;
-            if !(may_be_queued || rates.expects_loss || others == Record::Losing) {
-                let direction = self.direction_of(kind);
-                self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });
-                self.owed[kind] = true;
-            }
-        }
     }
 
     /// Decides the tests again, since a control has spoken.

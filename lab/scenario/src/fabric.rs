@@ -21,7 +21,7 @@ const LEAST_SOCKET_FRAMES: usize = 16;
 /// A few seconds of packets, as in front of a virtual machine.
 const HOST_QUEUE: u32 = 100_000;
 /// The keys that only plain switches take.
-const DIRECT_KEYS: [&str; 8] = [
+const DIRECT_KEYS: [&str; 9] = [
     "subnets",
     "ecn",
     "socket_bytes",
@@ -30,6 +30,7 @@ const DIRECT_KEYS: [&str; 8] = [
     "host_queue",
     "hosts",
     "store_time",
+    "spare_core_percent",
 ];
 
 /// The emulated network.
@@ -64,6 +65,8 @@ pub struct Direct {
     /// itself. Turn it on to stand for a network that is set up for ECN. See "Queues that do not mark" in
     /// `journal/host-detector.md`.
     pub ecn: bool,
+    /// How much of a core each rank is told is spare. Probes yield to the job under a whole one.
+    pub spare_core_percent: u8,
     /// The size of receive buffer that each rank is told that it has.
     pub socket_bytes: usize,
     /// Whether every rank has a socket on each of its server's NICs, as real ranks do.
@@ -190,6 +193,7 @@ fn read_direct(
     };
     Ok(Some(Direct {
         shared_nics,
+        spare_core_percent: keys.whole("spare_core_percent", 0..=100)?.unwrap_or(100),
         packet_time: cost("packet_time")?,
         host_queue: keys.whole("host_queue", 1..=1 << 24)?.unwrap_or(HOST_QUEUE),
         hosts: keys.whole("hosts", 1..=1 << 16)?,

@@ -1,5 +1,6 @@
 //! How soon hosts alone leave a faulty link, and how often they leave a healthy one, over many
 //! seeds: `onsets FIRST_SEED SEEDS [CASE...]`. A case is named by the start of its name.
+//! `spare=PERCENT`, among the cases, tells each rank that only so much of a core is spare.
 
 use std::error::Error;
 use std::time::Duration;
@@ -16,6 +17,9 @@ const IDLE: &str = r#"compute = "1s", buckets = ["f32[1024]"]"#;
 const STEPS: &str = r#"compute = "50ms", buckets = ["f32[131072]"]"#;
 const NONSTOP: &str = r#"compute = "0ms", buckets = ["2 x f32[262144]"]"#;
 const LONG_CALLS: &str = r#"compute = "0ms", buckets = ["2 x f32[524288]"]"#;
+/// A tenant on one link, and a second event that makes every link lose a little.
+const NOISY_INCAST: &str =
+    r#""incast", senders = 4, every = "50ms" }, { target = "access", kind = "loss", rate = 1e-5"#;
 
 /// What happens to one link.
 enum Trouble {
@@ -37,6 +41,9 @@ const CASES: &[(&str, u32, u32, &str, Trouble)] = &[
     ("large-third", 100, 280, LONG_CALLS, Loss(300, "rate = 0.3, min_bytes = 1200")),
     ("large-some", 100, 280, NONSTOP, Loss(300, "rate = 0.05, min_bytes = 1200")),
     ("fast-large", 1000, 280, NONSTOP, Loss(300, "rate = 0.005, min_bytes = 1200")),
+    ("fast-gray", 1000, 280, NONSTOP, Loss(300, "rate = 0.005")),
+    ("fast-dead", 1000, 280, NONSTOP, Loss(300, "rate = 1.0")),
+    ("short-gray", 40, 33, NONSTOP, Loss(900, "rate = 0.005")),
     ("healthy-nonstop", 100, 280, NONSTOP, Healthy(3, "")),
     ("healthy-slow", 40, 280, NONSTOP, Healthy(6, "")),
     ("healthy-shallow", 100, 16, NONSTOP, Healthy(3, "")),
@@ -44,6 +51,7 @@ const CASES: &[(&str, u32, u32, &str, Trouble)] = &[
     ("tenant-down", 100, 64, STEPS, Healthy(4, r#""cross", load = 1.05, direction = "down""#)),
     ("tenant-up", 100, 280, NONSTOP, Healthy(4, r#""cross", load = 0.95, direction = "up""#)),
     ("tenant-volleys", 100, 64, NONSTOP, Healthy(4, r#""incast", senders = 4, every = "50ms""#)),
+    ("incast-noisy", 100, 64, STEPS, Healthy(30, NOISY_INCAST)),
     ("standing-up", 40, 280, IDLE, Healthy(150, r#""cross", load = 0.95, direction = "up""#)),
     ("standing-down", 40, 280, IDLE, Healthy(150, r#""cross", load = 1.05, direction = "down""#)),
 ];
@@ -51,6 +59,7 @@ const CASES: &[(&str, u32, u32, &str, Trouble)] = &[
 fn run(
     (_, rate, queue, job, trouble): &(&str, u32, u32, &str, Trouble),
     seed: u64,
+    spare: &str,
 ) -> Result<Report, Failure> {
     let (offset_ms, way) = (seed * 37 % 400, ["down", "up"][seed as usize % 2]);
     let (event, length_ms) = match trouble {
@@ -69,6 +78,7 @@ fn run(
         subnets = "rail"
         link_delay = "50us"
         frame_bytes = 1400
+        spare_core_percent = {spare}
         servers = 4
         nics = 3
         nic_rate = "{rate}Mbit"
@@ -109,10 +119,12 @@ fn main() -> Result<(), Failure> {
         return Err("usage: onsets FIRST_SEED SEEDS [CASE...]".into());
     };
     let (first, count) = (first.parse::<u64>()?, count.parse::<std::num::NonZeroU64>()?);
-    let is_named = |case: &str| names.is_empty() || names.iter().any(|it| case.starts_with(it));
+    let spare = names.iter().find_map(|it| it.strip_prefix("spare=")).unwrap_or("100");
+    let names = Vec::from_iter(names.iter().filter(|it| !it.contains('=')));
+    let is_named = |case: &str| names.is_empty() || names.iter().any(|it| case.starts_with(*it));
     for case in CASES.iter().filter(|it| is_named(it.0)) {
         let seeds = (first..first.saturating_add(count.get())).into_par_iter();
-        let reports = seeds.map(|seed| run(case, seed)).collect::<Result<Vec<_>, _>>()?;
+        let reports = seeds.map(|seed| run(case, seed, spare)).collect::<Result<Vec<_>, _>>()?;
         let wrong = reports.iter().flat_map(|it| &it.reroutes).filter(|it| it.is_false).count();
         println!("{:16} {wrong} healthy links left; {}", case.0, summary(&case.4, &reports));
     }

@@ -97,6 +97,11 @@ impl Process {
         let threads = DataThread::start_all(setup, (host.rank, host.incarnation), &mut engine, now);
         let home = host.neighbours.own % setup.map.endpoints_of(host.rank).len();
         engine.carrier(home).handle_carrier(now, host.carrier);
+        let spare = setup.scenario.fabric.direct.map_or(100, |it| it.spare_core_percent);
+        for index in (0..setup.map.endpoints_of(host.rank).len()).filter(|_| spare < 100) {
+            let prober = engine.carrier(index).prober();
+            prober.into_iter().for_each(|it| it.handle_spare_cores(now, f32::from(spare) / 100.0));
+        }
         let mut workers = Vec::new();
         for (index, workload) in setup.workloads.iter().enumerate() {
             let Some(member) = workload.members.iter().position(|&rank| rank == host.rank) else {

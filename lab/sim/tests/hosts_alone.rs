@@ -42,6 +42,16 @@ fn a_link_is_left_in_time_in_a_job_that_never_pauses() {
     assert_in_time(r#"steps = 16, compute = "0ms", buckets = ["2 x f32[262144]"]"#, &[GRAY]);
 }
 
+/// The link is never without payload, so the time from the first is the time from the onset.
+#[test]
+fn a_busy_link_is_left_in_time_with_no_core_to_spare() {
+    let fabric = format!("{SMALL}, spare_core_percent = 0");
+    let job = r#"steps = 7, compute = "0ms", buckets = ["2 x f32[262144]"]"#;
+    for rate in ["0.005", "1.0"] {
+        assert_left(&fabric, job, &[&GRAY.replace("1500", "400").replace("0.005", rate)], 200.0);
+    }
+}
+
 #[test]
 #[should_panic(expected = "late")]
 fn known_issue_a_link_that_another_tenant_fills_is_late() {
@@ -198,6 +208,12 @@ fn a_busy_link_that_loses_its_large_frames_is_left() {
 #[should_panic(expected = "late")]
 fn known_issue_a_light_loss_of_a_slow_links_large_frames_is_late() {
     assert_in_time(NONSTOP, &[&LARGE.replace("rate = 1.0", "rate = 0.005")]);
+}
+
+/// Its payload shows that all the same.
+#[test]
+fn a_light_loss_of_a_slow_links_large_frames_is_found_within_a_second() {
+    assert_left(SMALL, NONSTOP, &[&LARGE.replace("rate = 1.0", "rate = 0.005")], 1000.0);
 }
 
 const IDLE: &str = r#"steps = 6, compute = "60ms", buckets = ["f32[1024]"]"#;

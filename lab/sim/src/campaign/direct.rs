@@ -8,6 +8,8 @@ use crate::rng;
 
 /// In one seed of this many, links fail one at a time, so that every step must succeed.
 const ONE_AT_A_TIME_EVERY: u64 = 8;
+/// In one of this many, no rank has a core to spare, so that probes yield.
+const CROWDED_EVERY: u64 = 7;
 
 /// The scenario file of `seed`.
 pub(super) fn scenario(seed: u64) -> String {
@@ -17,10 +19,12 @@ pub(super) fn scenario(seed: u64) -> String {
         1 | 2 => (draw::scenario(Family::Long, seed), &["one", "routed", "rail"][..]),
         _ => (draw::scenario(Family::Short, seed), &["one", "routed", "rail"][..]),
     };
+    let spare =
+        if seed.is_multiple_of(CROWDED_EVERY) { seed / CROWDED_EVERY % 3 * 20 } else { 100 };
     // Sockets hold what a stock kernel allows, or what the library asks for.
     let network = format!(
         "[fabric]\nswitches = \"plain\"\nsubnets = \"{}\"\nsocket_bytes = {}\n\
-         nic_rate = \"{}\"\nframe_bytes = {}\nqueue_frames = {}\n",
+         nic_rate = \"{}\"\nframe_bytes = {}\nqueue_frames = {}\nspare_core_percent = {spare}\n",
         draw::pick(rng, subnets),
         draw::pick(rng, &[212_992, 8 << 20]),
         draw::pick(rng, &["1Gbit", "10Gbit", "25Gbit"]),

@@ -1,0 +1,68 @@
+//! The verdicts for which payload gives the evidence, and probes only bear it out.
+
+use graywire_detect::Finding;
+use graywire_wire::{Symptom, Time};
+
+use super::{FALSE_ALARM_MEMORY, Judge};
+use crate::sequential_test::SequentialTest;
+use crate::siblings::HEAVY_LOSS;
+use crate::signal::Size;
+use crate::traffic::Record;
+
+/// So many large probes would have shown a full queue, or a link that loses most large frames.
+const LARGE_PROBES: f32 = 24.0;
+
+impl Judge {
+    /// Acts on a round's payload. Where large probes are `dear` they could show little more than it
+    /// does, so they look only for a heavy loss.
+    pub fn review_payload(&mut self, now: Time, are_dear: bool) {
+        let has_overflowed = self.sessions.iter().any(|it| it.has_overflowed(now));
+        for way in 0..2 {
+            if !self.is_on_duty || !self.is_in_service() {
+                return;
+            }
+            self.traffic.ways[way].has_overflowed |= has_overflowed;
+            let small = if self.has_loopback() { 0 } else { way };
+            let clean = self.traffic.ways[way].clean as f32;
+            let is_spared = |it: &mut SequentialTest| {
+                let is_tried =
+                    it.probes() >= LARGE_PROBES && (it.probes() + clean) * HEAVY_LOSS >= 3.0;
+                are_dear && is_tried && !it.has_lost() && it.owed_probes <= 0.0
+            };
+            if self.tests[2 + small].take_if(is_spared).is_some() {
+                self.doubts_until[Size::Full as usize] = now + FALSE_ALARM_MEMORY;
+            }
+            let loss_ppm = self.traffic.ways[way].ledger.loss_ppm(2);
+            let loss_ppm = loss_ppm.filter(|_| self.siblings.usual_payload() != Record::Losing);
+            let Some(loss_ppm) = loss_ppm else { continue };
+            self.tests[2 + small].iter_mut().for_each(|it| it.is_backed = true);
+            if let Some(kind) = self.borne_out(way, small, loss_ppm) {
+                let direction = self.direction_of(kind);
+                self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });
+                self.owed[kind] = true;
+            }
+        }
+    }
+
+    /// The kind of test that bears out a loss of payload on this `way`, if no queue may explain it.
+    /// `small` is the kind that tries that way with small probes.
+    fn borne_out(&self, way: usize, small: usize, loss_ppm: u32) -> Option<usize> {
+        let (payload, rates) = (&self.traffic.ways[way], self.hypotheses(small));
+        if payload.has_overflowed || self.siblings.own_delay() > rates.prompt || rates.expects_loss
+        {
+            return None;
+        }
+        let bears_out = |it: &SequentialTest| {
+            it.has_lost_with_all(rates) && (self.has_loopback() || it.targets().count() > 1)
+        };
+        // A short queue that counts bytes spares small probes too, but soon drops a crowd.
+        let is_by_size = payload.spares_small
+            && payload.large_probes >= LARGE_PROBES
+            && loss_ppm as f32 / 1e6 < HEAVY_LOSS
+            && self.siblings.usual_payload() == Record::Clean;
+        match &self.tests[small] {
+            Some(test) if test.has_lost() => bears_out(test).then_some(small),
+            _ => (is_by_size || self.tests[2 + small].iter().any(bears_out)).then_some(2 + small),
+        }
+    }
+}
