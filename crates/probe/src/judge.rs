@@ -303,8 +303,10 @@ impl Judge {
             let (counts, direction) = (outcome.counts[kind % 2], self.direction_of(kind));
             if is_trusted {
                 self.siblings.add(kind, target, counts);
-                for way in (0..2).filter(|&it| kind >= 2 && covers(direction, WAYS[it])) {
-                    self.traffic.ways[way].large_probes += counts.probes;
+                for way in (0..2).filter(|&it| covers(direction, WAYS[it])) {
+                    let probes = &mut self.traffic.ways[way].probes[kind / 2];
+                    let ends_run = outcome.size == Size::Small && counts.lost > 0.0;
+                    *probes = if ends_run { 0.0 } else { *probes + counts.probes };
                 }
                 if let Some(Some(large)) = self.tests.get_mut(kind + 2) {
                     large.add_small(target, counts);

@@ -39,10 +39,9 @@ impl Record {
 #[derive(Default)]
 pub(crate) struct Way {
     pub ledger: Ledger,
-    /// Since the ledger's case began, whether small probes have passed with no loss, and how many
-    /// large ones have been counted.
-    pub spares_small: bool,
-    pub large_probes: f32,
+    /// Since the ledger's case began, how many small probes in a row were not lost, and how many
+    /// large ones were counted.
+    pub probes: [f32; 2],
     /// Whether a queue has overflowed since then.
     pub has_overflowed: bool,
     /// The frames since the last loss.
@@ -77,7 +76,7 @@ impl Way {
         let excused = FrameCounts { frames, late, marked: lost, ..FrameCounts::default() };
         self.ledger.add(server.into(), if is_overflow { excused } else { counts });
         if !self.ledger.is_open() {
-            (self.spares_small, self.large_probes, self.has_overflowed) = Default::default();
+            (self.probes, self.has_overflowed) = Default::default();
         }
         self.frames[0] += frames as f32;
         self.ratio = (self.ratio - frames as f32 * EXCESS).max(0.0);
@@ -110,9 +109,8 @@ impl Way {
     /// that lost none say nothing of payload.
     pub fn note_pass(&mut self, size: Size, has_lost: bool) {
         self.ratio = 0.0;
-        match (size, has_lost) {
-            (Size::Small, false) => self.spares_small = true,
-            _ => self.ledger = Ledger::default(),
+        if size == Size::Full || has_lost {
+            self.ledger = Ledger::default();
         }
     }
 

@@ -5,7 +5,7 @@ mod support;
 
 use graywire_probe::{Batching, Prober};
 use graywire_transport::{HEAD_BYTES, TransportMessage};
-use graywire_wire::{Frame, Time};
+use graywire_wire::{Frame, Rate, Time};
 use support::{DIRECT, Fault, Job, Links, MS, down, up};
 
 fn frames(prober: &mut Prober, now: Time) -> Vec<Vec<u8>> {
@@ -313,4 +313,30 @@ fn a_rare_loss_among_many_frames_draws_no_probes() {
     let resent = job.star.hosts[0].transport.counters().frames_resent;
     let probes = job.star.hosts[0].probed_at.len();
     assert!(resent >= 5 && probes < 500, "{probes} probes for {resent} losses");
+}
+
+/// Every NIC sends two frames a millisecond to each other of its rail, on links too slow for a test
+/// with large probes. Returns the links that are blamed for a light loss of large frames on `lossy`.
+fn blamed_for_large_payload(seed: u64, lossy: &[usize]) -> Vec<u32> {
+    let mut job = Job::new(Links { rate: Rate(100_000_000), ..DIRECT }, 4, seed);
+    for ms in 0..2500 {
+        for &link in lossy.iter().filter(|_| ms == 500) {
+            job.star.faults[link] = Fault { min_bytes: 1000, ..up(0.005) };
+        }
+        for (from, step) in (0..8).flat_map(|from| [2, 4, 6].map(|step| (from, step))) {
+            let message = TransportMessage { head: [0; HEAD_BYTES], body: vec![0; 2700].into() };
+            let (now, to) = (job.star.now, (from + step) % 8);
+            job.star.hosts[from].transport.send(now, to as u32, 0, message, false);
+        }
+        job.run(MS);
+    }
+    job.blamed().into_iter().collect()
+}
+
+#[test]
+fn payload_alone_shows_a_slow_links_light_loss_of_large_frames() {
+    for seed in 0..3 {
+        assert_eq!(blamed_for_large_payload(seed, &[0]), [0], "seed {seed}");
+    }
+    assert_eq!(blamed_for_large_payload(0, &[0, 1]), [], "both of the server's links lose");
 }

@@ -210,12 +210,6 @@ fn known_issue_a_light_loss_of_a_slow_links_large_frames_is_late() {
     assert_in_time(NONSTOP, &[&LARGE.replace("rate = 1.0", "rate = 0.005")]);
 }
 
-/// Its payload shows that all the same.
-#[test]
-fn a_light_loss_of_a_slow_links_large_frames_is_found_within_a_second() {
-    assert_left(SMALL, NONSTOP, &[&LARGE.replace("rate = 1.0", "rate = 0.005")], 1000.0);
-}
-
 const IDLE: &str = r#"steps = 6, compute = "60ms", buckets = ["f32[1024]"]"#;
 
 fn assert_none_left(seed: u64, fabric: &str, event: &str) {

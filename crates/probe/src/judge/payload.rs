@@ -11,6 +11,8 @@ use crate::traffic::Record;
 
 /// So many large probes would have shown a full queue, or a link that loses most large frames.
 const LARGE_PROBES: f32 = 24.0;
+/// Small probes have been spared once they should have lost so many.
+const SPARED_LOSSES: f32 = 4.0;
 
 impl Judge {
     /// Acts on a round's payload. Where large probes are `dear` they could show little more than it
@@ -36,7 +38,7 @@ impl Judge {
             let loss_ppm = loss_ppm.filter(|_| self.siblings.usual_payload() != Record::Losing);
             let Some(loss_ppm) = loss_ppm else { continue };
             self.tests[2 + small].iter_mut().for_each(|it| it.is_backed = true);
-            if let Some(kind) = self.borne_out(way, small, loss_ppm) {
+            if let Some(kind) = self.borne_out([way, small], loss_ppm, are_dear) {
                 let direction = self.direction_of(kind);
                 self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });
                 self.owed[kind] = true;
@@ -46,19 +48,22 @@ impl Judge {
 
     /// The kind of test that bears out a loss of payload on this `way`, if no queue may explain it.
     /// `small` is the kind that tries that way with small probes.
-    fn borne_out(&self, way: usize, small: usize, loss_ppm: u32) -> Option<usize> {
+    fn borne_out(&self, [way, small]: [usize; 2], loss_ppm: u32, are_dear: bool) -> Option<usize> {
         let (payload, rates) = (&self.traffic.ways[way], self.hypotheses(small));
-        if payload.has_overflowed || self.siblings.own_delay() > rates.prompt || rates.expects_loss
-        {
+        let is_late = self.siblings.own_delay() > rates.prompt;
+        if payload.has_overflowed || is_late || rates.expects_loss {
             return None;
         }
         let bears_out = |it: &SequentialTest| {
             it.has_lost_with_all(rates) && (self.has_loopback() || it.targets().count() > 1)
         };
-        // A short queue that counts bytes spares small probes too, but soon drops a crowd.
-        let is_by_size = payload.spares_small
-            && payload.large_probes >= LARGE_PROBES
-            && loss_ppm as f32 / 1e6 < HEAVY_LOSS
+        // A short queue that counts bytes spares small probes too, but soon drops a crowd. And a slow
+        // link's case takes so long that faulty peers have been left by then.
+        let share = loss_ppm as f32 / 1e6;
+        let is_by_size = are_dear
+            && payload.probes[Size::Small as usize] * share >= SPARED_LOSSES
+            && payload.probes[Size::Full as usize] >= LARGE_PROBES
+            && share < HEAVY_LOSS
             && self.siblings.usual_payload() == Record::Clean;
         match &self.tests[small] {
             Some(test) if test.has_lost() => bears_out(test).then_some(small),
