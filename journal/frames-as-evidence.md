@@ -1,3 +1,46 @@
 # The job's own frames as evidence, and probes that yield
 
-This is being measured.
+**Problem.** Hosts alone spent 17 to 32% of a core on probes while they computed, and on 500 separate servers probes were two thirds of all bytes ([where the time goes](where-the-time-goes.md)).
+Yet on [the rig](leaves-and-spines.md) they left 7 gray links of 96 in time. This is pieces 1 to 4 of [the plan](link-health-next.md).
+
+## Why the rig was late
+
+The plan blamed crowded cores. A trace of every train and every loss of payload, with a core for each server, showed other causes.
+
+| What the trace showed | What was done |
+|---|---|
+| The job overflows the rig's queues of 10 ms by itself, in runs, and a test's own window does too. One overflow had a session count only probes that met *empty* queues, in trains of 8, for 500 ms. A first loss at 5 ms led to a verdict at 711 | A queue that overflows at over 4 ms is *long*. Trains keep their length beside it, and a probe counts if it queued for under two thirds of the delay at which it overflowed |
+| Each of those runs opened a test of large frames, which needs 1,400 of them: 420 ms of that link. Such tests never ended | A run that has queued opens no test. Where a test of large probes would take over 100 ms, it looks only for a heavy loss, and ends after 24 probes if payload is clean too |
+| A quarter of the receivers' losses were frames that came late | Both ends count those, the sender as in Eifel detection, and take them back |
+
+## The design
+
+- **One input.** Every transport keeps, for each peer and direction, the frames whose fate is known, those lost, their runs, those that came late, and how long they queued (`transport/src/tally.rs`).
+  Worker threads and ranks that stand by pass on just that: a loss at once, and otherwise once in one to four rounds.
+- **Payload clears a link.** The counts go into the agent's `Score`. On a link with 400 frames a round, a loss opens a test only if the next two rounds do not make up for it, or a third loss comes first.
+- **Payload blames a link** if its case stands with the worst peer left out, peers with four fifths of the frames have lost some, and neither runs, spells, lateness nor delay look like a queue's (`ledger.rs`).
+  A prober then needs only one lost probe from each reflector. NCCL's plugin, which has no prober, takes the ledger's word (`link_judge.rs`).
+- **Probes yield.** The thread of the election reads the idle time of the rank's cores, and what its cgroup's quotas leave, four times a second (`os/src/spare.rs`). Under 0.65 of a core, and until there is 0.9,
+  a link is owed frames only while it carries payload, every frame of payload counts, and background probes get a budget in proportion to the idle time. An unused link gets one train in 200 ms, at the same moment as the rank's others.
+- **One budget.** A machine with over two NICs spends no more time on sending background probes than one with two.
+- **Senders first.** Beyond 16 servers, a rank whose link fails first tells the last 64 ranks that began to send it payload, and the link's owner tells the planner. The flood follows, so `status` is as before.
+
+@FIGURES@
+
+## What failed, and what was not built
+
+- **Verdicts from payload alone, with clean small probes as the only check.** Beside queues of three packets, 45 seeds of 50 then left a healthy link: the job's own overflow is steady, single and prompt, just as a wire's loss is.
+  It is now allowed only on links too slow for large probes, under 3%, and if the server's other links carry payload cleanly. In the model that finds 0.5% of large frames at 100 Mbit/s within 2 s.
+  In the simulator an earlier form of it, beside the job's long queues, did not within 1.4 s.
+- **Ending the test of large probes early whenever they cost three times a small one.** At 1 Gbit/s the frames to a narrow peer then passed for clean payload, and 5% was missed.
+- **A mask of faulty rails in acknowledgements** was the plan. A dead link carries no acknowledgements, so a message by another NIC is needed anyway, and that alone needs no new format and is repeated until it arrives.
+  A rank that begins to send after the verdict still waits for the flood. No run at size has timed it.
+- **A thread of its own.** The prober shares its NIC's socket with the transport, so it would need another port on every NIC. It still runs on the engine's thread.
+- **Cheaper idle probes.** A train that comes whole still makes the prober send each probe by itself, which is most of the idle cost. A real wire would lose its datagrams singly, but `netem` and nftables lose it whole,
+  and that is how a user would test the product. The 3% and the 200 ms cannot both hold while a datagram takes over 5 µs.
+- **Source ports whatever the detection.** `no_rank_is_busy_in_a_recovery` failed with it again, with 708, 543 and 730 frames. What adds the 200 is still not traced, so [the patch](source-ports-always.patch) stays a patch.
+- **A smaller crate.** `probe` grew from 5,055 lines to about 5,800, of which 270 are the ledger and the plugin's judge. The sequential test still takes its credit from an older sum of payload's losses, which the ledger should replace.
+
+## The bugs that this was to mend
+
+@BUGS@

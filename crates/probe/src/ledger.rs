@@ -14,7 +14,7 @@ use crate::tolerance::MANAGED_QUEUE;
 
 /// The height of a case that fails a link. On one that loses 0.1%, one loss in 50,000 opens such a
 /// case. At 0.5% it takes about 14 losses, beside the worst peer's.
-const TO_FAIL: u32 = 7;
+pub(crate) const TO_FAIL: u32 = 7;
 /// A shorter case cannot show that its losses are steady.
 const LEAST_TICKS: u32 = 4;
 /// A case that has had so many runs, and is still not the link's, starts again.
@@ -63,7 +63,7 @@ impl Ledger {
         }
         // A case that is not the link's would hide the next.
         let is_explained = self.height() >= TO_FAIL && self.is_a_queues()
-            || self.total.runs > MOST_RUNS && self.loss_ppm(1).is_none();
+            || self.total.runs > MOST_RUNS && self.loss_ppm(1, TO_FAIL).is_none();
         if is_explained && self.spells.0 >= LEAST_TICKS {
             *self = Self::default();
         }
@@ -84,16 +84,16 @@ impl Ledger {
         self.total
     }
 
-    /// If the link is to blame, and at least so many `peers` have lost frames, the share that it
-    /// loses in millionths.
-    pub fn loss_ppm(&self, peers: usize) -> Option<u32> {
+    /// If the link is to blame by a case of this `height`, and at least so many `peers` have lost
+    /// frames, the share that it loses in millionths.
+    pub fn loss_ppm(&self, peers: usize, height: u32) -> Option<u32> {
         let losers = || self.peers.values().filter(|it| it.lost > it.late);
         let shared_frames: u64 = losers().map(|it| u64::from(it.frames)).sum();
-        let is_blamed = self.height() >= TO_FAIL
+        let is_blamed = self.height() >= height
             && self.spells.0 >= LEAST_TICKS
             && losers().count() >= peers
             && 5 * shared_frames >= 4 * u64::from(self.total.frames)
-            && self.height_without_worst() >= TO_FAIL
+            && self.height_without_worst() >= height
             && !self.is_a_queues();
         is_blamed.then(|| (share(self.total.lost, self.total) * 1e6) as u32)
     }

@@ -7,7 +7,7 @@ use graywire_detect::{Damping, DetectorTuning, Finding};
 use graywire_transport::FrameCounts;
 use graywire_wire::{Direction, LinkFault, Symptom, Time};
 
-use crate::ledger::{Ledger, Peer, share};
+use crate::ledger::{Ledger, Peer, TO_FAIL, share};
 use crate::signal::{WAYS, way_of};
 use crate::tolerance::{FRAMES_TO_RETURN, damping_tuning};
 
@@ -138,6 +138,6 @@ impl LinkJudge {
         let are_better = |&loss_ppm: &u32| {
             2 * others.clone().filter(|it| !it.loses(loss_ppm)).count() > others.clone().count()
         };
-        ledger.loss_ppm(1).filter(are_better)
+        ledger.loss_ppm(1, TO_FAIL).filter(are_better)
     }
 }

@@ -227,6 +227,12 @@ impl SequentialTest {
         is_ready: impl Fn(usize) -> bool,
         awaited: impl Fn(usize) -> usize,
     ) -> Option<usize> {
+        // One loss from each is then all that is wanted.
+        let clean = self.targets.iter().filter(|it| it.1.all.lost == 0.0).map(|it| it.0);
+        let clean = clean.filter(|&it| self.is_backed && is_ready(it));
+        if let Some(target) = clean.min_by_key(|&it| awaited(it)) {
+            return Some(target);
+        }
         let least = self.ratios(rates).map(|it| it.1).fold(f32::MAX, f32::min);
         let most = if least < -1.5 { least + 1.0 } else { self.part(rates) };
         let wanted = self.ratios(rates).filter(|&(it, ratio)| ratio < most && is_ready(it));

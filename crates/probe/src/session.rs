@@ -97,7 +97,7 @@ pub(crate) struct Session {
     pub width: PathWidth,
     /// Whether its large probes are cut to what a narrow path carries.
     is_cut: bool,
-    queues_mark: bool,
+    pub queues_mark: bool,
     next_number: u32,
     trains: VecDeque<Train>,
     owed_since: Option<Time>,

@@ -4,11 +4,15 @@ use graywire_detect::Finding;
 use graywire_wire::{Symptom, Time};
 
 use super::{FALSE_ALARM_MEMORY, Judge};
+use crate::ledger::TO_FAIL;
 use crate::sequential_test::SequentialTest;
 use crate::siblings::HEAVY_LOSS;
 use crate::signal::Size;
 use crate::traffic::Record;
 
+/// Where marks tell a queue's drops, only chance can mislead. A case of this height, with the worst
+/// peer's losses and the probes' on top, then weighs as much as a test of probes alone.
+const TO_FAIL_AMID_MARKS: u32 = 5;
 /// So many large probes would have shown a full queue, or a link that loses most large frames.
 const LARGE_PROBES: f32 = 24.0;
 /// Small probes have been spared once they should have lost so many.
@@ -19,6 +23,8 @@ impl Judge {
     /// does, so they look only for a heavy loss.
     pub fn review_payload(&mut self, now: Time, are_dear: bool) {
         let has_overflowed = self.sessions.iter().any(|it| it.has_overflowed(now));
+        let queues_mark = self.sessions.iter().all(|it| it.queues_mark);
+        let height = if queues_mark { TO_FAIL_AMID_MARKS } else { TO_FAIL };
         for way in 0..2 {
             if !self.is_on_duty || !self.is_in_service() {
                 return;
@@ -34,7 +40,7 @@ impl Judge {
             if self.tests[2 + small].take_if(is_spared).is_some() {
                 self.doubts_until[Size::Full as usize] = now + FALSE_ALARM_MEMORY;
             }
-            let loss_ppm = self.traffic.ways[way].ledger.loss_ppm(2);
+            let loss_ppm = self.traffic.ways[way].ledger.loss_ppm(2, height);
             let loss_ppm = loss_ppm.filter(|_| self.siblings.usual_payload() != Record::Losing);
             let Some(loss_ppm) = loss_ppm else { continue };
             self.tests[2 + small].iter_mut().for_each(|it| it.is_backed = true);

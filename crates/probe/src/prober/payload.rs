@@ -99,20 +99,24 @@ impl Prober {
     fn doubt(&mut self, now: Time, size: Size, direction: Direction) {
         // Background probes are small, so the ration goes first to what only this can find.
         let is_large = size == Size::Full;
+        // On a link of known rate, large probes take only the room that payload leaves.
+        let is_cheap = self.budget.has_cheap_large() || self.config.rate.is_some();
         if self.judge.traffic.loses_large(direction)
-            || is_large && self.budget.has_cheap_large() && !self.judge.is_routine(now, size)
+            || is_large && is_cheap && !self.judge.is_routine(now, size)
         {
             self.suspect(now, Size::Full, direction);
         }
         // A test of small probes goes first, so one after another would keep the large ones
         // waiting.
-        let is_cleared = self.judge.is_routine(now, Size::Small) && self.budget.has_cheap_large();
-        if !(is_large
-            && is_cleared
-            && self.judge.focus(size).is_some_and(|it| covers(it, direction)))
-        {
+        if !(is_large && is_cheap && self.is_testing_large(now, direction)) {
             self.suspect(now, Size::Small, direction);
         }
+    }
+
+    /// Whether small probes have just passed, and large ones are being tried in this `direction`.
+    fn is_testing_large(&self, now: Time, direction: Direction) -> bool {
+        self.judge.is_routine(now, Size::Small)
+            && self.judge.focus(Size::Full).is_some_and(|it| covers(it, direction))
     }
 
     /// Learns of payload that has crossed the link in no frame, as RDMA's does. So many of its `packets`
