@@ -25,7 +25,43 @@ The plan blamed crowded cores. A trace of every train and every loss of payload,
 - **One budget.** A machine with over two NICs spends no more time on sending background probes than one with two.
 - **Senders first.** Beyond 16 servers, a rank whose link fails first tells the last 64 ranks that began to send it payload, and the link's owner tells the planner. The flood follows, so `status` is as before.
 
-@FIGURES@
+## Figures
+
+No idle machine was to be had. These are from 16 virtual cores of a machine at a load of 60 to 130, and no row has its 300 onsets.
+
+| | `9fe4f9d0` | Now |
+|---|---|---|
+| A rank that computes, on 4 hosts of one core and two NICs (`benchmarks/steps`, one launch): its other threads' share of a core, where Gloo's take 0.4% | 24.2% | **0.7%** |
+| The same: packets a second; wakes a second | 7,064; 1,904 | 18; 113 |
+
+On the rig, the ranks have no spare core and never pause, so the first payload comes with the onset. Cells give the onsets left within 200 ms, and the verdicts' median in ms. No healthy link was left.
+
+| | `7f7fec3b`, from [the baseline](leaves-and-spines.md#the-baseline), on an idle machine | Now, on cores that were 82 to 93% busy |
+|---|---|---|
+| 0.5% at 40 Mbit/s | 4 of 48; 643 to 790 | **2 of 16;** 322, at worst 982 |
+| The same, with the first change alone and cores 20% busy | 1 of 4; 497 (`9fe4f9d0`) | 2 of 6; 177, at worst 339 |
+| 0.5% at 400 Mbit/s | | **7 of 16;** 241, at worst 416 |
+| Dead | 12 of 12; 126 to 135 | 8 of 8; 130 |
+| 0.5% of large frames, at 400 Mbit/s | 0 of 12, at 40 | **0 of 6;** 376, and all within 640 |
+| Runs of 8, at 400 Mbit/s | 0 of 12, at 40 | **0 of 6,** and no verdict in 1.1 s |
+| A healthy step at 40 Mbit/s, where detection off takes 135 to 160 ms | 269 (`9fe4f9d0`) | 210 |
+
+**So the aim of 99 in 100 is missed on the rig.** The first loss mostly comes within 50 ms, and the test is the rest. At 40 Mbit/s its 5,000 probes would take 92 ms of the whole link.
+Why it is as slow at 400 Mbit/s was not traced. A run of 8 that follows any delay still passes for an overflow. The healthy step's remaining cost was not traced either: it is not the change of source ports, which cost nothing with detection off.
+
+@SIM@
+
+The model's table of times, as the median and the worst of 7 seeds in ms, has no row that is later than before. The first form of this work had two, for 0.5% of large frames on queues that mark:
+
+| Each on top of the last | Three reflectors | A loopback |
+|---|---|---|
+| Before | 163, 208 | 189, 381 |
+| The first form | 200, 290 | 230, 280 |
+| Where queues mark, a case of 5 is enough. A first loss of large payload opens their test, and small tests no longer follow each other meanwhile | 170, 220 | 173, 250 |
+| Once payload has blamed the link, probes go only to reflectors that have lost none, and each loss is weighed at once | **145, 171** | **120, 250** |
+| Not kept: large probes beside payload; or at the link's whole rate | 167, 411; 311, 556 | 193, 860; 149, 171 |
+
+Seven other seeds gave 181, 231 and 122, 201 for the form that was kept.
 
 ## What failed, and what was not built
 
@@ -43,4 +79,9 @@ The plan blamed crowded cores. A trace of every train and every loss of payload,
 
 ## The bugs that this was to mend
 
-@BUGS@
+| Bug | Now |
+|---|---|
+| OG4 | Open. With 8% lost everywhere from the start, one run left 2 links, and 7 at `9fe4f9d0`. After a jam neither left any. A verdict waits 12 ms for the other NICs, and should wait for their answer |
+| BU28, BU29, R6, OF3, Z2701, LE1 | Their expected failures still fail. A delay of over 4 ms still excuses a loss, and flows still learn of source ports one by one |
+| BU25 | A ledger alone no longer blames a link for half of its flows, but probes judge as they did. Its seeds were not run again |
+| CK7 | It is the agent's, which has not changed. Not run |

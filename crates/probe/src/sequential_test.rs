@@ -120,6 +120,8 @@ pub(crate) struct SequentialTest {
     pub is_directed: bool,
     /// Whether payload has shown enough for a verdict, so that it need only bear that out.
     pub is_backed: bool,
+    /// Whether one loss with each reflector is sure to do that, since no queue's drop can intervene.
+    pub seeks_first_losses: bool,
     /// The delay at which small probes have passed meanwhile. A managed queue would have dropped those too.
     pub cleared_delay: Duration,
     /// Once large probes have failed with a lone reflector, how many small ones in a row that one has not lost.
@@ -139,6 +141,7 @@ impl SequentialTest {
             is_precaution: false,
             is_directed: false,
             is_backed: false,
+            seeks_first_losses: false,
             cleared_delay: Duration::ZERO,
             clean_small: None,
         }
@@ -227,9 +230,8 @@ impl SequentialTest {
         is_ready: impl Fn(usize) -> bool,
         awaited: impl Fn(usize) -> usize,
     ) -> Option<usize> {
-        // One loss from each is then all that is wanted.
         let clean = self.targets.iter().filter(|it| it.1.all.lost == 0.0).map(|it| it.0);
-        let clean = clean.filter(|&it| self.is_backed && is_ready(it));
+        let clean = clean.filter(|&it| self.seeks_first_losses && is_ready(it));
         if let Some(target) = clean.min_by_key(|&it| awaited(it)) {
             return Some(target);
         }

@@ -43,7 +43,9 @@ impl Judge {
             let loss_ppm = self.traffic.ways[way].ledger.loss_ppm(2, height);
             let loss_ppm = loss_ppm.filter(|_| self.siblings.usual_payload() != Record::Losing);
             let Some(loss_ppm) = loss_ppm else { continue };
-            self.tests[2 + small].iter_mut().for_each(|it| it.is_backed = true);
+            if let Some(test) = &mut self.tests[2 + small] {
+                (test.is_backed, test.seeks_first_losses) = (true, queues_mark);
+            }
             if let Some(kind) = self.borne_out([way, small], loss_ppm, are_dear) {
                 let direction = self.direction_of(kind);
                 self.fail(Finding { symptom: Symptom::Lossy, direction, loss_ppm });

@@ -12,7 +12,7 @@ use super::Prober;
 use super::duty::Clue;
 use crate::signal::{Size, WAYS, covers, way_of};
 use crate::targets::Scope;
-use crate::tolerance::{MANAGED_QUEUE, ROUND};
+use crate::tolerance::{EXCESS, MANAGED_QUEUE, ROUND, TO_PASS};
 use crate::traffic::PATIENCE;
 
 /// A loss of less payload is no reason for full-size probes.
@@ -99,16 +99,22 @@ impl Prober {
     fn doubt(&mut self, now: Time, size: Size, direction: Direction) {
         // Background probes are small, so the ration goes first to what only this can find.
         let is_large = size == Size::Full;
-        // On a link of known rate, large probes take only the room that payload leaves.
-        let is_cheap = self.budget.has_cheap_large() || self.config.rate.is_some();
+        let is_cheap = self.budget.has_cheap_large();
+        // On a link of known rate they wait for a pause, in which several reflectors need them all.
+        let is_slow_to_test = self.config.rate.is_some() && !self.judge.has_loopback();
         if self.judge.traffic.loses_large(direction)
-            || is_large && is_cheap && !self.judge.is_routine(now, size)
+            || is_large && (is_cheap || is_slow_to_test) && !self.judge.is_routine(now, size)
         {
             self.suspect(now, Size::Full, direction);
         }
         // A test of small probes goes first, so one after another would keep the large ones
         // waiting.
-        if !(is_large && is_cheap && self.is_testing_large(now, direction)) {
+        let small_probes = self.judge.traffic.ways[way_of(direction)].probes[Size::Small as usize];
+        let is_spared = self.config.rate.is_some() && small_probes * EXCESS >= TO_PASS;
+        if !(is_large
+            && (is_cheap || is_slow_to_test || is_spared)
+            && self.is_testing_large(now, direction))
+        {
             self.suspect(now, Size::Small, direction);
         }
     }
