@@ -39,7 +39,7 @@ On the rig, the ranks have no spare core and never pause, so the first payload c
 | | `7f7fec3b`, from [the baseline](leaves-and-spines.md#the-baseline), on an idle machine | Now, on cores that were 82 to 93% busy |
 |---|---|---|
 | 0.5% at 40 Mbit/s | 4 of 48; 643 to 790 | **2 of 16;** 322, at worst 982 |
-| The same, with the first change alone and cores 20% busy | 1 of 4; 497 (`9fe4f9d0`) | 2 of 6; 177, at worst 339 |
+| The same, by an earlier form of this work, on cores that were 20% busy | 1 of 4; 497 (`9fe4f9d0`) | 2 of 6; 177, at worst 339 |
 | 0.5% at 400 Mbit/s | | **7 of 16;** 241, at worst 416 |
 | Dead | 12 of 12; 126 to 135 | 8 of 8; 130 |
 | 0.5% of large frames, at 400 Mbit/s | 0 of 12, at 40 | **0 of 6;** 376, and all within 640 |
@@ -47,9 +47,10 @@ On the rig, the ranks have no spare core and never pause, so the first payload c
 | A healthy step at 40 Mbit/s, where detection off takes 135 to 160 ms | 269 (`9fe4f9d0`) | 210 |
 
 **So the aim of 99 in 100 is missed on the rig.** The first loss mostly comes within 50 ms, and the test is the rest. At 40 Mbit/s its 5,000 probes would take 92 ms of the whole link.
-Why it is as slow at 400 Mbit/s was not traced. A run of 8 that follows any delay still passes for an overflow. The healthy step's remaining cost was not traced either: it is not the change of source ports, which cost nothing with detection off.
+Why it is as slow at 400 Mbit/s was not traced. A run of 8 that follows any delay still passes for an overflow. The healthy step's remaining cost was not traced either. With detection off, changing source ports took it from 151 to 158 ms, on full cores.
 
-@SIM@
+**Not run:** the hour of incast (`onsets 1 120 incast-noisy` is that hour in the simulator), hundreds of simulated onsets (`spare=0` makes their probes yield), idle links and a slowly growing loss on the rig,
+and the cost of a busy or an idle link that has a spare core. An idle one is probed as before.
 
 The model's table of times, as the median and the worst of 7 seeds in ms, has no row that is later than before. The first form of this work had two, for 0.5% of large frames on queues that mark:
 
@@ -58,10 +59,11 @@ The model's table of times, as the median and the worst of 7 seeds in ms, has no
 | Before | 163, 208 | 189, 381 |
 | The first form | 200, 290 | 230, 280 |
 | Where queues mark, a case of 5 is enough. A first loss of large payload opens their test, and small tests no longer follow each other meanwhile | 170, 220 | 173, 250 |
-| Once payload has blamed the link, probes go only to reflectors that have lost none, and each loss is weighed at once | **145, 171** | **120, 250** |
+| Once payload has blamed the link, probes go only to reflectors that have lost none, and each loss is weighed at once | 145, 171 | 120, 250 |
+| A loopback opens the large test no sooner than before, since that made a loss of all sizes take up to 103 ms and not 48 | **145, 171** | **121, 139** |
 | Not kept: large probes beside payload; or at the link's whole rate | 167, 411; 311, 556 | 193, 860; 149, 171 |
 
-Seven other seeds gave 181, 231 and 122, 201 for the form that was kept.
+These were chosen on the table's own seeds. With three reflectors, seven others gave 181, 231. Where queues do not mark, the fourth row made one test of the model late, so it is not used there.
 
 ## What failed, and what was not built
 
@@ -75,7 +77,7 @@ Seven other seeds gave 181, 231 and 122, 201 for the form that was kept.
 - **Cheaper idle probes.** A train that comes whole still makes the prober send each probe by itself, which is most of the idle cost. A real wire would lose its datagrams singly, but `netem` and nftables lose it whole,
   and that is how a user would test the product. The 3% and the 200 ms cannot both hold while a datagram takes over 5 µs.
 - **Source ports whatever the detection.** `no_rank_is_busy_in_a_recovery` failed with it again, with 708, 543 and 730 frames. What adds the 200 is still not traced, so [the patch](source-ports-always.patch) stays a patch.
-- **A smaller crate.** `probe` grew from 5,055 lines to about 5,800, of which 270 are the ledger and the plugin's judge. The sequential test still takes its credit from an older sum of payload's losses, which the ledger should replace.
+- **A smaller crate.** `probe` grew from 5,055 lines to 5779, of which about 270 are the ledger and the plugin's judge. The sequential test still takes its credit from an older sum of payload's losses, which the ledger should replace.
 
 ## The bugs that this was to mend
 
