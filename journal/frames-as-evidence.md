@@ -49,7 +49,18 @@ On the rig, the ranks have no spare core and never pause, so the first payload c
 **So the aim of 99 in 100 is missed on the rig.** The first loss mostly comes within 50 ms, and the test is the rest. At 40 Mbit/s its 5,000 probes would take 92 ms of the whole link.
 Why it is as slow at 400 Mbit/s was not traced. A run of 8 that follows any delay still passes for an overflow. The healthy step's remaining cost was not traced either. With detection off, changing source ports took it from 151 to 158 ms, on full cores.
 
-**Not run:** the hour of incast (`onsets 1 120 incast-noisy` is that hour in the simulator), hundreds of simulated onsets (`spare=0` makes their probes yield), idle links and a slowly growing loss on the rig,
+In the simulator (`onsets 7001 100`, at `6cc69d19`: four servers of three NICs at 100 Mbit/s), no healthy link was left:
+
+| 0.5%, either way | Late | Median and worst, in ms |
+|---|---|---|
+| An idle job | 0 of 100 | 39, 115 |
+| Steps with pauses | 0 of 100 | 55, 131 |
+| No pause | 1 of 100 | 71, 221 |
+| No pause, and no spare core (`spare=0`) | 1 of 100 | 79, 365 |
+
+Nor was one left in 180 s of incast with 1e-5 lost everywhere, and 684,855 queue drops.
+
+**Not run:** the whole hour of that (`onsets 1 120 incast-noisy`), idle links and a slowly growing loss on the rig,
 and the cost of a busy or an idle link that has a spare core. An idle one is probed as before.
 
 The model's table of times, as the median and the worst of 7 seeds in ms, has no row that is later than before. The first form of this work had two, for 0.5% of large frames on queues that mark:
