@@ -1974,6 +1974,8 @@ Not yet read by another.
 | Test | Change | Why |
 |---|---|---|
 | `test_a_host_may_be_lost_at_any_line`, in `test_checkpoints.py` | A load could be from disk only if its save was newer than all that had returned or been loaded. Now it may be whenever its save never returned | Found by reading, and it had not failed. A save that is killed between its two renames is only on disk, for the next job and for one after that |
+| `test_whatever_else_changes_the_folder_takes_precedence` | The first save with `disk=False` after PyTorch's own stayed in memory. It must now go to disk, and a second, which is new, must stay in memory | A backup with no index could not be restored otherwise |
+
 ## With carried calls
 
 Not yet read by another. The engine's job tests use a few bytes, so [their calls are now carried](carried-calls.md). `planned` makes a job whose calls commit as large ones do, which is how all of them did before.

@@ -155,12 +155,13 @@ def test_whatever_else_changes_the_folder_takes_precedence(site):
         site.save(2), site.save(3), by_one(shutil.rmtree, site.folder)
         found = [site.load(), by_one(backup.rename, site.folder) or site.load()]
         site.save(4), dcp.save(state_at(5), checkpoint_id=site.folder)
-        found += [site.load(), site.save(6), site.load()]
+        found += [site.load(), site.saves(6, 7)(), site.load()]
         by_one((site.folder / _disk.INDEX).write_bytes, b"\n")
         return [*found, site.load(), site.warnings("is damaged") > 0]
 
     found = site.run("AB", script)
-    assert found == [None, (1, "disk"), (5, "disk"), MEMORY, (6, "memory"), (5, "disk"), True]
+    assert found[:3] == [None, (1, "disk"), (5, "disk")]
+    assert found[3:] == [[BOTH, MEMORY], (7, "memory"), (6, "disk"), True]
 
 
 def test_damaged_copies_are_made_again_and_never_loaded(site):

@@ -1,10 +1,12 @@
 """A storage writer. PyTorch's own makes the files' bytes, and this decides where they go."""
 
 import contextlib
+import copy
 import dataclasses
 import logging
 import os
 import secrets
+import threading
 import types
 from pathlib import Path
 from typing import NamedTuple
@@ -14,7 +16,7 @@ from torch.distributed.checkpoint import FileSystemWriter, Metadata, SavePlan, S
 from torch.distributed.checkpoint.storage import WriteResult
 from torch.futures import Future
 
-from graywire import GraywireError, _lease
+from graywire import _lease
 from graywire.torch._train.pieces import Bytes, cut, name_of, size_of
 from graywire.torch._train.records import ranks_by_name
 from graywire.torch.checkpoint import _disk
@@ -26,6 +28,8 @@ from graywire.torch.checkpoint._ranks import Ranks
 _log = logging.getLogger("graywire")
 
 _KEPT = "graywire_kept"
+#: Has the copy of its writer with which a thread saves, since two may use one writer at once.
+_thread = threading.local()
 
 
 class Kept(NamedTuple):
@@ -61,8 +65,8 @@ class Writer(FileSystemWriter):
     Args:
         folder: All hosts must share it. It may be saved to again and again.
         disk: If false, ``dcp.save`` returns once the save is in memory, and the folder keeps its
-            older checkpoint. The save still goes to disk if the folder has none, or if two hosts
-            cannot hold it. :func:`kept` tells.
+            older checkpoint. The save still goes to disk if the folder has none of a ``Writer``'s,
+            or if two hosts cannot hold it. :func:`kept` tells.
         memory: A directory of this host's, on a file system in memory.
         process_group: The one that ``dcp.save`` is given.
     """
@@ -77,7 +81,6 @@ class Writer(FileSystemWriter):
     ) -> None:
         super().__init__(_disk.folder_of(folder), sync_files=False)
         self.disk, self.memory, self.process_group = disk, Path(memory).absolute(), process_group
-        self.fs = self._buffers = Buffers()
 
     @property
     def _host(self) -> Host:
@@ -89,16 +92,29 @@ class Writer(FileSystemWriter):
     def prepare_local_plan(self, plan: SavePlan) -> SavePlan:
         if not getattr(self, "use_collectives", True):
             raise ValueError("Graywire's Writer cannot save with use_collectives=False")
-        self._ranks, self._turn = Ranks(self.process_group), self._host.begin()
-        self._folder = Path(self.path).resolve()
+        _thread.writer = copy.copy(self)
+        _thread.writer._begin()
         return plan
 
     def prepare_global_plan(self, plans: list[SavePlan]) -> list[SavePlan]:
-        if (self._ranks.rank, self._ranks.size) != (0, len(plans)):
+        ranks = _thread.writer._ranks
+        if (ranks.rank, ranks.size) != (0, len(plans)):
             raise ValueError("give the Writer the same `process_group` as the save")
         return plans
 
     def write_data(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
+        own: Writer = _thread.writer
+        return own._store(plan, planner)
+
+    def finish(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
+        _thread.writer._commit(metadata, results)
+
+    def _begin(self) -> None:
+        self._ranks, self._turn = Ranks(self.process_group), self._host.begin()
+        self._folder = Path(self.path).resolve()
+        self.fs = self._buffers = Buffers()
+
+    def _store(self, plan: SavePlan, planner: SavePlanner) -> Future[list[WriteResult]]:
         host, folder, written = self._host, self._folder, Future[list[WriteResult]]()
         seats = self._ranks.gather(lambda: (str(folder), bool(self.disk), host.folders()))
         order = self._ranks.broadcast(lambda: self._order(seats))
@@ -132,22 +148,21 @@ class Writer(FileSystemWriter):
             _disk.write(folder / name, data.data)
         return written
 
-    def finish(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
+    def _commit(self, metadata: Metadata, results: list[list[WriteResult]]) -> None:
         # A planner may give the same metadata again.
         vars(metadata).pop(_KEPT, None)
         super().finish(metadata, results)
         folder, (pickled,) = self._folder, map(bytes, self._buffers.take().values())
-        if self._kept.on_disk:
-            _disk.check_files(folder, {k: sum(map(size_of, it)) for k, it in self._files.items()})
-            contents = _disk.Contents(pickled, None, self._files)
-        else:
-            contents = _disk.Contents(self._before.on_disk, pickled, self._files)
         # This rank may have been paused while another job took its place.
         _lease.hold()
         with self._host.during(self._turn):
-            if _disk.look(folder) != self._before:
-                raise GraywireError(f"another job has saved to {folder} during this save")
-            _disk.commit(folder, self.save_id, contents)
+            if self._kept.on_disk:
+                sizes = {name: sum(map(size_of, it)) for name, it in self._files.items()}
+                _disk.check_files(folder, sizes)
+                contents = _disk.Contents(pickled, None, self._files)
+            else:
+                contents = _disk.Contents(self._claim.before.on_disk, pickled, self._files)
+            _disk.commit(self._claim, contents)
             self._host.latest = folder
         vars(metadata)[_KEPT] = tuple(self._kept)
 
@@ -155,10 +170,16 @@ class Writer(FileSystemWriter):
         if len(terms := {it[:2] for it in seats}) > 1:
             raise ValueError(f"all ranks must give the same folder and `disk`: {sorted(terms)[:2]}")
         _disk.make(self._folder)
-        self._before, self.save_id = _disk.look(self._folder), secrets.token_hex(16)
+        self.save_id = secrets.token_hex(16)
+        # A job that has lost its place must not stop the save of the one that has it.
+        _lease.hold()
+        with self._host.during(self._turn):
+            self._claim = _disk.claim(self._folder, self.save_id)
+        before = self._claim.before
         others = {x for it in seats for x in it[2]} - {self._folder, self._host.latest}
-        must_write = bool(self.disk) or not self._before.on_disk
-        return _Order(self.save_id, self._before.pieces(), [*filter(is_spare, others)], must_write)
+        # A backup with no index could be copied over the folder, and leave this save's standing.
+        must_write = bool(self.disk) or not before.files
+        return _Order(self.save_id, before.pieces(), [*filter(is_spare, others)], must_write)
 
     def _warn(self, is_short: bool) -> None:
         """Once for each spell."""
