@@ -114,6 +114,32 @@ def test_a_job_that_is_paused_in_its_commit_cannot_take_the_folder_back(site, st
     assert (site.run("CD", site.load), site.on_disk()) == ((4, "memory"), 3)
 
 
+@pytest.mark.parametrize("folder", ["latest", "other"])
+def test_nor_can_it_give_up_the_copies_that_a_later_job_has_left(site, folder):
+    def stale():
+        site.save(1), site.save(2, folder=site.path / folder)
+        order = Writer._order
+
+        def order_and_pause(*arguments):
+            found = order(*arguments)
+            (site.path / "paused").touch(), until((site.path / "go on").exists)
+            return found
+
+        Writer._order = order_and_pause
+        with contextlib.suppress(CheckpointException):
+            site.save(3, folder=site.path / folder)
+
+    old = site.start("AB", stale)
+    try:
+        until((site.path / "paused").exists)
+        assert site.run("AB", site.saves(4)) == [MEMORY]
+        (site.path / "go on").touch()
+        old.results()
+    finally:
+        old.end()
+    assert site.run("AB", site.load) == (4, "memory")
+
+
 def test_a_backup_that_is_copied_over_the_folder_is_what_is_loaded(site):
     site.run("AB", lambda: dcp.save(state_at(1), checkpoint_id=site.folder) and None)
     shutil.copytree(site.folder, site.path / "backup")

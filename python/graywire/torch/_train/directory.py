@@ -14,7 +14,7 @@ import shutil
 import stat
 import subprocess
 import sys
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -71,13 +71,20 @@ class Directory:
             return 0 if self.trouble else shutil.disk_usage(self.base).free
         return 0
 
-    def erase(self, lineages: Collection[str], even_if_held: bool = False) -> None:
+    def erase(
+        self,
+        lineages: Collection[str],
+        even_if_held: bool = False,
+        is_needed: Callable[[str], bool] = lambda _: False,
+    ) -> None:
+        """``is_needed`` is asked of another process's folder, once nothing can be added to it."""
+        own = {it.path.name for it in self.folders.values()}
         for lineage in self.folders.keys() & lineages:
             self.folders.pop(lineage).close()
         for lineage, _, path in self.all_folders() if lineages else ():
             if lineage in lineages:
                 with contextlib.suppress(OSError), locking(path) as is_free:
-                    if is_free or even_if_held:
+                    if (is_free or even_if_held) and (path.name in own or not is_needed(lineage)):
                         shutil.rmtree(path, ignore_errors=True)
 
     def erase_after_launcher(self, lineage: str) -> None:

@@ -120,13 +120,17 @@ def claim(folder: Path, save: str) -> Claim:
     return Claim(folder, drafts, before, [path for path, it in data.items() if it in named])
 
 
+def confirm(claim: Claim) -> None:
+    if look(claim.folder) != claim.before:
+        raise GraywireError(f"another job has saved to {claim.folder} during this save")
+
+
 def commit(claim: Claim, contents: Contents) -> None:
     """Makes the folder have these contents, whose files on disk are there already."""
     assert contents.on_disk
     head = {"version": _VERSION, "beside": _digest(contents.on_disk), "files": contents.files}
     body = json.dumps(head).encode() + b"\n" + (contents.later or b"")
-    if look(claim.folder) != claim.before:
-        raise GraywireError(f"another job has saved to {claim.folder} during this save")
+    confirm(claim)
     if not contents.later:
         _replace(claim, METADATA, contents.on_disk)
     _replace(claim, INDEX, _digest(body).encode() + b"\n" + body)

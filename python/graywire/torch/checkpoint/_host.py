@@ -11,7 +11,7 @@ import logging
 import os
 import shutil
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import torch.distributed as dist
@@ -90,13 +90,18 @@ class Host:
                 found |= {(path / _LINK).readlink()} if lineage.startswith(_LINEAGE) else set()
         return found
 
+    def give_up(self, folders: Iterable[Path]) -> None:
+        """Erases the copies of folders that were spare. Another job may since have saved to one."""
+        spare = {lineage_of(it): it for it in folders}
+        self.directory.erase(spare, is_needed=lambda it: not is_spare(spare[it]))
+
     def _exit(self) -> None:
         """After an error a restart may follow. A named run's copies would otherwise stay for ever."""
         if os.getpid() != self._pid or has_raised():
             return
         for folder, is_on_disk in self.is_on_disk.items():
             if is_on_disk and self.directory.name and is_spare(folder):
-                self.directory.erase([lineage_of(folder)])
+                self.give_up([folder])
             elif not is_on_disk and self.directory.rank == 0:
                 _log.warning("the last save of %s is only in memory, and not on disk", folder)
         self.directory.close()

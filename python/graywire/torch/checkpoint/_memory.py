@@ -1,7 +1,7 @@
 """Keeps each piece of one folder's saves on two hosts. Every rank makes the same plan."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import numpy as np
@@ -25,10 +25,12 @@ class Memory:
         folder: Path,
         wanted: Collection[str],
         kept: Collection[str] | None = None,
+        confirm: Callable[[], None] = lambda: None,
     ) -> None:
         """Finds sound copies of the ``wanted`` pieces. Gives up all others, but those to be ``kept``.
 
         A reader gives no ``kept``, and gives up nothing that it has just taken from a dead process.
+        That may be a later job's save, so a writer does only once the first rank's ``confirm`` passes.
         """
         self.ranks, self.host, self.folder = ranks, host, folder
         self._paths: dict[str, Path] = {}
@@ -42,15 +44,21 @@ class Memory:
         seers = ranks_by_name(seen)
         orphans = enumerate(sorted(seers.keys() - set(owned)))
         heirs = {key: seers[key][at % len(seers[key])] for at, key in orphans}
+        needed = {*wanted, *self._kept}
 
-        def take_stock() -> tuple[list[str], int, int]:
-            self._own.keep(needed := {*wanted, *self._kept})
+        def inherit() -> None:
+            self._own.keep(needed)
             for key in (it for it, heir in heirs.items() if heir == ranks.rank):
                 self._own.absorb(self._paths[key])
-            if kept is not None:
+
+        def take_stock() -> tuple[list[str], int, int]:
+            if kept is not None or not heirs:
                 self._own.keep(needed)
             return self._own.holdings(wanted), host.room(), self._own.spent_bytes()
 
+        if heirs:
+            ranks.gather(inherit)
+            ranks.broadcast(confirm)
         rows = ranks.gather(take_stock)
         self.holders = ranks_by_name(it[0] for it in rows)
         free, spent = dict[int, int](), Counter[int]()

@@ -21,7 +21,7 @@ from graywire.torch._train.pieces import Bytes, cut, name_of, size_of
 from graywire.torch._train.records import ranks_by_name
 from graywire.torch.checkpoint import _disk
 from graywire.torch.checkpoint._files import Buffers
-from graywire.torch.checkpoint._host import Host, host_of, is_spare, lineage_of
+from graywire.torch.checkpoint._host import Host, host_of, is_spare
 from graywire.torch.checkpoint._memory import Memory
 from graywire.torch.checkpoint._ranks import Ranks
 
@@ -131,14 +131,14 @@ class Writer(FileSystemWriter):
             named = {k: [(name_of(x), x[0]) for x in cut([it])] for k, it in files.items()}
             pieces.update(x for it in named.values() for x in it)
             turn.enter_context(host.during(self._turn))
-            host.directory.erase(list(map(lineage_of, order.spare)))
+            host.give_up(order.spare)
             return {file: [name for name, _ in it] for file, it in named.items()}
 
         with contextlib.ExitStack() as turn:
             rows = self._ranks.gather(serialize)
             self._files = {file: names for row in rows for file, names in row.items()}
             owners = ranks_by_name(sorted({x for it in row.values() for x in it}) for row in rows)
-            memory = Memory(self._ranks, host, folder, owners, kept=order.last)
+            memory = Memory(self._ranks, host, folder, owners, order.last, self._confirm)
             memory.store(owners, pieces)
             is_safe = memory.copies(owners) == 2
         self._kept = Kept(is_safe, order.must_write or not is_safe)
@@ -180,6 +180,9 @@ class Writer(FileSystemWriter):
         # A backup with no index could be copied over the folder, and leave this save's standing.
         must_write = bool(self.disk) or not before.files
         return _Order(self.save_id, before.pieces(), [*filter(is_spare, others)], must_write)
+
+    def _confirm(self) -> None:
+        _disk.confirm(self._claim)
 
     def _warn(self, is_short: bool) -> None:
         """Once for each spell."""
