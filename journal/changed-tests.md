@@ -1954,11 +1954,8 @@ A refusal for other bits no longer names a rank, which is a loss in the product 
 
 ## With no path that may differ
 
-## Payload that clears and blames a link
-
-## With the plugin's own verdicts
-
-Not yet read by another.
+**Second reader.** Read against the difference of `674ec3a6`. The first three rows are **looser, and forced** by the deleted excuse: scripts that resumed unaided now need `ignore`. TD1's, TG3's and TH2's still assert the same steps, and the refusal's advice too.
+TC5 and `in_a_path_beside_a_dated_one` do not assert the miss without `ignore`. BK5's cases are stricter. The commit also brought back the case with `every=4`, which the last reader had asked for.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1969,12 +1966,13 @@ Not yet read by another.
 
 ## Checkpoints in memory
 
-Not yet read by another.
+**Second reader,** of the first row, against `648cc619`. Its reason is right, but it was **looser** than that needs: it also excused a save that a job had already loaded from memory. That is refused again.
+The second row is that reader's own, and is not yet read by another.
 
 | Test | Change | Why |
 |---|---|---|
 | `test_a_host_may_be_lost_at_any_line`, in `test_checkpoints.py` | A load could be from disk only if its save was newer than all that had returned or been loaded. Now it may be whenever its save never returned | Found by reading, and it had not failed. A save that is killed between its two renames is only on disk, for the next job and for one after that |
-| `test_whatever_else_changes_the_folder_takes_precedence` | The first save with `disk=False` after PyTorch's own stayed in memory. It must now go to disk, and a second, which is new, must stay in memory | A backup with no index could not be restored otherwise |
+| `test_whatever_else_changes_the_folder_takes_precedence` | The first save with `disk=False` after PyTorch's own stayed in memory. It must now go to disk, and a second, which is new, must stay in memory | [CM3](bugs/CM3-a-restored-backup-is-passed-over.md) |
 
 ## With carried calls
 
@@ -1992,11 +1990,23 @@ Not yet read by another. The engine's job tests use a few bytes, so [their calls
 | The judge's allowance for a call in doubt (`campaign/fencing.rs`) | None in its text. But a rank now reports a carried call as held when it gives its input, so the allowance begins then | **Looser, as limit 3 now is.** It still needs the loss of most deciders. Without this, 1 seed in 400 is ruled needlessly fenced |
 | Simulated scenarios | Their first call, which finds the step, stays planned | So they run as before. Carried, it moves the ranks' starts, and three tests of 15% in `gray_links.rs` then fail. Those pass by their seeds: on `9fe4f9d0`, `a_short_call_on_four_nics_is_cheap` gives 1.14 with its own and 1.18 to 1.22 with four others |
 
+## Payload that clears and blames a link
+
+Not yet read by another.
+
+| Test | Change | Why |
+|---|---|---|
 | `exactly_these_seeds_miss_the_200_ms` | Seed 751 was added for a few commits, and the list is as it was again | All links lose 30% of their small frames there, and one loses 5% more, which no detector leaves. That counts as a miss only if the job outlasts the onset by 200 ms, and so moves with any change of timing |
 | `known_issue_now_and_then_one_of_them_is_left` | It tries up to 600 seeds, not 90, and stops at the first that shows it | None of the first 90 does now, and a later one does |
 | `time_to_a_verdict` | The snapshot is new | [The journal](frames-as-evidence.md) has both |
 | The model under `crates/probe/tests` | A prober looks at its transport every millisecond, and not only when a frame arrives | The engine does so in every turn. A deaf link's prober never learnt that payload was being sent |
 
+## With the plugin's own verdicts
+
+Not yet read by another.
+
+| Test | Change | Why |
+|---|---|---|
 | `a_dead_nic_is_shown_in_status_and_is_taken_back_when_repaired` | The dead NIC's own host must log it, and its two peers must log no verdict. It was a peer that had to. The refusal of a drain is no longer expected | Stricter: a peer's line blamed a sound link. Drains work, and have a test of their own |
 | `a_nic_that_hangs_with_its_socket_full_is_found_to_be_silent` | The line need not end in `hold_ms=0 peer=10.1.0.3` | The verdict is now of the link, and has a hold-down |
 | `crates/rdma/tests/carrier/rendezvous.rs` | Its trusted pairs grant early, have empty messages too, and get their receipts from the product. Each write that lands is checked | That is now what a trusted fabric does. No seed, fault or limit changed |

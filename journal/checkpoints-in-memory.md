@@ -60,8 +60,8 @@ Seven errors were planted, one at a time, and each failed its test: the last sav
 
 ## What is left
 
-- Nobody else has tried to make it lose a save. Nothing has run on a GPU, on NFS, on a PyTorch before 2.16, or with Trainer under FSDP.
-- The check for another job's save and the rename are two steps. Under `graywire.run` the lease covers the gap, and elsewhere nothing does.
+- [Someone else's attempt](checks.md#checkpoints-in-memory) found five bugs. Nothing has run on a GPU, on NFS, on a PyTorch before 2.16, or with Trainer under FSDP.
+- Saves exclude each other [by their drafts](bugs/CM1-a-paused-commit-destroys-a-later-save.md), which needs a listing to show what another host has just made. PyTorch's own writer has no drafts, so it must not save to the folder at the same time.
 - Launchers neither wait for the hosts that have both copies nor prefer them, and a save does not reset the count of restarts.
 - `status` does not show the last save's age.
 - torchtitan's saves all go to disk, and its recipe replaces a name in one of its modules. Trainer's class overrides three private methods.

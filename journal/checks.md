@@ -914,3 +914,28 @@ The first ran `workers-*`, `loans-*`, `lent-*`, `rust-*`, `types-*`, `post-*` an
 **Not run:** a release build; idle cores; 117 of the 153 trials, among them `run-*`, `trees-*`, `views-*`, the shrinks, the stores that forget, and all that time hosts' or switches' verdicts; and the kernels for AVX2 or a GPU, since this processor has AVX-512.
 Nor were the launcher's restart after a silent host, buckets, or the other promises from D302 on, but for what the trials above happen to meet of D306 and D323.
 One more run of `hard_sums.py`, on six servers of two at 300 Mbit/s and low priority, was stopped after seven minutes with no verdict.
+
+## Checkpoints in memory
+
+Someone who wrote none of `graywire.torch.checkpoint` read it on `c99ca09e`, and tried to make it lose a save or load the wrong one. Hosts were processes on one machine, with a development build.
+All five bugs were found by reading, and each was then shown by a test that failed before its fix.
+
+| What was tried | Result |
+|---|---|
+| A job paused within its commit, while another saves | **A save that had returned was lost, or the folder could not be loaded** ([CM1](bugs/CM1-a-paused-commit-destroys-a-later-save.md)) |
+| `async_save` and a second save, with one `Writer` | **The folder could not be loaded** ([CM2](bugs/CM2-two-saves-with-one-writer-are-mixed.md)) |
+| A backup of PyTorch's checkpoint copied over the folder; `rm folder/*` | **Another save was loaded; no checkpoint was on disk** ([CM3](bugs/CM3-a-restored-backup-is-passed-over.md)) |
+| A full disk, and then room for two saves | **The next save failed too** ([CM4](bugs/CM4-a-failed-save-keeps-the-disk-full.md)) |
+| A job paused early in a save, while another saves on its hosts and is killed | **A save that had returned was lost** ([CM5](bugs/CM5-a-paused-save-gives-up-later-copies.md)) |
+
+These ran once each, after the first four fixes, and found nothing:
+
+- Relative paths, `chdir`, a link that is turned to another folder, and `checkpoint_id` with one writer and reader.
+- Folders that are copied, renamed, deleted and put back. Rotation by new folders and by renames, and then a load from four ranks onto three, with a host lost.
+- Empty, scalar, transposed and sliced tensors, overwritten just after each save and load.
+- Eight pairs of overlapping `async_save`s on two hosts. Nine saves returned, and each load gave the last of those.
+- Two jobs that raced through 25 saves each to one folder, on the same hosts and on others. Each time 29 returned. The last of them was loaded at the end, and PyTorch could load the folder.
+- A job that loaded 25 times while another saved. No load was mixed, and none went back.
+- Six seeds of the test that kills a host at a random line.
+
+A full `tmpfs` and an exit straight after a save were left to the existing tests. **Not tried:** NFS, a GPU, a loss of power, `async_save` in a process, and Lightning's and Trainer's classes, which were only read.

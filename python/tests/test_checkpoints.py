@@ -394,7 +394,8 @@ def test_a_host_may_be_lost_at_any_line(site, seed):
         ((*_, found, source),) = (it.name.split() for it in site.path.glob(f"loaded {round_} *"))
         # A save during which a job ended may have taken effect, and only on disk.
         has_returned = found == "0" or list(site.path.glob(f"saved {found} *"))
-        assert source == "memory" or not has_returned
+        was_in_memory = has_returned or list(site.path.glob(f"loaded * {found} memory"))
+        assert source == "memory" or not was_in_memory
         assert int(found) in (saved, saved + 1, 100 * round_ - 100) and int(found) >= saved
         returned = [it.name.split()[1:] for it in site.path.glob("saved *")]
         saved = max([int(found), *(int(step) for step, _ in returned)])
