@@ -2017,7 +2017,6 @@ Not yet read by another.
 
 | Test | Old | New | Why |
 |---|---|---|---|
-| `crates/plan/tests/rounding.rs`, `DIGEST` | The digest of 1,500 plans | That of the same calls' new plans | It pins plans against the machine and its rounding mode, and [the plans changed](passes-and-waits.md#pieces-begin-at-whole-blocks). A new test shows that ordered sums did not |
 | `campaign/demand.rs`, `a_server_is_spared_for_a_lost_link_only_if_its_other_links_are_full` | Any re-plan for one degraded server counted | Only one for the link that the test cuts counts, both where it must come and where it must not. Rates, seed and workload are unchanged | Its seed also drains a link of the other server at 1.3 ms, before the links have proved fast, and a re-plan for that is right. It failed once that re-plan met a call. The new form then failed at 5 Gbit/s, and the product was mended |
 
 ## With buckets

@@ -118,13 +118,18 @@ The same average keeps a thread on proven links from packing or napping for one 
 
 Calls of 128 KiB for each local rank now count, where they needed 1 MiB. Such a call queues for a millisecond at 1 Gbit/s, and in the simulator that link still gets no workers.
 
-### Long paths get more windows
+### Long paths get more windows: undone
+
+[That change](passes-and-waits-windows.patch), `deed3a7b`, failed `the_last_link_of_a_rail_earns_its_server_no_more_work`: the ratio was 3.17, where 2.2 is allowed. Probably it took a queue that the sender cannot see for a long path, so try the least round trip. It was as follows.
 
 A rank had 1.2 MB on its way for each link, whatever the path. That is now multiplied by the round trip over 2 ms, up to eight times, unless a queue stands. So is its lead.
 On 64 simulated servers with links of 10 Gbit/s and 1 ms, a call of 12 MB went from 115 ms to 73, where the bytes need 19. With links of 50 us it takes 22.4 as before, and with stalls 40.5 against 41.0.
 So this explains nothing of [the 500 machines](where-the-time-goes.md), whose links carried less than a window in a round trip.
 
-### Pieces begin at whole blocks
+### Pieces begin at whole blocks: undone
+
+[That change](passes-and-waits-blocks.patch), `622ebb37`, had shown no gain. It failed `a_short_call_among_three_servers_of_eight_nics_is_cheap`, and the test that a cut of one of two servers leaks nothing.
+Neither was traced. The second may be an old fault that another timing shows. It was as follows.
 
 Every piece used to end within a block of 256 elements, which was summed the slow way, and its copies began and ended within cache lines. On Turin those were about 2% of all samples.
 A small server's ranks now also take turns at the channels that are left over: three ranks carried eight as three, three and two. Neither moves an ordered sum's bits, and a ring with a fixed order keeps its old bounds. Neither was timed alone.

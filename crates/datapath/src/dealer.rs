@@ -201,10 +201,9 @@ impl Dealer {
         shape.element_bytes = network.scale.grow(shape.element_bytes);
         // To hold an offered slice, as of a GPU's memory, would be to copy it.
         let may_hold = budget.has_fast_links
-            && budget.stretch == 1
             && self.readers.is_empty()
             && call.buffers.alone(|it| it.device().is_none()) == Some(true);
-        let start = Cursor::dealing(1 + workers).holding(may_hold).leading(budget.stretch);
+        let start = Cursor::dealing(1 + workers).holding(may_hold);
         let cursor = draft.as_ref().map_or(start, |it| it.cursor);
         let (mut tasks, rest) = planner.plan_part(me, &call.shape, cursor);
         let (run, mut dealt) = draft.map_or((None, Vec::new()), |it| (Some(it.run), it.dealt));

@@ -23,11 +23,6 @@ use crate::strain::Strain;
 /// as long, or each would pay the sockets' system calls for a single piece.
 const SHARED_TURN_FACTOR: usize = 4;
 
-/// A window keeps a fast link busy for about this long. A longer round trip needs more windows.
-const WINDOW_TIME: Duration = Duration::from_millis(2);
-/// That many take 10 MB of a rank's memory for each link.
-const MOST_WINDOWS: usize = 8;
-
 /// How much may be done in one turn.
 pub struct Budget {
     /// Bytes that may be copied or reduced.
@@ -40,8 +35,6 @@ pub struct Budget {
     pub has_fast_links: bool,
     /// Whether this server has lost a link, and those that are left are full.
     pub misses_link: bool,
-    /// How many times the usual bytes must be on their way, because the paths are long.
-    pub stretch: usize,
 }
 
 /// One thread's way to the same thread of every other rank.
@@ -54,7 +47,6 @@ pub struct Links {
     /// Each carrier's.
     nics: Box<[NicId]>,
     strain: Strain,
-    stretch: usize,
 }
 
 impl Config {
@@ -151,7 +143,7 @@ impl Links {
     fn over(multipath: Multipath<Box<dyn RailCarrier>>, config: &Config, are_proven: bool) -> Self {
         let Config { rank, ref map, .. } = *config;
         let nics = map.endpoints_of(rank).iter().map(|&it| map.nic_of(it)).collect();
-        Self { rank, multipath, are_proven, nics, strain: Strain::default(), stretch: 1 }
+        Self { rank, multipath, are_proven, nics, strain: Strain::default() }
     }
 
     /// An output whose sums and copies the processor does, in `heap`. All the carriers then use the
@@ -182,16 +174,12 @@ impl Links {
         let has_fast_links = are_fast || !config.network.has_wires;
         let is_alone = config.layout().members_of(config.layout().server_of(self.rank)).len() == 1;
         let factor = if has_fast_links && !is_alone { SHARED_TURN_FACTOR } else { 1 };
-        // An emulated network declares its delays, and its window allows for them.
-        let stretch = if sizes.processor_bound { self.stretch } else { 1 };
         Budget {
             has_fast_links,
-            stretch,
             misses_link: self.strain.is_lasting()
                 && self.nics.iter().any(|&nic| !health.is_in_service(nic)),
             work_bytes: factor * sizes.turn_bytes,
-            network_bytes: (windows * stretch * sizes.window_bytes)
-                .saturating_sub(undelivered_bytes),
+            network_bytes: (windows * sizes.window_bytes).saturating_sub(undelivered_bytes),
             // Packing is worth its processor time only if the links may be the limit.
             packing: match (self.may_be_full() && self.is_link_bound(), has_fast_links) {
                 (true, _) => Packing::Tight,
@@ -240,12 +228,7 @@ impl Links {
     /// Sends what the communicators have written.
     pub fn send(&mut self, now: Time, output: &mut Output) {
         if let bytes @ 1.. = std::mem::take(&mut output.fed_bytes) {
-            let has_queue = self.is_link_bound();
-            self.strain.note(bytes, has_queue);
-            // A queue lengthens the round trip too, but then the link is busy already.
-            let windows = self.multipath.round_trip(now).div_duration_f32(WINDOW_TIME) as usize;
-            let is_full = has_queue || self.strain.is_lasting();
-            self.stretch = if is_full { 1 } else { windows.clamp(1, MOST_WINDOWS) };
+            self.strain.note(bytes, self.is_link_bound());
         }
         for outgoing in output.messages.drain(..) {
             self.multipath.send(now, outgoing.class, outgoing.message);

@@ -13,7 +13,6 @@ pub struct Cursor {
     pub(crate) elements: [usize; MOST_SHARES],
     pub(crate) last_share: usize,
     pub(crate) may_hold: bool,
-    pub(crate) extra_leads: usize,
 }
 
 impl Cursor {
@@ -28,13 +27,6 @@ impl Cursor {
     #[must_use]
     pub fn holding(self, may_hold: bool) -> Self {
         Self { may_hold, ..self }
-    }
-
-    /// The same, for a member whose paths are so long that it must run so many `times` as far ahead
-    /// of its results. No other member's plan depends on that either.
-    #[must_use]
-    pub fn leading(self, times: usize) -> Self {
-        Self { extra_leads: times.saturating_sub(1), ..self }
     }
 
     /// The share that a round falls to.

@@ -8,8 +8,6 @@ use std::ops::Range;
 use smallvec::{SmallVec, smallvec};
 
 use crate::cut::Chunk;
-use crate::real::Real;
-use crate::shares::golden;
 use crate::tree::Node;
 use crate::{Action, Cursor, FlowClass, Input, Layout, Member, Task};
 
@@ -85,8 +83,6 @@ pub(crate) struct PlanWriter<'a> {
     pub cursor: Cursor,
     /// Whether a sum over this server is left out if this member would only add more to it.
     pub holds_staged: bool,
-    /// How many channels there are, if a smaller server's members take turns at those that are left over.
-    pub shared_channels: Option<usize>,
     /// The length of the loops that have begun, whichever parts they fall in.
     iterations: usize,
 }
@@ -101,7 +97,6 @@ impl<'a> PlanWriter<'a> {
             tasks: Vec::new(),
             cursor,
             holds_staged: false,
-            shared_channels: None,
             iterations: 0,
         }
     }
@@ -128,13 +123,7 @@ impl<'a> PlanWriter<'a> {
     /// The member that handles `chunk` in `server`.
     pub fn carrier(&self, server: u32, chunk: &Chunk) -> Member {
         let members = self.layout.members_of(server);
-        let count = members.len();
-        match self.shared_channels {
-            Some(all) if chunk.channel >= all - all % count => {
-                members[(golden(chunk.id / all + chunk.channel) * Real::of(count)).round() % count]
-            }
-            _ => members[chunk.channel % count],
-        }
+        members[chunk.channel % members.len()]
     }
 
     /// Sums the members' input at `chunk`, and leaves the result at `keep` with `audience`. If that

@@ -368,20 +368,3 @@ fn a_degraded_server_adds_few_messages_where_the_processor_is_the_limit() {
         }
     }
 }
-
-/// Whole channels would give its ranks three, three and two.
-#[test]
-fn the_ranks_of_a_small_server_share_its_work_evenly_where_the_processor_is_the_limit() {
-    let layout = Layout::with_unknown_leaves([0; 8].into_iter().chain([1; 3]));
-    let options = Job::new(1, 1, 1, Schedule::Auto).options;
-    let options = Options { piece_bytes: 56 << 10, processor_bound: true, ..options };
-    let mut planner = Planner::new(Arc::new(layout), options, &[]);
-    for collective in [Collective::AllReduce, Collective::Broadcast(0)] {
-        let shape = common::shape(collective, BUCKET);
-        let handled = [8, 9, 10].map(|member| {
-            let tasks = planner.plan(member, &shape).into_iter();
-            tasks.filter(|it| it.to.len() > 1).map(|it| it.elements).sum::<usize>()
-        });
-        assert!(handled.iter().all(|it| it.abs_diff(BUCKET / 3) < BUCKET / 60), "{handled:?}");
-    }
-}

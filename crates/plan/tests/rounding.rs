@@ -64,7 +64,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 6_325_568_026_130_011_894;
+const DIGEST: u64 = 14_987_244_447_855_174_698;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {

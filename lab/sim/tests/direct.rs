@@ -111,14 +111,3 @@ fn a_pause_on_the_only_other_server_is_no_outage() {
 fn a_long_rail_asks_another_before_it_takes_a_dead_uplink_for_its_own_link() {
     assert_eq!(campaign::run_seed(Family::Direct, 996).misjudged, []);
 }
-
-/// With one window in each round trip of 12 ms, these 20 MB would take 190 ms.
-#[test]
-fn a_long_path_carries_more_than_a_window_at_a_time() {
-    let file = "[fabric]\nswitches = \"plain\"\nservers = 2\nnics = 1\nnic_rate = \"10Gbit\"\n\
-        link_delay = \"3ms\"\nframe_bytes = 8900\nqueue_frames = 1024\n\
-        [job]\nsteps = 4\ncompute = \"1ms\"\nbuckets = [\"f32[5000000]\"]\n";
-    let report =
-        graywire_sim::report(&Scenario::parse(file, &Options::default()).unwrap()).unwrap();
-    assert!(no_step_failed(&report) && report.steps[3].comm_ms < 140.0, "{report}");
-}

@@ -204,7 +204,6 @@ impl Dataflow {
                 packing: Packing::Quick,
                 has_fast_links: false,
                 misses_link: false,
-                stretch: 1,
             };
             self.finish(index, task, outcome.map(Some), budget, context);
             self.runnable.kind(number, &self.runs[index].1);

@@ -39,7 +39,6 @@ impl Job {
                 let layout = Arc::new(self.layout.clone());
                 let mut planner = Planner::new(layout, self.options, &self.degraded);
                 let start = Cursor::dealing(shares).holding(holders.rotate_right(member) & 1 == 1);
-                let start = start.leading((holders.rotate_left(member) >> 30) as usize);
                 let (mut tasks, mut rest) = (Vec::new(), Some(start));
                 while let Some(cursor) = rest {
                     let (part, next) = planner.plan_part(member, &shape, cursor);
@@ -349,30 +348,5 @@ fn a_wider_channel_and_smaller_pieces_keep_the_order_of_a_sum() {
         let job = Job { degraded, ..healthy.clone() };
         job.sums(Collective::AllReduce, |_| 0..2003);
         assert!(job.run(|_| Collective::AllReduce) == healthy.run(|_| Collective::AllReduce));
-    }
-}
-
-#[test]
-fn pieces_that_begin_at_whole_blocks_cover_the_buffer_and_keep_the_order_of_a_sum() {
-    for schedule in [Schedule::Auto, Schedule::Ring] {
-        let job = |processor_bound, collective, elements| Job {
-            layout: Layout::new([(0, 0), (0, 0), (0, 0), (1, 0), (1, 0)]),
-            options: Options { schedule, piece_bytes: 33_000, processor_bound, ..TINY_PIECES },
-            degraded: Vec::new(),
-            shape: Shape { fixed_order: true, ..common::shape(collective, elements) },
-        };
-        for (collective, elements) in
-            [(Collective::AllReduce, 99_001), (Collective::ReduceScatter, 16_385)]
-        {
-            let jobs = [false, true].map(|it| job(it, collective.clone(), elements));
-            assert!(jobs[0].run(|_| collective.clone()) == jobs[1].run(|_| collective.clone()));
-            let Job { layout, options, shape, .. } = &jobs[1];
-            let tasks = Planner::new(Arc::new(layout.clone()), *options, &[]).plan(0, shape);
-            assert!(tasks.iter().all(|it| it.elements * shape.element_bytes <= 33_000));
-            let is_aligned = tasks.iter().filter_map(|it| it.keep).all(|it| it % 256 == 0);
-            assert!(
-                is_aligned || (schedule, collective) == (Schedule::Ring, Collective::AllReduce)
-            );
-        }
     }
 }
