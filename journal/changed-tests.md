@@ -1910,7 +1910,7 @@ The two waits in `late_nics.rs` were then taken out, and those tests are as at `
 
 ## Since 7b8df9d9: plain calls through PyTorch
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-9fe4f9d0)
 
 | Test | Old and new | Why |
 |---|---|---|
@@ -1967,7 +1967,7 @@ TC5 and `in_a_path_beside_a_dated_one` do not assert the miss without `ignore`. 
 ## Checkpoints in memory
 
 **Second reader,** of the first row, against `648cc619`. Its reason is right, but it was **looser** than that needs: it also excused a save that a job had already loaded from memory. That is refused again.
-The second row is that reader's own, and is not yet read by another.
+The second row is that reader's own. A third has read it: it expects the new rule, and is as strict.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1976,7 +1976,7 @@ The second row is that reader's own, and is not yet read by another.
 
 ## With carried calls
 
-Not yet read by another. The engine's job tests use a few bytes, so [their calls are now carried](carried-calls.md). `planned` makes a job whose calls commit as large ones do, which is how all of them did before.
+[Read by another.](#the-second-reading-of-the-changes-since-9fe4f9d0) The engine's job tests use a few bytes, so [their calls are now carried](carried-calls.md). `planned` makes a job whose calls commit as large ones do, which is how all of them did before.
 
 | Test | Change | Why |
 |---|---|---|
@@ -1992,7 +1992,7 @@ Not yet read by another. The engine's job tests use a few bytes, so [their calls
 
 ## Payload that clears and blames a link
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-9fe4f9d0)
 
 | Test | Change | Why |
 |---|---|---|
@@ -2003,7 +2003,7 @@ Not yet read by another.
 
 ## With the plugin's own verdicts
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-9fe4f9d0)
 
 | Test | Change | Why |
 |---|---|---|
@@ -2013,7 +2013,7 @@ Not yet read by another.
 
 ## The planner's digest, and a re-plan for the wrong link
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-9fe4f9d0)
 
 | Test | Old | New | Why |
 |---|---|---|---|
@@ -2021,9 +2021,37 @@ Not yet read by another.
 
 ## With buckets
 
-Not yet read by another.
+[Read by another.](#the-second-reading-of-the-changes-since-9fe4f9d0)
 
 | Test | Change | Why |
 |---|---|---|
 | `a_limit_on_files_is_nothing_to_a_lone_rank` | It sums what is resident in shared mappings, where it read `RssShmem`. The limit is the same, and the next test shows that a rank with a neighbour passes it | `RssShmem` also counts the test's own program if that lies on a tmpfs. One binary failed from there, and passed from a disk |
 | `crates/graywire/tests/buckets.rs` | It uses the public `Communicator::bucket` | No assertion changed |
+
+## The second reading of the changes since 9fe4f9d0
+
+Someone who made none of these changes compared the entries that link here with the differences, up to `4cbba83b`, and compared the lists of tests' names. No Rust test of `9fe4f9d0` is gone, and the Python tests that are gone were renamed or are listed under `latest`.
+Wholly new tests were mostly not read, the move of the RDMA carrier's rig was read only for its assertions, and no test was run with its fix taken out. Every entry says what was done. These are the ones that gave something up:
+
+| Test | What it gave up |
+|---|---|
+| Simulated scenarios | **They no longer run the default path.** Their first call is planned, and the product's is carried. That keeps three tests of the 15% passing, which fail on the product as it is shipped. It should be undone, and the 15% met for any seed |
+| The campaign's allowance for a call in doubt | Looser, as far as limit 3 is |
+| Those under `planned`, `doctored.rs` and the known issue of a store that forgets | Their small calls take a path that only large calls now take. Most have no carried twin |
+| `no_rank_is_busy_in_a_shrink` | Changed after it failed. Seed 1's larger jobs keep their limits, and two seeds are added. But seed 1 grows by 1.31, and passes 1.3 only by the constant 147 |
+| `nor_that_of_a_carried_call` | Changed after it failed its floor. It checks more seeds for a split, and asks for fewer contests a seed |
+| `test_a_host_may_be_lost_at_any_line` | It was looser. [Another reader](#checkpoints-in-memory) found that it excused too much, and tightened it |
+| TD1's, TG3's, TH2's and TC5's | Looser, as the product is: those scripts now need `ignore` |
+| `known_issue_now_and_then_one_of_them_is_left` | Nothing. But no test holds the gain that made it need more seeds |
+
+`time_to_a_verdict` was looser from `3645ffb9`, for 0.5% of large frames on busy links: a median of 200 ms for 163, and 230 for 189. The product was mended, and no row is now later than at `9fe4f9d0`.
+
+These changes had no entry:
+
+| Test | Change | Reading |
+|---|---|---|
+| `test_other_ways_to_take_a_step_give_the_same_bits` | Under a dispatch mode it expects no kept sum, where it expected six | The bits are compared as before |
+| `a_senders_wait_for_a_core_is_no_queue` | Removed in `6d7470c8` | So was what it tested |
+| `lab/fuzz`'s forger and RDMA target; `silence-is-agreement.patch` | They follow the new tags, grants and lines | As strict |
+| The workers of `graywire run` | Their inputs lie in buckets, and were read in place | Its figures are not those of a caller with ordinary memory |
+| `test_training_in_buckets_outlives_lost_ranks_with_the_same_bits` | Its DDP no longer has `compare=False` | Stricter. The reader made this change, once BK6 was mended |

@@ -939,3 +939,61 @@ These ran once each, after the first four fixes, and found nothing:
 - Six seeds of the test that kills a host at a random line.
 
 A full `tmpfs` and an exit straight after a save were left to the existing tests. **Not tried:** NFS, a GPU, a loss of power, `async_save` in a process, and Lightning's and Trainer's classes, which were only read.
+
+## After carried calls, buckets and the new transport
+
+Someone who wrote none of them checked release builds of `65e7a27b`, `8d9015f9` and `29e8a8cb`, and then `4cbba83b`. Other programs filled the machine, at loads of 55 to 260 on 32 cores.
+**No run showed a wrong result, a split outcome, a spoilt buffer, a loss or a hang.** One program that used to run was refused, and is mended: [CK8](bugs/CK8-ddp-refuses-complex-parameters.md).
+
+The check gained [long runs of small calls and servers of eight ranks and eight NICs](../audit/check/README.md#carried-calls), with calls in buckets. No fault, limit or rule of an older trial changed, and neither did `known.py`.
+
+### On `4cbba83b`
+
+Seeds 11, 12 and 13 each ran other trials: 32 in all, with 1,350 faults. All 45 planted lies were caught. The rule about forked children has no lie yet.
+
+| Promise | Judged | Broke |
+|---|--:|--:|
+| B1: the exact result | 217,069 | 0 |
+| B2: one outcome | 51,714 | 0 |
+| D11: buffers intact after an error | 43,014 | 0 |
+| D26: no late write | 213,478 | 0 |
+| D342: a forked child's bucket | 356 | 0 |
+| B9: the job goes on | 493 | 0 |
+| D12: no needless fence | 2,062 | 0 |
+| D13: the deadline | 269,050 | **1** |
+| D15: no needless failure | 40,958 | **67** |
+
+- The needless failures are all in `post-chaos`, as last time. In the two that were read, a thread had waited 0.64 deadlines for a core.
+- The late call was an impatient wait in `servers-unruly`, by 108 ms.
+- `views-groups` asked three times for a step with no cause, just after a shrink and a fenced call, which fits [CK3](bugs/CK3-a-lost-place-stops-other-communicators.md). Run again side by side with that seed, it did so 10 times, and 5 on `9fe4f9d0`. Each of those two also had a late call.
+- `two-servers-head` showed X1408 six times.
+
+| Program | What ran | Result |
+|---|---|---|
+| [`models.py`](../audit/models.py) | 40 programs on two servers of two, and 20 with faults on one of four, in which 34 steps were run again | Every gradient had Gloo's bits. With a bug planted in the copy of a kept sum, 6 of 20 programs differ |
+| [`heedless.py`](../audit/heedless.py) | 40 s on four ranks, with about 140 rounds interrupted or failed | Held |
+
+### On the earlier builds
+
+59 trials had 1,517 faults and 142,531 results, all right. 89 more programs of `models.py` agreed with Gloo, and two were refused by Gloo itself. `hard_sums.py --small` held for 9,000 calls, on six servers of one, two of four and six of two. A first try of each was stopped at 100 s, beside other trials; they take 79 to 105 s without those.
+
+Starved cores gave many findings: 1,405 errors that did not name the struck rank, 147 needless failures, 47 needless fences and 21 late calls or joins. Those that were read mostly blame a wait for a core. Two of the fences came when two of three deciders were struck in a large call, as in X1406.
+One job was not whole again within 25 s, since its replacement had not yet reached `init`. In `servers-chaos` with 24 ranks, a paused rank returned OK up to 1.3 s after it woke. That trial cannot run on `9fe4f9d0`, which has no `comm.empty`.
+
+### Beside `9fe4f9d0`
+
+Both ran at once, each on eight cores that had no other work.
+
+| | `9fe4f9d0` | New |
+|---|--:|--:|
+| Needless fences in `carried-four`, `carried-two` and `loops-late-commits`, on `8d9015f9` | 0 | 0 |
+| All fenced calls there | 331 | 309 |
+| Links that failed in a step of `direct-onsets` and were left after 200 ms or not at all, two seeds, on `29e8a8cb` | 13 of 22 | 10 of 22 |
+| The same in `direct-nonstop`, one seed | 6 of 10 | 7 of 10 |
+| The same for idle links in `direct-onsets` | 5 of 6 | 6 of 6 |
+| Healthy links left in `direct-congestion` and `direct-shallow` | 0 | 0 |
+
+So carried calls fenced no healthy rank for a lone fault. **Hosts alone still miss the 200 ms about half the time on these links,** and so few onsets show neither a gain nor a loss. The detector changed again after that.
+
+**Not run:** anything after `4cbba83b`, such as `2c620ce2`, which changes plans and windows back; NCCL's plugin, RDMA and a GPU; the checkpoints in memory; `train`'s trials; `trees-*`; agents' and switches' times; the 15%; the whole check on any build, or `4cbba83b` on idle cores.
+No trial sets out to lose most deciders while small calls wait, which is where limit 3 has widened, and none reads the log for D337.
