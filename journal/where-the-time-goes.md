@@ -69,7 +69,7 @@ The phases on the right are of the last quarter. The others took 66.8, 68.9 and 
 
 Sixteen servers of four cores took 58 s for 1 GB with defaults, and 52 s with the detector off. In a second job their slowest received 50 MB/s. So 500 servers took 2.5 times as long for each byte with the detector off, on a network whose slowest server was 1.6 times as slow.
 
-## What it says to do
+## What that said to do
 
 | Finding | Kind | Remedy |
 |---|---|---|
@@ -80,8 +80,50 @@ Sixteen servers of four cores took 58 s for 1 GB with defaults, and 52 s with th
 | The commit is half of a small call | Waiting | Let the votes carry the data |
 | An exact sum sends 2.7 buffers, where 2 is the least | Busy | Narrower partial sums |
 
+## At `7bb75e00`, with probes that yield and small calls that ride on the votes
+
+The question was whether the defaults now do as well as the detector off did. These were **500 other machines, and slower ones:** none had AVX-512, memory copied at 8.6 GB/s for 14.6, and the median one received 75 MB/s for 155. The slowest received 32.
+The old build was not run on them, so only large differences mean anything. This build had two changes that [were then undone](passes-and-waits.md#long-paths-get-more-windows-undone).
+
+| 500 servers | Defaults |
+|---|--:|
+| **A step of 2 GB** | **About 430 s.** Two quarters took 101 and 115 s, and the rig then ended the job at its limit of 380 s |
+| The limit; with equal shares | 63; 127 s |
+| Wrong elements | 0 |
+| **Phases: seconds until half of the servers, 90% and the last** | |
+| The job has started | 4.5, 4.6, 4.7 |
+| The second quarter's first bucket is held | 10.0, 10.8, 11.9 |
+| Its middle one | 69.1, 69.5, 70.0 |
+| All 20 | 113, 114, 115 |
+| All have committed and returned | 115, 115, 115 |
+| **Single calls: typical, and the slowest 1%** | |
+| 25 MiB, three calls | 6.76, 9.42 s |
+| 4 KiB, forty calls | 112, 368 ms |
+| **The median server's cores, until 90% hold the result** | |
+| Computing: sums and copies | 1.9% |
+| Computing: turns, routing, the transport and probes | 15% |
+| Sending: the ranks' time in the kernel | 14% |
+| Sending: the tunnel, and interrupts | 34% |
+| On disk | 0 |
+| Waiting for the host, which had stolen the core | 7% |
+| **Waiting for other servers** | **27%** |
+| **The median server's traffic, in buffers** | |
+| Payload | 3.10 |
+| Of which second copies | 0.39 |
+| All bytes, probes included | **6.61** |
+| Timeouts and repeats in 100 frames | 1.1 and 0.62 |
+
+The six servers with least idle time had 7 to 10% of it, and 42 to 45% of their cores stolen. They sent 3.3 to 3.4 buffers. No link was left.
+
+**The small call is 4.6 times as quick, a lone bucket twice, and the step hardly at all.** It takes 6.8 times its limit, where it took 8.8, and the aim is 2. What stands in the way:
+
+1. **Probes are still over half of the bytes,** at 16 MB/s a server for 26, and it sends 4.5 times the packets that it did with the detector off. On one machine they yield to a rank that computes. Here the cores are a quarter idle and the shared tunnel is what they take. Why payload did not replace them was not traced: it may be too thin for that, at under 2 MB/s a NIC.
+2. **The slowest servers still have a full share of the work.** With equal shares the limit is twice as long.
+3. **Second copies are an eighth of the payload,** and up to a quarter.
+
 ## What went wrong in measuring
 
 The first job's patience for a batch of calls was 130 s, taken from the 16 servers. Its first quarter needed that with its filling and checking, so some servers gave up, and the job ended. It was not run again, since 500 machines are dear.
 The first measure of the bare network sent to one neighbour for three seconds, and its slowest server was slower than the job itself. A fixed amount to eight peers replaced it.
 After the second job, ranks on three servers had not exited 3 s after their first neighbour, and the rig killed them. That was not traced.
+The later job's limit of 380 s assumed that it would be as quick as with the detector off. So no whole step has yet run with the defaults.
