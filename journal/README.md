@@ -216,3 +216,4 @@ The older entries use names that the code has since exchanged for the field's ow
 - [passes-and-waits.md](passes-and-waits.md): a large call is busy with memory and packets, and hardly waits; every shape beside Open MPI; and why a lost NIC changes no plan while links keep up.
 - [hard-elements.md](hard-elements.md): one hard element cost its whole block, and values of every exponent 300 times; now such elements are summed singly, or travel as their terms.
 - [buckets.md](buckets.md): gradients that are read where they lie, a forked child's view of them, and the rival ways to copy a result out.
+- [beside-the-release.md](beside-the-release.md): `4cbba83b` beside `7b8df9d9` and the rivals; large calls on 2 x 8 are up to twice as fast as they were, and most aims for speed are missed.
