@@ -84,6 +84,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md). Partly mended. It remains in a job of two servers.
 - [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md). Partly mended. A burst still condemns if a sample cuts it evenly and the traffic then pauses.
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
+- [NC10: Under the plugin, a link carried bytes after `drain` had returned](NC10-a-drained-link-carried-bytes.md). Partly mended. Two ways are closed, and neither is known to be the one that showed.
 - [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. Some jobs in other network namespaces are still not seen.
 - [OF3: A backoff never ends, and hides a link that loses half](OF3-a-backoff-never-ends.md). Partly mended. The backoff ends, but a gray link is left some 4 to 6 s late after one.
 - [OF7: An orderly end is a failure](OF7-an-orderly-end-is-a-failure.md).

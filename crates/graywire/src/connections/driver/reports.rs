@@ -67,7 +67,8 @@ impl Driver {
 
     fn may_use(&self, link: usize) -> bool {
         let is_kept = |it: &Session| it.multipath.health().is_in_service(it.rails[link].nic);
-        !self.is_condemned(link) || self.remote_sessions().any(is_kept)
+        !self.is_condemned(link)
+            || self.remote_sessions().any(|it| is_kept(it) || it.is_emptying(link))
     }
 
     fn remote_sessions(&self) -> impl Iterator<Item = &Session> {

@@ -27,6 +27,8 @@ static PADDING: [u8; 9000] = [0; _];
 #[derive(Default)]
 pub struct Rail {
     pub nic: NicId,
+    /// Whether an operator has taken it out. It then carries no probes either.
+    pub(super) is_drained: bool,
     /// Whether it awaits an answer that is overdue, and how often since then the peer has answered by another.
     is_silent: bool,
     misses: u32,
@@ -68,6 +70,14 @@ impl Session {
     /// Whether a fault on this rail's path may be this side's to explain.
     pub fn is_witness_for(&self, rail: usize) -> bool {
         self.shares_rail(rail) && self.multipath.health().is_in_service(self.far_endpoints()[rail])
+    }
+
+    /// Whether a drained rail is still sending what it had been given. A silent one never would finish.
+    pub fn is_emptying(&self, rail: usize) -> bool {
+        let carrier = &self.multipath.carriers()[rail];
+        self.rails[rail].is_drained
+            && carrier.backlog_bytes() > 0
+            && self.far_endpoints().iter().all(|&far| carrier.silent_since(far).is_none())
     }
 
     /// Whether neither end of this rail is known to be faulty.
@@ -151,6 +161,9 @@ impl Session {
         let most_bytes = self.multipath.undelivered_bytes(PIECES) + WINDOW_FRAMES * bytes;
         let (far, carriers) = (self.map.endpoints_of(self.peer), self.multipath.carriers_mut());
         for ((rail, carrier), &far) in self.rails.iter_mut().zip(carriers).zip(far) {
+            if rail.is_drained {
+                (rail.ordered_frames, rail.owed_frames) = (0, 0);
+            }
             while rail.ordered_frames + rail.owed_frames > 0 && carrier.backlog_bytes() < most_bytes
             {
                 // The same frames serve both judges.
