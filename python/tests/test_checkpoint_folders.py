@@ -3,18 +3,21 @@
 import contextlib
 import ctypes
 import itertools
+import json
 import os
 import shutil
 import subprocess
 import sys
 import threading
 import traceback
+from functools import partial
+from hashlib import sha256
 
 import pytest
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from conftest import PATIENCE_S
-from test_checkpoints import BOTH, MEMORY, NEW_MOUNTS, Site, error_of, state_at
+from test_checkpoints import BOTH, MEMORY, NEW_MOUNTS, Site, by_one, error_of, state_at
 from test_run_scripts import until
 from torch.distributed.checkpoint import CheckpointException
 
@@ -146,6 +149,44 @@ def test_a_backup_that_is_copied_over_the_folder_is_what_is_loaded(site):
     site.run("AB", site.saves(2, 3))
     shutil.copytree(site.path / "backup", site.folder, dirs_exist_ok=True)
     assert site.run("AB", site.load) == (1, "disk")
+
+
+@pytest.mark.parametrize("left_out", [_disk.INDEX, _disk.METADATA])
+def test_so_is_a_backup_of_the_same_checkpoint_that_lacks_one_file(site, left_out):
+    def script():
+        site.save(1), by_one(shutil.copytree, site.folder, backup := site.path / "backup")
+        by_one((backup / left_out).unlink)
+        found = []
+        for steps in [2], [3, 4, 5]:
+            site.saves(*steps)(), by_one(partial(shutil.copytree, dirs_exist_ok=True), backup, site.folder)
+            found.append(site.load()[0])
+        return found
+
+    assert site.run("AB", script) == [1, 3 if left_out == _disk.METADATA else 1]
+
+
+def test_a_look_that_two_saves_overtake_finds_the_last(tmp_path, monkeypatch):
+    def read_and_pause(path):
+        monkeypatch.setattr(_disk, "_read", read)
+        found = read(path)
+        save(tmp_path, "c", False), save(tmp_path, "d", False)
+        return found
+
+    read = _disk._read
+    save(tmp_path, "a", True), save(tmp_path, "b", False)
+    monkeypatch.setattr(_disk, "_read", read_and_pause)
+    assert latest(tmp_path) == "d"
+
+
+def test_an_index_of_version_1_opens_and_is_saved_over(tmp_path):
+    (tmp_path / (file := _disk.prefix(0, "a" * 32) + "0.distcp")).touch()
+    (tmp_path / _disk.METADATA).write_text(file)
+    head = {"version": 1, "beside": sha256(file.encode()).hexdigest(), "files": {"f": ["0-1"]}}
+    body = json.dumps(head) + "\n__0_b\n"
+    (tmp_path / _disk.INDEX).write_text(f"{sha256(body.encode()).hexdigest()}\n{body}")
+    assert _disk.look(tmp_path)[1:3] == (b"__0_b\n", {"f": ["0-1"]})
+    save(tmp_path, "c", False)
+    assert latest(tmp_path) == "c"
 
 
 def test_a_folder_that_a_shells_star_has_emptied_gets_a_checkpoint_again(site):

@@ -112,6 +112,10 @@ def site(tmp_path):
     return Site(tmp_path)
 
 
+def by_one(action, *arguments):
+    dist.barrier(), dist.get_rank() or action(*arguments), dist.barrier()
+
+
 def error_of(action):
     with pytest.raises(CheckpointException) as caught:
         action()
@@ -147,9 +151,6 @@ def test_hosts_that_return_with_an_older_save_do_not_load_it(site):
 
 
 def test_whatever_else_changes_the_folder_takes_precedence(site):
-    def by_one(action, *arguments):
-        dist.barrier(), dist.get_rank() or action(*arguments), dist.barrier()
-
     def script():
         site.save(1), by_one(shutil.copytree, site.folder, backup := site.path / "backup")
         site.save(2), site.save(3), by_one(shutil.rmtree, site.folder)

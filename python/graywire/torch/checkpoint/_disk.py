@@ -1,8 +1,9 @@
 """The user's folder: a checkpoint of PyTorch's, and an index that may name a later save in memory.
 
-A save takes effect by one rename, of ``.metadata`` if it goes to disk and otherwise of the index.
-The index has the digest of the ``.metadata`` that it was written beside, and is void beside any
-other. So whatever else writes a checkpoint into the folder takes precedence.
+Every save takes effect by renaming a new ``.metadata`` into place. One that stays in memory keeps
+the old pickle, and puts its own name after it, where PyTorch does not read. The index is written
+first, and has this save and the last, each under the digest of its ``.metadata``. So that file
+alone says which save is the folder's, and whoever writes or restores it takes precedence.
 
 A save begins by making the drafts that it will rename, and by removing all others. So an earlier
 save that has been paused, at whatever point, has nothing left to rename. A lock would keep the
@@ -11,6 +12,7 @@ later one waiting for it.
 
 import contextlib
 import hashlib
+import io
 import json
 import logging
 import os
@@ -24,10 +26,12 @@ from graywire import GraywireError
 _log = logging.getLogger("graywire")
 
 METADATA, INDEX = ".metadata", "graywire.index"
-_VERSION = 1
+_VERSION = 2
 #: Each save's files have names of their own, so that the last save stays whole meanwhile.
 _DATA = re.compile(r"__\d+_([0-9a-f]{32})_0\.distcp")
 _DRAFT = re.compile(r"graywire\.([0-9a-f]{32})(?:\.index)?\.tmp")
+#: No pickle ends so.
+_STAMP = re.compile(rb"\n[0-9a-f]{32}\Z")
 
 #: For each file of a save, the names of its pieces.
 Files = dict[str, list[str]]
@@ -42,6 +46,11 @@ class Contents(NamedTuple):
     later: bytes | None
     #: Of the latest save, if it was given to memory.
     files: Files
+    #: What follows the pickle in ``.metadata``.
+    stamp: bytes = b""
+
+    def metadata(self) -> bytes:
+        return (self.on_disk or b"") + self.stamp
 
     def pieces(self) -> set[str]:
         return {it for names in self.files.values() for it in names}
@@ -51,6 +60,7 @@ class Claim(NamedTuple):
     """A save's right to replace what a folder has, until another save begins there."""
 
     folder: Path
+    save: str
     #: For each of the two files, what will be renamed to it.
     drafts: dict[str, Path]
     before: Contents
@@ -69,21 +79,17 @@ def prefix(rank: int, save: str) -> str:
 
 
 def look(folder: Path) -> Contents:
-    on_disk, index = _read(folder / METADATA), _read(folder / INDEX)
-    if on_disk is None and (folder / f"__0{METADATA}").exists():
+    metadata = _read(folder / METADATA)
+    while metadata is not None:
+        found = _indexed(folder / INDEX).get(_digest(metadata))
+        # Two saves may have taken effect between the two reads.
+        if found or (again := _read(folder / METADATA)) == metadata:
+            stamp = it[0] if (it := _STAMP.search(metadata[-64:])) else b""
+            return Contents(metadata.removesuffix(stamp), *(found or (None, {})), stamp)
+        metadata = again
+    if (folder / f"__0{METADATA}").exists():
         raise GraywireError(f"{folder} was saved with use_collectives=False: use PyTorch's reader")
-    if on_disk is None or index is None:
-        return Contents(on_disk, None, {})
-    check, _, body = index.partition(b"\n")
-    if check != _digest(body).encode():
-        _log.warning("%s is damaged, so only the checkpoint on disk counts", folder / INDEX)
-        return Contents(on_disk, None, {})
-    line, _, later = body.partition(b"\n")
-    if (head := json.loads(line))["version"] != _VERSION:
-        raise GraywireError(f"{folder / INDEX} is from a later release of Graywire")
-    if head["beside"] != _digest(on_disk):
-        return Contents(on_disk, None, {})
-    return Contents(on_disk, later or None, head["files"])
+    return Contents(None, None, {})
 
 
 def write(path: Path, data: Any, mode: str = "wb") -> None:
@@ -117,7 +123,7 @@ def claim(folder: Path, save: str) -> Claim:
     before = look(folder)
     named = {it for it in set(data.values()) if it.encode() in (before.on_disk or b"")}
     remove(path for path, it in data.items() if it not in named)
-    return Claim(folder, drafts, before, [path for path, it in data.items() if it in named])
+    return Claim(folder, save, drafts, before, [path for path, it in data.items() if it in named])
 
 
 def confirm(claim: Claim) -> None:
@@ -128,13 +134,18 @@ def confirm(claim: Claim) -> None:
 def commit(claim: Claim, contents: Contents) -> None:
     """Makes the folder have these contents, whose files on disk are there already."""
     assert contents.on_disk
-    head = {"version": _VERSION, "beside": _digest(contents.on_disk), "files": contents.files}
-    body = json.dumps(head).encode() + b"\n" + (contents.later or b"")
+    contents = contents._replace(stamp=f"\n{claim.save}".encode() if contents.later else b"")
+    saves = [it for it in (claim.before, contents) if it.files]
+    rows = [
+        {"beside": _digest(it.metadata()), "files": it.files, "bytes": len(it.later or b"")}
+        for it in saves
+    ]
+    head = json.dumps({"version": _VERSION, "saves": rows}).encode()
+    body = b"".join([head, b"\n", *(it.later or b"" for it in saves)])
     confirm(claim)
-    if not contents.later:
-        _replace(claim, METADATA, contents.on_disk)
     _replace(claim, INDEX, _digest(body).encode() + b"\n" + body)
-    remove([claim.drafts[METADATA]] if contents.later else claim.old)
+    _replace(claim, METADATA, contents.metadata())
+    remove(() if contents.later else claim.old)
 
 
 def make(folder: Path) -> None:
@@ -148,6 +159,22 @@ def remove(paths: Iterable[Path]) -> None:
     for path in paths:
         with contextlib.suppress(OSError):
             path.unlink()
+
+
+def _indexed(index: Path) -> dict[str, tuple[bytes | None, Files]]:
+    """Each save's metadata if it is only in memory, and its files, by its ``.metadata``'s digest."""
+    if (data := _read(index)) is None:
+        return {}
+    check, _, body = data.partition(b"\n")
+    if check != _digest(body).encode():
+        _log.warning("%s is damaged, so only the checkpoint on disk counts", index)
+        return {}
+    head = json.loads((rest := io.BytesIO(body)).readline())
+    if head["version"] > _VERSION:
+        raise GraywireError(f"{index} is from a later release of Graywire")
+    # Version 1 had a single save.
+    saves = head.get("saves", [head])
+    return {it["beside"]: (rest.read(it.get("bytes")) or None, it["files"]) for it in saves}
 
 
 def _listed(folder: Path, pattern: re.Pattern[str]) -> dict[Path, str]:

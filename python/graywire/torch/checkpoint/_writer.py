@@ -177,7 +177,7 @@ class Writer(FileSystemWriter):
             self._claim = _disk.claim(self._folder, self.save_id)
         before = self._claim.before
         others = {x for it in seats for x in it[2]} - {self._folder, self._host.latest}
-        # A backup with no index could be copied over the folder, and leave this save's standing.
+        # Without an index, the checkpoint's other files may have been removed too.
         must_write = bool(self.disk) or not before.files
         return _Order(self.save_id, before.pieces(), [*filter(is_spare, others)], must_write)
 
