@@ -158,7 +158,10 @@ def test_so_is_a_backup_of_the_same_checkpoint_that_lacks_one_file(site, left_ou
         by_one((backup / left_out).unlink)
         found = []
         for steps in [2], [3, 4, 5]:
-            site.saves(*steps)(), by_one(partial(shutil.copytree, dirs_exist_ok=True), backup, site.folder)
+            (
+                site.saves(*steps)(),
+                by_one(partial(shutil.copytree, dirs_exist_ok=True), backup, site.folder),
+            )
             found.append(site.load()[0])
         return found
 

@@ -11,7 +11,7 @@ from test_run import Cluster
 from test_run_plans import planned
 from virtual_run import started
 
-from graywire.torch._train import copies
+from graywire.run import copies
 
 SCRIPT = """
 import os, sys, time, torch, torch.distributed as dist, graywire.torch

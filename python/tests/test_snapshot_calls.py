@@ -18,8 +18,8 @@ from test_rendezvous import free_port
 from test_train_runs import await_empty
 from training import init
 
+from graywire.run.copies import Copies, last_kept
 from graywire.torch import Refused, Run, train
-from graywire.torch._train.copies import Copies, last_kept
 
 STEPS = 9
 

@@ -12,10 +12,10 @@ import random
 import signal
 
 from graywire.run.agreement import Agreement
+from graywire.run.copies import Kept
 from graywire.run.host import Host
 from graywire.run.launcher import Launcher
 from graywire.run.plan import Plan, Report, Rules, from_json
-from graywire.torch._train.copies import Kept
 
 TICK, SNAPSHOT_S = 0.05, 1
 

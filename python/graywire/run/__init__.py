@@ -6,6 +6,7 @@
 | ``forker`` | The process that has imported PyTorch, and forks the ranks |
 | ``script`` | How a fork becomes the process that torchrun would have started |
 | ``link`` | The sockets, and the key |
+| ``copies`` | What this host has of the run's snapshots, and their end |
 
 The rest is a state machine. It is given the time, messages and the ranks' words, and does no I/O:
 

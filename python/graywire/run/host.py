@@ -9,9 +9,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
+from graywire.run.copies import Copies, Kept, last_kept
 from graywire.run.forker import STORE, Forker
 from graywire.run.plan import Plan, Report
-from graywire.torch._train.copies import Copies, Kept, last_kept
 
 _log = logging.getLogger("graywire.run")
 
