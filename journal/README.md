@@ -5,6 +5,7 @@ chosen. A figure is as it was measured then, on the code of that time. Reports t
 are no longer in the tree: `git show 1d0dd26:benchmarks/reports` lists them.
 
 - [bugs/](bugs/README.md): every known bug, with its cause, its fix, its test and what the fix cost.
+- [beside-gloo-at-size.md](beside-gloo-at-size.md): whole steps on 16 and 64 machines beside Gloo, and gray links among 4,096 real ranks.
 - [checks.md](checks.md): each independent check of the promises, and what it found.
 - [ci.md](ci.md): simulations run on the cores that timed tests leave idle, so every stage of CI can run at once; and one rig of namespaces.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): the mended code beside `5ce9171`.

@@ -13,6 +13,8 @@ The last are variables, without `GRAYWIRE_`. `power@63` names an event's server.
     kill, pause   one rank, which is restarted after 2 s, or resumed 1 s after the deadline
     stall         all the ranks of one server are paused for 2 s
     power         one server is cut off and killed, and restarted 1 s after the deadline
+    storm@N       N gray or dead links, 0.4 s apart, each timed to its last payload
+    leaf@N        one rail of N servers loses 0.5%, as under a sick switch
 
 With `WATCHERS=N` only N servers judge their links, and the others merely answer. The events fall on
 those N. It needs a build with `sample.patch`, and is for hosts that cannot carry every server's probes.
@@ -30,6 +32,7 @@ from pathlib import Path
 from typing import Any
 
 import network
+import onsets
 from digest import describe, merge, spans
 from echoes import Echoes
 from job import Machine, Pauses, Process, parse_arguments, repeated
@@ -130,6 +133,12 @@ class Job:
             seen["frames"], rank.frames = [*seen["frames"], frames - rank.frames], frames
             if rank in self.ranks and rank.popen.poll():
                 seen["exited"].append([rank.number, rank.popen.returncode, rank.log()[-200:]])
+        lefts: dict[str, list[float]] = defaultdict(list)
+        for it in records:
+            if "left" in it:
+                lefts[str(it["left"])].append(it["at"])
+        # Each rank's first time, unless one left the link twice before another had.
+        seen["lefts"] = {key: sorted(it)[: self.ranks_each][-1:] for key, it in lefts.items()}
         pauses, self.pauses.found = self.pauses.found, []
         return (
             seen
@@ -147,7 +156,7 @@ class Job:
         )
 
     def report(self, event: dict, noted: dict, link: int | None = None) -> None:
-        blank = {"onsets": [], "restarts": [], "victim_packets_a_second": []}
+        blank = {"onsets": [], "restarts": [], "victim_packets_a_second": [], "struck": []}
         if not (seen := self.reduce(self.observe(link) | blank | noted)):
             return
         self.wrong += seen["wrong"]
@@ -193,7 +202,19 @@ class Job:
             self.ranks += [Rank(self, it.number) for it in lost]
         return noted
 
+    def strike(self, kind: str, count: int) -> bool:
+        plan = onsets.storm(self.victims, count) if kind == "storm" else onsets.sick_leaf(count)
+        self.faulty |= {it.link for it in plan}
+        began, own = self.meet(), [it for it in plan if it.server == self.machine.index]
+        struck = [onsets.suffer(self.machine.network, self.exchange, it, began) for it in own]
+        self.exchange.sleep_until(healed := began + plan[-1].after_s + onsets.LASTS_S)
+        event = {"event": kind, "goes_on": self.wait_for_steps(healed)}
+        self.report(event, {"onsets": [began], "struck": struck})
+        return event["goes_on"]
+
     def inject(self, number: int, kind: str, victim: int) -> bool:
+        if kind in ("storm", "leaf"):
+            return self.strike(kind, victim)
         rail, is_link = number // 2 % len(RAILS), kind in ("gray", "dead")
         ways = [("up", "down")[number % 2]] if kind == "gray" else ["up", "down"]
         rails = [rail] if is_link else [] if kind == "none" else RAILS

@@ -5,6 +5,7 @@ from collections import defaultdict
 from typing import Any
 
 from faults import outcome
+from onsets import judge
 
 
 def merge(one: Any, two: Any) -> Any:
@@ -51,6 +52,8 @@ def describe(seen: dict, link: int | None, faulty: set[int]) -> dict:
     if link is not None:
         line["left_ms"] = spread([1e3 * (it - onset) for it in seen["left"]])
         line["left_by"] = len(seen["left"])
+    if seen["struck"]:
+        line |= judge(seen["struck"], seen["lefts"])
     line["false_verdicts"] = sum(it not in faulty for it in seen["verdicts"])
     line["rank_frames"], line["server_packets"] = spread(seen["frames"]), spread(seen["packets"])
     line["machines"] = {

@@ -6,7 +6,8 @@ Run it on every server, with the same arguments but for `--index`. Each writes o
 
     PROGRAM:BYTES:PARTS:STEPS[:DETECTION=off]...
 
-PROGRAM is a build of `whole_steps` among the programs. The last are variables, without `GRAYWIRE_`.
+PROGRAM is a build of `whole_steps` among the programs, or `gloo_steps.py`. The last are variables,
+without `GRAYWIRE_`. `LOSS=0.005` instead makes the first link of server 1 lose that share, both ways.
 """
 
 import argparse
@@ -52,9 +53,12 @@ def run(machine: Machine, text: str) -> dict[str, Any]:
     program, size, parts, steps, *settings = text.split(":")
     args, exchange = machine.args, machine.exchange
     variables = {f"GRAYWIRE_{it.split('=')[0]}": it.split("=")[1] for it in settings}
+    loss = float(variables.pop("GRAYWIRE_LOSS", 0)) * (machine.index == 1)
+    machine.network.prepare_loss(["up0", "down0"], loss)()
     machine.begin_job(WORLD_SIZE=str(machine.size * RANKS), **variables)
     profile = Profile() if machine.index % args.profile_every == 1 % args.profile_every else None
-    command = ["nice", "-n", "15", machine.program(program), size, parts, steps]
+    python = [args.python] * program.endswith(".py")
+    command = ["nice", "-n", "15", *python, machine.program(program), size, parts, steps]
     seats = [
         {"RANK": str(machine.index * RANKS + it), "LOCAL_RANK": str(it)} for it in range(RANKS)
     ]
@@ -98,6 +102,7 @@ def main() -> None:
     parser.add_argument("--limit", type=float, default=400, help="seconds for each job")
     parser.add_argument("--patience", type=float, default=120, help="and for a batch of calls")
     parser.add_argument("--profile-every", type=int, default=16, metavar="N", help="Nth server")
+    parser.add_argument("--python", default="python3", help="one that has PyTorch")
     parser.add_argument("jobs", nargs="+")
     parser.set_defaults(agents=False)
     args = parse_arguments(parser)

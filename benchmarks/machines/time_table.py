@@ -113,7 +113,9 @@ def steps(servers: list[Record], jobs: list[Record], places: list[int]) -> None:
     spread("packets for each MB of buffer", [it["packets"] / size * 1e6 for it in usage])
     spread("second copies, in buffers", [it["duplicated"] / size for it in counts])
     for name in ("frames_resent", "timeouts", "missed"):
-        spread(f"{name}, in 100 frames", [100 * it[name] / it["frames_sent"] for it in counts])
+        spread(
+            f"{name}, in 100 frames", [100 * it[name] / (it["frames_sent"] or 1) for it in counts]
+        )
     spread("links left", [float(it["excluded"]) for it in parts[-1]])
 
     profile = Counter[str]()
