@@ -11,7 +11,7 @@ Only the chosen rows were built.
 
 | Question | Options | Chosen, and why |
 |---|---|---|
-| What says which save is the folder's? | A record in memory, as `train` has; or a file in the folder | The file. Memory cannot know that the folder was removed, restored or written from other hosts, which is how `train` came by [TD4](bugs/TD4-an-old-snapshot-outranks-a-later-checkpoint.md). The index names pieces by their digests, so a foreign copy cannot be asked for. The price is that each save syncs one file and each load reads two. **So a load reads no tensor from disk, but it does read the metadata** |
+| What says which save is the folder's? | A record in memory, as `train` has; or a file in the folder | The file. Memory cannot know that the folder was removed, restored or written from other hosts, which is how `train` came by [TD4](bugs/TD4-an-old-snapshot-outranks-a-later-checkpoint.md). The index names pieces by their digests, so a foreign copy cannot be asked for. The price is that each save syncs two files and each load reads two. **So a load reads no tensor from disk, but it does read the metadata** |
 | When does `dcp.save` return? | Once in memory, with a thread that writes the disk later; or when the caller says | The caller says, and the default is the disk. Frameworks delete older checkpoints as soon as a save returns. `dcp.async_save` is the thread |
 | One folder, or one for each step? | | Either. Each save's files have their own names, so one folder is never half overwritten, which it can be with PyTorch's writer |
 | What does the first rank tell the others by? | The plans' `storage_data`, as PyTorch's writer does; or calls of its own | The first draft used the plans. A planner that caches them gives back the last save's, which would have overwritten that save's files. That costs two more small collectives |
@@ -63,5 +63,4 @@ Seven errors were planted, one at a time, and each failed its test: the last sav
 - [Someone else's attempt](checks.md#checkpoints-in-memory) found five bugs. Nothing has run on a GPU, on NFS, on a PyTorch before 2.16, or with Trainer under FSDP.
 - Saves exclude each other [by their drafts](bugs/CM1-a-paused-commit-destroys-a-later-save.md), which needs a listing to show what another host has just made. PyTorch's own writer has no drafts, so it must not save to the folder at the same time.
 - Launchers neither wait for the hosts that have both copies nor prefer them, and a save does not reset the count of restarts.
-- `status` does not show the last save's age.
 - torchtitan's saves all go to disk, and its recipe replaces a name in one of its modules. Trainer's class overrides three private methods.

@@ -26,6 +26,39 @@ tests:
             exp_annotations: { summary: Server 2 (node2) makes steps 12% longer }
       - { eval_time: 2m, alertname: GraywireStraggler }
 
+  - name: bad numbers page unless they pass, and a run that is losing its protection is a ticket
+    interval: 1m
+    input_series:
+      - { series: 'graywire_bad_numbers{rank="2", host="node2", kind="not_finite"}', values: 1x9 }
+      - { series: 'graywire_bad_numbers{rank="3", host="node3", kind="not_finite"}', values: 1 0x8 }
+      - { series: 'graywire_spares{job_name="b"}', values: 0x9 }
+      - { series: 'graywire_spares_wanted{job_name="b"}', values: 1x9 }
+      - { series: 'graywire_restarts_total{job_name="a"}', values: 1 stale }
+      - { series: 'graywire_restarts_total{job_name="b"}', values: _ 4x8 }
+      - { series: 'graywire_snapshot_age_seconds{job_name="b"}', values: 3540+60x9 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: GraywireSnapshotTooOld }
+      - eval_time: 6m
+        alertname: GraywireBadNumbers
+        exp_alerts:
+          - exp_labels: { severity: page, rank: "2", host: node2, kind: not_finite }
+            exp_annotations: { summary: "Rank 2 on node2 was the first with bad numbers: not_finite" }
+      - eval_time: 6m
+        alertname: GraywireNoSpareLeft
+        exp_alerts:
+          - exp_labels: { severity: ticket, job_name: b }
+            exp_annotations: { summary: Job b has no spare host left }
+      - eval_time: 6m
+        alertname: GraywireJobKeepsRestarting
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: The run has been restarted 3 times in an hour }
+      - eval_time: 6m
+        alertname: GraywireSnapshotTooOld
+        exp_alerts:
+          - exp_labels: { severity: ticket, job_name: b }
+            exp_annotations: { summary: A lost host would cost job b 1h 5m 0s of work }
+
   - name: a rank that is soon replaced is no alert
     interval: 1m
     input_series:

@@ -61,6 +61,34 @@ groups:
         annotations:
           summary: "Server {{ $labels.server }}{{ with $labels.host }} ({{ . }}){{ end }} makes steps {{ $value | humanizePercentage }} longer"
 
+      - alert: GraywireBadNumbers
+        # A scaler's overflows pass within a few steps.
+        expr: graywire_bad_numbers == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Rank {{ $labels.rank }}{{ with $labels.host }} on {{ . }}{{ end }} was the first with bad numbers: {{ $labels.kind }}"
+
+      - alert: GraywireNoSpareLeft
+        expr: graywire_spares == 0 and graywire_spares_wanted > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Job {{ $labels.job_name }} has no spare host left"
+
+      - alert: GraywireJobKeepsRestarting
+        # Each restart is a job with a new name.
+        expr: max by (instance) (graywire_restarts_total) - min by (instance) (min_over_time(graywire_restarts_total[1h])) >= 3
+        labels: { severity: ticket }
+        annotations:
+          summary: "The run has been restarted {{ $value }} times in an hour"
+
+      - alert: GraywireSnapshotTooOld
+        expr: graywire_snapshot_age_seconds > 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "A lost host would cost job {{ $labels.job_name }} {{ $value | humanizeDuration }} of work"
+
       - alert: GraywireLinkSick
         # The symptom may change without the link getting any better.
         expr: max without (symptom, direction, drained, part_of) (graywire_link_sick{drained="false", part_of=""})

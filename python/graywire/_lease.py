@@ -18,7 +18,7 @@ from graywire import _native
 
 #: Leads a program to its launcher's descriptors.
 _VARIABLE = "_GRAYWIRE_LEASE"
-_BYTES = 32
+_BYTES = 56
 
 
 class Lease:
@@ -35,6 +35,10 @@ class Lease:
         """
         self._numbers[0] = start
         self._numbers[1], self._numbers[2], self._numbers[3] = until, is_draining, is_enforced
+
+    def show(self, spares: int, wanted: int, restarts: int) -> None:
+        """The ranks give these to ``graywire status``, by crates/control/src/protection.rs."""
+        self._numbers[4], self._numbers[5], self._numbers[6] = spares, wanted, restarts
 
     def stops(self, start: int) -> bool:
         return bool(self._numbers[3]) and not self.holds(start)
@@ -125,6 +129,8 @@ def report_joins() -> None:
 def report_suspects(world: _native.Communicator) -> None:
     """Has the launcher told which rank holds up this job, if its ranks are the launcher's."""
     seat = world.rank, str(len(world.members))
+    if current:
+        _native.note_lease(current.lease.file)
     if current and seat == (current.rank, os.environ.get("WORLD_SIZE")):
         line = f'["suspects",{current.start},{current.rank},{os.getpid()},{{}}]\n'
         world.report_suspects(f"/proc/self/fd/{current.pipe}", line)

@@ -44,6 +44,21 @@ def test_the_new_job_starts_within_5_s(fault, place):
     assert network.places() == places and network.plan.restarts == 1
 
 
+@pytest.mark.parametrize("fault", ["cut", "pause", "kill"])
+def test_ranks_are_shown_the_spares_and_the_restarts(fault):
+    network = plain(3, 2)
+
+    def shown():
+        network.run(6)
+        return {network.machines[it].shown for it in network.places()}
+
+    assert shown() == {(2, 2, 0)}
+    strike(network, fault, spare_of(network))
+    assert shown() == {(1, 2, 0)}
+    strike(network, fault, network.places()[0])
+    assert shown() == {(0, 2, 1)}
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_two_jobs_never_run_whatever_comes_and_goes(seed):
     network = plain(2 + seed % 2, 1 + seed % 3, seed=seed, max_restarts=10**6)

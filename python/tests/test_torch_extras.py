@@ -239,6 +239,16 @@ def test_the_profiler_shows_each_call_until_it_ends(job):
     assert job.run(main)[0] > 100_000
 
 
+def test_the_profilers_spans_have_shapes(job):
+    def main():
+        init()
+        with torch.profiler.profile(record_shapes=True) as profile:
+            dist.all_reduce(torch.ones(3, 5))
+        return [it.input_shapes for it in profile.events() if it.name == "graywire:all_reduce"]
+
+    assert job.run(main) == [[[[3, 5]]]] * 4
+
+
 @needs_2_16
 def test_the_flight_recorder_tells_a_call_that_hangs_from_one_that_ended(job):
     has_looked = fork.Event()

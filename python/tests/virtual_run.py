@@ -44,6 +44,9 @@ class Machine:
     def grant(self, *terms):
         self.granted = terms
 
+    def show(self, *counts):
+        self.shown = counts
+
     def fork(self, start, variables):
         if variables["RANK"] != "-1":
             self.rank = start, variables["job"], int(variables["RANK"])

@@ -17,8 +17,10 @@ mod errands;
 mod listener;
 mod nameplate;
 mod needs;
+mod numbers;
 mod pace;
 mod packet;
+mod protection;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -37,7 +39,9 @@ pub use listener::JobId;
 #[doc(hidden)]
 pub use listener::{describe_store, stores_here};
 pub use needs::Needs;
+pub use numbers::{Badness, Contribution, NumberMeter, Source, Spell, source_of};
 pub use pace::{Pace, PaceMeter, Straggler, stragglers};
+pub use protection::{Launcher, Protection};
 
 /// Tells a rank the address of its machine's [`Question::Switches`] endpoint.
 pub const MONITOR_VARIABLE: &str = "GRAYWIRE_MONITOR";
@@ -261,6 +265,10 @@ pub struct EventCounts {
     pub last_failure: Option<(Time, Cause)>,
     /// How long it has waited in its last steps.
     pub pace: Option<Pace>,
+    /// When its inputs to sums were bad.
+    pub spells: Vec<Spell>,
+    /// What stands ready for the loss of a host.
+    pub protection: Protection,
 }
 
 /// Where a NIC is, and whose.

@@ -478,6 +478,11 @@ impl Communicator {
         self.record().set_apart();
     }
 
+    /// Has this rank's log lines about the communicator give its `name`.
+    pub fn set_name(&self, name: &str) {
+        self.driver().set_name(self.group(), name);
+    }
+
     fn join(&self, request: Request) -> Result<u64, Error> {
         match self.run(request)? {
             Done::Joined { committed, .. } => Ok(committed),

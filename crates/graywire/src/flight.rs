@@ -11,7 +11,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use graywire_control::{EventCounts, PaceMeter};
+use graywire_control::{EventCounts, NumberMeter, PaceMeter};
 use graywire_engine::{Cause, Event, GroupId, NicId, NicMap};
 use graywire_os::Process;
 use graywire_os::background::Background;
@@ -92,6 +92,7 @@ pub(crate) struct Recorder {
     flight: FlightRecord,
     pub tally: EventCounts,
     pub pace: PaceMeter,
+    pub numbers: NumberMeter,
     /// Collectives under way, and since when there have been any.
     open: (u32, Time),
     /// How many collectives each communicator had committed when it last failed.
@@ -129,6 +130,7 @@ impl Recorder {
             },
             tally: EventCounts::default(),
             pace: PaceMeter::default(),
+            numbers: NumberMeter::default(),
             open: (0, Time::ZERO),
             failed_after: BTreeMap::new(),
             outage: Outage::default(),

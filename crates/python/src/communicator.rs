@@ -104,6 +104,10 @@ impl Communicator {
         self.0.count_at(graywire::Venue::named(venue));
     }
 
+    fn set_name(&self, name: &str) {
+        self.0.set_name(name);
+    }
+
     fn set_apart(&self) {
         self.0.set_apart();
     }

@@ -34,6 +34,7 @@ use pyo3::prelude::*;
 mod native {
     use std::ffi::OsString;
 
+    use graywire::control::Protection;
     use pyo3::prelude::*;
 
     #[pymodule_export]
@@ -72,6 +73,21 @@ mod native {
     #[pyfunction]
     fn set_store_command(command: Vec<OsString>) {
         graywire::set_store_command(command);
+    }
+
+    #[pyfunction]
+    fn note_lease(descriptor: i32) {
+        Protection::note_lease(descriptor);
+    }
+
+    #[pyfunction]
+    fn note_snapshot() {
+        Protection::note_snapshot();
+    }
+
+    #[pyfunction]
+    fn note_apart(step: Option<u64>) {
+        Protection::note_apart(step);
     }
 
     #[pymodule_export]

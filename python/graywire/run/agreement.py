@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 from graywire.run.decisions import adopt, decide
 from graywire.run.peers import LEASE, SILENCE, Message, Peers, Ways
+from graywire.run.places import Hosts
 from graywire.run.plan import Contact, Plan, Report, Rules, View, from_json
 
 _log = logging.getLogger("graywire.run")
@@ -314,4 +315,4 @@ class Agreement:
         roster = {it: contact[: 1 + _ADDRESSES_LISTED] for it, contact in contacts.items()}
         reports = {self.id: self.report} | self._reports
         view = View(self.id, reports, contacts, silent, dead, peers.ran > tenure.began + patience)
-        return plan._replace(roster=roster), view
+        return plan._replace(roster=roster, spares=Hosts(plan, view, self.rules).ready()), view

@@ -62,6 +62,7 @@ class Launcher:
         is_training = plan.is_training or host.report.is_training
         is_enforced = self.rules.may_swap and not (is_training or plan.done)
         host.forker.lease.grant(host.start, self._until, plan.draining == agreement.id, is_enforced)
+        host.forker.lease.show(plan.spares, self.rules.spares, plan.restarts)
         needs_lease = is_enforced or (is_training and not host.is_past_train)
         if until > now or (host.has_ranks and not needs_lease):
             self._well = ran

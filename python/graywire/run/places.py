@@ -36,6 +36,10 @@ class Hosts:
         lost = self.lost.get(launcher, set()) - {0}
         return bool(lost) and len(lost) >= len(self.view.contacts[launcher]) - 2
 
+    def ready(self) -> int:
+        """How many hosts the job has in reserve."""
+        return sum(not self.has_no_rail(it) for it in self.spares)
+
     def way_among(self, places: tuple[str, ...]) -> int | None:
         """The first that none of these hosts has lost, if there is one."""
         lost = {way for it in places for way in self.lost.get(it, ())}

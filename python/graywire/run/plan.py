@@ -110,6 +110,8 @@ class Plan(NamedTuple):
     released: tuple[str, ...] = ()
     #: Once the run is over: the launchers' exit status, and why.
     end: tuple[int, str] | None = None
+    #: How many hosts could take a lost one's place. Only an operator reads that.
+    spares: int = 0
 
 
 class Rules(NamedTuple):

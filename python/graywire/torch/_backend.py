@@ -58,6 +58,8 @@ class GraywireBackend(Backend):
         if self.rank() not in ranks:
             return None
         part = self._derive(self.group, opts.group_name, ranks, opts._timeout)
+        if name := getattr(opts, "group_desc", ""):
+            part.communicator._native.set_name(name)
         return GraywireBackend(part, self._derive)
 
     def shrink(

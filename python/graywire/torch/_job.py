@@ -267,6 +267,8 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
         rank, size = options.group_rank, options.group_size
         group = start_job(options.store, rank, size, options.timeout, owner.scope, owner.is_default)
         _groups.append(group)
+    if (name := getattr(options, "group_desc", "undefined")) != "undefined":
+        group.communicator._native.set_name(name)
     if _HAS_BACKENDS:
         return GraywireBackend(group, _derive)
     return GraywireProcessGroup(group, options.store)

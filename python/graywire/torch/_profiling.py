@@ -14,13 +14,14 @@ from graywire.torch._operation import Operation
 
 
 class _Span:
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, tensors: Sequence[torch.Tensor]) -> None:
         self._lock = threading.RLock()
         # Only a future's callback has this thread's profiler, on whichever thread the call ends.
         self._ended: list[Future[None]] = [Future()]
         _open.add(self)
-        with torch.profiler.record_function(f"{NAME}:{name}") as span:
-            span._call_end_callbacks_on_future(self._ended[0])
+        # Unlike `record_function`, this gives the profiler the tensors' shapes and types.
+        span = torch.autograd._record_function_with_args_enter(f"{NAME}:{name}", *tensors)
+        torch.ops.profiler._call_end_callbacks_on_jit_fut(span, self._ended[0])
 
     def end(self) -> None:
         with self._lock:
@@ -34,10 +35,10 @@ _open: set[_Span] = set()
 os.register_at_fork(after_in_child=_open.clear)
 
 
-def profile(name: str, operations: Sequence[Operation]) -> None:
+def profile(name: str, operations: Sequence[Operation], tensors: Sequence[torch.Tensor]) -> None:
     if torch.autograd._profiler_enabled() and operations:
         _end_spans_with_profiler()
-        operations[-1].on_finish = _Span(name).end
+        operations[-1].on_finish = _Span(name, tensors).end
 
 
 @functools.cache

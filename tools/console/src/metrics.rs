@@ -84,6 +84,15 @@ impl Families {
         self.add("failures_total", "Failed steps.", "", status.failures as f64);
         let answers = status.store_trouble.is_none().into();
         self.add("store_up", "Whether the job's store answers.", "", answers);
+        if let Some(it) = status.launcher {
+            self.add("spares", "Hosts that could take a lost one's place.", "", it.spares.into());
+            self.add("spares_wanted", "How many it was started with.", "", it.spares_wanted.into());
+            self.add("restarts_total", "Jobs of this run that have ended.", "", it.restarts.into());
+        }
+        if let Some(age_ms) = status.snapshot_age_ms {
+            let help = "The time since the last snapshot or save.";
+            self.add("snapshot_age_seconds", help, "", age_ms as f64 / 1e3);
+        }
         if status.answering == 0 {
             self.unasked("silent");
         }
@@ -122,6 +131,14 @@ impl Families {
             let help =
                 "Present while a server is late in every step: the share that it adds to one.";
             self.add("straggler_cost_ratio", help, &labels, slow.cost);
+        }
+        for bad in &status.bad_numbers {
+            let host = label("host", bad.host.as_deref().unwrap_or_default());
+            let server = bad.server.map(|it| it.to_string()).unwrap_or_default();
+            let (rank, kind) = (bad.rank, serde_json::json!(bad.kind));
+            let labels = format!(r#"rank="{rank}",server="{server}",{host},kind={kind}"#);
+            let help = "Present for a rank that had bad numbers first: 0 if it may be an overflow that has passed.";
+            self.add("bad_numbers", help, &labels, bad.is_problem().into());
         }
         for switch in &status.faulty_switches {
             let labels = format!(r#"switch="{}""#, switch.switch);

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak, mpsc};
 
 use graywire_control::{
     ControlEndpoint, ControlSocket, DIRECTORY_PAGE, EventCounts, LinkUse, MONITOR_VARIABLE, Needs,
-    NicPlace, Overview, Question, Vitals, describe_store,
+    NicPlace, Overview, Protection, Question, Vitals, describe_store,
 };
 use graywire_engine::{Detour, Snapshot};
 use graywire_join::bootstrap::Bootstrap;
@@ -71,6 +71,7 @@ impl Driver {
             Question::Vitals => {
                 let far_ends = far_ends();
                 let (snapshot, tally) = self.vitals().ok()?;
+                let tally = EventCounts { protection: Protection::own(), ..tally };
                 let (faulty, excluded, exited) = Default::default();
                 let snapshot = Some(Snapshot { faulty, excluded, exited, ..snapshot });
                 postcard::to_allocvec(&Vitals {

@@ -25,12 +25,16 @@ pub enum DriverInput {
         request: Request,
         called_at: Time,
         deadline: Duration,
+        /// See [`numbers::sample`](super::numbers::sample).
+        sample: Option<(u64, f32)>,
         /// Whether its caller waits for it, and so hears of a refusal before it makes another.
         is_blocking: bool,
         promise: Arc<Promise>,
     },
     /// A communicator and all its clones have been dropped.
     Release(GroupId),
+    /// What the log is to call a communicator.
+    Name(GroupId, String),
     /// These three are from the [record of errors](super::record).
     Heard(Heard),
     CalledElsewhere,

@@ -46,6 +46,8 @@ pub struct Log {
     unfelt: BTreeMap<GroupId, (u32, Cause)>,
     /// When a full heap may next be told of.
     heap_warning_at: Time,
+    /// What the program calls its communicators.
+    pub names: BTreeMap<GroupId, String>,
 }
 
 impl Log {
@@ -57,6 +59,7 @@ impl Log {
             sink: Sink::from_env(),
             unfelt: BTreeMap::new(),
             heap_warning_at: Time::ZERO,
+            names: BTreeMap::new(),
         }
     }
 
@@ -197,7 +200,10 @@ impl Log {
     }
 
     fn say(&self, level: Level, event: &str, mut fields: Fields) {
+        let group = fields.iter().find(|it| it.0 == "group").and_then(|it| it.1.as_u64());
+        let name = group.and_then(|it| self.names.get(&GroupId(it)));
         fields.push(("rank", json!(self.rank)));
+        fields.extend(name.map(|it| ("group_name", json!(it))));
         self.sink.say(level, event, fields);
     }
 }

@@ -15,7 +15,7 @@ import torch.distributed as dist
 
 from graywire import GraywireError, _lease, _native
 from graywire.torch import _job
-from graywire.torch._train import identity, runs
+from graywire.torch._train import identity, replicas, runs
 from graywire.torch._train.agreement import Refused, gather, gather_late, refuse_if_any
 from graywire.torch._train.directory import Directory, how_to_resume
 from graywire.torch._train.folder import mark
@@ -158,6 +158,7 @@ class Snapshots:
             self.reached, self.is_untroubled = max(self.reached, record.step), False
             self.lineages.erase_spent(up_to=record.step)
             _lease.tell("resumed")
+            _native.note_snapshot()
         return True
 
     def meet(
@@ -179,6 +180,7 @@ class Snapshots:
         call = self.lineages.script, self.lineages.members, self.lineages.is_first
         table, labels = [it[1:] for it in self.names], [it[0] for it in self.names]
         record = Record(*call, step, first, due, table, labels, [])
+        replicas.compare(self.record, record, self.world.rank)
         # Later a host's lack of room may pass, and a refusal would cost the steps so far.
         must_fit = step <= first + _GROWN and self.is_untroubled
         live, self.live = self.live, {}
@@ -205,6 +207,7 @@ class Snapshots:
         self.history.forget(before=record.step)
         self._reclaim(up_to=record.step)
         _lease.tell("committed", [self.call, record.step])
+        _native.note_snapshot()
         if self.is_draining and self.keeper.is_safe:
             # No rank begins another step, and the next job goes on from this snapshot.
             dist.barrier()

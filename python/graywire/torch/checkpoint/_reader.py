@@ -14,7 +14,7 @@ from torch.distributed.checkpoint import FileSystemReader, LoadPlan, LoadPlanner
 from torch.distributed.checkpoint.metadata import StorageMeta
 from torch.futures import Future
 
-from graywire import GraywireError
+from graywire import GraywireError, _native
 from graywire.torch._train.pieces import size_of
 from graywire.torch._train.records import ranks_by_name
 from graywire.torch.checkpoint import _disk
@@ -115,6 +115,7 @@ class Reader(FileSystemReader):
                     raise GraywireError(f"{self.memory} was damaged during this load. Load again")
             if memory.ranks.rank == 0:
                 _log.info("loading %s from %s", memory.folder, self.source)
+            _native.note_snapshot()
             memory.host.latest = memory.folder
             memory.host.is_on_disk[memory.folder] = not contents.later
             return super().read_data(plan, planner)

@@ -16,7 +16,7 @@ from torch.distributed.checkpoint import FileSystemWriter, Metadata, SavePlan, S
 from torch.distributed.checkpoint.storage import WriteResult
 from torch.futures import Future
 
-from graywire import _lease
+from graywire import _lease, _native
 from graywire.torch._train.pieces import Bytes, cut, name_of, size_of
 from graywire.torch._train.records import ranks_by_name
 from graywire.torch.checkpoint import _disk
@@ -164,6 +164,7 @@ class Writer(FileSystemWriter):
                 contents = _disk.Contents(self._claim.before.on_disk, pickled, self._files)
             _disk.commit(self._claim, contents)
             self._host.latest = folder
+        _native.note_snapshot()
         vars(metadata)[_KEPT] = tuple(self._kept)
 
     def _order(self, seats: list[tuple[str, bool, set[Path]]]) -> _Order:

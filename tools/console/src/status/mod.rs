@@ -2,6 +2,7 @@
 
 mod links;
 mod loads;
+mod numbers;
 mod place;
 mod ranks;
 mod stragglers;
@@ -10,6 +11,7 @@ mod tests;
 mod text;
 mod waits;
 
+use graywire::control::Launcher;
 use serde::Serialize;
 
 use crate::Survey;
@@ -46,6 +48,11 @@ pub struct Status {
     /// Those that the job has shrunk away, and does not wait for.
     pub(crate) left_out: Vec<ranks::Who>,
     pub(crate) stragglers: Vec<stragglers::SlowServer>,
+    pub(crate) bad_numbers: Vec<numbers::BadNumbers>,
+    /// Under `graywire.run`.
+    pub(crate) launcher: Option<Launcher>,
+    /// That of the last snapshot, or save by `graywire.torch.checkpoint`.
+    pub(crate) snapshot_age_ms: Option<u64>,
     #[serde(rename = "sick_switches")]
     pub(crate) faulty_switches: Vec<FaultySwitch>,
     #[serde(rename = "sick_links")]
@@ -64,7 +71,7 @@ pub enum Health {
     Starting,
     /// Nothing is wrong.
     Healthy,
-    /// It goes on, with some link or switch out of service, or some rank slow or out of sight.
+    /// It goes on, with some link or switch out of service, or some rank slow, sick or out of sight.
     Degraded,
     /// Some rank holds it up.
     Blocked,
@@ -100,6 +107,7 @@ impl Status {
             .filter_map(|it| Some((it.now, it.tally.last_failure.as_ref()?, it.tally.failures)));
         // A replacement learns of old failures late, so the earliest word of the last one is best.
         let last_failure = failures.max_by_key(|&(now, (at, _), count)| (count, now - *at));
+        let protections = || vitals().map(|it| it.tally.protection);
         let mut status = Self {
             job: survey.name.clone(),
             health: Health::Healthy,
@@ -122,6 +130,9 @@ impl Status {
             late: roll.late,
             left_out: roll.left_out,
             stragglers: stragglers::of(survey),
+            bad_numbers: numbers::of(survey),
+            launcher: protections().find_map(|it| it.launcher),
+            snapshot_age_ms: protections().filter_map(|it| it.snapshot_age).min().map(millis),
             links: loads::of(survey, &faulty_links),
             faulty_switches,
             faulty_links,
@@ -144,6 +155,7 @@ impl Status {
             _ if status.missing.len() + status.unreachable.len() > 0 => Health::Degraded,
             _ if status.faulty_links.len() + status.faulty_switches.len() > 0 => Health::Degraded,
             _ if !status.stragglers.is_empty() => Health::Degraded,
+            _ if status.bad_numbers.iter().any(|it| it.is_problem()) => Health::Degraded,
             _ if status.store_trouble.is_some() => Health::Degraded,
             _ => Health::Healthy,
         };

@@ -2,10 +2,11 @@
 
 use std::fmt;
 
-use graywire_wire::{Direction, Symptom};
+use graywire_wire::{Direction, Rank, Symptom};
 
 use super::links::LinkProblem;
 use super::loads::{LinkLoad, ShareReason};
+use super::numbers::{BadNumbers, Kind};
 use super::ranks::Who;
 use super::stragglers::SlowServer;
 use super::{FaultyLink, FaultySwitch, Health, LONG_WAIT_MS, Status};
@@ -57,6 +58,8 @@ impl Status {
             details: vec![("cause", why.clone())],
             is_severe: false,
         }));
+        let sources = || self.bad_numbers.chunk_by(|a, b| a.kind == b.kind);
+        let ranks = ranks.chain(sources().filter(|it| it[0].is_problem()).map(of_numbers));
         let ranks = ranks.chain(self.stragglers.iter().map(of_straggler));
         let links = self.faulty_links.iter().filter(|link| link.part_of.is_none());
         let problems =
@@ -78,6 +81,9 @@ impl Status {
             self.fabric,
             count(self.faulty_links.iter().filter(|link| !link.in_use).count(), "link"),
         )];
+        footer.extend(self.protection());
+        let passed = sources().filter(|it| !it[0].is_problem()).map(of_numbers);
+        footer.extend(passed.map(|it| format!("{}; that has passed", it.headline)));
         footer.extend(of_ranks(&self.closed, "closed".into()).map(|it| it.headline));
         footer.extend(self.last_failure.iter().map(|last| {
             let (failures, ago) =
@@ -91,19 +97,59 @@ impl Status {
             footer,
         }
     }
+
+    fn protection(&self) -> Option<String> {
+        let launcher = self.launcher.map(|it| {
+            let restarts = count(it.restarts as usize, "restart");
+            match it.spares_wanted {
+                0 => restarts,
+                wanted => format!(
+                    "{} of {} ready; {restarts}",
+                    it.spares,
+                    count(wanted as usize, "spare")
+                ),
+            }
+        });
+        let age = self.snapshot_age_ms.map(|it| format!("last snapshot {} ago", span(it as f64)));
+        launcher.into_iter().chain(age).reduce(|first, second| format!("{first}; {second}"))
+    }
+}
+
+/// Of one kind, and not empty.
+fn of_numbers(bad: &[BadNumbers]) -> Problem {
+    let BadNumbers { kind, step, ago_ms, times, .. } = bad[0];
+    let what = match kind {
+        Kind::NotFinite => format!("first to send a NaN or an infinity, at step {step}"),
+        Kind::Huge => {
+            let times = times.unwrap_or_default();
+            format!("sent values about {times:.0e} times the usual size, at step {step}")
+        }
+        Kind::ReplicaDiffers => {
+            format!("has had other weights than its replicas since step {step} or before")
+        }
+    };
+    let ranks = bad.iter().map(|it| (it.rank, it.server, &it.host));
+    let mut problem = about(&Vec::from_iter(ranks), what);
+    problem.details.extend(ago_ms.map(|it| ("when", format!("{} ago", span(it as f64)))));
+    problem
 }
 
 fn of_ranks(ranks: &[Who], what: String) -> Option<Problem> {
-    let names: Vec<_> = ranks.iter().map(|who| who.rank.to_string()).collect();
+    let ranks = Vec::from_iter(ranks.iter().map(|who| (who.rank, who.server, &who.host)));
+    (!ranks.is_empty()).then(|| about(&ranks, what))
+}
+
+/// Each rank comes with its server and its host.
+fn about(ranks: &[(Rank, Option<u32>, &Option<String>)], what: String) -> Problem {
+    let names: Vec<_> = ranks.iter().map(|who| who.0.to_string()).collect();
     let noun = if ranks.len() == 1 { "rank" } else { "ranks" };
-    let mut places: Vec<_> =
-        ranks.iter().filter_map(|who| Some(server(who.server?, &who.host))).collect();
+    let mut places: Vec<_> = ranks.iter().filter_map(|who| Some(server(who.1?, who.2))).collect();
     places.dedup();
-    (!ranks.is_empty()).then(|| Problem {
+    Problem {
         headline: format!("{noun} {}: {what}", some(&names, MAX_NAMES)),
         details: Vec::from_iter((!places.is_empty()).then(|| ("where", some(&places, 4)))),
         is_severe: true,
-    })
+    }
 }
 
 fn of_straggler(slow: &SlowServer) -> Problem {
