@@ -2055,3 +2055,11 @@ These changes had no entry:
 | `lab/fuzz`'s forger and RDMA target; `silence-is-agreement.patch` | They follow the new tags, grants and lines | As strict |
 | The workers of `graywire run` | Their inputs lie in buckets, and were read in place | Its figures are not those of a caller with ordinary memory |
 | `test_training_in_buckets_outlives_lost_ranks_with_the_same_bits` | Its DDP no longer has `compare=False` | Stricter. The reader made this change, once BK6 was mended |
+
+## The plugin's test of an agent's verdict
+
+Not yet read by another.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `an_agents_verdict_is_obeyed_while_it_is_repeated` | It repeated the verdict once in five steps of the ring | A thread repeats it every 250 ms, as an agent does. The limits and the workload are the same | With steps of over 400 ms the verdict would lapse in every measurement. That was not why it failed in CI: [NC11](bugs/NC11-a-full-queue-sets-off-a-long-test.md) was, and the product was mended |

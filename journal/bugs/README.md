@@ -83,7 +83,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [LE2: Two links that were left are called in use on a routed network](LE2-two-links-that-were-left-are-called-in-use.md). Partly mended. It remains in a job of two servers.
 - [LK9: One burst condemns a link by gNMI](LK9-one-burst-condemns-by-gnmi.md). Partly mended. A burst still condemns if a sample cuts it evenly and the traffic then pauses.
 - [LK10: A lost leaf overloads the server that keeps its link](LK10-a-lost-leaf-overloads-the-server-that-keeps-its-link.md). Partly mended. The plan is even, but steps still cost more than if all servers had lost the rail.
-- [NC10: Under the plugin, a link carried bytes after `drain` had returned](NC10-a-drained-link-carried-bytes.md). Partly mended. Two ways are closed, and neither is known to be the one that showed.
 - [OE6: `drain` misses a job on a subinterface](OE6-drain-misses-a-job-on-a-subinterface.md). Partly mended. Some jobs in other network namespaces are still not seen.
 - [OF3: A backoff never ends, and hides a link that loses half](OF3-a-backoff-never-ends.md). Partly mended. The backoff ends, but a gray link is left some 4 to 6 s late after one.
 - [OF7: An orderly end is a failure](OF7-an-orderly-end-is-a-failure.md).
@@ -424,6 +423,8 @@ how it was fixed, which test shows it and what the fix cost.
 - [NC6: The plugin asks for a flush that the GPU may not have](NC6-the-flush-is-unconditional.md).
 - [NC7: `NCCL_IB_TC=AUTO` stops the plugin](NC7-auto-stops-the-plugin.md).
 - [NC8: Over RDMA, the plugin's near NIC keeps its load while it is gray](NC8-a-gray-near-nic-keeps-its-load.md).
+- [NC10: Under the plugin, a link carried bytes after `drain` had returned](NC10-a-drained-link-carried-bytes.md).
+- [NC11: Under the plugin, a full queue set off a long test, even of a link that an agent had taken out](NC11-a-full-queue-sets-off-a-long-test.md).
 - [O1 = A3 = L1 = K12: A store that comes back with less decides a call again](O1-a-store-that-forgets-decides-again.md).
 - [O2 = A4: A store with an old or empty disk never catches up](O2-a-store-never-catches-up.md). Mended. This is also the store's half of O1.
 - [O3 = O13: A fenced rank that skips or retries adds up different steps](O3-a-fenced-rank-guesses.md).

@@ -28,6 +28,9 @@ const TRIAL_FRAMES: u32 = 32;
 const LOSSY_FOR: Duration = Duration::from_millis(250);
 /// What a suspicion that rests on no lost frame is tested with. They miss 0.5% once in 20,000 times.
 const HUNCH_FRAMES: u32 = 1024;
+/// A test ends after so many with no new loss, which at 0.5% happens once in 30,000 times. A full
+/// queue drops dozens of frames at once, and to make up for each would take 400.
+const QUIET_FRAMES: u32 = 2048;
 /// Tests may send so many at once, and earn so many more in each tick.
 const BUDGET_FRAMES: u32 = 32_768;
 const EARNED_FRAMES: u32 = 16;
@@ -46,6 +49,8 @@ pub(super) struct Ruling {
 #[derive(Clone, Default)]
 struct Link {
     hunch_frames: u32,
+    /// How many more probes its open case may have, unless another frame is lost.
+    quiet_frames: u32,
     /// Whether it was out of service as this review began.
     was_out: bool,
     lost_at: Time,
@@ -143,7 +148,8 @@ impl Links {
                 }
             }
             let probed = session.report_probes(now, link);
-            let Link { hunch_frames, .. } = &mut self.links[link];
+            let Link { hunch_frames, quiet_frames, .. } = &mut self.links[link];
+            *quiet_frames = quiet_frames.saturating_sub(probed);
             *hunch_frames = hunch_frames.saturating_sub(probed);
             self.budget_frames = self.budget_frames.saturating_sub(if is_out { 0 } else { probed });
             let rail = &mut session.rails[link];
@@ -151,9 +157,10 @@ impl Links {
                 (is_silent || counts && rail.is_silent(), blame.or(rail.blame.take()));
         }
         if has_losses {
-            self.links[link].lost_at = now;
+            (self.links[link].lost_at, self.links[link].quiet_frames) = (now, QUIET_FRAMES);
         }
-        let is_tested = self.judge.is_suspect(link) || self.links[link].hunch_frames > 0;
+        let Link { hunch_frames, quiet_frames, .. } = self.links[link];
+        let is_tested = self.judge.is_suspect(link) && quiet_frames > 0 || hunch_frames > 0;
         if !(is_out || is_silent || is_tested || blame.is_some()) {
             return;
         }
@@ -217,7 +224,7 @@ fn witnesses(link: usize, sessions: &[&mut Session]) -> Vec<usize> {
         Some(picked).filter(|it| !it.is_empty())
     };
     let fit = pick(&|it| it.is_witness_for(link));
-    fit.or_else(|| pick(&|it| it.shares_rail(link))).unwrap_or_default()
+    fit.or_else(|| pick(&|it| it.may_probe(link))).unwrap_or_default()
 }
 
 #[cfg(test)]

@@ -162,11 +162,7 @@ impl Session {
 
     /// Takes a verdict on the interface whose index is its link.
     pub fn handle_verdict(&mut self, now: Time, verdict: Verdict) {
-        let rail = &mut self.rails[verdict.link as usize];
-        if verdict.judge == graywire_wire::VerdictSource::Operator {
-            rail.is_drained = verdict.fault.is_some();
-        }
-        let link = rail.nic;
+        let link = self.rails[verdict.link as usize].nic;
         self.multipath.handle_verdict(now, Verdict { link, ..verdict });
     }
 

@@ -2,6 +2,7 @@
 
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use graywire_wire::{AGENT_SOCKET, Direction, LinkFault, Symptom};
@@ -71,6 +72,7 @@ impl Ring {
         let before = sent();
         step(ranks, 5);
         let each = Vec::from_iter(sent().iter().zip(before).map(|(after, before)| after - before));
+        println!("host 1 sent {each:?} bytes");
         each.iter().map(|bytes| bytes / each.iter().sum::<f64>()).collect()
     }
 
@@ -255,11 +257,16 @@ fn an_agents_verdict_is_obeyed_while_it_is_repeated() {
     let (symptom, direction) = (Symptom::Lossy, Direction::Both);
     let fault = LinkFault { symptom, direction, loss_ppm: 50_000, delay_us: 0, hold_ms: 1000 };
     let verdicts = serde_json::json!({ "nic3": fault }).to_string();
-    eventually("the NIC is left", || {
-        socket::send(plugin, verdicts.as_bytes(), MsgFlags::empty()).unwrap();
-        ring.shares(&ranks)[3] < 0.001
+    // As an agent does, it repeats the verdict by the clock, however long the ring's steps take.
+    let (repeating, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        while ended.recv_timeout(Duration::from_millis(250)) == Err(RecvTimeoutError::Timeout) {
+            socket::send(plugin, verdicts.as_bytes(), MsgFlags::empty()).unwrap();
+        }
     });
     ranks[1].says("link=nic3 judge=agent state=lossy");
+    eventually("the NIC is left", || ring.shares(&ranks)[3] < 0.001);
+    drop(repeating);
     eventually("it is used again", || ring.shares(&ranks)[3] > 0.15);
     ring.finish(ranks);
 }

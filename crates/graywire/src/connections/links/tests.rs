@@ -26,6 +26,8 @@ struct Server {
     stopped_until: Time,
     rulings: Vec<(Time, Ruling)>,
     port_losses: u64,
+    /// The bytes that it has sent by its near link.
+    sent_bytes: usize,
 }
 
 struct Ring {
@@ -44,9 +46,19 @@ impl Ring {
         let (senders, mut receivers): (Vec<_>, Vec<_>) = pairs.map(|[a, b]| (a.0, b.0)).unzip();
         receivers.rotate_right(1);
         let server = |(to, from)| {
-            let (loss, held_until, stopped_until, rulings, port_losses) = Default::default();
+            let (loss, held_until, stopped_until, rulings, port_losses, sent_bytes) =
+                Default::default();
             let (links, sessions) = (Links::new(RAILS), vec![to, from]);
-            Server { links, sessions, loss, held_until, stopped_until, rulings, port_losses }
+            Server {
+                links,
+                sessions,
+                loss,
+                held_until,
+                stopped_until,
+                rulings,
+                port_losses,
+                sent_bytes,
+            }
         };
         let servers = senders.into_iter().zip(receivers).map(server).collect();
         let random = Rng::with_seed(seed);
@@ -116,6 +128,7 @@ impl Ring {
             let (_, length) = outbound.fill(&mut frame);
             self.bytes =
                 [self.bytes[0] + usize::from(rail == NEAR) * length, self.bytes[1] + length];
+            self.servers[from].sent_bytes += usize::from(rail == NEAR) * length;
             if self.random.f32() >= loss {
                 self.servers[to].sessions[1 - session]
                     .carrier(rail)
@@ -145,6 +158,25 @@ impl Ring {
                 self.servers[at].sessions[session].multipath.health().excluded().iter();
             health.any(|&link| link as usize % RAILS == NEAR)
         })
+    }
+
+    /// Has server 1's near link drop so many whole bursts, as a full queue does.
+    fn overflow(&mut self, bursts: usize) {
+        for _ in 0..bursts {
+            self.servers[1].loss = [1.0, 0.0];
+            self.run(5 * STEP);
+            self.servers[1].loss = [0.0; 2];
+            self.run(3 * MILLISECOND);
+        }
+        self.run(TICK);
+        assert!(self.servers[1].links.judge.is_suspect(NEAR));
+    }
+
+    /// The bytes that server 1 sends by its near link in so long a time.
+    fn sent_in(&mut self, span: Duration) -> usize {
+        self.servers[1].sent_bytes = 0;
+        self.run(span);
+        self.servers[1].sent_bytes
     }
 
     /// Gives server 1's near link this `loss`, and returns how long it takes to be left.
@@ -253,4 +285,47 @@ fn a_sound_link_is_not_probed_even_if_it_loses_a_packet_in_100_000() {
     (ring.servers[1].loss, ring.bytes) = ([1e-5; 2], [0; 2]);
     ring.run(10 * PROMISED);
     assert!(ring.servers[1].port_losses > 100 && ring.bytes[1] < 10_000, "{:?}", ring.bytes);
+}
+
+#[test]
+fn a_queue_that_overflows_sets_off_one_short_test() {
+    let mut ring = Ring::new(3, false, 1);
+    ring.overflow(5);
+    ring.is_hidden = true;
+    let bytes = ring.sent_in(PROMISED);
+    assert!(bytes < 2 * QUIET_FRAMES as usize * 9000, "{bytes}");
+    let bytes = ring.sent_in(PROMISED);
+    assert!(bytes < 1000 && ring.rulings().is_empty(), "{bytes}");
+}
+
+/// The link is under test when the verdict comes, and a peer asks for probes afterwards.
+fn assert_carries_nothing_once_empty(judge: VerdictSource, symptom: Symptom) {
+    let mut ring = Ring::new(3, false, 1);
+    ring.overflow(5);
+    ring.servers[1].held_until = ring.now + 2 * STEP;
+    ring.run(STEP);
+    let direction = Direction::Both;
+    let fault = Some(LinkFault { symptom, direction, loss_ppm: 50_000, delay_us: 0, hold_ms: 0 });
+    let verdict = Verdict { link: NEAR as u32, judge, version: 1, fault };
+    ring.servers[1].sessions.iter_mut().for_each(|it| it.handle_verdict(ring.now, verdict));
+    let onset = ring.now;
+    while ring.servers[1].sessions.iter().any(|it| it.is_emptying(NEAR)) {
+        assert!(ring.now < onset + PROMISED);
+        ring.run(STEP);
+    }
+    ring.servers[1].links.suspect(NEAR);
+    let order = Message::Probe { rail: NEAR as u8, frames: 100 };
+    ring.servers[0].sessions[0].send(ring.now, (0, 0), order, Bytes::new());
+    let bytes = ring.sent_in(PROMISED);
+    assert!(bytes < 2000 && ring.has_left(), "{bytes}");
+}
+
+#[test]
+fn a_link_that_an_agent_has_taken_out_carries_no_probes() {
+    assert_carries_nothing_once_empty(VerdictSource::Agent, Symptom::Lossy);
+}
+
+#[test]
+fn a_drained_link_carries_no_probes() {
+    assert_carries_nothing_once_empty(VerdictSource::Operator, Symptom::Drained);
 }

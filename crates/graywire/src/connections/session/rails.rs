@@ -8,7 +8,7 @@ use graywire_detect::Finding;
 use graywire_engine::NicId;
 use graywire_multipath::{CARRIERS_OWN_HEAD, Carrier, Packet};
 use graywire_transport::{MAX_SEGMENT_OVERHEAD_BYTES, PathCounts};
-use graywire_wire::{Direction, LinkFault, Time};
+use graywire_wire::{Direction, LinkFault, Time, VerdictSource};
 
 use super::{KEEP_ALIVE, PIECES, Session};
 use crate::connections::connection::Message;
@@ -27,8 +27,6 @@ static PADDING: [u8; 9000] = [0; _];
 #[derive(Default)]
 pub struct Rail {
     pub nic: NicId,
-    /// Whether an operator has taken it out. It then carries no probes either.
-    pub(super) is_drained: bool,
     /// Whether it awaits an answer that is overdue, and how often since then the peer has answered by another.
     is_silent: bool,
     misses: u32,
@@ -67,15 +65,31 @@ impl Session {
         self.is_in_use() && !self.is_unreachable() && rail < self.far_endpoints().len()
     }
 
-    /// Whether a fault on this rail's path may be this side's to explain.
-    pub fn is_witness_for(&self, rail: usize) -> bool {
-        self.shares_rail(rail) && self.multipath.health().is_in_service(self.far_endpoints()[rail])
+    /// Whether an operator or an agent has taken either end of this rail out. Only they can bring it
+    /// back, so probes would be of no use.
+    fn is_barred(&self, rail: usize) -> bool {
+        let health = self.multipath.health();
+        let ends =
+            [self.rails[rail].nic].into_iter().chain(self.far_endpoints().get(rail).copied());
+        ends.filter(|&link| !health.is_in_service(link)).any(|link| {
+            let verdicts = [VerdictSource::Operator, VerdictSource::Agent];
+            verdicts.iter().filter_map(|&it| health.verdict_of(link, it)).any(|it| it.is_failure())
+        })
     }
 
-    /// Whether a drained rail is still sending what it had been given. A silent one never would finish.
+    pub fn may_probe(&self, rail: usize) -> bool {
+        self.shares_rail(rail) && !self.is_barred(rail)
+    }
+
+    /// Whether a fault on this rail's path may be this side's to explain.
+    pub fn is_witness_for(&self, rail: usize) -> bool {
+        self.may_probe(rail) && self.multipath.health().is_in_service(self.far_endpoints()[rail])
+    }
+
+    /// Whether a barred rail is still sending what it had been given. A silent one never would finish.
     pub fn is_emptying(&self, rail: usize) -> bool {
         let carrier = &self.multipath.carriers()[rail];
-        self.rails[rail].is_drained
+        self.is_barred(rail)
             && carrier.backlog_bytes() > 0
             && self.far_endpoints().iter().all(|&far| carrier.silent_since(far).is_none())
     }
@@ -157,13 +171,15 @@ impl Session {
         if self.rails.iter().all(|it| it.ordered_frames + it.owed_frames == 0) {
             return;
         }
+        for rail in 0..self.rails.len() {
+            if self.is_barred(rail) {
+                (self.rails[rail].ordered_frames, self.rails[rail].owed_frames) = (0, 0);
+            }
+        }
         let bytes = self.frame_bytes.min(PADDING.len()).saturating_sub(MAX_SEGMENT_OVERHEAD_BYTES);
         let most_bytes = self.multipath.undelivered_bytes(PIECES) + WINDOW_FRAMES * bytes;
         let (far, carriers) = (self.map.endpoints_of(self.peer), self.multipath.carriers_mut());
         for ((rail, carrier), &far) in self.rails.iter_mut().zip(carriers).zip(far) {
-            if rail.is_drained {
-                (rail.ordered_frames, rail.owed_frames) = (0, 0);
-            }
             while rail.ordered_frames + rail.owed_frames > 0 && carrier.backlog_bytes() < most_bytes
             {
                 // The same frames serve both judges.
