@@ -2056,10 +2056,12 @@ These changes had no entry:
 | The workers of `graywire run` | Their inputs lie in buckets, and were read in place | Its figures are not those of a caller with ordinary memory |
 | `test_training_in_buckets_outlives_lost_ranks_with_the_same_bits` | Its DDP no longer has `compare=False` | Stricter. The reader made this change, once BK6 was mended |
 
-## The plugin's test of an agent's verdict
+## The plugin's tests
 
 Not yet read by another.
 
 | Test | Old | New | Why |
 |---|---|---|---|
 | `an_agents_verdict_is_obeyed_while_it_is_repeated` | It repeated the verdict once in five steps of the ring | A thread repeats it every 250 ms, as an agent does. The limits and the workload are the same | With steps of over 400 ms the verdict would lapse in every measurement. That was not why it failed in CI: [NC11](bugs/NC11-a-full-queue-sets-off-a-long-test.md) was, and the product was mended |
+| `known_issue_a_near_rail_that_is_slow_but_never_stalls_keeps_its_load` | Expected to fail | `a_near_rail_that_is_slow_but_never_stalls_is_left_and_is_taken_back`, with the same delay | [NC9](bugs/NC9-a-slow-near-nic-keeps-its-load.md) is mended |
+| `crates/nccl/tests/ring.c`, with steps of a fixed size | It sent from memory that it had not registered | It registers that | NCCL does. Over UDP it changes nothing, and the tests over verbs use random sizes |

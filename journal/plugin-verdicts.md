@@ -58,7 +58,6 @@ While a link is out, an all-reduce of 25 MiB took 59 ms where it had taken 42, i
 
 | | |
 |---|---|
-| A slow link over RDMA | [NC9](bugs/NC9-a-slow-near-nic-keeps-its-load.md) |
 | A gray spine | Sessions have one source port, and a path that is neither end's fault is left only by a process with no other peers |
 | An idle link | It is tested when payload first loses something |
 | A receiver cannot see queueing | A long incast that drops single frames on one link could be blamed on it. No hour of congestion has been run under the plugin |

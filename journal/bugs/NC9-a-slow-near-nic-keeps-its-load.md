@@ -1,6 +1,6 @@
 # NC9: Over RDMA, the plugin's near NIC keeps its load while it is slow
 
-**State:** open.
+**State:** mended.
 
 **Found by.** Writing the test of [NC8](NC8-a-gray-near-nic-keeps-its-load.md).
 
@@ -8,8 +8,9 @@
 
 **Cause.** A rail is left for a loss, a silence or a stall. No standby carries payload, so nothing says what to expect of a rail.
 
-**Fix.** None yet. A lane could compare its writes' times with a standby's, given one message in a hundred or so.
+**Fix.** The sender times each lane, and complains of one that twice in a row takes over 250 µs a message. The receiver then has a standby timed, and moves to it if that is four times as quick (`crates/rdma/src/rendezvous/pace.rs`).
+A standing sample of one message in a hundred was rejected: it would put payload across a processor on every healthy server, and an idle standby's times always look better than those of a rail with a queue.
 
-**Test.** `known_issue_a_near_rail_that_is_slow_but_never_stalls_keeps_its_load` in `crates/rdma/tests/carrier/rendezvous.rs` is expected to fail.
+**Test.** `a_near_rail_that_is_slow_but_never_stalls_is_left_and_is_taken_back` and the two after it, in `crates/rdma/tests/carrier/rendezvous.rs`. The standby has payload 72 to 130 ms after the onset. The simulated wires have no rate, so only delay was tried.
 
-**Cost.** None.
+**Cost.** Where all rails are that slow, a standby carries up to 64 messages every 8 s. A NIC at a quarter of 400 Gbit/s is not slow enough to be left. An incast of dozens of senders may move some of them to idle standbys. The thresholds have not met hardware.

@@ -28,7 +28,6 @@ how it was fixed, which test shows it and what the fix cost.
 - [KN28, BU7: A replacement cannot join a second call of `train`](KN28-a-replacement-cannot-join-a-second-call.md).
 - [KN30: An error can name a healthy rank among two servers, or for a switch's fault](KN30-names-that-may-be-a-healthy-ranks.md).
 - [KN32: A rank that waits in an unseen job is called late](KN32-a-rank-that-waits-in-an-unseen-job-is-late.md).
-- [NC9: Over RDMA, the plugin's near NIC keeps its load while it is slow](NC9-a-slow-near-nic-keeps-its-load.md).
 - [OF5: A drained cable carries all the payload](OF5-a-drained-cable-carries-all-the-payload.md).
 - [OF11: A replacement on another NIC has a healthy link condemned](OF11-a-replacement-on-another-nic-has-a-link-condemned.md). Open. Its fix caused worse, and was undone.
 - [OG2: A rank that spells its store otherwise is no sibling](OG2-a-sibling-that-spells-its-store-otherwise.md).
@@ -423,6 +422,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [NC6: The plugin asks for a flush that the GPU may not have](NC6-the-flush-is-unconditional.md).
 - [NC7: `NCCL_IB_TC=AUTO` stops the plugin](NC7-auto-stops-the-plugin.md).
 - [NC8: Over RDMA, the plugin's near NIC keeps its load while it is gray](NC8-a-gray-near-nic-keeps-its-load.md).
+- [NC9: Over RDMA, the plugin's near NIC keeps its load while it is slow](NC9-a-slow-near-nic-keeps-its-load.md).
 - [NC10: Under the plugin, a link carried bytes after `drain` had returned](NC10-a-drained-link-carried-bytes.md).
 - [NC11: Under the plugin, a full queue set off a long test, even of a link that an agent had taken out](NC11-a-full-queue-sets-off-a-long-test.md).
 - [O1 = A3 = L1 = K12: A store that comes back with less decides a call again](O1-a-store-that-forgets-decides-again.md).

@@ -32,6 +32,9 @@ struct Filling {
 pub(super) struct Health {
     pub in_service: u64,
     pub sound: u64,
+    /// Those that are far slower than another, and the one that is being timed.
+    pub slow: u64,
+    pub on_trial: u64,
     /// As in the peer's configuration.
     pub nearest: [u64; 3],
 }
@@ -214,8 +217,10 @@ impl Filling {
         let sets = health.nearest.into_iter().chain([rest]).map(|set| set & all);
         let (mut sets, mut connected) = (sets.filter(|&set| set != 0), 0);
         // A nearer rail that has failed is tried again, and is used once its lane is proven.
-        let used =
-            sets.by_ref().inspect(|set| connected |= set).find(|set| set & health.sound != 0);
+        let slow = if all & health.sound & !health.slow == 0 { 0 } else { health.slow };
+        let mut quick = sets.by_ref().inspect(|set| connected |= set).map(|set| set & !slow);
+        let used = quick.find(|set| set & health.sound != 0);
+        let used = Some(all & health.on_trial).filter(|&it| it != 0).or(used);
         Rails { used: used.unwrap_or(all), connected: connected | sets.next().unwrap_or(0) }
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use graywire_wire::Time;
 
 use super::notes::{Heard, PeerId, Remark, Says, Segment};
+use super::pace::Pace;
 use super::port::{Port, Request};
 use super::writes::Writes;
 use crate::nic::PACKET_BYTES;
@@ -22,6 +23,7 @@ pub(super) struct Lane {
     pub name: u32,
     pub opened_at: Time,
     pub watch: StallWatch,
+    pub pace: Pace,
     pub writes: Option<Writes>,
     /// The receiver's address, if this is the sender.
     offered: Option<Address>,
@@ -50,6 +52,7 @@ impl Lane {
             name: offer.map_or(id.serial, |(name, _)| name),
             opened_at: now,
             watch: StallWatch::new(now),
+            pace: Pace::default(),
             writes: grants_early.then(Writes::default),
             offered: offer.map(|(_, address)| address),
             own: Address::default(),
@@ -130,6 +133,7 @@ impl Lane {
             }
             NicEvent::Sent(_) | NicEvent::Received(..) => {
                 (self.completed, self.is_asking) = (self.completed + 1, false);
+                let (wait, mut rate) = (now - self.watch.moved_at, None);
                 self.watch.note_progress(now);
                 match (self.posted.pop_front().flatten(), event) {
                     (Some((segment, _)), NicEvent::Received(_, bytes)) => {
@@ -137,9 +141,14 @@ impl Lane {
                         hear(Heard::Filled(segment, bytes))?;
                     }
                     (None, NicEvent::Received(..)) => self.expect_notes(port),
+                    (Some(((_, index), loan)), _) => {
+                        rate =
+                            self.pace.count(now, loan.range(index).map_or(0, |it| it.len()), wait);
+                    }
                     _ => {}
                 }
                 self.post_waiting(now, port)?;
+                return Ok(rate.map(Says::Rate));
             }
             NicEvent::Written(_, immediate, bytes) => {
                 let writes = self.writes.as_mut().ok_or(Cause::Rejected)?;

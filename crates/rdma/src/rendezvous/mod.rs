@@ -23,6 +23,7 @@
 //! | `lane` | One queue pair, and its fence |
 //! | `writes` | Early grants, and the writes that answer them |
 //! | `incoming`, `outgoing` | Which segments have yet to come, and by which way; which messages have yet to go |
+//! | `pace` | Which rails are slow |
 //! | `context`, `port` | What peers share |
 //! | `loan`, `notes` | A caller's buffer, and the messages |
 
@@ -33,6 +34,7 @@ mod lane;
 mod loan;
 mod notes;
 mod outgoing;
+mod pace;
 mod peer;
 mod port;
 mod writes;

@@ -111,6 +111,10 @@ pub(super) enum Says {
     Answer(u64),
     /// One end has given the lane up.
     Closed,
+    /// The receiver wants the lane's next segments timed.
+    Trial,
+    /// The sender has timed them, or finds the lane slow.
+    Rate(super::pace::Rate),
 }
 
 /// What has come by a lane.

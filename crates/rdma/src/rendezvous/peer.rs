@@ -11,6 +11,7 @@ use super::lane::Lane;
 use super::loan::WHOLE;
 use super::notes::{Heard, Note, Outline, Remark, Says, Segment};
 use super::outgoing::Outgoing;
+use super::pace::{Rate, Trials};
 use super::port::Port;
 use super::writes::Writes;
 use super::{Loan, Output, PeerConfig, PeerId, Shared};
@@ -36,6 +37,7 @@ pub(super) struct Peer {
     pub rails: Vec<Rail>,
     pub outgoing: Outgoing,
     pub incoming: Incoming,
+    trials: Trials,
     /// What is to be said at the end of this turn, and how many lists have been sent.
     remarks: Vec<Remark>,
     sent: u64,
@@ -48,10 +50,10 @@ pub(super) struct Peer {
 
 impl Peer {
     pub fn new(id: PeerId, config: PeerConfig) -> Self {
-        let (outgoing, remarks, sent, unread, read, wake) = Default::default();
+        let (outgoing, trials, remarks, sent, unread, read, wake) = Default::default();
         let rails = (0..config.rails).map(|_| Rail::default()).collect();
         let incoming = Incoming::new(config.key);
-        Self { id, config, rails, outgoing, incoming, remarks, sent, unread, read, wake }
+        Self { id, config, rails, outgoing, incoming, trials, remarks, sent, unread, read, wake }
     }
 
     pub fn handle_remarks(&mut self, number: u64, list: Bytes) {
@@ -148,6 +150,11 @@ impl Peer {
         }
         self.answer_grants(cx);
         self.open_lanes(now, cx);
+        if self.trials.slow | self.trials.on_trial() != 0 {
+            self.trials.keep_to(self.working_rails());
+            let tried = self.trials.poll_retry(now, self.working_rails());
+            self.begin_trial(tried);
+        }
         self.grant(now, cx);
         for rail in 0..self.rails.len() {
             let Some(lane) = &mut self.rails[rail].lane else { continue };
@@ -183,7 +190,30 @@ impl Peer {
             rails.map(|(at, it)| u64::from(!it.is_excluded && pick(it)) << at).sum()
         };
         let sound = bits(|it| !it.has_failed || it.lane.as_ref().is_some_and(Lane::is_proven));
-        Health { in_service: bits(|_| true), sound, nearest: self.config.nearest }
+        let (slow, on_trial) = (self.trials.slow, self.trials.on_trial() & self.working_rails());
+        Health { in_service: bits(|_| true), sound, slow, on_trial, nearest: self.config.nearest }
+    }
+
+    /// A bit for each rail that is in service, and has a proven lane.
+    fn working_rails(&self) -> u64 {
+        let works = |it: &Rail| !it.is_excluded && it.lane.as_ref().is_some_and(Lane::is_proven);
+        self.rails.iter().enumerate().map(|(at, it)| u64::from(works(it)) << at).sum()
+    }
+
+    /// A complaint has the nearest other rail tried.
+    fn handle_rate(&mut self, now: Time, rail: usize, rate: Rate) {
+        let (working, count) = (self.working_rails(), self.rails.len());
+        let sets = self.config.nearest.into_iter().chain([!0]);
+        let others =
+            sets.flat_map(|set| (0..count).filter(move |it| (set & working) >> it & 1 == 1));
+        let tried = self.trials.handle_rate(now, (rail, rate), others);
+        self.begin_trial(tried);
+    }
+
+    fn begin_trial(&mut self, rail: Option<usize>) {
+        if let Some((rail, lane)) = rail.and_then(|it| Some((it, self.rails[it].lane.as_ref()?))) {
+            self.remarks.push(Remark::Lane(rail, lane.name, Says::Trial));
+        }
     }
 
     /// The rails on which a lane is wanted, and there is none.
@@ -279,6 +309,8 @@ impl Peer {
             }
             Says::Query(number) => Ok(Some(Says::Answer(number))),
             Says::Answer(number) => lane.handle_answer(number).map(|()| None),
+            Says::Trial => return lane.pace.begin_trial(),
+            Says::Rate(rate) => return self.handle_rate(now, rail, rate),
             Says::Offer(..) | Says::Closed => Err(Cause::Closed),
         };
         self.follow(now, rail, outcome, cx);

@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code)]
 
+use std::time::Duration;
+
 use fastrand::Rng;
 
 use crate::nic::{SimulatedNic, TIMEOUT};
@@ -47,12 +49,53 @@ fn payload_keeps_to_the_nearest_rail_that_works_and_returns_when_a_nearer_is_men
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_near_rail_that_is_slow_but_never_stalls_keeps_its_load() {
+fn a_near_rail_that_is_slow_but_never_stalls_is_left_and_is_taken_back() {
+    for (is_trusted, is_warm) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut pair = Pair::with_nearest([0b010, 0b100, 0], 1, is_trusted, !is_trusted);
+        pair.pass(if is_warm { 200 } else { 0 });
+        // A sudden delay would be a stall.
+        for micros in [100, 200, 400, 800, 1600].into_iter().filter(|_| is_warm) {
+            pair.rails[1].weather.delay = Duration::from_micros(micros);
+            pair.pass(8);
+        }
+        pair.rails[1].weather.delay = 5 * MILLISECOND;
+        let onset = pair.now;
+        while !pair.rails_used(8)[2] {
+            assert!(pair.now - onset < 200 * MILLISECOND, "{is_trusted} {is_warm}");
+        }
+        println!("{is_trusted} {is_warm}: left after {:?}", pair.now - onset);
+        pair.pass(100);
+        assert_eq!(pair.rails_used(200), [false, false, true]);
+        // Its trials fail while it is slow.
+        for _ in 0..3 {
+            pair.rest();
+            assert!(pair.rails_used(50)[1]);
+            assert_eq!(pair.rails_used(200), [false, false, true]);
+        }
+        pair.rails[1].weather = Weather::default();
+        pair.rest();
+        pair.pass(200);
+        assert_eq!((pair.rails_used(200), pair.abandoned()), ([false, true, false], 0));
+    }
+}
+
+#[test]
+fn where_all_rails_are_slow_alike_payload_keeps_to_the_near_one() {
+    let mut pair = Pair::with_nearest([0b010, 0b100, 0], 1, true, false);
+    pair.rails.iter_mut().for_each(|it| it.weather.delay = 5 * MILLISECOND);
+    pair.pass(3000);
+    let [far, near, standby] = pair.rails.each_ref().map(|it| it.sent);
+    assert!(far == 0 && (1..near / 15).contains(&standby), "{far} {near} {standby}");
+}
+
+#[test]
+fn a_slow_rail_serves_once_the_others_have_died() {
     let mut pair = Pair::with_nearest([0b010, 0b100, 0], 1, true, false);
     pair.rails[1].weather.delay = 5 * MILLISECOND;
-    pair.pass(200);
-    assert!(pair.rails_used(200)[2], "known issue");
+    pair.pass(300);
+    assert!(pair.rails_used(20)[2]);
+    [0, 2].iter().for_each(|&it| pair.rails[it].weather = Weather::losing(1.0));
+    assert!(pair.pass(100) < TIMEOUT);
 }
 
 #[test]
