@@ -139,7 +139,7 @@ static int progress(Side *side, int sends, uint64_t limit, int sender, int chann
   return side->posted + side->done != before;
 }
 
-static void make_buffer(Side *side, int is_gpus) {
+static void make_buffer(Side *side, int sends, int is_gpus) {
   size_t bytes = buffer_bytes();
   if (is_gpus) {
     int file = memfd_create("gpu", 0);
@@ -150,7 +150,9 @@ static void make_buffer(Side *side, int is_gpus) {
     side->buffer = side->lent = malloc(bytes);
   }
   memset(side->buffer, POISON, bytes);
-  CALL(net->is.regMr(side->comm, side->lent, bytes, is_gpus ? 2 : 1, &side->mr));
+  // Messages of a fixed size are sent from the pool.
+  int from_pool = sends && slice;
+  CALL(net->is.regMr(side->comm, from_pool ? pool : side->lent, from_pool ? POOL : bytes, is_gpus ? 2 : 1, &side->mr));
   if (is_gpus) CALL(mprotect(side->lent, bytes, PROT_NONE));
 }
 
@@ -211,7 +213,7 @@ int main(int count, char **words) {
       if (!*in) CALL(net->is.accept(listener, in, &device));
     }
     CALL(net->is.closeListen(listener));
-    for (Side *side = sides[channel]; side < sides[channel] + 2; side++) make_buffer(side, getenv("RING_GPU") != NULL);
+    for (int sends = 0; sends < 2; sends++) make_buffer(&sides[channel][sends], sends, getenv("RING_GPU") != NULL);
   }
 
   for (uint64_t step = 0, last = -1; step <= last; step++) {
