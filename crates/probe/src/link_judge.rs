@@ -15,12 +15,15 @@ use crate::tolerance::{FRAMES_TO_RETURN, damping_tuning};
 const MOST_CREDITED_TICKS: u32 = 16;
 /// A case this high keeps a link out, whatever may explain it.
 const TO_STAY_OUT: u32 = 3;
+/// Each loss takes back so many of the frames that a return needs. A link that loses 0.1% still gets
+/// them, and one that loses 0.5% once in a million tries.
+const FRAMES_FOR_A_LOSS: u32 = 600;
 
 #[derive(Default)]
 struct Link {
     ledgers: [Ledger; 2],
     damping: Damping,
-    /// Since it last failed, how many frames it has carried each way.
+    /// Since it last failed, how many frames it has carried each way, less those that losses have taken back.
     frames: [u32; 2],
     /// The time up to which it has been seen to work.
     credited_until: Time,
@@ -69,7 +72,8 @@ impl LinkJudge {
         let (Self { links, tuning, verdicts, .. }, way) = (self, way_of(direction));
         let Some(it) = links.get_mut(link) else { return };
         it.ledgers[way].add(peer, counts);
-        it.frames[way] = it.frames[way].saturating_add(counts.frames);
+        let forfeit = counts.runs.saturating_mul(FRAMES_FOR_A_LOSS);
+        it.frames[way] = it.frames[way].saturating_add(counts.frames).saturating_sub(forfeit);
         it.credited_until = it.credited_until.max(now - MOST_CREDITED_TICKS * tuning.tick);
         while counts.frames > counts.lost && it.credited_until + tuning.tick <= now {
             it.credited_until = it.credited_until + tuning.tick;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use graywire_probe::{FrameCounts, LinkJudge};
-use graywire_wire::{Direction, LinkFault, Time};
+use graywire_wire::{Direction, LinkFault, Symptom, Time};
 
 /// Two links, each of which carries 25 frames a millisecond to each peer.
 struct Process {
@@ -88,4 +88,26 @@ fn nor_does_one_that_a_queue_or_disorder_explains() {
     assert_none_left(4, gray(), |it| it.long_runs = it.runs);
     assert_none_left(4, gray(), |it| it.late = it.lost);
     assert_none_left(4, |ms, link, _| if link == 0 && ms % 50 < 2 { 0.15 } else { 0.0 }, |_| {});
+}
+
+/// How many seconds a link that is out takes to return, if it gets 4,000 probes a second.
+fn seconds_to_return(loss: f64, most_seconds: u64) -> Option<u64> {
+    let (mut judge, mut random) = (LinkJudge::new(2), fastrand::Rng::with_seed(1));
+    let (symptom, direction) = (Symptom::Lossy, Direction::Up);
+    let fault = LinkFault { symptom, direction, loss_ppm: 5000, delay_us: 0, hold_ms: 1000 };
+    judge.adopt(0, Some(fault));
+    let ms = (0..1000 * most_seconds).step_by(8).find(|ms| {
+        let lost = (0..32).filter(|_| random.f64() < loss).count() as u32;
+        let counts = FrameCounts { frames: 32, lost, runs: lost, ..Default::default() };
+        judge.count(Time(ms * 1_000_000), 0, 0, direction, counts);
+        while judge.poll(Time(ms * 1_000_000)).is_some() {}
+        judge.fault(0).is_none()
+    });
+    ms.map(|it| it / 1000)
+}
+
+#[test]
+fn a_link_that_is_only_probed_returns_at_a_tolerated_loss_and_not_in_an_hour_of_half_a_percent() {
+    assert_eq!(seconds_to_return(0.005, 3600), None);
+    assert!(seconds_to_return(0.001, 10).is_some());
 }
