@@ -25,6 +25,24 @@ Each end times only its own sends, since a grant may wait for ever.
 
 In virtual time a message whose grant is there arrives in one trip, and a run of 500 sends no frame.
 
+## What a message costs on Soft-RoCE
+
+`lab/rdma/plugin-calls.sh` counts it, for 800 messages of 8 KiB from one rank. A guest has one emulated processor, on which a message takes 30 ms.
+
+| For each message | |
+|---|--:|
+| Packets of RDMA's payload, all by the near rail | 2.0 |
+| Small RDMA packets from that host: its grants and receipts, and acknowledgements | 3.9 |
+| UDP datagrams, which are five a second | 0.17 |
+| Doorbells, which are system calls only on Soft-RoCE | 1.7 |
+| The caller's other calls within the plugin: to wake its thread, and for the lock | 0.22 |
+| That thread's other calls | 5.9 |
+
+The last three are under `strace`. So this rig cannot show a count of none. The caller loses the one processor for longer than its lease of 500 µs, and the thread then takes over and polls.
+By the code, a caller that keeps its core makes no call for a message, and the thread makes two or three for each lease. That has not been counted. The datagrams were not told apart: keep-alives and a stall's queries go by the clock.
+
+An earlier count found 220 datagrams a second, and this one first found 226, with no payload by RDMA at all. The fault was the test program's: with steps of a fixed size it sent from memory that it had not registered, so each grant was declined and each message was fetched in frames.
+
 ## A stall condemns nothing
 
 A lane that stalled kept its rail out for 125 ms to 8 s. One that has served for 125 ms is now replaced at once, and only lanes that fail sooner back off. In virtual time pauses of 5 to 50 ms held no message for over 21 ms, and the rail had payload again within 9 ms of their end.

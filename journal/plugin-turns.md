@@ -51,3 +51,13 @@ At 25 MiB the plugin's thread is busy throughout:
 
 The least that one sending thread can take here is the first row, about 15 ms. NCCL's sockets with four threads for each connection come near that, on 16 threads, and pay for it at 4 KiB.
 The next step is for the proxy to read while the thread sends. It needs two locks, and so two sets of sockets, since a spliced datagram is made in several calls. By that table it would give a third.
+
+With `--offload` a burst crosses a link as one packet, as a NIC's segmentation would have it. That takes most of the sockets' cost away and less of the plugin's, and the two are then about level. In one profile of `fef99e94`, whose all-reduce took 13 ms:
+
+| Thread | Busy for, ms | With what |
+|---|--:|---|
+| The stand-in for the GPU | 5 | Copies and sums, which no transport can shorten |
+| NCCL's proxy | 3 | Copying pieces in and out |
+| The plugin's | Nearly all | Sending 42%, reading 15%, tags 14%, and all else 29% |
+
+Moving the reading and its tags to the proxy would take a quarter off, to about 10 ms, and twice the sockets' speed would need under 7. It was not built, since it doubles the sockets and the locks and still misses that.

@@ -69,6 +69,13 @@ def test_servers_that_cannot_be_tried_are_not_qualified(options, variables, caus
         assert cause in first.log() and first.log().endswith("NOT QUALIFIED\n"), first.log()
 
 
+def test_the_second_server_gives_up_on_a_first_that_never_starts(tmp_path):
+    command = [sys.executable, "-m", "graywire.qualify", "127.0.0.1", "--server=1", "--gpus=1"]
+    command += ["--patience=0.1", f"--output={tmp_path}", "--rank-command=sh -c 'exec sleep 600'"]
+    ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert ended.returncode == 1 and "in vain for the first server" in ended.stdout, ended
+
+
 def test_its_ranks_check_their_sums_under_pytorch_and_stop_together(tmp_path):
     (tmp_path / "stop").touch()
     command = [sys.executable, "-m", "graywire.qualify.rank", f"--folder={tmp_path}", "--size=2"]

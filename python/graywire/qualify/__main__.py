@@ -105,12 +105,13 @@ def pull_cable(job: Job, nic: str, healthy: dict[int, float], report: Report) ->
         without = report.time(f"without {nic}", job.run_for(options.seconds))
         sent = job.sent() - before
         took = ", ".join(sorted(it for it in sent if sent[it] > sent.total() / 100))
-        report.check(sent[nic] < sent.total() / 100, f"payload left {nic}, and went by {took}")
+        share = sent[nic] / max(sent.total(), 1)
+        outcome = f"left {nic}" if share < 0.01 else f"stayed on {nic} ({share:.0%})"
+        report.check(share < 0.01, f"payload {outcome}, and went by {took}")
         usual = {size: max(seconds, without[size]) for size, seconds in healthy.items()}
         delay = max(it.seconds - usual[it.bytes] for it in job.steps(asked))
-        report.check(
-            delay <= PROMISED_S, f"no all-reduce was delayed by more than {delay * 1e3:.0f} ms"
-        )
+        line = f"the slowest all-reduce was delayed by {delay * 1e3:.0f} ms"
+        report.check(delay <= PROMISED_S, f"{line}, where {PROMISED_S * 1e3:.0f} are allowed")
     finally:
         asked = time.time()
         act(options.mend, nic, "Put back the cable of")

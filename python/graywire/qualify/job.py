@@ -116,10 +116,15 @@ class Job:
         """The first server stops the job, and the second waits for that. Every sum must have been right."""
         if self.options.server == 0:
             (self.folder / "stop").touch()
-        limit = time.monotonic() + self.options.patience
+        limit, steps = time.monotonic() + self.options.patience, 0
         while not any(statuses := [it.poll() for it in self.processes]) and None in statuses:
-            if self.options.server == 0 and time.monotonic() > limit:
-                raise Failed("the job does not end")
+            if time.monotonic() > limit:
+                if self.options.server == 0:
+                    raise Failed("the job does not end")
+                earlier, steps = steps, len(self.steps())
+                if steps == earlier:
+                    raise Failed(f"waited {self.options.patience:g} s in vain for the first server")
+                limit = time.monotonic() + self.options.patience
             time.sleep(0.2)
         for rank, process in zip(self.ranks, self.processes, strict=True):
             if process.poll():

@@ -166,9 +166,13 @@ impl Session {
         self.multipath.handle_verdict(now, Verdict { link, ..verdict });
     }
 
-    /// Those of each of this side's interfaces.
+    /// Those of each of this side's interfaces. Probes are not among the bytes sent.
     pub fn counters(&self) -> Vec<NicCounters> {
-        NicCounters::of_each(self.multipath.carriers().iter().map(|it| it as _))
+        let mut all = NicCounters::of_each(self.multipath.carriers().iter().map(|it| it as _));
+        for (it, rail) in all.iter_mut().zip(&self.rails) {
+            it.transport.bytes_sent = rail.without_probes(it.transport.bytes_sent);
+        }
+        all
     }
 
     /// Acts on all that has arrived, which may take connections from `listeners`.

@@ -329,3 +329,14 @@ fn a_link_that_an_agent_has_taken_out_carries_no_probes() {
 fn a_drained_link_carries_no_probes() {
     assert_carries_nothing_once_empty(VerdictSource::Operator, Symptom::Drained);
 }
+
+#[test]
+fn the_probes_of_a_link_that_is_out_do_not_count_as_payload() {
+    let mut ring = Ring::new(3, false, 1);
+    ring.strike([0.005; 2]);
+    let payload = |ring: &Ring| -> u64 {
+        ring.servers[1].sessions.iter().map(|it| it.counters()[NEAR].transport.bytes_sent).sum()
+    };
+    let (before, bytes) = (payload(&ring), ring.sent_in(PROMISED) as u64);
+    assert!(before > 0 && bytes > 1 << 20 && payload(&ring) - before < bytes / 50);
+}

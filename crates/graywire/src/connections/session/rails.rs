@@ -3,6 +3,8 @@
 //! A probe is one full frame of the rail's own transport, which counts it as it does payload. The
 //! multipath layer at the other end cannot read its head, and drops it.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use graywire_detect::Finding;
 use graywire_engine::NicId;
@@ -39,11 +41,20 @@ pub struct Rail {
     owed_frames: u32,
     /// How many of the first have gone, of which the peer has not been told.
     unreported_frames: u32,
+    /// The bytes of all its probes, and the most that it has been said to have sent beside those.
+    probe_bytes: u64,
+    payload_bytes: Cell<u64>,
 }
 
 impl Rail {
     pub fn new(nic: NicId) -> Self {
         Self { nic, ..Self::default() }
+    }
+
+    /// A probe is counted here before the transport has sent it, and a total must never fall.
+    pub(super) fn without_probes(&self, sent_bytes: u64) -> u64 {
+        self.payload_bytes.update(|it| it.max(sent_bytes.saturating_sub(self.probe_bytes)));
+        self.payload_bytes.get()
     }
 
     pub fn is_silent(&self) -> bool {
@@ -186,6 +197,7 @@ impl Session {
                 rail.unreported_frames += u32::from(rail.ordered_frames > 0);
                 rail.ordered_frames = rail.ordered_frames.saturating_sub(1);
                 rail.owed_frames = rail.owed_frames.saturating_sub(1);
+                rail.probe_bytes += bytes as u64;
                 let (head, body) = ([CARRIERS_OWN_HEAD; _], Bytes::from_static(&PADDING[..bytes]));
                 carrier.send(now, far, u64::MAX, Packet { head, body }, false);
             }
