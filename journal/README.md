@@ -202,6 +202,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [uninvited.md](uninvited.md): a new process joins old ones only on the word of the user or a launcher, and the survivors are the ones that refuse.
 - [restart-at-once.md](restart-at-once.md): a spare takes a silent host's place under any script, and signals keep the lease for ranks that never look at it.
 - [stragglers.md](stragglers.md): a slow host is the one that waits least in every step, and a rank finds its steps by its rarest large call.
+- [changing-size.md](changing-size.md): launchers go on with fewer hosts without risking two jobs, and a side group fails apart only on its caller's word.
 - [bad-numbers.md](bad-numbers.md): each rank samples its own inputs to sums, and the first whose numbers went bad is named.
 - [setting-a-backup-aside.md](setting-a-backup-aside.md): how a running job takes its store back from an earlier history.
 - [joins-that-cannot-end.md](joins-that-cannot-end.md): ranks that wait for each other in different communicators.

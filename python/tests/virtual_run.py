@@ -34,10 +34,9 @@ class Machine:
         report = Report(f"h{index}", 2)
         kept = Kept(network.kept_at.get(index, 0), network.kept_steps.get(index, 0))
         contact = [1, *(f"10.{way}.{index}" for way in range(network.ways))]
-        self.host = Host(
-            self.id, report, 1, False, self, lambda plan, _: {"job": plan.job}, lambda _: kept
-        )
-        self.agreement = Agreement(self.id, contact, network.rules, self.host.report, network.now)
+        self.host = Host(self.id, report, 1, False, self, network.variables, lambda _: kept)
+        rules = network.rules._replace(breaks_ties=index == network.tie_breaker)
+        self.agreement = Agreement(self.id, contact, rules, self.host.report, network.now)
         self.agreement.endpoints = [[1, f"10.0.{it}"] for it in network.endpoints]
         self.launcher = Launcher(self.agreement, self.host)
 
@@ -86,10 +85,14 @@ class Machine:
 
 
 class Network:
-    def __init__(self, seed, hosts, spares, *, ways=1, max_restarts=10**6, join_timeout=600):
+    def __init__(
+        self, seed, hosts, spares, *, ways=1, max_restarts=10**6, join_timeout=600, leeway=0
+    ):
         self.now, self.chance, self.ways = 100.0, random.Random(seed), ways
-        self.rules = Rules(hosts, spares, max_restarts, join_timeout, 30)
-        self.indexes, self.endpoints = list(range(hosts + spares)), [0]
+        self.rules = Rules(hosts, spares, max_restarts, join_timeout, 30, leeway)
+        self.indexes, self.endpoints = list(range(self.rules.size)), [0]
+        #: The host that has --node-rank 0 in a job that changes its size, and each job's size.
+        self.tie_breaker, self.sizes = None, {}
         self.machines, self.ended, self.kept_at = {}, [], {}
         self.kept_steps = {}
         #: Pairs of a source and a target; hosts; and pairs of a host and a way.
@@ -101,6 +104,10 @@ class Network:
         self.jobs, self.snapshot, self.returns_to_start = {}, 0, 0
         self._flying, self._order, self._recorded = [], itertools.count(), []
         self._plans, self._wired = {}, {}
+
+    def variables(self, plan, _):
+        self.sizes[plan.job] = len(plan.places)
+        return {"job": plan.job}
 
     def start(self, *indexes):
         self.machines |= {it: Machine(self, it) for it in indexes if it not in self.machines}
@@ -201,7 +208,7 @@ class Network:
             (it for it in self.machines.values() if it.rank), key=lambda it: it.rank[2]
         ):
             jobs.setdefault(it.rank[1], []).append(it)
-        return {job: members for job, members in jobs.items() if len(members) == self.rules.hosts}
+        return {job: members for job, members in jobs.items() if len(members) == self.sizes[job]}
 
     def _train(self, job, members):
         hosts = {it.index for it in members}
@@ -232,7 +239,7 @@ class Network:
         pieces = {
             piece for it in machines if it.copies[0] == self.snapshot for piece in it.copies[1]
         }
-        return not self.snapshot or len(pieces) == self.rules.hosts
+        return not self.snapshot or len(pieces) == [*self.sizes.values()][-1]
 
     def _load(self, members):
         for it in members:

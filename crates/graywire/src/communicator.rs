@@ -46,6 +46,16 @@ impl Drop for GroupGuard {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Start {
+    /// The library goes on to make the first join.
+    Whole,
+    /// The caller does.
+    Bare,
+    /// The same, and no other job hears of its errors.
+    Apart,
+}
+
 impl Communicator {
     /// Joins the job that the launcher's variables describe.
     pub fn from_env() -> Result<Self, Error> {
@@ -71,21 +81,31 @@ impl Communicator {
 
     /// The same, with `timeout` for the start. Later joins have the settings' own.
     pub fn connect_within(settings: Settings, timeout: Duration) -> Result<Self, Error> {
-        Self::take_place(settings, timeout, false)
+        Self::take_place(settings, timeout, Start::Bare)
     }
 
-    /// It `is_whole` if the library goes on to make the first join.
+    /// For bindings: the same for a job that shares no errors with the process's others, not even
+    /// that of its start. Its caller answers for that.
+    #[doc(hidden)]
+    pub fn connect_apart(settings: Settings, timeout: Duration) -> Result<Self, Error> {
+        Self::take_place(settings, timeout, Start::Apart).inspect(|it| it.record().set_apart())
+    }
+
     pub(crate) fn take_place(
         settings: Settings,
         timeout: Duration,
-        is_whole: bool,
+        start: Start,
     ) -> Result<Self, Error> {
         settings.check()?;
         let (seat, Settings { size, rank, deadline, sum, .. }) = (Seat::new(&settings), &settings);
         let (members, member, deadline, sum) = ((0..*size).collect(), *rank, *deadline, *sum);
-        let venue = Venue::of(&settings).map(|it| it.for_start(is_whole));
+        let venue = Venue::of(&settings).map(|it| it.for_start(start == Start::Whole));
         let driver = Driver::start(settings, venue.map(Venue::turn).unwrap_or_default(), timeout)
-            .inspect_err(|it| seat.note_error(it))?;
+            .inspect_err(|it| {
+            if start != Start::Apart {
+                seat.note_error(it);
+            }
+        })?;
         let record = Record::new(seat, &driver);
         let world = Self {
             group: GroupId::WORLD,
@@ -469,13 +489,6 @@ impl Communicator {
     #[doc(hidden)]
     pub fn share_with_all_threads(&self) {
         self.record().share_with_all_threads();
-    }
-
-    /// For bindings: says that a framework answers for this job's steps, so that it shares no
-    /// errors with the process's other jobs.
-    #[doc(hidden)]
-    pub fn set_apart(&self) {
-        self.record().set_apart();
     }
 
     /// Has this rank's log lines about the communicator give its `name`.

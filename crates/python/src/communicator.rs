@@ -44,11 +44,12 @@ impl Communicator {
     ///
     /// If it is to `share` a timeout of which some is spent, all ends within that or the join timeout, whichever is longer.
     #[new]
-    #[pyo3(signature = (variables, share = None))]
+    #[pyo3(signature = (variables, share = None, is_apart = false))]
     fn new(
         py: Python<'_>,
         variables: BTreeMap<String, String>,
         share: Option<(Duration, Duration)>,
+        is_apart: bool,
     ) -> PyResult<Self> {
         // Only the first time does this run Python, in which a handler could raise.
         unwinding::runs_handlers(py)?;
@@ -56,9 +57,11 @@ impl Communicator {
         let settings = Settings { caller: Some(crate::launch::caller(py)?), ..settings };
         let (whole, (timeout, spent)) = (settings.join_timeout, share.unwrap_or_default());
         let rest = whole.max(timeout).saturating_sub(spent).min(whole);
-        interruptibly(py, move || graywire::Communicator::connect_within(settings, rest))?
-            .map(Self::of)
-            .map_err(raise)
+        let connect = match is_apart {
+            true => graywire::Communicator::connect_apart,
+            false => graywire::Communicator::connect_within,
+        };
+        interruptibly(py, move || connect(settings, rest))?.map(Self::of).map_err(raise)
     }
 
     #[getter]
@@ -106,10 +109,6 @@ impl Communicator {
 
     fn set_name(&self, name: &str) {
         self.0.set_name(name);
-    }
-
-    fn set_apart(&self) {
-        self.0.set_apart();
     }
 
     fn shortened_for(&self, py: Python<'_>) -> PyResult<Duration> {

@@ -61,6 +61,10 @@ def main() -> int:
 def _assemble(options: argparse.Namespace, forker: Forker, link: Link, port: int) -> Launcher:
     name, size = secrets.token_hex(6), determine_local_world_size(options.nproc_per_node)
     rules = Rules(*(getattr(options, it) for it in Rules._fields))
+    if rules.leeway and rules.quorum > rules.hosts:
+        tie = ", or one fewer with the host that has --node-rank 0"
+        tie *= rules.size % 2 == 0 and not rules.breaks_ties
+        _log.info("so that two jobs never run, one needs %d launchers%s", rules.quorum, tie)
     report = Report(socket.gethostname(), port, options.node_rank)
     variables = functools.partial(_variables, options, size, secrets.token_hex(6))
     host = Host(name, report, size, rules.max_restarts != 0, forker, variables)
@@ -110,11 +114,11 @@ def _variables(
         "GRAYWIRE_LAUNCH": f"{given}+start={plan.job}" if given else plan.job,
         "GRAYWIRE_LAUNCHER": "env",
         "GRAYWIRE_SERVER": os.environ.get("GRAYWIRE_SERVER") or server,
-        "WORLD_SIZE": options.hosts * size,
-        "ROLE_WORLD_SIZE": options.hosts * size,
+        "WORLD_SIZE": len(plan.places) * size,
+        "ROLE_WORLD_SIZE": len(plan.places) * size,
         "LOCAL_WORLD_SIZE": size,
         "GROUP_RANK": place,
-        "GROUP_WORLD_SIZE": options.hosts,
+        "GROUP_WORLD_SIZE": len(plan.places),
         "ROLE_NAME": options.role,
         "MASTER_ADDR": options.local_addr if is_named else plan.master[0],
         "MASTER_PORT": plan.master[1],

@@ -5,6 +5,9 @@ stands, and follows the strongest candidate that it hears. A candidate with a qu
 announces a ballot, and they then vote for it, each binding itself for longer than the lease that its
 vote gives. The leader adopts the latest plan among them, and hosts act on a plan only once a quorum
 has accepted it. Unlike in Paxos nothing is on a disk: a launcher that starts again is a new one.
+
+A quorum is most of the launchers. One of them may lead with exactly half, since any other quorum has
+it or one of its followers.
 """
 
 import logging
@@ -73,7 +76,7 @@ class Agreement:
         self._ways = Ways(self.peers.period)
         self._vote: float | None = None
         #: The leader's: whether it has a ballot, how many follow it, and its name.
-        self._strength: list[Any] = [False, 0, name]
+        self._strength: list[Any] = [False, self._bonus(), name]
         # As a candidate or a leader.
         self._tenure: _Tenure | None = None
         self._followers: dict[str, _Follower] = {}
@@ -104,11 +107,15 @@ class Agreement:
         others = self.plan.roster.keys() - self._ended - {self.id}
         return self.leader != self.id or all(map(self._is_lost, others))
 
+    def _bonus(self) -> int:
+        """Half can gather only round the launcher that breaks ties, so it passes any other candidate."""
+        return self.rules.size * self.rules.breaks_ties
+
     def _is_lost(self, name: str) -> bool:
         return self.peers.unheard(name) > SILENCE or self.peers.is_closed(name)
 
     def _follow(self, leader: str) -> None:
-        self.leader, self._strength = leader, [False, 0, leader]
+        self.leader, self._strength = leader, [False, self._bonus(), leader]
         self._vote = self._tenure = None
         self._followers, self._reports, self._reported = {}, {}, {}
 
@@ -196,10 +203,13 @@ class Agreement:
             self._follow(name)
         self._strength = message["strength"]
         self._ways.answered(message["way"])
+        is_newest = self.peers.known[name].heard_at == self.peers.now
         if not message["ballot"]:
             self._vote = None
+            if self.rules.breaks_ties and is_newest:
+                self._follow(self.id)
             return
-        if self.peers.known[name].heard_at == self.peers.now:
+        if is_newest:
             self._vote = message["time"]
         self._promised = max(self._promised, tuple(message["ballot"]))
         if self.plan.end:
@@ -251,7 +261,7 @@ class Agreement:
             self._tenure = _Tenure(now, peers.ran)
             # The others may have been in later jobs since.
             self._reports = {it: self._reports[it] for it in present}
-        self._strength = [bool(self._tenure), len(present), self.id]
+        self._strength = [bool(self._tenure), len(present) + self._bonus(), self.id]
         if not self._tenure or self.plan.end:
             return
         highest = max([self._promised, *(it.promised for it in present.values())])

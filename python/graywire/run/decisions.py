@@ -39,7 +39,9 @@ def decide(plan: Plan, view: View, rules: Rules) -> Plan:
     reports = ((it, view.reports.get(it)) for it in plan.places)
     members = {it: report for it, report in reports if report and report.job == plan.job}
     plan = _take_note(plan, members)
-    if len({*plan.done, *(it for it, report in members.items() if report.is_done)}) == rules.hosts:
+    if len({*plan.done, *(it for it, report in members.items() if report.is_done)}) == len(
+        plan.places
+    ):
         return plan._replace(end=(0, "every rank has ended well"))
     if refusal := next((it.failure for it in members.values() if it.is_refusal), ""):
         return plan._replace(end=(1, f"{refusal}, and a restart would be refused too"))
@@ -50,6 +52,9 @@ def decide(plan: Plan, view: View, rules: Rules) -> Plan:
         return ended
     if hosts.hands_over(plan):
         _log.info("a host is being drained: ending the job, and starting a new one")
+        return _stop(plan, members, is_urgent=False)
+    if hosts.would_grow(plan):
+        _log.info("another host has come: ending the job, and starting a larger one")
         return _stop(plan, members, is_urgent=False)
     return hosts.drain(plan)
 
@@ -110,7 +115,8 @@ def _note_keepers(plan: Plan, members: dict[str, Report]) -> Plan:
 def _judge(plan: Plan, members: dict[str, Report], hosts: Hosts) -> Plan | None:
     """Ends the job, or the run, if the job cannot go on."""
     given = hosts.rules.max_restarts
-    may_swap = bool(hosts.spares) and hosts.rules.may_swap
+    may_shrink = hosts.rules.leeway and len(hosts.staying) >= min(hosts.sizes(plan))
+    may_swap = bool(hosts.spares or may_shrink) and hosts.rules.may_swap
     is_leaving = any(it.is_leaving and name not in plan.done for name, it in members.items())
     # Once some host's ranks have ended well, a silent one's may only be saving the result.
     is_needed = not plan.done or any(it.is_joining for it in members.values())

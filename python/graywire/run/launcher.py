@@ -70,7 +70,7 @@ class Launcher:
             self._has_given_up = True
             host.note(is_leaving=True)
             # With a spare, what these ranks saved could overwrite a later job's checkpoint.
-            if not self.rules.spares:
+            if self.rules.size == self.rules.hosts:
                 host.stop(signal.SIGTERM, kill_at)
         if host.kill_at is not None or not (host.report.is_leaving or plan.end):
             self._busy = ran
@@ -102,4 +102,4 @@ class Launcher:
             return Exit(0, "this host's ranks have ended well, and the other hosts are silent")
         why = f"fewer than {rules.quorum} hosts were there for {rules.join_timeout:g} s"
         # With a spare, the others may well be going on without this host.
-        return Exit(HOST_FAILED if rules.spares else 1, why)
+        return Exit(HOST_FAILED if rules.size > rules.hosts else 1, why)

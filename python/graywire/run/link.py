@@ -24,7 +24,7 @@ from graywire.run.plan import Contact, Plan, from_json
 _log = logging.getLogger("graywire.run")
 
 #: Launchers of another version fail to authenticate.
-_VERSION = 3
+_VERSION = 4
 _IP_RECVERR, _SIOCGIFADDR = 11, 0x8915
 _LOOPBACK = "127.0.0.1"
 _MAC_BYTES = 32
@@ -51,7 +51,8 @@ class Link:
             host, addresses = _LOOPBACK, [_LOOPBACK]
         if options.hosts == 1:
             secret = secrets.token_hex(16)
-        command = options.rdzv_id, options.hosts, options.spares, options.nproc_per_node
+        sizes = options.hosts, options.leeway, options.spares, options.nproc_per_node
+        command = options.rdzv_id, *sizes
         program = options.training_script, options.training_script_args
         words = _VERSION, secret and _native.read_key(secret).hex(), command, program
         self._key = hmac.digest(b"", json.dumps([it or None for it in words]).encode(), "sha256")
@@ -90,7 +91,9 @@ class Link:
                         yield target
 
     def messages(self) -> Iterator[tuple[Message, Plan | None]]:
-        for _ in range(4 * (self._options.hosts + self._options.spares) + 256):
+        for _ in range(
+            4 * (self._options.hosts + self._options.leeway + self._options.spares) + 256
+        ):
             try:
                 data, source = self.socket.recvfrom(1 << 16)
             except BlockingIOError:

@@ -18,7 +18,7 @@ _USED |= {"signals_to_handle", "shutdown_timeout"}
 
 
 def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
-    """Adds ``hosts``, ``endpoint``, ``join_timeout``, ``signals`` and ``grace`` to torchrun's options."""
+    """Adds ``endpoint``, ``signals`` and the fields of ``Rules`` to torchrun's options."""
     parser: argparse.ArgumentParser = get_args_parser()
     parser.prog = "python -m graywire.run"
     parser.description = "Starts a job's ranks on this host, and brings back those that are lost."
@@ -47,8 +47,10 @@ def parse(arguments: Sequence[str] | None = None) -> argparse.Namespace:
 
 def _complete(options: argparse.Namespace) -> None:
     options.hosts, most = parse_min_max_nnodes(options.nnodes)
-    if options.hosts != most:
-        raise ValueError("a job keeps its size: give --nnodes one number, and the rest as --spares")
+    options.leeway, size = most - options.hosts, most + options.spares
+    if options.leeway < 0 or (options.leeway and options.hosts < 2):
+        raise ValueError("--nnodes MIN:MAX needs a MIN of 2 or more, and no smaller a MAX")
+    options.breaks_ties = options.node_rank == 0 and options.leeway > 0 and size % 2 == 0
     if options.hosts < 1 or options.spares < 0 or (options.max_restarts or 0) < 0:
         raise ValueError("--nnodes must be above zero, and --spares and --max-restarts not below")
     if options.hosts == 1 and options.spares:

@@ -36,6 +36,17 @@ class Hosts:
         lost = self.lost.get(launcher, set()) - {0}
         return bool(lost) and len(lost) >= len(self.view.contacts[launcher]) - 2
 
+    def sizes(self, plan: Plan) -> range:
+        """Those that the next job may have. The snapshots of ``train`` fit only one."""
+        if plan.is_training and plan.places:
+            return range(len(plan.places), len(plan.places) + 1)
+        return range(self.rules.hosts, self.rules.most + 1)
+
+    def would_grow(self, plan: Plan) -> bool:
+        has_room = len(plan.places) + 1 in self.sizes(plan) and self.rules.may_swap
+        are_all_there = all(it in self.staying for it in plan.places) and not plan.done
+        return has_room and are_all_there and self._has_spare(plan)
+
     def ready(self) -> int:
         """How many hosts the job has in reserve."""
         return sum(not self.has_no_rail(it) for it in self.spares)
@@ -58,9 +69,9 @@ class Hosts:
         """The hosts that may have all of a further snapshot, if no job has searched some of them."""
         found = [it for it, report in self.staying.items() if report.kept_step > step]
         found = [it for it in found if not any(self._dislike(plan, it))]
-        found = sorted(found, key=lambda it: (-self.staying[it].kept_step, it))[: self.rules.hosts]
+        found = sorted(found, key=lambda it: (-self.staying[it].kept_step, it))[: len(plan.places)]
         is_new = any(it in self.spares and not self.staying[it].has_served for it in found)
-        return tuple(sorted(found)) if is_new and len(found) >= self.rules.hosts - 1 else ()
+        return tuple(sorted(found)) if is_new and len(found) >= len(plan.places) - 1 else ()
 
     def drain(self, plan: Plan) -> Plan:
         """Grants one drain at a time, and releases hosts that the job and the quorum can spare."""
@@ -85,7 +96,9 @@ class Hosts:
         is_due = any(it in plan.places and not report.kept_at for it, report in wishes.items())
         slack = len(self.staying) - self.rules.quorum - len(wishes.keys() & self.spares)
         may_end = self.rules.may_swap and not (plan.is_training or plan.done)
-        return is_due and may_end and slack > 0 and self._has_spare(plan)
+        staying = sum(it not in wishes for it in plan.places)
+        may_shrink = staying in self.sizes(plan)
+        return is_due and may_end and slack > 0 and (may_shrink or self._has_spare(plan))
 
     def _has_spare(self, plan: Plan) -> bool:
         """Whether one would be preferred to a host that is being drained."""
@@ -114,7 +127,8 @@ class Hosts:
                     rules.join_timeout,
                 )
             return plan._replace(awaited=awaited)
-        if len(free) < rules.hosts:
+        sizes = self.sizes(plan)
+        if len(free) < min(sizes):
             return plan
         if not plan.places and self._lacks_old_hosts(free):
             if not plan.awaited:
@@ -128,8 +142,11 @@ class Hosts:
                 # A launcher that has just come has yet to say what its host has.
                 return plan
             plan = plan._replace(call=0)
-        places = self._seat(plan, self._choose(plan, free, missing))
-        if len(free) < len(self.staying) and any(any(self._dislike(plan, it)) for it in places):
+        fit = sum(not (self.has_no_rail(it) or self.staying[it].wants_drain) for it in free)
+        size = min(max(fit, min(sizes)), max(sizes))
+        places = self._seat(plan, self._choose(plan, free, missing)[:size])
+        is_poor = size < max(sizes) or any(any(self._dislike(plan, it)) for it in places)
+        if is_poor and len(free) < len(self.staying):
             # A spare has yet to answer.
             return plan
         way = self.way_among(places) or 0
@@ -167,14 +184,14 @@ class Hosts:
                     dislikes[it] = ()
                 else:
                     out.add(it)
-        order = sorted(free, key=lambda it: self.staying[it].wish not in range(self.rules.hosts))
+        order = sorted(free, key=lambda it: self.staying[it].wish not in range(self.rules.most))
         # A launcher that is started again finds its host's copies.
         addresses = {self.view.contacts[it][1] for it in plan.keepers}
         order.sort(key=lambda it: (self.view.contacts[it][1] not in addresses, it not in placed))
         order.sort(key=lambda it: (it not in plan.keepers, -self.staying[it].kept_at))
         steps = {it: self.staying[it].kept_step for it in plan.recalled if it in dislikes}
         order.sort(key=lambda it: (dislikes[it], -steps.get(it, 0)))
-        return order[: self.rules.hosts]
+        return order
 
     def _seat(self, plan: Plan, chosen: list[str]) -> tuple[str, ...]:
         claims = [
@@ -182,7 +199,7 @@ class Hosts:
             *((it, place) for it, (place, _) in plan.keepers.items()),
             *((it, self.staying[it].wish) for it in chosen),
         ]
-        places, rest = [""] * self.rules.hosts, dict.fromkeys(chosen)
+        places, rest = [""] * len(chosen), dict.fromkeys(chosen)
         for it, place in claims:
             if it in rest and place is not None and 0 <= place < len(places) and not places[place]:
                 places[place] = it

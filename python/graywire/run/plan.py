@@ -117,25 +117,34 @@ class Plan(NamedTuple):
 class Rules(NamedTuple):
     """From the command line."""
 
+    #: The fewest that a job may have.
     hosts: int
     spares: int
     max_restarts: int | None
     join_timeout: float
     #: The seconds that ranks have to exit when they are asked to.
     grace: float
+    #: How many more it may have.
+    leeway: int = 0
+    #: Whether this launcher may lead with only half of them all. At most one may.
+    breaks_ties: bool = False
+
+    @property
+    def most(self) -> int:
+        return self.hosts + self.leeway
 
     @property
     def size(self) -> int:
-        return self.hosts + self.spares
+        return self.most + self.spares
 
     @property
     def may_swap(self) -> bool:
-        """Whether a spare may take a lost host's place."""
-        return self.spares > 0 and self.max_restarts != 0
+        """Whether a spare may take a lost host's place, or the job go on without it."""
+        return self.size > self.hosts and self.max_restarts != 0
 
     @property
     def quorum(self) -> int:
-        return max(self.hosts, self.size // 2 + 1)
+        return max(self.hosts, self.size // 2 + 1 - self.breaks_ties)
 
 
 class View(NamedTuple):

@@ -19,6 +19,7 @@ from graywire.torch._job import (  # noqa: E402
     init_process_group,
     label,
     recover,
+    separate_job,
 )
 from graywire.torch._vote import commit_step  # noqa: E402
 
@@ -37,6 +38,7 @@ __all__ = [
     "label",
     "recover",
     "register",
+    "separate_job",
     "train",
 ]
 

@@ -1,9 +1,11 @@
 """Ties PyTorch's process groups to communicators. Subgroups share the default group's engine."""
 
 import contextlib
+import functools
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from contextvars import ContextVar
 from datetime import timedelta
 from typing import Any
 
@@ -29,6 +31,7 @@ from graywire.torch._group import Group
 from graywire.torch._hooks import order_hooks_calls
 from graywire.torch._ownership import Subgroup, owner_of
 from graywire.torch._process_group import GraywireProcessGroup
+from graywire.torch._reconfigure import ReconfigurableGroup
 from graywire.torch._synchronize import cover_synchronize, note_given_up
 from graywire.torch._timeouts import given, mark_default_timeout
 from graywire.torch._work import reveal_failures
@@ -39,6 +42,10 @@ _HAS_BACKENDS = torch_version() >= (2, 16)
 
 #: The groups that had not been destroyed when :func:`_live` last ran, and any newer ones.
 _groups: list[Group] = []
+#: The side groups that were made within :func:`separate_job`, which no recovery waits for.
+_separate: list[Group] = []
+#: Meanwhile, the variables that take the place of this process's own.
+_terms: ContextVar[Mapping[str, str] | None] = ContextVar("separate job", default=None)
 #: The communicators of destroyed groups whose messages may be open, each with when those time out.
 _destroyed: list[tuple[graywire.Communicator, float]] = []
 #: The store at ``MASTER_ADDR``, while a default group is being made that has been given another.
@@ -96,6 +103,25 @@ def _init_process_group(options: dict[str, Any]) -> None:
 def _own_launch(rank: int, size: int) -> str | None:
     """The start's identity, if it needs no meeting. torchrun's restarts all inherit the same names."""
     return None if is_torchruns(os.environ) else identity(os.environ, rank, size)
+
+
+@contextlib.contextmanager
+def separate_job(key: str | None = None) -> Iterator[None]:
+    """A side group that this thread makes meanwhile fails apart from the process's other groups.
+
+    It is the caller's word that an error in that group makes it repeat or skip no call of another.
+    The group takes no name from ``GRAYWIRE_JOB``, ``GRAYWIRE_LAUNCH`` or ``GRAYWIRE_ATTEMPT``, and
+    its members may share a ``key`` in the place of ``GRAYWIRE_KEY``.
+    """
+    terms = dict.fromkeys(("GRAYWIRE_JOB", "GRAYWIRE_LAUNCH", "GRAYWIRE_ATTEMPT"), "")
+    if key is not None:
+        _native.read_key(key)
+        terms["GRAYWIRE_KEY"] = key
+    token = _terms.set(terms)
+    try:
+        yield
+    finally:
+        _terms.reset(token)
 
 
 def communicator(group: dist.ProcessGroup | None = None) -> graywire.Communicator:
@@ -186,8 +212,12 @@ def meet() -> None:
 def abandon() -> None:
     """Ends the calls of every group, so that all the ranks come to :func:`recover`."""
     for group in _live():
-        group.stream.abandon()
-        note_given_up(group.communicator)
+        _abandon(group)
+
+
+def _abandon(group: Group) -> None:
+    group.stream.abandon()
+    note_given_up(group.communicator)
 
 
 def label(step: int | None) -> None:
@@ -222,11 +252,12 @@ def _waiting() -> Iterator[None]:
 
 def _leave() -> None:
     """Lets open collectives and their callbacks end, unless the program has ended in an exception."""
-    groups, patience = list(_live()), _patience
+    groups, patience = [*_live(), *(it for it in _separate if not it.closed)], _patience
     if has_raised():
         # A callback may be waiting for the code that raised.
         patience = timedelta(seconds=1)
-        abandon()
+        for group in groups:
+            _abandon(group)
     try:
         for group in groups:
             group.stream.drain()
@@ -240,7 +271,7 @@ def _leave() -> None:
 
 def _disown() -> None:
     """A forked child, such as a data loader's, is no member of its parent's groups."""
-    for group in _groups:
+    for group in *_groups, *_separate:
         group.closed = True
 
 
@@ -260,11 +291,20 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     if not torch.cuda.device_count():
         # PyTorch puts tensors of its own on any other device that a backend claims.
         dist.Backend.backend_capability[NAME] = ["cpu"]
-    owner = owner_of(options)
+    owner, terms = owner_of(options), _terms.get()
+    rank, size = options.group_rank, options.group_size
+    if terms is not None and (isinstance(owner, Subgroup) or owner.scope.is_launchers):
+        raise ValueError("`separate_job` is only for a side group, which has a store of its own")
+    if getattr(options, "enable_reconfigure", False):
+        is_default = not isinstance(owner, Subgroup) and owner.is_default
+        return ReconfigurableGroup(
+            options, functools.partial(_start_apart, is_default, terms or {})
+        )
     if isinstance(owner, Subgroup):
         group = _derive(owner.parent, options.group_id, owner.members, options.timeout)
+    elif terms is not None:
+        group = _start_apart(False, terms, options.store, rank, size, options.timeout, owner.scope)
     else:
-        rank, size = options.group_rank, options.group_size
         group = start_job(options.store, rank, size, options.timeout, owner.scope, owner.is_default)
         _groups.append(group)
     if (name := getattr(options, "group_desc", "undefined")) != "undefined":
@@ -272,6 +312,22 @@ def create(options: Any) -> GraywireBackend | GraywireProcessGroup:
     if _HAS_BACKENDS:
         return GraywireBackend(group, _derive)
     return GraywireProcessGroup(group, options.store)
+
+
+def _start_apart(
+    is_default: bool,
+    terms: Mapping[str, str],
+    store: dist.Store,
+    rank: int,
+    size: int,
+    timeout: timedelta,
+    scope: Scope,
+) -> Group:
+    group = start_job(store, rank, size, timeout, scope, is_apart=True, terms=terms)
+    group.is_default = is_default
+    _separate[:] = [it for it in _separate if not it.closed]
+    (_live() if is_default else _separate).append(group)
+    return group
 
 
 def _derive(parent: Group, name: str | None, members: list[int], timeout: timedelta) -> Group:
@@ -292,7 +348,7 @@ def _derive(parent: Group, name: str | None, members: list[int], timeout: timede
             parent.made[kind] += 1
             group = Group(opened, timeout)
     group.share_engine_of(parent)
-    _groups.append(group)
+    (_separate if parent in _separate else _groups).append(group)
     return group
 
 
@@ -304,13 +360,15 @@ def start_job(
     scope: Scope,
     is_default: bool = False,
     is_apart: bool = False,
+    terms: Mapping[str, str] = {},
 ) -> Group:
     """Starts an engine: for the default group, or for a group that is no part of one of Graywire's.
 
-    One that ``is_apart`` shares no errors with the process's other jobs.
+    One that ``is_apart`` shares no errors with the process's other jobs. Its ``terms`` override
+    the environment.
     """
     global _patience
-    variables = seated(rank, size)
+    variables = {**terms, **seated(rank, size)}
     if not os.environ.get("GRAYWIRE_JOIN_TIMEOUT"):
         variables["GRAYWIRE_JOIN_TIMEOUT"] = str(timeout.total_seconds())
     rendezvous, began = None, time.monotonic()
@@ -321,9 +379,10 @@ def start_job(
             variables["GRAYWIRE_LAUNCH"] = launch
     else:
         store = dist.PrefixStore("graywire", _meeting_place or store)
+        env = {**os.environ, **terms} if terms else os.environ
         patience = max(timeout, join_timeout({**os.environ, **variables}))
         try:
-            rendezvous = Rendezvous(store, rank, size, patience, scope, has_store=has_store)
+            rendezvous = Rendezvous(store, rank, size, patience, scope, env, has_store)
         except OldStore as error:
             if not _can_start_again:
                 error.fail_next_start()

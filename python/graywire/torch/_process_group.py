@@ -95,8 +95,12 @@ class GraywireProcessGroup(dist.ProcessGroup):
     """Where PyTorch has renamed a method, it is here under both names."""
 
     def __init__(self, group: Group, store: dist.Store | None = None) -> None:
-        super().__init__(group.communicator.rank, group.communicator.size)
-        self.group, self._store = group, store
+        self._prepare(group.communicator.rank, group.communicator.size, store)
+        self.group = group
+
+    def _prepare(self, rank: int, size: int, store: dist.Store | None) -> None:
+        super().__init__(rank, size)
+        self._store: Any = store
         self._name = self._description = ""
         let_reducer_hold_works()
 

@@ -9,6 +9,7 @@ use graywire_wire::Rank;
 
 use super::record::Record;
 use super::turns::Job;
+use crate::communicator::Start;
 use crate::{Communicator, Error, Settings};
 
 impl Job for Record {
@@ -26,7 +27,7 @@ impl Communicator {
     pub(crate) fn connect_and_join(settings: Settings) -> Result<Self, Error> {
         let mut timeout = settings.join_timeout;
         loop {
-            let world = Self::take_place(settings.clone(), timeout, true)?;
+            let world = Self::take_place(settings.clone(), timeout, Start::Whole)?;
             let Err(error) = world.recover() else { return Ok(world) };
             let rest = world.time_to_start_again();
             world.give_up();
