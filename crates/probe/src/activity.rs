@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use graywire_wire::{Direction, Time};
 
-use crate::tolerance::ROUND;
+use crate::tolerance::{DEADLINE, ROUND};
 
 /// A job that has been quiet for this long has paused. It counts as at work for twice its usual pause.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
@@ -77,6 +77,9 @@ pub(crate) struct Activity {
     lateness: Duration,
     /// When a slow wire would have carried the payload so far.
     loaded_until: Time,
+    /// Since when the transport has had something to deliver, and when that last was for two rounds.
+    backlog_at: Option<Time>,
+    behind_at: Option<Time>,
 }
 
 impl Activity {
@@ -125,6 +128,18 @@ impl Activity {
             }
             _ => now < self.payload_at + LEAST_PAUSE + 2 * round_trip,
         }
+    }
+
+    pub fn note_backlog(&mut self, now: Time, is_drained: bool) {
+        self.backlog_at = self.backlog_at.or(Some(now)).filter(|_| !is_drained);
+        if self.backlog_at.is_some_and(|at| now - at > 2 * ROUND) {
+            self.behind_at = Some(now);
+        }
+    }
+
+    /// Whether a call is waiting for payload that its paths cannot take any faster.
+    pub fn is_held_up(&self, now: Time) -> bool {
+        self.open_calls > 0 && self.behind_at.is_some_and(|at| now - at < 5 * DEADLINE)
     }
 
     /// Whether the job has paused, so that probes go as they are due, with no call to keep clear

@@ -9,6 +9,7 @@ use graywire_detect::{Damping, DetectorTuning, Finding};
 use graywire_transport::TransportConfig;
 use graywire_wire::{Direction, LinkFault, Rank, Symptom, Time, Verdict, VerdictSource};
 
+use crate::allowance::Allowance;
 use crate::sequential_test::{Hypotheses, SequentialTest};
 use crate::session::{Location, Outcome, Session};
 use crate::siblings::{HEAVY_LOSS, Siblings};
@@ -37,6 +38,7 @@ pub(crate) struct Judge {
     pub sessions: Vec<Session>,
     pub siblings: Siblings,
     pub traffic: TrafficEvidence,
+    pub allowance: Allowance,
     /// Whether it may begin tests and give verdicts.
     pub is_on_duty: bool,
     tuning: DetectorTuning,
@@ -70,6 +72,7 @@ impl Judge {
             sessions,
             siblings,
             traffic: TrafficEvidence::default(),
+            allowance: Allowance::default(),
             tuning,
             tests: Default::default(),
             owed: Default::default(),
@@ -223,8 +226,19 @@ impl Judge {
         targets::lone_one(&self.sessions, test.targets()).is_some()
     }
 
+    /// Whether tests of `size` may send. A link of known rate shares no bottleneck that its budget
+    /// ignores, and one that is out has no payload to pay for its return.
+    pub fn can_afford(&self, now: Time, size: Size) -> bool {
+        self.allowance.left(now, size) > 0.0
+            || !self.is_in_service()
+            || self.sessions.iter().all(|it| it.queues_mark)
+    }
+
     /// Opens the tests that are not open yet, and says whether there were any.
     pub fn open(&mut self, now: Time, size: Size, direction: Direction) -> bool {
+        if !self.can_afford(now, size) {
+            return false;
+        }
         let closed: Vec<_> =
             self.kinds(size, direction).filter(|&kind| self.tests[kind].is_none()).collect();
         closed.into_iter().filter(|&kind| self.open_kind(now, kind)).count() > 0
@@ -246,6 +260,13 @@ impl Judge {
         self.open_tests(size).any(|(_, test, _)| test.is_directed)
             && !self.sessions.iter().any(|it| it.is_congested(now, Size::Full))
             && (!self.is_routine(now, size) || self.sessions.iter().any(|it| it.needs_ballast(now)))
+    }
+
+    /// Ends the tests that have found nothing and that nobody waits for.
+    pub fn drop_suspicions(&mut self) {
+        for test in &mut self.tests {
+            test.take_if(|it| !it.has_lost() && it.owed_probes <= 0.0);
+        }
     }
 
     /// Learns that the open tests are only a check after a rest.
@@ -320,8 +341,11 @@ impl Judge {
             }
             let rates = self.hypotheses(kind);
             if let Some(test) = &mut self.tests[kind] {
+                if counts.lost > 0.0 && (!rates.expects_loss || test.has_stood_out) {
+                    self.allowance.note_evidence(now, outcome.size);
+                }
                 test.add(now, target, counts, outcome.delay.unwrap_or_default(), rates);
-                may_overflow.then(|| test.make_strict());
+                may_overflow.then(|| test.make_strict(now));
             }
             self.decide(now, kind);
         }
@@ -369,23 +393,28 @@ impl Judge {
             if kind == SMALL_UP && !rates.expects_loss {
                 self.cleared_until = now + CLEARED_FOR;
             }
-            if !test.is_precaution {
-                self.doubts_until[kind / 2] = now + FALSE_ALARM_MEMORY;
-            }
-            let has_lost = test.has_lost();
-            if has_lost {
-                self.strict_until[kind / 2] = now + FALSE_ALARM_MEMORY;
-            }
+            let Some(test) = self.tests[kind].take() else { return };
+            self.note_false_alarm(now, kind, &test);
             if let (Some(delay), Some(Some(large))) =
                 (test.clean_delay(), self.tests.get_mut(kind + 2))
             {
                 large.cleared_delay = delay;
             }
             for way in (0..2).filter(|&it| covers(direction, WAYS[it])) {
-                self.traffic.ways[way].note_pass(Size::BOTH[kind / 2], has_lost);
+                self.traffic.ways[way].note_pass(Size::BOTH[kind / 2], test.has_lost());
             }
-            (self.tests[kind], self.owed[kind]) = (None, false);
+            self.owed[kind] = false;
             self.siblings.blame_network(now, kind);
+        }
+    }
+
+    /// Takes a test of this `kind` that has ended with no verdict.
+    fn note_false_alarm(&mut self, now: Time, kind: usize, test: &SequentialTest) {
+        if !test.is_precaution {
+            self.doubts_until[kind / 2] = now + FALSE_ALARM_MEMORY;
+        }
+        if test.has_lost() {
+            self.strict_until[kind / 2] = now + FALSE_ALARM_MEMORY;
         }
     }
 
@@ -497,6 +526,13 @@ impl Judge {
         let usual_base = self.siblings.usual_base();
         self.sessions.iter_mut().for_each(|it| it.base.usual = usual_base);
         for kind in 0..KINDS {
+            // A suspicion that has used up its allowance, and found nothing, is dropped.
+            let size = Size::BOTH[kind / 2];
+            if !self.can_afford(now, size)
+                && let Some(test) = self.tests[kind].take_if(|it| !it.has_lately_lost(now))
+            {
+                self.note_false_alarm(now, kind, &test);
+            }
             // The only other end of a rail blames itself for the same losses, which clears nobody.
             let has_others = self.sessions.iter().filter(|it| !it.is_last_resort).count() > 1;
             let is_gone = |it: &Session| {

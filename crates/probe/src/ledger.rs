@@ -84,14 +84,19 @@ impl Ledger {
         self.total
     }
 
+    /// How many peers have lost frames in it.
+    pub fn losers(&self) -> usize {
+        self.peers.values().filter(|it| it.lost > it.late).count()
+    }
+
     /// If the link is to blame by a case of this `height`, and at least so many `peers` have lost
     /// frames, the share that it loses in millionths.
     pub fn loss_ppm(&self, peers: usize, height: u32) -> Option<u32> {
-        let losers = || self.peers.values().filter(|it| it.lost > it.late);
-        let shared_frames: u64 = losers().map(|it| u64::from(it.frames)).sum();
+        let losers = self.peers.values().filter(|it| it.lost > it.late);
+        let shared_frames: u64 = losers.map(|it| u64::from(it.frames)).sum();
         let is_blamed = self.height() >= height
             && self.spells.0 >= LEAST_TICKS
-            && losers().count() >= peers
+            && self.losers() >= peers
             && 5 * shared_frames >= 4 * u64::from(self.total.frames)
             && self.height_without_worst() >= height
             && !self.is_a_queues();

@@ -12,7 +12,7 @@
 //!
 //! | Module | Mechanism |
 //! |---|---|
-//! | `ledger`, `traffic` | What the job's frames say, and which probes that calls for |
+//! | `disorder`, `ledger`, `traffic` | What the job's frames say, and which probes that calls for |
 //! | `link_judge` | Verdicts from those alone, where there is no prober |
 //! | `signal` | The frames |
 //! | `targets` | Whom to probe |
@@ -23,13 +23,15 @@
 //! | `width` | Paths that carry no frame of full size |
 //! | `speed` | Slow links |
 //! | `judge` | Verdicts, hold-downs and return to service |
-//! | `budget`, `backoff`, `activity` | How much may be probed, and how much need be |
+//! | `budget`, `allowance`, `backoff`, `activity` | How much may be probed, and how much need be |
 //! | `prober` | Input and output, what to send next, and who is on duty |
 
 mod activity;
+mod allowance;
 mod backoff;
 mod base;
 mod budget;
+mod disorder;
 mod judge;
 mod ledger;
 mod link_judge;

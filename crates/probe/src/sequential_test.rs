@@ -8,6 +8,7 @@
 //! prompt trains, or two others', have lost a probe too, which a queue's never do. A job that never pauses may leave no
 //! train prompt. But it loads all of a server's links alike, so a train that is no later than theirs serves as well.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use graywire_wire::Time;
@@ -98,12 +99,15 @@ struct Evidence {
     /// were on their way by then do not undo that.
     worst: Counts,
     worst_at: Time,
+    lost_at: Time,
 }
 
 /// One test, of one size of frame in one direction.
 pub(crate) struct SequentialTest {
     /// The index of each reflector's session, and what its trains have shown.
     targets: Vec<(usize, Evidence)>,
+    /// Those that have ever lost a probe which no delay explains.
+    prompt_losers: BTreeSet<usize>,
     to_fail: f32,
     /// Whether the job's own losses count toward it.
     has_credit: bool,
@@ -133,6 +137,7 @@ impl SequentialTest {
         Self {
             has_credit,
             has_stood_out: false,
+            prompt_losers: BTreeSet::new(),
             to_fail: if is_first && targets.len() > 1 { TO_FAIL_FIRST } else { TO_FAIL },
             targets: targets.iter().map(|&target| (target, Default::default())).collect(),
             lost_at: Time::ZERO,
@@ -176,7 +181,8 @@ impl SequentialTest {
             it.all += counts;
             it.probe_seconds += counts.probes * delay.as_secs_f32();
             if counts.lost > 0.0 {
-                self.lost_at = now;
+                self.prompt_losers.extend((delay <= rates.prompt).then_some(target));
+                (self.lost_at, it.lost_at) = (now, now);
                 it.loss_delay = Some(it.loss_delay.map_or(delay, |least| least.min(delay)));
             }
             if delay <= MANAGED_QUEUE {
@@ -198,9 +204,12 @@ impl SequentialTest {
     }
 
     /// Ends the leniency of a first test, and payload's credit. Beside a queue that drops hundreds
-    /// of frames, one for each reflector may pass for a wire's.
-    pub fn make_strict(&mut self) {
+    /// of frames, one for each reflector may pass for a wire's. Few probes count there, so no clean
+    /// ones would outweigh such losses, and they lapse instead.
+    pub fn make_strict(&mut self, now: Time) {
         self.to_fail = TO_FAIL;
+        let lapsed = self.targets.iter().filter(|it| now - it.1.lost_at > DECISION_STANDS);
+        Vec::from_iter(lapsed.map(|it| it.0)).into_iter().for_each(|it| self.forget(it));
     }
 
     /// Lets later trains count against the decisions that have stood for long, since that loss may have ended.
@@ -273,9 +282,18 @@ impl SequentialTest {
         self.targets.iter().any(|it| it.1.all.lost > 0.0)
     }
 
+    pub fn has_lately_lost(&self, now: Time) -> bool {
+        self.has_lost() && now - self.lost_at <= DECISION_STANDS
+    }
+
     /// Whether every reflector has lost a probe that no delay explains.
     pub fn has_lost_with_all(&self, rates: Hypotheses) -> bool {
         self.targets.iter().all(|it| it.1.loss_delay.is_some_and(|it| it <= rates.prompt))
+    }
+
+    /// Whether most reflectors have, even if a full queue has since cast doubt on that.
+    pub fn has_lost_with_most(&self) -> bool {
+        self.prompt_losers.len() >= 2
     }
 
     /// Whether the evidence is well on the way to a verdict.

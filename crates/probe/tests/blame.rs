@@ -230,10 +230,11 @@ fn a_datagram_that_is_lost_on_the_way_that_is_not_tried_is_no_sign_of_a_queue() 
     }
 }
 
+/// It stops at the first seed that shows it.
 #[test]
 #[should_panic(expected = "late")]
 fn known_issue_on_busy_cores_a_heavy_loss_both_ways_is_late() {
-    for seed in 0..8 {
+    for seed in 0..200 {
         let took = on_busy_cores(seed).detect(Fault { loss_up: 0.2, ..down(0.2) });
         assert!(took < 200, "late on seed {seed}: {took} ms");
     }

@@ -340,3 +340,30 @@ fn payload_alone_shows_a_slow_links_light_loss_of_large_frames() {
     }
     assert_eq!(blamed_for_large_payload(0, &[0, 1]), [], "both of the server's links lose");
 }
+
+/// As where many servers' NICs share slow tunnels: each link carries 300 jumbo frames a second, and
+/// queues elsewhere drop some of them.
+#[test]
+fn thin_payload_that_all_links_lose_a_little_of_draws_few_probes() {
+    let mut job = Job::new(Links { frame_bytes: 8900, ..DIRECT }, 4, 1);
+    job.star.hosts.iter_mut().for_each(|nic| nic.prober.never_rest());
+    for step in 0..200 {
+        if step == 40 {
+            job.star.hosts.iter_mut().for_each(|nic| nic.probed_bytes = [0; 2]);
+        }
+        job.star.faults.fill(Fault { min_bytes: 1000, ..down(0.02) });
+        for from in 0..8 {
+            let body = vec![0; 15 * 8800].into();
+            let (now, to) = (job.star.now, (from + 2 + 2 * (step % 3)) % 8);
+            let message = TransportMessage { head: [0; HEAD_BYTES], body };
+            job.star.hosts[from].transport.send(now, to as u32, 0, message, false);
+        }
+        job.run(2 * MS);
+        job.star.faults.fill(Fault::default());
+        job.run(48 * MS);
+    }
+    let large: usize = job.star.hosts.iter().map(|it| it.probed_bytes[1]).sum();
+    let share = large as f64 / f64::from(8 * 160 * 15 * 8800);
+    assert!(share < 0.05, "large probes had {share:.2} of payload's bytes");
+    assert_eq!(job.verdicts, []);
+}

@@ -8,11 +8,14 @@ use crate::ledger::TO_FAIL;
 use crate::sequential_test::SequentialTest;
 use crate::siblings::HEAVY_LOSS;
 use crate::signal::Size;
+use crate::targets::TARGETS;
 use crate::traffic::Record;
 
 /// Where marks tell a queue's drops, only chance can mislead. A case of this height, with the worst
 /// peer's losses and the probes' on top, then weighs as much as a test of probes alone.
 const TO_FAIL_AMID_MARKS: u32 = 5;
+/// The least share that a job loses to such a queue.
+const STEADY_OVERFLOW: f32 = 0.012;
 /// So many large probes would have shown a full queue, or a link that loses most large frames.
 const LARGE_PROBES: f32 = 24.0;
 /// Small probes have been spared once they should have lost so many.
@@ -44,6 +47,7 @@ impl Judge {
             let loss_ppm = loss_ppm.filter(|_| self.siblings.usual_payload() != Record::Losing);
             let Some(loss_ppm) = loss_ppm else { continue };
             if let Some(test) = &mut self.tests[2 + small] {
+                self.allowance.note_evidence(now, Size::Full);
                 (test.is_backed, test.seeks_first_losses) = (true, queues_mark);
             }
             if let Some(kind) = self.borne_out([way, small], loss_ppm, are_dear) {
@@ -59,16 +63,26 @@ impl Judge {
     fn borne_out(&self, [way, small]: [usize; 2], loss_ppm: u32, are_dear: bool) -> Option<usize> {
         let (payload, rates) = (&self.traffic.ways[way], self.hypotheses(small));
         let is_late = self.siblings.own_delay() > rates.prompt;
-        if payload.has_overflowed || is_late || rates.expects_loss {
+        if is_late || rates.expects_loss {
+            return None;
+        }
+        // A queue that payload overflows steadily and singly is a very short one, and drops far more.
+        // So a light loss with several servers stands, even if probes have overflowed a queue.
+        let share = loss_ppm as f32 / 1e6;
+        let is_plain = share < STEADY_OVERFLOW && payload.ledger.losers() >= TARGETS;
+        if payload.has_overflowed && !is_plain {
             return None;
         }
         let bears_out = |it: &SequentialTest| {
-            it.has_lost_with_all(rates) && (self.has_loopback() || it.targets().count() > 1)
+            is_plain && it.has_lost_with_most()
+                || !payload.has_overflowed
+                    && it.has_lost_with_all(rates)
+                    && (self.has_loopback() || it.targets().count() > 1)
         };
         // A short queue that counts bytes spares small probes too, but soon drops a crowd. And a slow
         // link's case takes so long that faulty peers have been left by then.
-        let share = loss_ppm as f32 / 1e6;
         let is_by_size = are_dear
+            && !payload.has_overflowed
             && payload.probes[Size::Small as usize] * share >= SPARED_LOSSES
             && payload.probes[Size::Full as usize] >= LARGE_PROBES
             && share < HEAVY_LOSS

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Prober;
 use crate::session::Session;
-use crate::signal::Size;
+use crate::signal::{Size, way_of};
 use crate::targets::TARGETS;
 use crate::tolerance::ROUND;
 
@@ -88,7 +88,10 @@ impl Clues {
 impl Prober {
     /// Puts it on duty, or has it stand by. The link may have gone unwatched, and so is tested.
     pub fn set_duty(&mut self, now: Time, is_on_duty: bool) {
-        if !std::mem::replace(&mut self.judge.is_on_duty, is_on_duty) && is_on_duty {
+        let was_on_duty = std::mem::replace(&mut self.judge.is_on_duty, is_on_duty);
+        if was_on_duty && !is_on_duty {
+            self.judge.drop_suspicions();
+        } else if is_on_duty && !was_on_duty {
             self.judge.siblings.repeat();
             self.resume_rounds(now);
             self.take_precautions(now);
@@ -168,10 +171,14 @@ impl Prober {
     }
 
     pub(super) fn note_clue(&mut self, now: Time, clue: Clue) {
+        if let Clue::Payload { counts, .. } = clue {
+            self.judge.allowance.note_payload(now, counts.frames);
+        }
         match clue {
             _ if !self.is_on_duty() => self.clues.add(clue),
             Clue::Hint { direction, size } => self.suspect(now, size, direction),
             Clue::Payload { server, direction, counts } => {
+                let counts = self.disorders[way_of(direction)].settle(now, server.into(), counts);
                 self.weigh_payload(now, server, direction, counts);
             }
         }

@@ -13,7 +13,7 @@ use super::duty::Clue;
 use crate::signal::{Size, WAYS, covers, way_of};
 use crate::targets::Scope;
 use crate::tolerance::{EXCESS, MANAGED_QUEUE, ROUND, TO_PASS};
-use crate::traffic::PATIENCE;
+use crate::traffic::{PATIENCE, Record};
 
 /// A loss of less payload is no reason for full-size probes.
 const LEAST_LARGE_BYTES: u32 = 256;
@@ -26,11 +26,17 @@ impl Prober {
         if sent > 0 {
             self.note_work(now);
         }
+        self.activity.note_backlog(now, transport.is_drained());
         let is_due = now >= self.judge.traffic.ticked_at + ROUND;
         while (is_due || transport.tally().has_losses())
             && let Some(path) = transport.tally().poll()
         {
             self.count(now, path);
+        }
+        for (way, direction) in WAYS.into_iter().enumerate() {
+            while let Some((server, counts)) = self.disorders[way].poll(now) {
+                self.weigh_payload(now, server as u32, direction, counts);
+            }
         }
         if is_due {
             self.review_payload(now);
@@ -48,7 +54,8 @@ impl Prober {
         // No packet holds more than this, and a virtual link may lose one whole.
         let most = (usize::from(u16::MAX) / self.config.frame_bytes.max(1)).max(1) as u32;
         let chances = if self.activity.is_yielding() { frames } else { frames.div_ceil(most) };
-        self.handle_hidden_payload(now, direction, chances.into());
+        self.activity.note_hidden_payload(now, direction, chances.into());
+        self.note_work(now);
     }
 
     fn count(&mut self, now: Time, PathCounts { peer, direction, counts }: PathCounts) {
@@ -73,6 +80,9 @@ impl Prober {
             Direction::Up => counts.queueing > MANAGED_QUEUE.saturating_mul(counts.runs),
             _ => self.silences[Scope::Everybody as usize].queueing(now) > MANAGED_QUEUE,
         };
+        if counts.runs > counts.long_runs && self.judge.siblings.usual_payload() != Record::Losing {
+            self.judge.allowance.note_payload_loss(now);
+        }
         if self.judge.traffic.ways[way_of(direction)].add(now, server, counts, size, has_queued) {
             self.doubt(now, size, direction);
         } else if counts.lost > 0 {
@@ -129,6 +139,7 @@ impl Prober {
     /// stand in for probes, since [`handle_hidden_loss`](Self::handle_hidden_loss) would tell of their loss.
     pub fn handle_hidden_payload(&mut self, now: Time, direction: Direction, packets: u64) {
         self.activity.note_hidden_payload(now, direction, packets);
+        self.judge.allowance.note_payload(now, packets.try_into().unwrap_or(u32::MAX));
         self.note_work(now);
     }
 
@@ -148,6 +159,7 @@ impl Prober {
     /// Learns of a loss that the transport cannot see, as an RDMA port's counters show it. Those count
     /// every path of the port and its queues' drops too, so they only open a test.
     pub fn handle_hidden_loss(&mut self, now: Time, direction: Direction) {
+        self.judge.allowance.note_payload_loss(now);
         for size in Size::BOTH {
             self.note_clue(now, Clue::Hint { direction, size });
         }

@@ -43,6 +43,8 @@ pub struct Nic {
     shared_frames: u32,
     /// When the prober sent each of its frames.
     pub probed_at: Vec<Time>,
+    /// The bytes of those that were small, and of the rest.
+    pub probed_bytes: [usize; 2],
 }
 
 impl Nic {
@@ -129,6 +131,7 @@ impl Host for Nic {
             probe = self.prober.poll_frame(now, spare_for_probes, out);
         }
         self.probed_at.extend(probe.map(|_| now));
+        probe.iter().for_each(|it| self.probed_bytes[usize::from(it.1 > 100)] += it.1);
         probe.or_else(|| self.transport.poll_frame(now, spare, out))
     }
 
@@ -174,6 +177,7 @@ impl Job {
                 loses_every: 0,
                 shared_frames: 0,
                 probed_at: Vec::new(),
+                probed_bytes: [0; 2],
             }
         };
         let star = Star::new(links, (0..2 * servers).map(nic).collect(), seed);
