@@ -5,11 +5,10 @@ python -m graywire.run --nnodes 2 --spares 1 --rdzv-endpoint HOST:29400 examples
 Run that on three hosts that share the working directory, and switch one off.
 """
 
-import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
-from transformer import Transformer, digest, loss_at, parser, say
+from transformer import digest, learn, parser, replica, say
 
 from graywire.torch.checkpoint import Reader, Writer
 
@@ -18,9 +17,7 @@ options.add_argument("--folder", default="latest", help="where the checkpoint is
 args = options.parse_args()
 
 dist.init_process_group("graywire")
-torch.manual_seed(0)
-model = torch.nn.parallel.DistributedDataParallel(Transformer(args.width))
-optimizer = torch.optim.AdamW(model.parameters(), lr=3e-3)
+model, optimizer = replica(args.width)
 
 
 def state(done: int) -> dict:
@@ -35,12 +32,7 @@ if (reader := Reader(args.folder)).exists():
     say(f"rank {dist.get_rank()} goes on from step {(first := it['done'])}, from {reader.source}")
 
 for n in range(first, args.steps):
-    loss = loss_at(model, n)
-    loss.backward()
-    optimizer.step()
-    optimizer.zero_grad()
-    if dist.get_rank() == 0:
-        say(f"step {n} loss {loss.item():.3f}")
+    learn(model, optimizer, n)
     disk = (n + 1) % 500 == 0 or n + 1 == args.steps
     if disk or (n + 1) % 5 == 0:
         dcp.save(state(n + 1), storage_writer=Writer(args.folder, disk=disk))

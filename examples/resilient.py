@@ -5,9 +5,8 @@ graywire launch examples/faults.toml -- python examples/resilient.py
 The weights end up the same, bit for bit, as with no faults.
 """
 
-import torch
 import torch.distributed as dist
-from transformer import Transformer, digest, loss_at, parser, say
+from transformer import digest, learn, parser, replica, say
 
 import graywire.torch
 
@@ -17,17 +16,10 @@ graywire.torch.init_process_group()
 
 
 def build() -> graywire.torch.Run:
-    torch.manual_seed(0)
-    model = torch.nn.parallel.DistributedDataParallel(Transformer(args.width))
-    optimizer = torch.optim.AdamW(model.parameters(), lr=3e-3)
+    model, optimizer = replica(args.width)
 
     def step(n: int) -> None:
-        loss = loss_at(model, n)
-        loss.backward()
-        optimizer.step()
-        optimizer.zero_grad()
-        if dist.get_rank() == 0:
-            say(f"step {n} loss {loss.item():.3f}")
+        learn(model, optimizer, n)
 
     return graywire.torch.Run(step, {"model": model, "optimizer": optimizer})
 

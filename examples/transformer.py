@@ -40,6 +40,22 @@ def loss_at(model: nn.Module, step: int) -> torch.Tensor:
     return nn.functional.cross_entropy(model(text[:, :-1]).flatten(0, 1), text[:, 1:].flatten())
 
 
+def replica(width: int) -> tuple[nn.Module, torch.optim.Optimizer]:
+    """The model under DDP, and its optimizer."""
+    torch.manual_seed(0)
+    model = nn.parallel.DistributedDataParallel(Transformer(width))
+    return model, torch.optim.AdamW(model.parameters(), lr=3e-3)
+
+
+def learn(model: nn.Module, optimizer: torch.optim.Optimizer, step: int) -> None:
+    loss = loss_at(model, step)
+    loss.backward()
+    optimizer.step()
+    optimizer.zero_grad()
+    if dist.get_rank() == 0:
+        say(f"step {step} loss {loss.item():.3f}")
+
+
 def digest(weights) -> str:
     return hashlib.sha256(b"".join(w.detach().numpy().tobytes() for w in weights)).hexdigest()
 

@@ -39,6 +39,19 @@ With small models, one run each, from the silence to the new job's first step:
 | 5.4 s | 3.3 s | 2.8 s | 11.6 s |
 
 torchtitan missed the aim. Its own modules were not preloaded, and the machine's load was 150.
+On 16 cores of its own it then took 4.8 and 4.1 s with the same preload, and 3.2 and 2.9 s with its recipe's module preloaded, two runs each. So most of the miss was the load, and its imports are 1.4 s.
+
+### Where a load's time goes
+
+In a profile, over half of a running job's load went on freeing the pages of the save before last. They now stay for the next save to fill. With the benchmark above, on 16 cores of its own, one run of three each:
+
+| Seconds | PyTorch's load, from the page cache | From memory | A new job's, with a host's copies made again |
+|---|--:|--:|--:|
+| Before | 0.14 (0.16) | 0.41 (0.43) | 1.02 |
+| After | 0.16 (0.21) | 0.26 (0.26) | 0.99 |
+
+**So it is still slower than the page cache.** It runs the same `torch.load`, and first digests both of the rank's copies. A new job's load waits for the new host, which spends about half of it on getting fresh pages of shared memory.
+Keeping the mappings of the pieces that a rank takes over spares the other hosts two of three, and did not shorten that load. It lets their next save fill those pages again.
 
 ### Where a save's time goes
 

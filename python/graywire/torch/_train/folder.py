@@ -36,8 +36,8 @@ class Folder:
         self.path = path or Path(os.devnull)
         #: The files whose contents were right when they were last written or read.
         self._sound: set[str] = set()
-        #: The files that this process has filled, with their inodes. To map one again costs more
-        #: than to fill it.
+        #: The files that this process has filled or taken, with their inodes. To map one again costs
+        #: more than to fill it.
         self._mapped: dict[str, tuple[Bytes, int]] = {}
         self._held = contextlib.ExitStack()
         if path:
@@ -107,9 +107,12 @@ class Folder:
         with contextlib.suppress(OSError), locking(other) as is_free:
             mark(self.path, marks(other))
             for name in entries(other):
-                if "-" in name and name not in self._sound and is_sound(name, read(other / name)):
+                data = read(other / name) if "-" in name and name not in self._sound else None
+                if data is not None and is_sound(name, data):
                     (os.replace if is_free else os.link)(other / name, self.path / name)
                     self._sound.add(name)
+                    if (found := (self.path / name).stat()).st_nlink == 1:
+                        self._mapped[name] = data, found.st_ino
                 elif name.startswith(HISTORY) and not (self.path / name).exists():
                     (os.replace if is_free else os.link)(other / name, self.path / name)
             if is_free and self.exists():

@@ -79,7 +79,8 @@ class Memory:
         if all(keepers.values()):
             have = {it: [*dict.fromkeys(owners[it] + self.holders.get(it, []))] for it in owners}
             self._spread(have, keepers, {}, own)
-        self._recount()
+        self._own.drop_spent()
+        self.holders = ranks_by_name(self.ranks.gather(self._own.holdings))
         if not self.copies(owners):
             self._own.keep(self._kept)
             self._own.drop_spent()
@@ -88,8 +89,8 @@ class Memory:
         """Makes the lost copies of ``names`` again. Returns this rank's pieces, if they came sound."""
         have = {it: self.holders[it] for it in sorted(names)}
         keepers = self.placement.keepers(have, have, self._room)
+        # The pages of the save before stay for the next. To free them takes longer than the load.
         came = self._spread(have, keepers, takers, {})
-        self._recount()
         wanted = (name for name, ranks in takers.items() if self.ranks.rank in ranks)
         found = {it: came[it] if it in came else self._own.read(it) for it in wanted}
         return {name: it for name, it in found.items() if it is not None}
@@ -136,7 +137,3 @@ class Memory:
                 elif is_kept:
                     own.filled(name)
         return came
-
-    def _recount(self) -> None:
-        self._own.drop_spent()
-        self.holders = ranks_by_name(self.ranks.gather(self._own.holdings))
