@@ -61,3 +61,16 @@ With `--offload` a burst crosses a link as one packet, as a NIC's segmentation w
 | The plugin's | Nearly all | Sending 42%, reading 15%, tags 14%, and all else 29% |
 
 Moving the reading and its tags to the proxy would take a quarter off, to about 10 ms, and twice the sockets' speed would need under 7. It was not built, since it doubles the sockets and the locks and still misses that.
+
+On an idle machine, in ms, each figure one run's median:
+
+| | The plugin | NCCL's sockets |
+|---|---|---|
+| `fef99e94`: 4 KiB | 0.119, 0.142, 0.127 | 0.125, 0.131, 0.116 |
+| 25 MiB | 33, 35, 34 | 92, 88, 93 |
+| 25 MiB, `--offload` | 21, 24, 24 | 20, 25, 29 |
+| `b31f34e9`: 4 KiB | 0.109, 0.142, 0.118, 0.120 | 0.099, 0.142, 0.117, 0.125 |
+| 25 MiB | 37, 38, 33, 35 | 96, 113, 95, 83; with four threads 15, 19, 16, 16 |
+| 25 MiB, `--offload` | 21, 23, 23, 23 | 20, 31, 24, 26 |
+| A NIC that loses 0.5% is named, and is taken back | 53, 63, 38, 85; 607, 750, 848, 548 | |
+| A dead one | 113, 117, 107, 114; 880, 863, 862, 865 | |
