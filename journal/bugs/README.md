@@ -427,6 +427,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [NC11: Under the plugin, a full queue set off a long test, even of a link that an agent had taken out](NC11-a-full-queue-sets-off-a-long-test.md).
 - [NC12: The plugin took back a link that still lost 0.5%](NC12-a-gray-link-is-taken-back.md).
 - [NC13: `qualify` failed sound servers for a gray link's probes, and could wait for ever](NC13-qualify-fails-a-gray-link-for-its-probes.md).
+- [NC14: On a busy machine the plugin named a gray link after up to 45 s](NC14-a-busy-machine-names-a-gray-link-late.md).
 - [O1 = A3 = L1 = K12: A store that comes back with less decides a call again](O1-a-store-that-forgets-decides-again.md).
 - [O2 = A4: A store with an old or empty disk never catches up](O2-a-store-never-catches-up.md). Mended. This is also the store's half of O1.
 - [O3 = O13: A fenced rank that skips or retries adds up different steps](O3-a-fenced-rank-guesses.md).

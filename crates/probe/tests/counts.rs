@@ -111,3 +111,24 @@ fn a_link_that_is_only_probed_returns_at_a_tolerated_loss_and_not_in_an_hour_of_
     assert_eq!(seconds_to_return(0.005, 3600), None);
     assert!(seconds_to_return(0.001, 10).is_some());
 }
+
+/// On a busy machine a gap is seen in one tick, beside a frame or two, and the other frames in another.
+#[test]
+fn a_gray_link_is_left_though_its_counts_come_in_uneven_lots() {
+    let ticks_to_a_verdict = |seed| {
+        let (mut judge, mut random) = (LinkJudge::new(2), fastrand::Rng::with_seed(seed));
+        let tick = (0..100_000).find(|tick| {
+            let now = Time(tick * 8_000_000);
+            let frames = if random.u32(..8) == 0 { 26 } else { 2 };
+            let lost = (0..frames).filter(|_| random.f64() < 0.005).count() as u32;
+            let counts = FrameCounts { frames, lost, runs: lost, ..Default::default() };
+            judge.count(now, 0, 0, Direction::Down, counts);
+            judge.poll(now).is_some()
+        });
+        tick.unwrap()
+    };
+    // A tick has five frames on average.
+    let mean_frames = (0..200).map(ticks_to_a_verdict).sum::<u64>() * 5 / 200;
+    println!("{mean_frames} frames");
+    assert!(mean_frames < 2900, "{mean_frames}");
+}
