@@ -75,5 +75,5 @@ Seven errors were planted, one at a time, and each failed its test: the last sav
 
 - [Someone else's attempt](checks.md#checkpoints-in-memory) found five bugs. Nothing has run on a GPU, on NFS, on a PyTorch before 2.16, or with Trainer under FSDP.
 - Saves exclude each other [by their drafts](bugs/CM1-a-paused-commit-destroys-a-later-save.md), which needs a listing to show what another host has just made. PyTorch's own writer has no drafts, so it must not save to the folder at the same time.
-- Launchers neither wait for the hosts that have both copies nor prefer them, and a save does not reset the count of restarts.
+- Launchers [keep the hosts that have a save's last copies](bugs/CM6-two-drains-lose-a-save.md) within a run, but not when a named run starts again.
 - torchtitan's saves all go to disk, and its recipe replaces a name in one of its modules. Trainer's class overrides three private methods.

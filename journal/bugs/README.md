@@ -235,6 +235,7 @@ how it was fixed, which test shows it and what the fix cost.
 - [CM3: A backup that is copied over the folder is passed over for a later save in memory](CM3-a-restored-backup-is-passed-over.md).
 - [CM4: A failed save's files keep the disk full](CM4-a-failed-save-keeps-the-disk-full.md).
 - [CM5: A paused save gives up the copies that a later job has left](CM5-a-paused-save-gives-up-later-copies.md).
+- [CM6: Two drains at once lose a save that is only in memory](CM6-two-drains-lose-a-save.md).
 - [CN1: A polled buffer gets its flag before its data](CN1-a-polled-flag-before-its-data.md).
 - [CN2: The plugin's RDMA stays at a NIC's old address](CN2-rdma-stays-at-a-nics-old-address.md).
 - [CN3: Two verdicts of light loss stop a GPU's messages](CN3-verdicts-stop-a-gpus-messages.md).

@@ -108,7 +108,7 @@ if (reader := Reader(f"{folder}/latest", memory=memory)).exists():
 while not dist.all_reduce(end := torch.tensor(int(os.path.exists(f"{folder}/end")))) and not end:
     state = {"table": state["table"] + 1, "done": state["done"] + 1}
     dcp.save(state, storage_writer=Writer(f"{folder}/latest", disk=False, memory=memory))
-    note("saved", state["done"])
+    note("saved", state["done"], dist.get_rank())
 note("same", bool((state["table"].full_tensor() == state["done"]).all()))
 """
 
@@ -118,7 +118,7 @@ def test_real_ranks_go_on_from_their_last_save_at_each_size(cluster, patient_lau
 
     def await_saves(size):
         seen = len(run.events())
-        saves = lambda: [it for it in run.events()[seen:] if it[::2] == [str(size), "saved"]]  # noqa: E731
+        saves = lambda: [it for it in run.events()[seen:] if it[:3:2] == [str(size), "saved"]]  # noqa: E731
         return int(until(lambda: saves()[2 * size :])[0][1])
 
     os.kill(host := await_saves(3), signal.SIGKILL)
@@ -126,8 +126,23 @@ def test_real_ranks_go_on_from_their_last_save_at_each_size(cluster, patient_lau
     shutil.rmtree(run.folder / f"memory{host}", ignore_errors=True)
     await_saves(2), run.start(), await_saves(3)
     assert run.statuses() == [0, 0, 0]
+    check(run.events(), 3)
+
+
+def test_two_hosts_that_share_copies_are_drained_at_once(cluster, patient_launchers):  # noqa: F811
+    (run := cluster(COUNTER, "--nnodes=3:5", "--max-restarts=100")).start(5)
+    until(lambda: [it[:3:2] for it in run.events()].count(["5", "saved"]) > 15)
+    ranks = {it[4]: int(it[1]) for it in run.events() if it[:3:2] == ["5", "saved"]}
+    for rank in "12":
+        os.kill(ranks[rank], signal.SIGUSR1)
+    until(lambda: not any(run.launchers[ranks[it]].is_alive() for it in "12"))
+    assert run.statuses() == [0] * 5
+    check(run.events(), 3)
+
+
+def check(events, size):
     saved = 0
-    for _, _, what, number, *source in (events := run.events())[:-3]:
+    for _, _, what, number, *source in events[:-size]:
         assert what != "loaded" or (int(number) >= saved and source == ["memory"])
         saved = max(saved, int(number)) if what == "saved" else saved
-    assert [it[2:] for it in events[-3:]] == [["same", "True"]] * 3
+    assert [it[2:] for it in events[-size:]] == [["same", "True"]] * size

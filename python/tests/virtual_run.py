@@ -100,10 +100,12 @@ class Network:
         self.loss, self.replays_a_tick, self.sent = 0.02, 0, 0
         #: Ranks fail on these hosts as they start. Without `is_training` they only join.
         self.broken, self.is_training = set(), True
+        #: Whether ranks that are not training save to memory all the same, as a `Writer` does.
+        self.is_saving = False
         #: When each job that has begun is to commit next, and the last snapshot's number.
         self.jobs, self.snapshot, self.returns_to_start = {}, 0, 0
         self._flying, self._order, self._recorded = [], itertools.count(), []
-        self._plans, self._wired = {}, {}
+        self._plans, self._wired, self._pieces = {}, {}, 0
 
     def variables(self, plan, _):
         self.sizes[plan.job] = len(plan.places)
@@ -223,15 +225,18 @@ class Network:
         elif hosts & self.broken:
             self.machines[min(hosts & self.broken)].end_rank(1)
         elif job not in self.jobs:
-            self.jobs[job] = self.now + SNAPSHOT_S if self.is_training else float("inf")
+            has_copies = self.is_training or self.is_saving
+            self.jobs[job] = self.now + SNAPSHOT_S if has_copies else float("inf")
             self._load(members)
         elif all(it.holds_lease for it in members):
             self.snapshot += 1
             self._keep(members)
-            is_parked = any(it.granted[2] for it in members)
+            is_parked = self.is_training and any(it.granted[2] for it in members)
             self.jobs[job] = float("inf") if is_parked else self.now + SNAPSHOT_S
             for it in members:
-                it.tell("committed", [1, self.snapshot])
+                it.tell("committed", [1, self.snapshot]) if self.is_training else it.tell(
+                    "advanced"
+                )
                 if is_parked:
                     it.tell("drained")
 
@@ -239,12 +244,12 @@ class Network:
         pieces = {
             piece for it in machines if it.copies[0] == self.snapshot for piece in it.copies[1]
         }
-        return not self.snapshot or len(pieces) == [*self.sizes.values()][-1]
+        return not self.snapshot or len(pieces) == self._pieces
 
     def _load(self, members):
         for it in members:
             it.tell("joining", False)
-        if not self.is_training:
+        if not (self.is_training or self.is_saving):
             return
         old = [self.kept_steps.get(it.index, 0) for it in members]
         if max(old) > self.snapshot and old.count(max(old)) >= self.rules.hosts - 1:
@@ -257,14 +262,15 @@ class Network:
             assert not (is_patient and self._has_snapshot(staying)), "a last copy was left out"
             self.snapshot += 1
         self._keep(members)
-        for it in members:
+        for it in members if self.is_training else ():
             it.tell("entered"), it.tell("loaded")
 
     def _keep(self, members):
+        self._pieces = len(members)
         for place, it in enumerate(members):
             before, after = (place - 1) % len(members), (place + 1) % len(members)
             it.copies = self.snapshot, {before, place}
-            it.tell("shares", [before, after])
+            it.tell("shares" if self.is_training else "holds", [before, after])
 
 
 def started(seed, hosts, spares, **options):

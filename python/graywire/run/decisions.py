@@ -91,7 +91,9 @@ def _take_note(plan: Plan, members: dict[str, Report]) -> Plan:
 
 
 def _note_keepers(plan: Plan, members: dict[str, Report]) -> Plan:
-    if not (call := max((it.call for it in members.values()), default=0)):
+    # Outside `train`, a job that saves to memory is like one call. Under it only snapshots count.
+    calls = {k: it.call or int(it.has_checkpoint > plan.is_training) for k, it in members.items()}
+    if not (call := max(calls.values(), default=0)):
         return plan
     if plan.kept_by == plan.job:
         call, known = max(call, plan.call), {it: each[1] for it, each in plan.keepers.items()}
@@ -103,7 +105,7 @@ def _note_keepers(plan: Plan, members: dict[str, Report]) -> Plan:
     else:
         return plan._replace(is_behind=True)
     for it, report in members.items():
-        if report.call:
+        if calls[it]:
             known[it] = None if report.partners is None else list(report.partners)
     keepers = {it: [place, known.get(it)] for place, it in enumerate(plan.places)}
     if any(it in (known.get(it) or ()) for it in plan.places):

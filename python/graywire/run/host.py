@@ -179,6 +179,11 @@ class Host:
                 job.recovering.add(rank)
             case "shares":
                 self._on_shares(detail)
+            case "holds":
+                self._on_shares(detail)
+                self.note(has_checkpoint=True)
+            case "advanced":
+                self.note(has_advanced=True)
             case "loaded":
                 job.replacing.discard(rank)
                 job.irreplaceable |= {rank} if detail else set()

@@ -78,9 +78,8 @@ class Hosts:
         wishes = [it for it, report in self.staying.items() if report.wants_drain]
         slack = max(len(self.staying) - self.rules.quorum, 0)
         idle = [it for it in wishes if it not in plan.places and it not in plan.keepers][:slack]
-        may_drain = (
-            slack > len(idle) and plan.keepers.keys() == set(plan.places) and self._has_spare(plan)
-        )
+        are_known = plan.keepers.keys() == set(plan.places) and plan.kept_by == plan.job
+        may_drain = slack > len(idle) and are_known and self._can_lose_one(plan)
         due = [it for it in wishes if may_drain and it in plan.keepers and not _needs(plan, it, ())]
         # It is under way until a job has loaded the snapshot without that host.
         is_moving = plan.draining in plan.keepers and plan.draining not in plan.places
@@ -93,12 +92,16 @@ class Hosts:
         """Whether a job outside ``train``, which has no snapshot to stop at, is to end for a drain."""
         wishes = {it: report for it, report in self.staying.items() if report.wants_drain}
         # A named run may be about to enter `train`, and to fetch that host's copies.
-        is_due = any(it in plan.places and not report.kept_at for it, report in wishes.items())
+        due = {it for it, report in wishes.items() if it in plan.places and not report.kept_at}
+        # Hosts that have a checkpoint's copies leave one at a time.
+        due -= plan.keepers.keys() - {plan.draining}
         slack = len(self.staying) - self.rules.quorum - len(wishes.keys() & self.spares)
         may_end = self.rules.may_swap and not (plan.is_training or plan.done)
-        staying = sum(it not in wishes for it in plan.places)
-        may_shrink = staying in self.sizes(plan)
-        return is_due and may_end and slack > 0 and (may_shrink or self._has_spare(plan))
+        are_known = not plan.keepers or plan.kept_by == plan.job
+        return bool(due) and may_end and are_known and slack > 0 and self._can_lose_one(plan)
+
+    def _can_lose_one(self, plan: Plan) -> bool:
+        return len(plan.places) - 1 in self.sizes(plan) or self._has_spare(plan)
 
     def _has_spare(self, plan: Plan) -> bool:
         """Whether one would be preferred to a host that is being drained."""
@@ -142,10 +145,8 @@ class Hosts:
                 # A launcher that has just come has yet to say what its host has.
                 return plan
             plan = plan._replace(call=0)
-        fit = sum(not (self.has_no_rail(it) or self.staying[it].wants_drain) for it in free)
-        size = min(max(fit, min(sizes)), max(sizes))
-        places = self._seat(plan, self._choose(plan, free, missing)[:size])
-        is_poor = size < max(sizes) or any(any(self._dislike(plan, it)) for it in places)
+        places = self._seat(plan, self._choose(plan, free, missing))
+        is_poor = len(places) < max(sizes) or any(any(self._dislike(plan, it)) for it in places)
         if is_poor and len(free) < len(self.staying):
             # A spare has yet to answer.
             return plan
@@ -191,7 +192,10 @@ class Hosts:
         order.sort(key=lambda it: (it not in plan.keepers, -self.staying[it].kept_at))
         steps = {it: self.staying[it].kept_step for it in plan.recalled if it in dislikes}
         order.sort(key=lambda it: (dislikes[it], -steps.get(it, 0)))
-        return order
+        # A host that has only been blamed may be well, and is better than none.
+        fit = [it for it in order if not any(dislikes[it][::2])]
+        sizes = self.sizes(plan)
+        return fit[: max(sizes)] if len(fit) > min(sizes) else order[: min(sizes)]
 
     def _seat(self, plan: Plan, chosen: list[str]) -> tuple[str, ...]:
         claims = [

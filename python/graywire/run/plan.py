@@ -63,6 +63,8 @@ class Report(NamedTuple):
     #: The launchers whose hosts keep the other copies of this one's pieces, or none if any may. It
     #: is among them itself while some piece has no second copy.
     partners: tuple[str, ...] | None = None
+    #: Whether ranks have saved or loaded by ``graywire.torch.checkpoint``, and so said who those are.
+    has_checkpoint: bool = False
 
 
 class Plan(NamedTuple):

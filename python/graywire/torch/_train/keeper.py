@@ -22,7 +22,7 @@ from graywire.torch._train.records import PREFIX, Ranks, Record, ranks_by_name
 from graywire.torch._train.transfers import Transfers
 
 #: Told of this many, a launcher takes a host to share pieces with every other.
-_MOST_PARTNERS = 17
+MOST_PARTNERS = 17
 
 
 class Keeper:
@@ -200,4 +200,4 @@ class Keeper:
                 kept.add(piece)
         self.folder.keep(kept)
         partners.pop(self.servers[self.rank], None)
-        _lease.tell("shares", list(partners.values())[:_MOST_PARTNERS] if self.is_safe else None)
+        _lease.tell("shares", list(partners.values())[:MOST_PARTNERS] if self.is_safe else None)

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import torch.distributed as dist
 
-from graywire import GraywireError
+from graywire import GraywireError, _lease
 from graywire._exit import has_raised
 from graywire.torch._train.directory import Directory
 from graywire.torch._train.folder import Folder
@@ -52,6 +52,7 @@ class Host:
         self.latest: Path | None = None
         #: For each folder that has been, whether its save is on disk as far as this rank knows.
         self.is_on_disk: dict[Path, bool] = {}
+        self.saves_since_load: dict[Path, int] = {}
         self.has_warned = False
         self._turn, self._lock = 0, threading.Lock()
         atexit.register(self._exit)
@@ -69,6 +70,13 @@ class Host:
             if turn != self._turn:
                 raise GraywireError("another save or load has begun. Wait for each to end first")
             yield
+
+    def note_save(self, folder: Path) -> None:
+        """A script that always fails may save once more what it has loaded, but hardly twice."""
+        if folder in self.saves_since_load:
+            self.saves_since_load[folder] += 1
+            if self.saves_since_load[folder] == 2:
+                _lease.tell("advanced")
 
     def copies(self, folder: Path) -> Folder:
         own = self.directory.folder(lineage_of(folder))

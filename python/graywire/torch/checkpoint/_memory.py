@@ -6,7 +6,9 @@ from pathlib import Path
 
 import numpy as np
 
+from graywire import _lease
 from graywire.torch._train.folder import is_sound
+from graywire.torch._train.keeper import MOST_PARTNERS
 from graywire.torch._train.pieces import Bytes, size_of
 from graywire.torch._train.placement import Placement
 from graywire.torch._train.records import Ranks as Holders
@@ -72,6 +74,15 @@ class Memory:
         hosts = ({self.servers[it] for it in self.holders.get(name, ())} for name in names)
         return min([2, *map(len, hosts)])
 
+    def tell_launcher(self, is_needed: bool) -> None:
+        """Which ranks have the other copies of this one's pieces, so that both are never sent away."""
+        rows = [it for it in self.holders.values() if is_needed and self.ranks.rank in it]
+        hosts = {self.servers[it]: it for row in rows for it in row}
+        hosts.pop(self.servers[self.ranks.rank], None)
+        partners = [self.ranks.in_job(it) for it in list(hosts.values())[:MOST_PARTNERS]]
+        is_alone = any(len({self.servers[it] for it in row}) < 2 for row in rows)
+        _lease.tell("holds", None if is_alone else partners)
+
     def store(self, owners: Holders, own: dict[str, Bytes]) -> None:
         """Copies new pieces from the ranks that have made them, if all of them fit."""
         keepers = self.placement.keepers(owners, self.holders, self._room)
@@ -80,7 +91,7 @@ class Memory:
             have = {it: [*dict.fromkeys(owners[it] + self.holders.get(it, []))] for it in owners}
             self._spread(have, keepers, {}, own)
         self._own.drop_spent()
-        self.holders = ranks_by_name(self.ranks.gather(self._own.holdings))
+        self._recount(owners)
         if not self.copies(owners):
             self._own.keep(self._kept)
             self._own.drop_spent()
@@ -91,6 +102,7 @@ class Memory:
         keepers = self.placement.keepers(have, have, self._room)
         # The pages of the save before stay for the next. To free them takes longer than the load.
         came = self._spread(have, keepers, takers, {})
+        self._recount(names)
         wanted = (name for name, ranks in takers.items() if self.ranks.rank in ranks)
         found = {it: came[it] if it in came else self._own.read(it) for it in wanted}
         return {name: it for name, it in found.items() if it is not None}
@@ -137,3 +149,7 @@ class Memory:
                 elif is_kept:
                     own.filled(name)
         return came
+
+    def _recount(self, names: Collection[str]) -> None:
+        held = self.ranks.gather(lambda: [it for it in self._own.holdings() if it in names])
+        self.holders = ranks_by_name(held)

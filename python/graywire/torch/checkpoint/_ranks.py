@@ -40,6 +40,9 @@ class Ranks:
         result: T = _results(rows, cause)[0]
         return result
 
+    def in_job(self, rank: int) -> int:
+        return dist.get_global_rank(self.group, rank) if self.group else rank
+
     def send(self, data: Bytes, taker: int) -> Any:
         return dist.isend(torch.from_numpy(data), group=self.group, tag=_TAG, group_dst=taker)
 

@@ -116,6 +116,8 @@ class Reader(FileSystemReader):
             if memory.ranks.rank == 0:
                 _log.info("loading %s from %s", memory.folder, self.source)
             _native.note_snapshot()
+            memory.tell_launcher(is_needed=bool(contents.later))
+            memory.host.saves_since_load[memory.folder] = 0
             memory.host.latest = memory.folder
             memory.host.is_on_disk[memory.folder] = not contents.later
             return super().read_data(plan, planner)

@@ -143,6 +143,8 @@ class Writer(FileSystemWriter):
             is_safe = memory.copies(owners) == 2
         self._kept = Kept(is_safe, order.must_write or not is_safe)
         host.is_on_disk[folder] = self._kept.on_disk
+        memory.tell_launcher(is_needed=not self._kept.on_disk)
+        host.note_save(folder)
         self._warn(memory.copies(owners) < memory.placement.copies)
         for name, data in files.items() if self._kept.on_disk else ():
             _disk.write(folder / name, data.data)
