@@ -3,8 +3,6 @@
 //!
 //! Only that share can be planned in parts, offer its input to local peers, or gather its result as it comes.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use graywire_multipath::Class;
 use graywire_plan::{Collective, Cursor, Member, Planner, Shape, Task};
@@ -18,7 +16,7 @@ use crate::garbage::Garbage;
 use crate::links::Budget;
 use crate::loan::{Loan, Pieces};
 use crate::message::{DataKind, Label, encode};
-use crate::offer::{self, InputLease, LEAST_OFFERED_BYTES, Unread, base_of};
+use crate::offer::{self, LEAST_OFFERED_BYTES, Unread, base_of};
 use crate::orders::Share;
 use crate::output::Context;
 use crate::resources::Resources;
@@ -60,22 +58,18 @@ pub struct OpenCall<'a> {
 }
 
 /// One epoch's calls, at the engine's thread. They are numbered in order, from 1.
-///
-/// It must be dropped before their buffers are given back, since it holds the leases on them.
 pub struct Dealer {
     resources: Resources,
     dataflow: Dataflow,
     draft: Option<Box<Draft>>,
     wants_replan_in: u64,
-    /// The local peers that take offers.
-    pub readers: BTreeSet<Member>,
 }
 
 impl Dealer {
     /// One that has had no call.
     pub fn new(resources: Resources) -> Self {
         let dataflow = Dataflow::new(&resources.network);
-        Self { resources, dataflow, draft: None, wants_replan_in: 0, readers: BTreeSet::new() }
+        Self { resources, dataflow, draft: None, wants_replan_in: 0 }
     }
 
     /// Has a new dealer number its calls from `first`.
@@ -141,9 +135,7 @@ impl Dealer {
             DataKind::MissesLink { number } => {
                 self.wants_replan_in = self.wants_replan_in.max(number)
             }
-            DataKind::Reader => drop(self.readers.insert(from)),
             DataKind::Unreadable { number } => {
-                self.readers.remove(&from);
                 find(number).inspect(|call| self.send_unread(from, number, call, &body, context));
             }
             _ => self.dataflow.handle(from, kind, body, context),
@@ -201,7 +193,7 @@ impl Dealer {
         shape.element_bytes = network.scale.grow(shape.element_bytes);
         // To hold an offered slice, as of a GPU's memory, would be to copy it.
         let may_hold = budget.has_fast_links
-            && self.readers.is_empty()
+            && !self.resources.neighbours.is_model()
             && call.buffers.alone(|it| it.device().is_none()) == Some(true);
         let start = Cursor::dealing(1 + workers).holding(may_hold);
         let cursor = draft.as_ref().map_or(start, |it| it.cursor);
@@ -213,8 +205,7 @@ impl Dealer {
         }
         let run = match run {
             Some(mut run) => {
-                let readable = (run.lease.as_ref(), run.terms.device.as_deref());
-                self.offer(&call, readable, &mut tasks, context);
+                self.offer(&call, run.terms.device.as_deref(), &mut tasks, context);
                 run.extend(tasks);
                 run
             }
@@ -260,16 +251,7 @@ impl Dealer {
         let lent =
             swapped.or_else(|| buffers.alone(|it| is_summed_here.then(|| it.lend_input()))??);
         let device = buffers.alone(|it| it.device()).flatten().filter(|_| has_input);
-        let may_offer = lent.is_none()
-            && device.is_none()
-            && !self.readers.is_empty()
-            && input_bytes >= scale.shrink(LEAST_OFFERED_BYTES)
-            && buffers.alone(|it| resources.neighbours.is_readable(it.input())) == Some(true);
-        let lease = may_offer.then(|| {
-            let name = (context.group, context.epoch, self.planned(), members.me);
-            InputLease::new(resources.key.tag("lease", &[&encode(&name)]))
-        });
-        self.offer(call, (lease.as_ref(), device.as_deref()), &mut tasks, context);
+        self.offer(call, device.as_deref(), &mut tasks, context);
         let owners = MOST_OWNERS.min(members.layout.servers() as usize);
         // Local peers may read the input where it lies, and they share one copy of a result.
         let overwrites = is_all_reduce
@@ -292,28 +274,29 @@ impl Dealer {
             // The workers' parts of the result are written there after the commit.
             run.results = ResultBuffer::gathered_in(resources.heap.allocate(output_bytes));
         }
-        run.lease = lease;
         run
     }
 
-    /// Takes out of `tasks` those that a `lease` or a `device` lets peers do by reading.
+    /// Takes out of `tasks` those that a `device` or a scale model lets peers do by reading.
     fn offer(
         &self,
         call: &OpenCall<'_>,
-        (lease, device): (Option<&InputLease>, Option<&dyn DeviceMemory>),
+        device: Option<&dyn DeviceMemory>,
         tasks: &mut Vec<Task>,
         context: &mut Context<'_>,
     ) {
-        if lease.is_none() && device.is_none() {
+        let neighbours = &self.resources.neighbours;
+        let is_readable = || call.buffers.alone(|it| neighbours.is_readable(it.input()));
+        if device.is_none() && !(neighbours.is_model() && is_readable() == Some(true)) {
             return;
         }
         let Some(base) = call.buffers.alone(|it| base_of(it)) else { return };
         let least_bytes = self.resources.network.scale.shrink(LEAST_OFFERED_BYTES);
         let takes = |peer, bytes| match device {
-            None => bytes >= least_bytes && self.readers.contains(&peer),
-            Some(_) => self.resources.neighbours.has_mapped_device(context.members.rank_of(peer)),
+            None => bytes >= least_bytes,
+            Some(_) => neighbours.has_mapped_device(context.members.rank_of(peer)),
         };
-        let input = (base, lease.map(InputLease::guard));
+        let input = (base, device.is_some());
         let kind = DataKind::Offer { number: self.planned(), signature: call.signature };
         for (peer, offer) in offer::offer(tasks, input, call.reduction.dtype.bytes(), takes) {
             let body = encode(&offer);
@@ -322,16 +305,6 @@ impl Dealer {
                 Some(it) => it.attach_input(fill(self.resources.heap.allocate(body.len()), &body)),
             };
             context.send(peer, kind, body);
-        }
-    }
-
-    /// Tells the local peers whose memory this rank can read that they need not stage for it.
-    pub fn announce_reading(&self, context: &mut Context<'_>) {
-        let members = context.members;
-        for &peer in members.local() {
-            if peer != members.me && self.resources.neighbours.can_read(members.rank_of(peer)) {
-                context.say(peer, DataKind::Reader);
-            }
         }
     }
 

@@ -13,7 +13,6 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::names::GroupId;
 
 const CREDIT: u8 = 0;
-const READER: u8 = 13;
 const OFFER: u8 = 14;
 const MISSES_LINK: u8 = 0x4f;
 const UNREADABLE: u8 = 0x49;
@@ -121,8 +120,6 @@ pub enum DataKind {
     Credit(u64),
     /// For member 0: the sender's server has lost a link, and the others were full as this call began.
     MissesLink { number: u64 },
-    /// The sender can read the receiver's memory, and so takes offers.
-    Reader,
     /// The body says where this call's staged pieces lie in the sender's memory.
     Offer { number: u64, signature: u64 },
     /// The body names an offered slice that the sender could not read, and wants as a piece.
@@ -154,7 +151,6 @@ impl DataKind {
             }
             Self::Credit(bytes) => (CREDIT, 0, bytes, 0),
             Self::MissesLink { number } => (MISSES_LINK, 0, number, 0),
-            Self::Reader => (READER, 0, 0, 0),
             Self::Offer { number, signature } => (OFFER, 0, number, signature),
             Self::Unreadable { number } => (UNREADABLE, 0, number, 0),
         }
@@ -172,7 +168,6 @@ impl DataKind {
             }),
             CREDIT => Self::Credit(first),
             MISSES_LINK => Self::MissesLink { number: first },
-            READER => Self::Reader,
             OFFER => Self::Offer { number: first, signature: second },
             UNREADABLE => Self::Unreadable { number: first },
             _ => return None,

@@ -5,24 +5,24 @@ use graywire_wire::Rank;
 
 /// What a rank can see of the other ranks of its server without asking them.
 pub trait Neighbours: Board {
-    /// Whether [`read`](Self::read) works for `peer`.
-    fn can_read(&self, _peer: Rank) -> bool {
-        false
-    }
-
     /// Whether `peer`'s device can read the memory of this rank's.
     fn has_mapped_device(&self, _peer: Rank) -> bool {
         false
     }
 
-    /// Whether peers that can read this process can read `memory` in it.
+    /// Whether this is a scale model, whose inputs take no memory and are made by whoever sums them.
+    /// The next two are only for that.
+    fn is_model(&self) -> bool {
+        false
+    }
+
+    /// Whether `memory` stands for such an input.
     fn is_readable(&self, _memory: &[u8]) -> bool {
         false
     }
 
-    /// Fills `out` from `address` in `peer`'s process, and says whether the word at `guard` there was still
-    /// `secret` *afterwards*.
-    fn read(&self, _peer: Rank, _address: u64, _out: &mut [u8], _guard: u64, _secret: u64) -> bool {
+    /// Fills `out` with `peer`'s input at `address`, and says whether that call was still open.
+    fn read(&self, _peer: Rank, _address: u64, _out: &mut [u8]) -> bool {
         false
     }
 }

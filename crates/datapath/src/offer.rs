@@ -1,25 +1,14 @@
-//! Single-copy transfer within a server, as MPI libraries do with Linux's cross-memory attach (CMA). It
-//! differs in that the owner may take its buffer back without waiting for the reader.
+//! Inputs that the processor cannot lend, and that the server's other ranks read where they lie.
 //!
-//! The alternative, *staging*, writes every byte to shared memory and reads it back, and makes each
-//! channel wait for all of the server's ranks to be running. An *offer* tells a peer once where its
-//! slices are, and it fetches each into its own cache just before reducing it.
+//! An *offer* tells a peer once where its slices are. A reader that cannot find one asks for it as a piece.
 //!
-//! The owner may fail the call and hand the buffer back at any moment, without waiting for a reader that may be
-//! paused. So it keeps a *lease*: a 64-bit word that holds a secret for just as long as the input is intact. A
-//! reader looks at the word after each fetch, and uses nothing unless the secret is there.
-//!
-//! A reader that finds no secret, or that the kernel has stopped letting read, asks for the slice as a
-//! piece. If the owner still stands by the call it sends one, and stages its later calls for that reader.
-//!
-//! An input on a device is a copy that the caller never takes back, so it needs no lease. It lives
-//! as long as the offer's own body, which its reader has borrowed and holds.
+//! An input on a device is a copy that the caller never takes back. It lives as long as the offer's own
+//! body, which its reader has borrowed and holds. The only other offers are a scale model's, whose
+//! inputs take no memory.
 
 use std::collections::BTreeMap;
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 use bytes::Bytes;
 use graywire_plan::{FlowClass, Input, Member, Task};
@@ -29,22 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::buffers::Buffers;
 use crate::neighbours::Neighbours;
 
-/// With less than this for a peer, the system calls cost more than the copy that they save.
+/// A scale model stages an input that has less than this for a peer.
 pub(crate) const LEAST_OFFERED_BYTES: usize = 8 << 10;
-
-/// The owner's promise that its input is intact. It must be dropped before the buffer is given up.
-pub(crate) struct InputLease(Box<AtomicU64>);
-
-impl InputLease {
-    /// `secret` must differ from that of any other lease of the job.
-    pub fn new(secret: u64) -> Self {
-        Self(Box::new(AtomicU64::new(secret | 1)))
-    }
-
-    pub fn guard(&self) -> Guard {
-        Guard { address: self.0.as_ptr() as u64, secret: self.0.load(Ordering::Relaxed) }
-    }
-}
 
 /// Takes out of `tasks` those that would stage the input at `base` for a peer that `takes` so many
 /// bytes as an offer, and returns each peer's.
@@ -53,7 +28,7 @@ impl InputLease {
 /// staged would make the rest wait for this process to run.
 pub(crate) fn offer(
     tasks: &mut Vec<Task>,
-    (base, guard): (usize, Option<Guard>),
+    (base, is_on_device): (usize, bool),
     element_bytes: usize,
     takes: impl Fn(Member, usize) -> bool,
 ) -> BTreeMap<Member, Offer> {
@@ -62,7 +37,7 @@ pub(crate) fn offer(
         *totals.entry(peer).or_default() += elements.len() * element_bytes;
     }
     let takers = totals.into_iter().filter(|&(peer, bytes)| takes(peer, bytes));
-    let empty = |(peer, _)| (peer, Offer { guard, slices: Vec::new() });
+    let empty = |(peer, _)| (peer, Offer { is_on_device, slices: Vec::new() });
     let mut offers: BTreeMap<_, _> = takers.map(empty).collect();
     tasks.retain(|task| {
         let Some((peer, elements)) = staging(task) else { return true };
@@ -89,28 +64,11 @@ fn staging(task: &Task) -> Option<(Member, Range<usize>)> {
     }
 }
 
-impl Drop for InputLease {
-    fn drop(&mut self) {
-        self.0.store(0, Ordering::Relaxed);
-        // On a weakly ordered processor, a later write to the buffer could otherwise be seen first.
-        fence(Ordering::SeqCst);
-        // The compiler sees no reader of that store.
-        black_box(&self.0);
-    }
-}
-
-/// How a reader checks a lease.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Guard {
-    address: u64,
-    secret: u64,
-}
-
 /// One collective's slices for one peer.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Offer {
-    /// `None` for an input on a device, whose slices' addresses are offsets in that input.
-    pub guard: Option<Guard>,
+    /// Its slices' addresses are then offsets in the input.
+    pub is_on_device: bool,
     /// The tag of the piece that each stands for, its address, and its length in bytes.
     pub slices: Vec<(u32, u64, usize)>,
 }
@@ -125,18 +83,18 @@ pub struct Offered {
     pub(crate) hold: Hold,
 }
 
-/// What shows that an offered input is intact.
+/// The way to an offered input.
 #[derive(Clone)]
 pub(crate) enum Hold {
-    Lease(Rank, Guard),
+    Model(Rank),
     Offer(Arc<Bytes>),
 }
 
 impl Offered {
-    /// Fills `out`, and says whether the owner still stood by it afterwards.
+    /// Fills `out` from a scale model, and says whether it could.
     pub fn fetch(&self, neighbours: &dyn Neighbours, out: &mut [u8]) -> bool {
-        let Hold::Lease(owner, guard) = self.hold else { return false };
-        neighbours.read(owner, self.address, out, guard.address, guard.secret)
+        let Hold::Model(owner) = self.hold else { return false };
+        neighbours.read(owner, self.address, out)
     }
 
     /// If the input is on a device: the block that it is attached to, and the slice's offset in it.

@@ -1,6 +1,5 @@
 //! Four engines and their leaf, with a meddler between them.
 
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -228,8 +227,7 @@ pub(crate) fn config(rank: Rank, policy: Policy) -> Config {
 }
 
 pub(crate) fn engine(rank: Rank, policy: Policy) -> Engine {
-    let memory = File::open("/proc/self/mem").ok().filter(|_| rank < 2);
-    let neighbours = Arc::new(SameProcess(memory));
+    let neighbours = Arc::new(SameProcess);
     let mut engine =
         Engine::new(config(rank, policy), Arc::new(PrivateHeap), neighbours, Time::ZERO);
     engine.submit(Time::ZERO, GroupId::WORLD, Request::Join, DEADLINE);

@@ -110,8 +110,7 @@ impl Process {
         let map = Arc::new(NicMap::one_each(Arc::new(Layout::uniform(1, size, 1))));
         let mut config = Config { incarnation, map, ..job::config(rank, Policy::default()) };
         config.network.fabric = None;
-        let mut engine =
-            Engine::new(config, Arc::new(PrivateHeap), Arc::new(SameProcess(None)), now);
+        let mut engine = Engine::new(config, Arc::new(PrivateHeap), Arc::new(SameProcess), now);
         engine.submit(now, GroupId::WORLD, Request::Join, DEADLINE);
         Self { engine, incarnation, group: GroupId::WORLD, remaining: (0..size).collect() }
     }

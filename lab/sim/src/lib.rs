@@ -29,7 +29,6 @@ mod landmarks;
 mod lending;
 mod load;
 mod losses;
-mod memory;
 mod ports;
 mod prelude;
 mod process;

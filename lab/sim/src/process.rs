@@ -125,7 +125,7 @@ impl Process {
             let (member, shelf) = (member as u32, shelf.cloned());
             let mut worker =
                 Worker::new(workload.clone(), group, member, host.incarnation, shelf, &mut context);
-            (worker.memory, worker.lends) = (setup.memory.clone(), setup.threading.is_some());
+            worker.lends = setup.lends || setup.threading.is_some();
             workers.push((index, worker));
         }
         let caller = |script| Caller::new(script, (host.rank, host.incarnation), &mut engine, now);

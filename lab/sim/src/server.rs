@@ -46,7 +46,6 @@ impl Server {
                 own: nic as usize,
                 nics: nics as usize,
                 board: board.clone(),
-                memory: setup.memory.clone(),
                 shelves: shelves.clone(),
             });
             Host::new(setup, index * nics + nic, view, &mut output)

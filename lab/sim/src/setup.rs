@@ -11,7 +11,6 @@ use graywire_wire::{Key, Rank};
 
 use crate::attempts::Attempts;
 use crate::caller::Script;
-use crate::memory::Memory;
 use crate::processor::Processors;
 use crate::rng;
 use crate::room::LONGEST_ROUND;
@@ -50,8 +49,8 @@ pub(crate) struct Setup {
     pub round: Duration,
     /// The steps whose first return an event still waits for.
     pub awaited_returns: BTreeSet<u32>,
-    /// The simulator's own memory, if ranks read each other's inputs in place instead of staging them.
-    pub memory: Option<Arc<Memory>>,
+    /// Whether inputs may lie in buckets, which neighbours read where they lie.
+    pub lends: bool,
     /// In a scale model, what stands in the place of every rank's inputs.
     pub blank: Option<Arc<[u8]>>,
     /// `None` if computing takes no time.
@@ -91,7 +90,7 @@ impl Setup {
             blank: (scale != Scale::FULL)
                 .then(|| vec![0; scenario.job.step_bytes() as usize].into()),
             awaited_returns: returns.collect(),
-            memory: None,
+            lends: false,
             processors: scenario.charges_computing.then(|| Processors::new(scenario)),
             map: Arc::new(nic_map(fabric)),
         }

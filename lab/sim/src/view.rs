@@ -7,7 +7,6 @@ use graywire_engine::{Board, Neighbours};
 use graywire_wire::Rank;
 
 use crate::deferred::SharedInputs;
-use crate::memory::Memory;
 
 pub(crate) struct View {
     /// This rank's place in its server.
@@ -15,9 +14,7 @@ pub(crate) struct View {
     pub nics: usize,
     /// Each rank's words of the board, interleaved.
     pub board: Arc<[AtomicU64]>,
-    /// The simulator's own memory, if ranks may read each other's inputs in place.
-    pub memory: Option<Arc<Memory>>,
-    /// In a scale model, where each rank of the server shows its inputs instead.
+    /// In a scale model, where each rank of the server shows its inputs.
     pub shelves: Vec<Arc<SharedInputs>>,
 }
 
@@ -39,21 +36,18 @@ impl Board for View {
 }
 
 impl Neighbours for View {
-    fn can_read(&self, _: Rank) -> bool {
-        self.memory.is_some() || !self.shelves.is_empty()
+    fn is_model(&self) -> bool {
+        !self.shelves.is_empty()
     }
 
     fn is_readable(&self, memory: &[u8]) -> bool {
-        self.shelves.get(self.own).is_none_or(|shelf| shelf.holds(memory))
+        self.shelves.get(self.own).is_some_and(|shelf| shelf.holds(memory))
     }
 
-    fn read(&self, peer: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
-        match self.shelves.get(peer as usize % self.nics) {
-            Some(shelf) => {
-                self.shelves[self.own].count_read(out.len());
-                shelf.read(peer, address, out).is_some()
-            }
-            None => self.memory.as_ref().is_some_and(|it| it.read(address, out, guard, secret)),
-        }
+    fn read(&self, peer: Rank, address: u64, out: &mut [u8]) -> bool {
+        self.shelves.get(peer as usize % self.nics).is_some_and(|shelf| {
+            self.shelves[self.own].count_read(out.len());
+            shelf.read(peer, address, out).is_some()
+        })
     }
 }

@@ -19,7 +19,6 @@ use graywire_wire::Time;
 use crate::attempts::Attempts;
 use crate::deferred::{Deferred, SharedInputs};
 use crate::lending;
-use crate::memory::{Memory, Returned};
 use crate::prelude::Place;
 use crate::rng;
 use crate::workload::{Operands, Workload};
@@ -67,9 +66,6 @@ pub(crate) struct Worker {
     era: u32,
     /// How many of this step's sends and receives have succeeded in this era.
     transferred: usize,
-    /// A mark on each of the `operands` that a call has handed back.
-    returned: Vec<Option<Returned>>,
-    pub memory: Option<Arc<Memory>>,
     /// Whether its inputs may lie where its neighbours can read them.
     pub lends: bool,
     /// Empty while the engine has them.
@@ -92,8 +88,6 @@ impl Worker {
         context: &mut Context<'_>,
     ) -> Self {
         let mut worker = Self {
-            returned: workload.calls.iter().map(|_| None).collect(),
-            memory: None,
             lends: false,
             operands: workload.calls.iter().map(|_| Operands::default()).collect(),
             workload,
@@ -283,8 +277,6 @@ impl Worker {
         let (_, index) = self.in_flight.remove(place);
         let id = self.id(index);
         self.operands[index] = operands.unwrap_or_default();
-        self.returned[index] =
-            self.memory.as_ref().map(|it| it.mark_returned(&self.operands[index].input));
         self.record(now, Act::Returned { id, outcome: outcome.clone() });
         // The few ranks that consult the oracle are neighbours, and would hold up the whole round.
         if self.shelf.is_none() || self.workload.problem(id).is_checked_by(self.member) {
@@ -347,7 +339,6 @@ impl Worker {
     }
 
     fn call(&mut self, index: usize, context: &mut Context<'_>) {
-        self.returned[index] = None;
         let id = self.id(index);
         let (problem, deadline) = (self.workload.problem(id), context.job.deadline);
         self.record(context.now, Act::Called { problem, deadline });

@@ -19,7 +19,7 @@ use crate::compute::{Claim, DeviceMemory, Halt, Job, JobId, Product, Reach, Sour
 use crate::garbage::Garbage;
 use crate::loan::Pieces;
 use crate::members::Members;
-use crate::offer::{Hold, InputLease, Offer, Offered, Unread};
+use crate::offer::{Hold, Offer, Offered, Unread};
 
 /// What all the shares of a call have in common.
 #[derive(Clone)]
@@ -101,8 +101,6 @@ pub(crate) struct Run {
     /// How many of those are only pieces to keep.
     awaited_finals: usize,
     begun_bytes: usize,
-    /// Held for as long as peers may read the input.
-    pub lease: Option<InputLease>,
     pub results: ResultBuffer,
 }
 
@@ -124,7 +122,6 @@ impl Run {
             unfinished: tasks.len(),
             awaited_finals: finals,
             begun_bytes: 0,
-            lease: None,
             results,
         };
         run.results.expect(tasks.iter().filter(|task| task.keep.is_some()).count());
@@ -149,7 +146,7 @@ impl Run {
         tasks.into_iter().for_each(|task| self.add(task));
     }
 
-    /// Ends its lease, and returns as much of the result as it has.
+    /// Returns as much of the result as it has.
     pub fn end(self, garbage: &mut Garbage) -> Pieces {
         garbage.add(self.tasks);
         garbage.add(self.slots);
@@ -158,7 +155,7 @@ impl Run {
         self.results.into_pieces()
     }
 
-    /// Ends its lease, and frees all that it has.
+    /// Frees all that it has.
     pub fn discard(self, garbage: &mut Garbage) {
         let result = self.end(garbage);
         garbage.add(result);
@@ -238,11 +235,10 @@ impl Run {
     }
 
     pub(super) fn accept_offer(&mut self, from: Member, owner: Rank, body: &Bytes) -> Arrival {
-        let Ok(Offer { guard, slices }) = postcard::from_bytes(body) else {
+        let Ok(Offer { is_on_device, slices }) = postcard::from_bytes(body) else {
             return Arrival::Foreign;
         };
-        let hold =
-            guard.map_or_else(|| Hold::Offer(body.clone().into()), |it| Hold::Lease(owner, it));
+        let hold = if is_on_device { Hold::Offer(body.clone().into()) } else { Hold::Model(owner) };
         let arrivals = slices.into_iter().map(|(tag, address, bytes)| {
             let place = self.place(from, tag);
             self.fill(

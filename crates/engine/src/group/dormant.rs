@@ -17,7 +17,6 @@ pub(crate) struct Counters {
     participant: Participant,
     next_number: u64,
     last_step: Option<u64>,
-    readers: Box<[Member]>,
     /// From `Time::ZERO`. This and the next are `Time::NEVER` for none, which is smaller.
     deadline: Time,
     free_since: Time,
@@ -69,7 +68,6 @@ impl Dormant {
             participant: participant.clone(),
             next_number: epoch.executor.next_number(),
             last_step,
-            readers: epoch.executor.dealer.readers.iter().copied().collect(),
             deadline: epoch.termination.deadline.map_or(Time::NEVER, |it| Time::ZERO + it),
             free_since: epoch.diagnosis.probe.free_since.unwrap_or(Time::NEVER),
             last_called_at: epoch.diagnosis.probe.last_called_at,
@@ -107,7 +105,6 @@ impl Dormant {
             results.participant,
         ));
         group.epoch.executor.skip_to(results.next_number);
-        group.epoch.executor.dealer.readers.extend(results.readers);
         group.epoch.termination.deadline =
             (results.deadline < Time::NEVER).then(|| results.deadline - Time::ZERO);
         group.epoch.diagnosis.probe.free_since =

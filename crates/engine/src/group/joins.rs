@@ -12,7 +12,6 @@ use std::time::Duration;
 use graywire_wire::{Rank, Time};
 
 use super::Group;
-use super::context::SendContext;
 use super::fence::Fence;
 use super::timing::settling_margin;
 use crate::answer::Answer;
@@ -356,9 +355,6 @@ impl Group {
         self.epoch.first_seq = self.participant.ledger().earlier_collectives();
         if start.epoch == self.epoch.number {
             self.epoch.diagnosis.probe.free_since = Some(effects.now);
-            let context =
-                &mut SendContext { membership: &self.membership, epoch: start.epoch, effects };
-            self.epoch.executor.dealer.announce_reading(&mut context.for_data());
         }
         self.follow_state(effects);
         self.resync_streams(self.participant.generation(), effects);

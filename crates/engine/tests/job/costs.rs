@@ -128,12 +128,12 @@ fn a_paused_receiver_holds_up_no_other_and_a_send_that_timed_out_sent_nothing() 
 }
 
 #[test]
-fn input_is_staged_once_a_peer_cannot_read_it_even_in_mid_call() {
+fn an_offered_slice_that_cannot_be_read_comes_as_a_piece_even_in_mid_call() {
     const ELEMENTS: usize = 500_000;
     for (servers, reads) in [(1, 0), (1, 7), (2, 0), (2, 12)] {
         let mut job = Job::new(servers, 3);
         job.run_for(Duration::from_millis(1));
-        READS_LEFT.set(reads);
+        READS_LEFT.set(Some(reads));
         let refusals = [(); 2].map(|()| {
             let start = |rank| {
                 let call = call(Collective::AllReduce, ELEMENTS);
@@ -147,9 +147,9 @@ fn input_is_staged_once_a_peer_cannot_read_it_even_in_mid_call() {
                 let sums = (0..ELEMENTS as i32).map(|it| it * 3 * servers as i32);
                 assert!(job.wait(ticket).output.into_iter().eq(sums));
             }
-            -READS_LEFT.get()
+            -READS_LEFT.get().unwrap()
         });
-        assert!(refusals[0] > 0 && refusals[1] == refusals[0], "{refusals:?}");
+        assert!(refusals[0] > 0 && refusals[1] > refusals[0], "{refusals:?}");
         assert_eq!(job.appends, 0);
     }
 }

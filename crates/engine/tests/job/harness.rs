@@ -4,7 +4,6 @@
 use std::any::Any;
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -252,10 +251,7 @@ impl Job {
         self.incarnations[rank as usize] += 1;
         let ended_from = if self.replaces_blindly { incarnation } else { 0 };
         let config = Config { rank, incarnation, ended_from, ..self.config.clone() };
-        // Only some ranks can read their peers, so that offers and staging are mixed.
-        let memory = (rank % 64 == 1).then(|| File::open("/proc/self/mem").unwrap());
-        let mut engine =
-            Engine::new(config, Arc::new(PrivateHeap), Arc::new(Revocable(memory)), self.now);
+        let mut engine = Engine::new(config, Arc::new(PrivateHeap), Arc::new(Revocable), self.now);
         engine.plan_small_calls(self.plans_small_calls);
         let hire = |_| {
             let worker = engine.add_worker(Arc::new(PrivateHeap), self.now).unwrap();

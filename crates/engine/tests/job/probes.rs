@@ -1,4 +1,4 @@
-//! Counts a job's use of the allocator, and takes away its ranks' right to read each other. A job runs
+//! Counts a job's use of the allocator, and has its ranks offer their inputs. A job runs
 //! on its test's thread, so both are kept for each thread.
 
 #![allow(unsafe_code)]
@@ -15,7 +15,8 @@ thread_local! {
     static CALLS: Cell<u64> = const { Cell::new(0) };
     static BYTES: Cell<isize> = const { Cell::new(0) };
     /// How many more reads of a peer's memory succeed, less those that have been refused.
-    pub static READS_LEFT: Cell<i64> = const { Cell::new(i64::MAX) };
+    /// `None` unless the job is to pose as a scale model.
+    pub static READS_LEFT: Cell<Option<i64>> = const { Cell::new(None) };
 }
 
 /// Every piece is allocated and freed, so this is a measure of work that no busy machine disturbs.
@@ -65,8 +66,8 @@ unsafe impl GlobalAlloc for Counting {
     }
 }
 
-/// Reads through `/proc/self/mem`, if it has that, and only while [`READS_LEFT`] lasts.
-pub struct Revocable(pub Option<File>);
+/// Reads through `/proc/self/mem` while [`READS_LEFT`] lasts. That is sound only if no call fails.
+pub struct Revocable;
 
 impl graywire_engine::Board for Revocable {
     fn publish(&self, _: usize, _: u64) {}
@@ -77,18 +78,16 @@ impl graywire_engine::Board for Revocable {
 }
 
 impl Neighbours for Revocable {
-    fn can_read(&self, _: Rank) -> bool {
-        self.0.is_some()
+    fn is_model(&self) -> bool {
+        READS_LEFT.get().is_some()
     }
 
     fn is_readable(&self, _: &[u8]) -> bool {
         true
     }
 
-    fn read(&self, _: Rank, address: u64, out: &mut [u8], guard: u64, secret: u64) -> bool {
-        let is_allowed = READS_LEFT.replace(READS_LEFT.get() - 1) > 0;
-        let mut word = [0; 8];
-        let read = |out, at| self.0.as_ref().is_some_and(|it| it.read_exact_at(out, at).is_ok());
-        is_allowed && read(out, address) && read(&mut word, guard) && word == secret.to_ne_bytes()
+    fn read(&self, _: Rank, address: u64, out: &mut [u8]) -> bool {
+        READS_LEFT.replace(READS_LEFT.get().map(|it| it - 1)) > Some(0)
+            && File::open("/proc/self/mem").and_then(|it| it.read_exact_at(out, address)).is_ok()
     }
 }

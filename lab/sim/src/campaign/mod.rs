@@ -38,7 +38,6 @@ pub use story::story;
 
 use crate::Bulk;
 use crate::caller::{Ending, Script};
-use crate::memory::Memory;
 use crate::setup::Setup;
 use crate::workload::Workload;
 use crate::world::World;
@@ -147,8 +146,6 @@ struct SeedRun {
     /// How the unruly callers' calls ended, and whether their retries succeeded in the end.
     unruly: Option<(Vec<Ending>, bool)>,
     script: Option<Script>,
-    /// How often a rank used what it read from a buffer whose call had ended.
-    late_reads: u64,
     /// When the store lost an instance.
     store_restarts: Vec<Time>,
     /// Each rank's last process.
@@ -184,8 +181,7 @@ impl SeedRun {
         (setup.plans_small_calls, setup.plans_catch_up) = (is_planned, is_planned);
         setup.store_forgets = family == Family::Forgetful;
         setup.threading = (family == Family::Large).then(|| large::threading(seed));
-        let memory = (seed % 2 == 1 && family != Family::Large).then(Memory::open).flatten();
-        setup.memory = memory.clone();
+        setup.lends = seed % 2 == 1;
         let mut world = World::new(setup)?;
         world.timeline.handle_milestone(Time::ZERO, Milestone::Start);
         world.run(&|_| {})?;
@@ -197,7 +193,6 @@ impl SeedRun {
         world.servers.iter().for_each(|server| bulk += server.output.bulk);
         let (recording, histories) = world.finish();
         let beside = beside.into_iter().zip(histories).collect();
-        let late_reads = memory.map_or(0, |it| it.late_reads());
         Ok(Self {
             family,
             is_planned,
@@ -208,7 +203,6 @@ impl SeedRun {
             stuck,
             unruly,
             script,
-            late_reads,
             store_restarts,
             incarnations,
             bulk,
@@ -217,10 +211,7 @@ impl SeedRun {
 
     fn judge(self, tally: &mut Tally) -> Result<(), String> {
         tally.bulk = self.bulk;
-        let late_read =
-            || format!("{} reads were of buffers whose calls had ended", self.late_reads);
         let breach = self.changed_bits().map_err(|error| error.to_string())?;
-        let breach = breach.or_else(|| (self.late_reads > 0).then(late_read));
         let injustice = self.needless_fencing().or_else(|| self.needless_failure());
         let two_causes = self.two_causes();
         let mistakes =

@@ -79,7 +79,6 @@ pub(super) enum CallProgress {
 }
 
 pub(super) struct Executor {
-    /// It comes before `pending`, so that leases end before buffers go.
     pub dealer: Dealer,
     /// The number of the first of `pending`.
     first: u64,
