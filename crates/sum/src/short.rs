@@ -6,6 +6,8 @@
 //! result. A few other elements are summed again, one at a time, in `f64`. A block that has many is
 //! left untouched, for the caller to sum as an expansion.
 
+use smallvec::SmallVec;
+
 use crate::block::{BLOCK, Floats, Layer, Short};
 use crate::doubts::{self, Doubts};
 use crate::element::Float;
@@ -45,7 +47,7 @@ impl Terms<'_> {
     ) -> Option<&'a [Entry]> {
         let (mut doubts, mut count) = (Doubts::default(), 0);
         kernel::sum_short::<T>(self.isa, self.plain, self.layers, sums, &mut doubts);
-        for &at in doubts.places()? {
+        for &at in doubts.places(&mut [0; _])? {
             let word = add_exactly(self.of::<T>(at))?;
             sums.0[usize::from(at)] = word as f32;
             long[count] = (at, word);
@@ -59,7 +61,7 @@ impl Terms<'_> {
     pub fn round<T: Float>(self, divisor: u32, out: &mut [u8]) -> Option<()> {
         let mut doubts = Doubts::default();
         kernel::round_short::<T>(self.isa, self.plain, self.layers, divisor, out, &mut doubts);
-        for &at in doubts.places()? {
+        for &at in doubts.places(&mut [0; _])? {
             let out = &mut out[usize::from(at) * T::BYTES..][..T::BYTES];
             round_one::<T>(self.of::<T>(at), divisor, out);
         }
@@ -78,11 +80,12 @@ impl Terms<'_> {
 
 /// The sum, unless a finite addition was rounded.
 #[inline(always)]
-fn add_exactly(mut terms: impl Iterator<Item = f64>) -> Option<f64> {
-    terms.try_fold(-0.0, |sum, term| {
+fn add_exactly(terms: impl Iterator<Item = f64>) -> Option<f64> {
+    let (sum, is_rounded) = terms.fold((-0.0, false), |(sum, was_rounded), term| {
         let (sum, error) = two_sum(sum, term);
-        (!counts(error)).then_some(sum)
-    })
+        (sum, was_rounded | counts(error))
+    });
+    (!is_rounded).then_some(sum)
 }
 
 pub struct ShortSums<'a> {
@@ -91,6 +94,9 @@ pub struct ShortSums<'a> {
     decoded: Vec<Short>,
     /// The layers of the present block that need no decoding, and are read where they lie.
     bare: Vec<&'a Floats>,
+    /// What those lack of their long entries, and whether the last block had any.
+    remainders: Short,
+    has_remainders: bool,
     /// What is left of each partial after the block that was tried last.
     rests: Vec<&'a [u8]>,
     /// Blocks on which trying lost time, less later ones on which it gained.
@@ -105,6 +111,8 @@ impl<'a> ShortSums<'a> {
             isa,
             decoded,
             bare: Vec::with_capacity(partials),
+            remainders: Layer([-0.0; BLOCK]),
+            has_remainders: false,
             rests: vec![&[]; partials],
             losses: 0,
             blocks: 0,
@@ -128,13 +136,13 @@ impl<'a> ShortSums<'a> {
         let losses = self.losses.min(PATIENCE + 1);
         self.losses = losses + 1;
         let Some((decoded, splits)) = self.decode(encoded, scratch) else { return false };
-        let mut all = Vec::new();
-        if decoded > 0 {
-            let layers = self.decoded[..decoded].iter().map(|it| bytemuck::cast_ref(&it.0));
-            all.extend(layers.chain(self.bare.iter().copied()));
+        let mut layers = SmallVec::<[&Floats; 16]>::new();
+        self.bare.iter().for_each(|it| layers.push(it));
+        self.decoded[..decoded].iter().for_each(|it| layers.push(bytemuck::cast_ref(&it.0)));
+        if self.has_remainders {
+            layers.push(bytemuck::cast_ref(&self.remainders.0));
         }
-        let layers = if decoded > 0 { &all } else { &self.bare };
-        if sum(Terms { isa: self.isa, plain, layers }).is_none() {
+        if sum(Terms { isa: self.isa, plain, layers: &layers }).is_none() {
             return false;
         }
         // Splitting most of the operands costs more than the rest saves.
@@ -153,9 +161,14 @@ impl<'a> ShortSums<'a> {
     fn decode(&mut self, encoded: &[&'a [u8]], scratch: &mut Layer) -> Option<(usize, usize)> {
         let (mut layers, mut splits) = (0, 0);
         self.bare.clear();
+        if std::mem::take(&mut self.has_remainders) {
+            self.remainders.0 = [-0.0; BLOCK];
+        }
         for (input, rest) in encoded.iter().zip(&mut self.rests) {
             let input = input.strip_prefix(&[1])?;
-            if let Some((words, after)) = unpacked::split_bare(input) {
+            if let Some((words, entries, after)) = unpacked::split_short(input) {
+                self.has_remainders |= entries.len() > 0;
+                add_remainders(words, entries, &mut self.remainders)?;
                 self.bare.push(words);
                 *rest = after;
                 continue;
@@ -173,6 +186,27 @@ impl<'a> ShortSums<'a> {
         }
         Some((layers, splits))
     }
+}
+
+/// Adds what `words` lack of the `entries` that replace them. It fails unless those ascend, and
+/// each difference and each sum is exact.
+#[inline(always)]
+fn add_remainders(
+    words: &Floats,
+    entries: impl Iterator<Item = Entry>,
+    remainders: &mut Short,
+) -> Option<()> {
+    let (mut are_exact, mut next) = (true, 0);
+    for (at, word) in entries {
+        let at = usize::from(at);
+        let (lack, error) = two_sum(word, -f64::from(f32::from_le_bytes(words.as_chunks().0[at])));
+        let lost;
+        (remainders.0[at], lost) = two_sum(remainders.0[at], lack as f32);
+        are_exact &= (error == 0.0) & (lost == 0.0) & (f64::from(lack as f32) == lack);
+        // An entry that is zero has a sign, which no addition need keep.
+        are_exact &= (at >= std::mem::replace(&mut next, at + 1)) & (word != 0.0);
+    }
+    are_exact.then_some(())
 }
 
 /// Reads a layer of short words. If it has a few long entries, those spill into `second`. Returns

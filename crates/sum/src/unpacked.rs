@@ -57,7 +57,8 @@ pub fn encode_mixed(words: &[u32; BLOCK], long: &[Entry], out: &mut [u8]) -> usi
 /// Whether [`encode`] would choose the sparse form.
 #[inline(always)]
 pub fn is_sparse<W: Word>(words: &[W; BLOCK], elements: usize) -> bool {
-    count(words, |word| !word.is_zero()) <= MOST_ENTRIES.min(elements / 4)
+    let is_few = |words: &[W]| count(words, |word| !word.is_zero()) <= MOST_ENTRIES.min(elements / 4);
+    is_few(&words[..2 * MOST_ENTRIES]) && is_few(words)
 }
 
 #[inline(always)]
@@ -70,7 +71,7 @@ fn put_short<W: Word>(words: &[W; BLOCK], elements: usize, out: &mut [u8]) -> us
 }
 
 #[inline(always)]
-fn count<W: Word>(words: &[W; BLOCK], counts: impl Fn(W) -> bool) -> usize {
+fn count<W: Word>(words: &[W], counts: impl Fn(W) -> bool) -> usize {
     let one = |word: W| W::truncate(counts(word).into());
     words.iter().fold(W::zero(), |total, &word| total.wrapping_add(&one(word))).into() as usize
 }
@@ -94,11 +95,21 @@ fn put_entries(entries: impl Iterator<Item = Entry>, out: &mut [u8]) -> usize {
     end
 }
 
-/// The words of a whole block's short layer that has no entries, and what follows it.
+/// The words of a whole block's short layer, its entries, and what follows it.
 #[inline(always)]
-pub fn split_bare(input: &[u8]) -> Option<(&Floats, &[u8])> {
-    let (words, rest) = input.strip_prefix(&[SHORT])?.split_first_chunk()?;
-    Some((words, rest.strip_prefix(&[SPARSE, 0])?))
+pub fn split_short(input: &[u8]) -> Option<(&Floats, impl ExactSizeIterator<Item = Entry>, &[u8])> {
+    let (words, mut rest) = input.strip_prefix(&[SHORT])?.split_first_chunk()?;
+    Some((words, take_entries(&mut rest).ok()?, rest))
+}
+
+#[inline(always)]
+fn take_entries<'a>(
+    input: &mut &'a [u8],
+) -> Result<impl ExactSizeIterator<Item = Entry> + use<'a>, Malformed> {
+    let Some(&[SPARSE, count]) = input.split_off(..2) else { return Err(Malformed) };
+    let entries = input.split_off(..usize::from(count) * ENTRY_BYTES).ok_or(Malformed)?;
+    let read = |&[index, ref word @ ..]: &[u8; ENTRY_BYTES]| (index, f64::from_le_bytes(*word));
+    Ok(entries.as_chunks().0.iter().map(read))
 }
 
 /// As [`crate::layer::decode`], for a layer that has one of these forms.
@@ -137,11 +148,8 @@ pub fn decode_by<W: Word>(
         }
         _ => words.fill(W::zero()),
     }
-    let Some(&[SPARSE, count]) = input.split_off(..2) else { return Err(Malformed) };
-    let entries = input.split_off(..usize::from(count) * ENTRY_BYTES).ok_or(Malformed)?;
-    for &[index, ref word @ ..] in entries.as_chunks::<ENTRY_BYTES>().0 {
-        let slot = words.get_mut(usize::from(index));
-        *slot.ok_or(Malformed)? = narrow((index, f64::from_le_bytes(*word))).ok_or(Malformed)?;
+    for entry in take_entries(input)? {
+        *words.get_mut(usize::from(entry.0)).ok_or(Malformed)? = narrow(entry).ok_or(Malformed)?;
     }
     Ok(())
 }

@@ -43,6 +43,15 @@ pub type Bytes = [u8; BLOCK];
 /// Two bits for each word of a block.
 pub type Codes = [u8; BLOCK / 4];
 
+/// Asks for part of a later block, so that it comes from memory while this one is being summed.
+#[cfg(target_arch = "x86_64")]
+#[inline]
+#[target_feature(enable = "sse")]
+fn prefetch(bytes: &[u8], offset: usize) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(offset).cast());
+}
+
 macro_rules! kernels {
     ($($(#[$doc:meta])* fn $name:ident $(<$t:ident: $bound:ident>)? ($($arg:ident: $type:ty),*) -> $result:ty;)*) => {$(
         $(#[$doc])*

@@ -37,13 +37,13 @@ pub fn sum<T: Float>(inputs: &[&[u8]], sums: &mut Layer) -> bool {
 
 /// Sums that are rounded to nearest, and the total size of each one's errors, which is NaN if the
 /// sum is not finite.
-pub struct Estimates {
-    pub sums: Short,
-    pub slacks: Short,
+struct Estimates {
+    sums: Short,
+    slacks: Short,
 }
 
 impl Estimates {
-    pub const ZERO: Self = Self { sums: Layer([0.0; BLOCK]), slacks: Layer([0.0; BLOCK]) };
+    const ZERO: Self = Self { sums: Layer([0.0; BLOCK]), slacks: Layer([0.0; BLOCK]) };
 
     #[inline(always)]
     fn are_exact(&self) -> bool {
@@ -52,7 +52,7 @@ impl Estimates {
 
     /// The rest of [`sum_short`].
     #[inline(always)]
-    pub fn keep(&self, sums: &mut Short, doubts: &mut Doubts) {
+    fn keep(&self, sums: &mut Short, doubts: &mut Doubts) {
         sums.0 = self.sums.0;
         if !self.are_exact() {
             doubts.add_each(|at| self.slacks.0[at] != 0.0);
@@ -61,7 +61,7 @@ impl Estimates {
 
     /// The rest of [`round_short`].
     #[inline(always)]
-    pub fn round<T: Float>(&mut self, divisor: u32, out: &mut [u8], doubts: &mut Doubts) {
+    fn round<T: Float>(&mut self, divisor: u32, out: &mut [u8], doubts: &mut Doubts) {
         if self.are_exact() {
             return store_quotients::<T>(&mut self.sums, divisor, out);
         }

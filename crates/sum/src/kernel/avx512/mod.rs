@@ -18,17 +18,12 @@ pub use codec::*;
 pub use long::{add_while_exact, sum};
 pub use short::{round_short, sum_short};
 
+use super::prefetch;
+
 const UP: i32 = _MM_FROUND_TO_POS_INF | _MM_FROUND_NO_EXC;
 const DOWN: i32 = _MM_FROUND_TO_NEG_INF | _MM_FROUND_NO_EXC;
 
 #[inline(always)]
 fn read<V: Pod>(bytes: &[u8], offset: usize) -> V {
     pod_read_unaligned(&bytes[offset..offset + size_of::<V>()])
-}
-
-/// Asks for part of the next block, so that it comes from memory while this one is being encoded.
-#[inline]
-#[target_feature(enable = "sse")]
-fn prefetch(bytes: &[u8], offset: usize) {
-    _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(offset).cast());
 }

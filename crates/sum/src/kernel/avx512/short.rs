@@ -134,12 +134,7 @@ pub fn round_short<T: Float>(
 /// Adds the `bits` of each pair of vectors in a tile.
 #[inline(always)]
 fn add_doubts(doubts: &mut Doubts, tile: usize, bits: impl Fn(usize) -> u32) {
-    let pairs = [bits(0), bits(1), bits(2), bits(3)];
-    if pairs != [0; VECTORS / 2] {
-        for (pair, bits) in pairs.into_iter().enumerate() {
-            doubts.add(tile * TILE + 32 * pair, bits);
-        }
-    }
+    doubts.0.as_chunks_mut().0[tile] = [bits(0), bits(1), bits(2), bits(3)];
 }
 
 #[inline(always)]
