@@ -4,19 +4,23 @@
 
 use std::marker::PhantomData;
 
+use smallvec::SmallVec;
+
 use crate::block::{BLOCK, Layer};
 use crate::element::Float;
 use crate::expansion::Expansion;
-use crate::round::GIANT_SCALE;
-use crate::round::round;
+use crate::round::{GIANT_SCALE, MAX_QUICK_DIVISOR, round};
 use crate::short::{self, ShortSums, Terms};
 use crate::writer::{self, Writer};
-use crate::{Isa, Malformed, Operand, Packing, doubts, kernel, layer};
+use crate::{Isa, Malformed, Operand, Packing, doubts, estimate, kernel, layer};
 
 /// A finite `f64` of 2^960 or more is a *giant*. Giants are scaled down and summed apart, so that no
 /// sum overflows on the way to a result that does not.
 const GIANT: f64 = f64::from_bits((1023 + 960) << 52);
 const GIANT_FACTOR: f64 = 1.0 / (1u128 << GIANT_SCALE) as f64;
+
+/// With more ties in a block, its terms are probably close enough to be summed exactly.
+const MOST_WIDE_DOUBTS: usize = 6;
 
 /// Writes the partial if it fits in `out`, and returns its length either way.
 pub fn combine<T: Float>(
@@ -82,6 +86,8 @@ pub fn finish<T: Float>(
 ) -> Result<(), Malformed> {
     let may_be_short = divisor <= short::MAX_DIVISOR && operands.len() <= short::MAX_OPERANDS;
     let mut reduce = Accumulator::<T>::new(isa, operands, out.len() / T::BYTES, may_be_short);
+    // Whether the last block that was summed exactly needed several layers.
+    let mut is_wide = false;
     for out in out.chunks_mut(BLOCK * T::BYTES) {
         let count = out.len() / T::BYTES;
         reduce.open_block(count)?;
@@ -93,7 +99,16 @@ pub fn finish<T: Float>(
         if is_written {
             continue;
         }
+        if !T::FILLS_WORD
+            && is_wide
+            && count == BLOCK
+            && let Some(doubts) = reduce.try_estimate(divisor, out)
+        {
+            is_wide = doubts <= MOST_WIDE_DOUBTS;
+            continue;
+        }
         reduce.sum_block(count)?;
+        is_wide = divisor <= MAX_QUICK_DIVISOR && reduce.sums.layers().len() > 1;
         isa.run(
             #[inline(always)]
             || round::<T>(reduce.sums.layers(), reduce.giants.layers(), divisor, out),
@@ -114,6 +129,8 @@ struct Accumulator<'a, T> {
     sums: Expansion,
     giants: Expansion,
     words: Layer,
+    /// The layers of the last block that was estimated.
+    decoded: Vec<Layer>,
     element: PhantomData<T>,
 }
 
@@ -136,6 +153,7 @@ impl<'a, T: Float> Accumulator<'a, T> {
             sums,
             giants,
             words,
+            decoded: Vec::new(),
             element: PhantomData,
         }
     }
@@ -172,6 +190,31 @@ impl<'a, T: Float> Accumulator<'a, T> {
             ),
             _ => false,
         }
+    }
+
+    /// Rounds the open block by an [`estimate`], if that works, and counts its doubts.
+    fn try_estimate(&mut self, divisor: u32, out: &mut [u8]) -> Option<usize> {
+        let mut rests = SmallVec::<[_; 16]>::from_slice(&self.encoded[..self.layered]);
+        self.decoded.clear();
+        let doubts = self.isa.run(
+            #[inline(always)]
+            || {
+                for rest in &mut rests {
+                    for depth in 0..*rest.split_off_first().filter(|&&it| it != writer::TERMS)? {
+                        layer::decode(self.isa, rest, BLOCK, self.words.bits_mut()).ok()?;
+                        if depth > 0 {
+                            // An error of +0 would erase the sign of a -0.
+                            let errors = self.words.0.iter_mut();
+                            errors.for_each(|it| *it = if *it == 0.0 { -0.0 } else { *it });
+                        }
+                        self.decoded.push(self.words.clone());
+                    }
+                }
+                estimate::round::<T>(&self.plain, &self.decoded, divisor, out)
+            },
+        )?;
+        self.encoded[..self.layered].copy_from_slice(&rests);
+        Some(doubts)
     }
 
     /// Sums the open block as an expansion.

@@ -29,7 +29,7 @@
 //! | `short`, `doubts` | Summing 16-bit floats in `f32`, and then one by one those for which that is not enough |
 //! | `expansion` | Adding a block with no error |
 //! | `block`, `writer`, `layer`, `nibble`, `unpacked` | A block's partial sums, as words and as bytes |
-//! | `round`, `wide` | Rounding once: the quick ways, and the sure one |
+//! | `round`, `estimate`, `wide` | Rounding once: the quick ways, and the sure one |
 //! | `cpu`, `kernel` | Choosing an instruction set, and the loops that are written for each |
 //! | `stream` | Copying elements into the cache, or past it |
 
@@ -37,6 +37,7 @@ mod block;
 mod cpu;
 mod doubts;
 mod element;
+mod estimate;
 mod exact;
 mod expansion;
 mod kernel;

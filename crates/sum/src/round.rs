@@ -15,7 +15,7 @@ pub const GIANT_SCALE: usize = 64;
 /// The divisors for which the vector paths are right. Any halfway point between two `f32`s, times
 /// such a divisor, is an `f64` with bits to spare. So a sum is either exactly that or too far from it
 /// for its rounded quotient to land on the halfway point, and rounding twice does no harm.
-const MAX_QUICK_DIVISOR: u32 = 1 << 26;
+pub const MAX_QUICK_DIVISOR: u32 = 1 << 26;
 
 /// Writes the sums of a block's layers over `divisor`. There is at least one layer of `sums`.
 #[inline(always)]
@@ -56,7 +56,7 @@ pub fn round<T: Float>(sums: &[Layer], giants: &[Layer], divisor: u32, out: &mut
     }
 }
 
-/// Writes the sum of one element's `terms`, which are `f32`s, over a quick `divisor`.
+/// Writes the sum of one element's `terms`, none of them a giant, over a quick `divisor`.
 #[inline(always)]
 pub fn round_one<T: Float>(terms: impl Iterator<Item = f64> + Clone, divisor: u32, out: &mut [u8]) {
     let (top, second, crumbs) =

@@ -57,7 +57,8 @@ pub fn encode_mixed(words: &[u32; BLOCK], long: &[Entry], out: &mut [u8]) -> usi
 /// Whether [`encode`] would choose the sparse form.
 #[inline(always)]
 pub fn is_sparse<W: Word>(words: &[W; BLOCK], elements: usize) -> bool {
-    let is_few = |words: &[W]| count(words, |word| !word.is_zero()) <= MOST_ENTRIES.min(elements / 4);
+    let is_few =
+        |words: &[W]| count(words, |word| !word.is_zero()) <= MOST_ENTRIES.min(elements / 4);
     is_few(&words[..2 * MOST_ENTRIES]) && is_few(words)
 }
 

@@ -255,6 +255,25 @@ fn a_tie_is_broken_by_the_sum_of_all_its_crumbs() {
     }
 }
 
+/// Blocks after a wide one are only estimated, if few of their elements are hard.
+#[test]
+fn hard_elements_among_wide_ones_are_rounded_once() {
+    let rng = &mut SmallRng::seed_from_u64(5);
+    for format in [FORMATS[1], FORMATS[2]] {
+        for divisor in [None, Some(2), Some(7)] {
+            let mut column = |at: usize| {
+                let is_hard = at.is_multiple_of(47);
+                let shape = if is_hard { *SHAPES.choose(rng).unwrap() } else { Shape::Spread(120) };
+                terms(format, shape, 12, rng)
+            };
+            let columns: Vec<_> = (0..20_000).map(&mut column).collect();
+            for tree in [&[][..], &[2, 2, 3], &[4, 4, 4, 3]] {
+                check(format, divisor, &columns, 12, tree);
+            }
+        }
+    }
+}
+
 #[test]
 fn every_half_survives_a_sum_with_zero() {
     for format in &FORMATS[2..] {
