@@ -6,6 +6,7 @@ bits, and other sums must be within what their roundings allow.
 
 import argparse
 import gc
+import importlib
 import itertools
 import json
 import os
@@ -145,6 +146,9 @@ def main() -> None:
     torch.set_num_threads(1)
     is_exact = args.library != "gloo" and os.environ["GRAYWIRE_SUM"] == "exact"
     tables = {it.dtype: Table(args.tables / it.dtype, it.dtype, is_exact) for it in args.cases}
+    if any(it.operation in REDUCERS for it in args.cases):
+        # Any DDP imports this, which takes 80 MiB whatever the backend.
+        importlib.import_module("torch._dynamo")
     first_held_bytes = held_bytes()
     api = NumPy() if args.library == "numpy" else PyTorch(args.library)
     for case in args.cases:
