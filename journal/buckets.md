@@ -105,12 +105,8 @@ With one core a rank, 256 MiB in some 60 calls took 295 to 364 ms against 200 to
 `process_vm_readv` and `GRAYWIRE_PTRACER`. With 32 ranks on 16 cores, the laboratory's step took 99 and 101 ms by offers, and 89 and 99 in buckets.
 `SharedVec` stays, since only it spares a rank that is alone on its server.
 
-**Leases and the `Reader` message are still in the data path,** though only the simulator and the tests use them. [`buckets-leases.patch`](buckets-leases.patch), for `31fdc971`, deletes them. It keeps offers for GPUs,
-with `Unreadable`, and for scale models, whose inputs take no memory and so cannot be lent. With it, 836 of the 838 tests of the engine, the data path, the fuzzer and the simulator passed.
-The other two, `no_rank_is_busy_in_a_shrink` and `arbiter_fuzz::nor_that_of_a_carried_call`, also failed without it, at `65e7a27b`. It has not been tested on later commits, and these changes of its need a second reader:
-
-- the campaign's odd seeds lend or stage where they read by offers, so their runs differ, and the check for late reads goes with its planted bug;
-- no rank of the engine's job tests takes offers, but in the one test of a slice that cannot be read.
+Leases and the `Reader` message, which only the simulator and the tests used. Offers stay for GPUs, with `Unreadable`, and for scale models, whose inputs take no memory and so cannot be lent.
+[Several tests changed with that](changed-tests.md#leases).
 
 ## What is left
 

@@ -2065,3 +2065,14 @@ Not yet read by another.
 | `an_agents_verdict_is_obeyed_while_it_is_repeated` | It repeated the verdict once in five steps of the ring | A thread repeats it every 250 ms, as an agent does. The limits and the workload are the same | With steps of over 400 ms the verdict would lapse in every measurement. That was not why it failed in CI: [NC11](bugs/NC11-a-full-queue-sets-off-a-long-test.md) was, and the product was mended |
 | `known_issue_a_near_rail_that_is_slow_but_never_stalls_keeps_its_load` | Expected to fail | `a_near_rail_that_is_slow_but_never_stalls_is_left_and_is_taken_back`, with the same delay | [NC9](bugs/NC9-a-slow-near-nic-keeps-its-load.md) is mended |
 | `crates/nccl/tests/ring.c`, with steps of a fixed size | It sent from memory that it had not registered | It registers that | NCCL does. Over UDP it changes nothing, and the tests over verbs use random sizes |
+
+## Leases
+
+Not yet read by another. Leases and the `Reader` message are deleted, since only the simulator and the tests still used them.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| The campaign's odd seeds | Ranks read each other's inputs by offers, and no read might come after its call had ended | Inputs lie in buckets, shared buffers or ordinary memory, and nobody may hold a lent input past its commit. So those seeds' runs differ | That is what the product does |
+| `lease-outlives-its-call.patch` | A planted bug | `gathered-bucket-is-lent.patch` and `failed-bucket-stays-attached.patch` | Likewise |
+| `input_is_staged_once_a_peer_cannot_read_it_even_in_mid_call` | A second call was refused no read | `an_offered_slice_that_cannot_be_read_comes_as_a_piece_even_in_mid_call`: the second is refused more, and both sums are right | Nothing remembers a reader any more. Only GPUs and scale models offer |
+| The engine's job tests, and `lab/fuzz` | One rank in 64 took offers, or could be made to | None does, but in that test | Likewise |
