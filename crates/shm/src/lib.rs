@@ -15,6 +15,7 @@ pub mod halves;
 pub mod heap;
 pub mod mapping;
 pub mod peers;
+pub mod privacy;
 mod private_block;
 pub mod ring_pair;
 mod table;

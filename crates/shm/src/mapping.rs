@@ -7,7 +7,6 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::FileExt;
 use std::ptr::NonNull;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -196,25 +195,6 @@ pub fn is_resident(byte: &u8) -> bool {
     result == 0 && state & 1 == 1
 }
 
-/// Whether the kernel shows each page of `bytes` to be anonymous memory that only this process has.
-pub fn is_private(bytes: &[u8]) -> bool {
-    const PRESENT_AND_EXCLUSIVE: u64 = 1 << 63 | 1 << 56;
-    const FILE_OR_SHARED: u64 = 1 << 61;
-    /// To ask about more would make a turn last several milliseconds.
-    const MOST_PAGES: usize = 1 << 18;
-    let ask = || {
-        let page_bytes = nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE).ok()?? as usize;
-        let (start, first) = (bytes.as_ptr().addr(), bytes.as_ptr().addr() / page_bytes);
-        let pages = (start + bytes.len()).div_ceil(page_bytes) - first;
-        let mut entries = (pages <= MOST_PAGES).then(|| vec![0_u64; pages])?;
-        let file = File::open("/proc/self/pagemap").ok()?;
-        file.read_exact_at(bytemuck::cast_slice_mut(&mut entries), 8 * first as u64).ok()?;
-        Some(entries)
-    };
-    let is_own = |it: &u64| it & (PRESENT_AND_EXCLUSIVE | FILE_OR_SHARED) == PRESENT_AND_EXCLUSIVE;
-    ask().is_some_and(|entries| entries.iter().all(is_own))
-}
-
 impl Drop for Mapping {
     fn drop(&mut self) {
         // The kernel keeps other threads from mapping memory for as long as each call takes.
@@ -228,18 +208,4 @@ impl Drop for Mapping {
         // SAFETY: as above.
         let _ = unsafe { munmap(self.base.cast(), self.held_bytes) };
     }
-}
-
-#[test]
-fn only_anonymous_memory_of_this_process_is_private() {
-    let range = 100..1 << 20;
-    let mappings = [Mapping::private(1 << 20).unwrap(), Mapping::create(1 << 20).unwrap().0];
-    let found = mappings.map(|mapping| {
-        assert!(mapping.covers(0, range.end));
-        // SAFETY: nothing else has the mapping.
-        let bytes = unsafe { mapping.write(&range) };
-        bytes.fill(1);
-        is_private(bytes)
-    });
-    assert_eq!(found, [File::open("/proc/self/pagemap").is_ok(), false]);
 }

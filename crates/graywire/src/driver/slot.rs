@@ -179,7 +179,7 @@ impl Drop for Promise {
 
 impl Buffers for LentBuffers {
     fn is_private(&self) -> bool {
-        graywire_shm::mapping::is_private(self.input())
+        graywire_shm::privacy::is_private(self.input())
     }
     fn note_loan(&self, lookout: Lookout) {
         graywire_os::fork::keep_whole(lookout);
