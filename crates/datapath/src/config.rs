@@ -221,9 +221,12 @@ impl Network {
     #[inline]
     fn sizes_for_kernel(&self) -> Sizes {
         // One packet can refer to 15 pages, or to 14 and a frame's trailer. A piece also fits one
-        // packet as single frames, with room for the first one's longer header.
+        // packet as single frames, with room for the first one's longer header. It ends in part of
+        // a jumbo frame, sooner than leave an eighth of each packet unused.
         let piece_bytes = match 62_000 / self.frame_bytes.max(1) {
-            frames @ 2.. => (frames * self.frame_bytes.max(1) - MAX_OVERHEAD_BYTES).min(60 << 10),
+            frames @ 2.. => {
+                (frames * self.frame_bytes.max(1) - MAX_OVERHEAD_BYTES).clamp(59 << 10, 60 << 10)
+            }
             _ => self.frame_bytes.min(56 << 10),
         };
         Sizes {

@@ -59,6 +59,8 @@ struct GsoBatch {
     last_bytes: usize,
     /// Whether it ends in a message's cargo, after which no frame may follow.
     has_cargo: bool,
+    /// Whether no cargo may follow, as after other cargo, or a probe that must meet its own fate.
+    is_closed: bool,
 }
 
 /// Where a frame goes in a train.
@@ -170,11 +172,13 @@ impl Batch {
         };
         let most_bytes = self.max_segments.min((MAX_BYTES - 20) / segment_bytes) * segment_bytes;
         // Small frames that were just written, such as acknowledgements, ride in front.
-        let shares = |it: &mut GsoBatch| {
-            (it.from, it.to, it.datagrams, it.has_cargo) == (from, to, 1, false)
+        let shares = |it: &GsoBatch| {
+            (it.datagrams, it.is_closed) == (1, false)
                 && cargo::start_after(it.bytes + head.len()) <= segment_bytes
         };
-        let mut train = self.trains.pop_if(shares).unwrap_or_else(|| GsoBatch::new(from, to));
+        let shared = self.latest(from, to).filter(|&it| shares(&self.trains[it]));
+        let mut place = shared.unwrap_or(self.trains.len());
+        let mut train = shared.map_or_else(|| GsoBatch::new(from, to), |it| self.trains.remove(it));
         if train.datagrams == 0 {
             train.append(self.write_envelope(free));
         }
@@ -183,10 +187,18 @@ impl Batch {
         while !cargo.is_empty() {
             let bytes = Splicer::most_bytes(&cargo, false).min(most_bytes - train.bytes);
             train.refer(cargo.split_to(bytes));
-            (train.datagrams, train.has_cargo) = (train.bytes.div_ceil(segment_bytes), true);
+            train.datagrams = train.bytes.div_ceil(segment_bytes);
+            (train.has_cargo, train.is_closed) = (true, true);
             train.segment_bytes = if train.datagrams > 1 { segment_bytes } else { 0 };
-            self.trains.push(std::mem::replace(&mut train, GsoBatch::new(from, to)));
+            self.trains.insert(place, std::mem::replace(&mut train, GsoBatch::new(from, to)));
+            place += 1;
         }
+    }
+
+    /// The last train from this port to this address, if it is recent.
+    fn latest(&self, from: usize, to: SocketAddr) -> Option<usize> {
+        let mut recent = (0..self.trains.len()).rev().take(OPEN_TRAINS);
+        recent.find(|&it| (self.trains[it].from, self.trains[it].to) == (from, to))
     }
 
     fn write_envelope(&mut self, free: &mut Range<usize>) -> Range<usize> {
@@ -205,15 +217,13 @@ impl Batch {
         frame: &Range<usize>,
         free: &mut Range<usize>,
     ) -> &mut GsoBatch {
-        let mut recent = self.trains.iter().enumerate().rev().take(OPEN_TRAINS);
-        let latest = recent.find(|(_, train)| train.to == to && train.from == from);
         // An emulated link loses frames one by one, however they ride.
         let batching = self.seal.map_or_else(
             || Batching::of(&self.arena[frame.start + PREFIX_BYTES..frame.end]),
             |_| Batching::Shared,
         );
-        let found = latest.and_then(|(index, train)| {
-            Some((index, self.fit(train, frame.len(), max_bytes, batching)?))
+        let found = self.latest(from, to).and_then(|index| {
+            Some((index, self.fit(&self.trains[index], frame.len(), max_bytes, batching)?))
         });
         let (index, fit) = found.unwrap_or_else(|| {
             self.trains.push(GsoBatch::new(from, to));
@@ -226,6 +236,7 @@ impl Batch {
             train.datagrams += 1;
             train.append(envelope);
         }
+        train.is_closed |= batching != Batching::Shared;
         self.envelope.frames_before = self.envelope.frames_before.wrapping_add(1);
         train
     }
@@ -336,8 +347,9 @@ impl Batch {
 
 impl GsoBatch {
     fn new(from: usize, to: SocketAddr) -> Self {
-        let (spans, bytes, datagrams, segment_bytes, last_bytes, has_cargo) = Default::default();
-        Self { to, from, spans, bytes, datagrams, segment_bytes, last_bytes, has_cargo }
+        let (spans, bytes, datagrams, segment_bytes, last_bytes) = Default::default();
+        let (has_cargo, is_closed) = (false, false);
+        Self { to, from, spans, bytes, datagrams, segment_bytes, last_bytes, has_cargo, is_closed }
     }
 
     /// `span` is the frame's place in the arena, with its prefix.
@@ -377,6 +389,21 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn cargo_rides_with_the_last_small_frames_for_its_address_and_keeps_their_place() {
+        let mut batch = Batch::new(Envelope::default(), 8972, 8954, 64);
+        let mut frames = [(1, 0), (2, 0), (3, 100), (1, 100_000), (1, 100)].into_iter();
+        batch.fill(&SourcePorts::default(), |out| {
+            let (port, cargo_bytes) = frames.next()?;
+            out[..40].fill(0);
+            let cargo = (cargo_bytes > 0).then(|| vec![0; cargo_bytes].into());
+            let to = DatagramPath { to: ([127, 0, 0, 1], port).into(), max_bytes: usize::MAX };
+            Some((Some(to), Outbound { to: 0, length: 40, payload: None, cargo }))
+        });
+        let packets = batch.trains.iter().map(|it| (it.to.port(), it.has_cargo));
+        assert!(packets.eq([(1, true), (1, true), (2, false), (3, true), (1, true)]));
+    }
 
     proptest! {
         /// Cuts the trains as the kernel would, and reads the frames back.

@@ -21,8 +21,8 @@ use super::socket::{DatagramSocket, Sent};
 
 const PAGE_BYTES: usize = 4096;
 const MAX_PAGES: usize = 15;
-/// Less than this, such as one jumbo frame, is copied sooner than two more system calls are made.
-const LEAST_BYTES: usize = 10 << 10;
+/// Less than this is copied sooner than two more system calls are made, and leaves with its whole batch in one.
+const LEAST_BYTES: usize = 24 << 10;
 /// Far more frames than are ever in flight.
 const TRAILERS: usize = 1 << 14;
 
