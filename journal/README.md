@@ -163,6 +163,7 @@ The older entries use names that the code has since exchanged for the field's ow
 - [one-loop.md](one-loop.md): one loop and one rule for polling, for the engine, the workers and the plugin.
 - [network-cost.md](network-cost.md): what packets cost, and the cliff that a stock kernel's socket buffers were.
 - [carried-calls.md](carried-calls.md): a small call's input is its vote, and its result goes with all evidence of its commit, which makes three hops of six.
+- [short-calls.md](short-calls.md): why 1 MiB had become slower, what a short call does without, and what each packet still costs.
 - [calm-turns.md](calm-turns.md): failure handling was only 6% of a small call's instructions, and the transport and the router are over half.
 - [several-ranks.md](several-ranks.md): plain partial sums, staging first, and workers for neighbours and sends.
 - [calls-through-pytorch.md](calls-through-pytorch.md): what moving PyTorch's calls into Rust gained, and that Python does not bound a training step.

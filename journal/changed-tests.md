@@ -2076,3 +2076,12 @@ Not yet read by another. Leases and the `Reader` message are deleted, since only
 | `lease-outlives-its-call.patch` | A planted bug | `gathered-bucket-is-lent.patch` and `failed-bucket-stays-attached.patch` | Likewise |
 | `input_is_staged_once_a_peer_cannot_read_it_even_in_mid_call` | A second call was refused no read | `an_offered_slice_that_cannot_be_read_comes_as_a_piece_even_in_mid_call`: the second is refused more, and both sums are right | Nothing remembers a reader any more. Only GPUs and scale models offer |
 | The engine's job tests, and `lab/fuzz` | One rank in 64 took offers, or could be made to | None does, but in that test | Likewise |
+
+## Short calls
+
+Not yet read by another.
+
+| Test | Old | New | Why |
+|---|---|---|---|
+| `DIGEST`, in `plan/tests/rounding.rs` | The digest of the old plans | That of the new | [Short calls have other plans](short-calls.md) |
+| `only_anonymous_memory_of_this_process_is_private` | It asked by the page | It asks both ways, and also of memory whose last byte is shared | Stricter |

@@ -29,6 +29,11 @@ impl Cursor {
         Self { may_hold, ..self }
     }
 
+    /// The same, but with no more than so many `shares`.
+    pub(crate) fn among(self, shares: usize) -> Self {
+        Self { last_share: self.last_share.min(shares.saturating_sub(1)), ..self }
+    }
+
     /// The share that a round falls to.
     pub(crate) fn share_of(&self, round: usize) -> u8 {
         (round % (self.last_share + 1)) as u8

@@ -8,6 +8,7 @@ use smallvec::smallvec;
 use crate::cut::{Chunk, Sizes};
 use crate::shares::Span;
 use crate::shares::shifted;
+use crate::thrift::Thrift;
 use crate::writer::{Audience, PlanWriter, Step};
 use crate::{FlowClass, Input, Member, Task};
 
@@ -47,11 +48,12 @@ impl PlanWriter<'_> {
         }
     }
 
-    pub fn all_to_all(&mut self, send: &[usize], receive: &[usize], sizes: Sizes) {
+    pub fn all_to_all(&mut self, send: &[usize], receive: &[usize], sizes: Sizes, thrift: Thrift) {
         let (size, me) = (self.layout.size() as usize, self.member as usize);
         let (send, receive) = (runs(send, size), runs(receive, size));
         let chunks = |writer: &mut Self, run: &Span| {
-            let (start, elements, cursor) = (run.start, run.len(), writer.cursor);
+            let (start, elements, cursor) =
+                (run.start, run.len(), writer.cursor.among(thrift.shares_of_block(run.len())));
             let chunk = move |id| Chunk {
                 id,
                 channel: 0,

@@ -16,6 +16,8 @@
 //! | `widths` | How much of the buffer does it carry? |
 //! | `cut` | Which elements go along which? |
 //! | `writer` | What does one member do for one chunk? |
+//! | `thrift` | What is a short call better without? |
+//! | `exchange` | What if two servers have little to sum? |
 //! | `direct` | What about data that is neither summed nor spread? |
 //!
 //! Members plan apart and must agree to the element. So only integer instructions are used here, which
@@ -29,6 +31,7 @@ mod channels;
 mod cursor;
 mod cut;
 mod direct;
+mod exchange;
 mod exemption;
 mod forest;
 mod grouping;
@@ -42,6 +45,7 @@ mod regions;
 mod ring;
 mod shares;
 mod task;
+mod thrift;
 mod tree;
 mod widths;
 mod writer;

@@ -212,7 +212,7 @@ impl<'a> PlanWriter<'a> {
     }
 
     /// Writes all but the last of the tasks that sum this server's subtree, and returns the last.
-    fn reduce(&mut self, chunk: &Chunk, node: &Node) -> Task {
+    pub fn reduce(&mut self, chunk: &Chunk, node: &Node) -> Task {
         let members = self.layout.members_of(self.server);
         let mut task = Step::Up.task(chunk, Input::Own(chunk.span.start));
         task.pace = FlowClass::Feed;
@@ -277,7 +277,7 @@ impl<'a> PlanWriter<'a> {
     }
 
     /// Addresses the task that yields the result: down the tree, and to this server's members.
-    fn deliver(
+    pub fn deliver(
         &mut self,
         mut task: Task,
         chunk: &Chunk,

@@ -64,7 +64,7 @@ fn digest() -> u64 {
 }
 
 /// Builds whose plans differ cannot work together, so this changes only with the planner's version.
-const DIGEST: u64 = 14_987_244_447_855_174_698;
+const DIGEST: u64 = 15_879_724_308_294_941_444;
 
 #[test]
 fn plans_are_the_same_on_every_machine() {
