@@ -37,6 +37,7 @@ Six packets each way, three hops of commit and the sums come to 160 µs on 4 x 1
 
 That was the regression. A call of 1 MiB on 2 x 8 has two rounds, and since [shorter calls prove links fast](passes-and-waits.md#shorter-calls-prove-links-fast) the second went to a worker.
 Workers sleep between calls, and each of their seven neighbours' messages may have to wake one, at 15 to 25 µs to the sender. Now a thread needs eight pieces of its rank's traffic (`plan/src/thrift.rs`).
+The simulator's calls of 1 MiB would then have reached no worker, so it has that rule only in jobs that measure their links.
 
 | | Dealt | Not dealt |
 |---|--:|--:|

@@ -22,6 +22,8 @@ pub const MOST_WORKERS: usize = graywire_plan::MOST_SHARES - 1;
 pub struct Orders {
     /// Whether calls need the workers.
     pub demand: Demand,
+    /// Whether short calls then get them too, so that a simulation needs few bytes to reach them.
+    pub deals_short_calls: bool,
     meter: DemandMeter,
     /// One for each worker.
     totals: Vec<Totals>,

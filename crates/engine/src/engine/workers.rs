@@ -37,9 +37,11 @@ impl Engine {
     }
 
     /// As [`reserve_workers`](Self::reserve_workers), in a job whose processors have proved to be
-    /// the limit already. That spares a simulation the megabytes that the proof takes.
+    /// the limit already. That spares a simulation the megabytes that the proof takes, and those that
+    /// make a call worth dealing.
     pub fn presume_fast_links(&mut self) {
-        self.effects.orders.demand = Demand::Proven;
+        (self.effects.orders.demand, self.effects.orders.deals_short_calls) =
+            (Demand::Proven, true);
     }
 
     /// Says whether even the smallest calls get a plan from now on, so that a test can reach the commit
